@@ -1,0 +1,3 @@
+//! The `logkv` binary.
+
+fn main() {}
