@@ -1,1 +1,23 @@
-//! The injected environment.
+//! The environment that every component is given instead of calling the operating system.
+//!
+//! An [`Environment`] supplies clocks, timers, random numbers, task spawning and sockets. Production
+//! code uses [`Environment::from_system`]. The simulator implements [`Platform`] and [`Network`] on
+//! virtual time, so that the same components run deterministically and can be paused, killed or
+//! given a faulty clock.
+
+mod backoff;
+mod environment;
+mod hash;
+mod hyper_support;
+mod network;
+mod system;
+mod task;
+mod time;
+
+pub use backoff::Backoff;
+pub use environment::{Environment, Platform, TimeoutError, WorkClass};
+pub use hash::{HashMap, HashSet};
+pub use network::{Connection, Listener, Network, Transport};
+pub use system::{SystemPlatform, TcpNetwork};
+pub use task::Task;
+pub use time::Instant;

@@ -1,0 +1,280 @@
+//! The encoding of one transaction, which is the same in segments, in the feed and in the tail.
+//!
+//! A compute node encodes and checksums the body. The sequencer only stamps the txid and the commit
+//! time, without reading the values, so the checksum covers the whole path from the node that took
+//! the write to every node that reads it. Integers are little-endian.
+//!
+//! ```text
+//! header    size_bytes u32 | checksum u64 | txid u64 | commit_time_us u64
+//! body      tenant_hash u64 | request_id [16] | change_count u16 | tenant_length u8 |
+//!           writer_length u8 | tenant | writer | change...
+//! change    key_length u16 | value_length u32 (all ones for a delete) | key | value
+//! checksum  XXH3(body) xor XXH3(txid and commit_time_us)
+//! ```
+//!
+//! A *slice* is a concatenation of transactions.
+
+use std::ops::Range;
+
+use bytes::{Buf, BufMut};
+use logkv_protocol::v1::Mutation;
+use logkv_protocol::{RequestId, Tenant, TenantHash, Timestamp, Txid};
+use xxhash_rust::xxh3::xxh3_64;
+
+const CHECKSUM: Range<usize> = 4..12;
+const STAMP: Range<usize> = 12..28;
+const TENANT_HASH_OFFSET: usize = STAMP.end;
+const REQUEST_ID_OFFSET: usize = 36;
+const CHANGE_COUNT_OFFSET: usize = 52;
+const TENANT_LENGTH_OFFSET: usize = 54;
+const WRITER_LENGTH_OFFSET: usize = 55;
+const TENANT_OFFSET: usize = 56;
+const CHANGE_HEADER_BYTES: usize = 6;
+const DELETE_MARKER: u32 = u32::MAX;
+
+/// Bytes that are not a valid transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RecordError {
+    /// A length or a name does not fit the layout.
+    #[error("transaction record is truncated or malformed")]
+    Malformed,
+    /// The contents do not match the checksum.
+    #[error("transaction record with txid {0} does not match its checksum")]
+    ChecksumMismatch(Txid),
+}
+
+/// Returns the number of bytes that [`encode_transaction`] appends.
+pub fn get_encoded_size(tenant: Tenant<'_>, writer: &str, mutations: &[Mutation]) -> usize {
+    let get_change_size = |Mutation { key, value }: &Mutation| {
+        CHANGE_HEADER_BYTES + key.len() + value.as_ref().map_or(0, |value| value.len())
+    };
+    let changes_size_bytes: usize = mutations.iter().map(get_change_size).sum();
+    TENANT_OFFSET + tenant.name.len() + writer.len() + changes_size_bytes
+}
+
+/// Appends a validated transaction to `buffer`, with a txid and a commit time of 0.
+pub fn encode_transaction(
+    buffer: &mut Vec<u8>,
+    tenant: Tenant<'_>,
+    request_id: RequestId,
+    writer: &str,
+    mutations: &[Mutation],
+) {
+    let start = buffer.len();
+    let size_bytes = get_encoded_size(tenant, writer, mutations);
+    buffer.reserve(size_bytes);
+    buffer.put_u32_le(size_bytes as u32);
+    buffer.put_bytes(0, CHECKSUM.len() + STAMP.len());
+    buffer.put_u64_le(tenant.hash.0);
+    buffer.put_slice(&request_id.0);
+    buffer.put_u16_le(mutations.len() as u16);
+    buffer.put_u8(tenant.name.len() as u8);
+    buffer.put_u8(writer.len().try_into().expect("writer must be at most 255 bytes"));
+    buffer.put_slice(tenant.name.as_bytes());
+    buffer.put_slice(writer.as_bytes());
+    for Mutation { key, value } in mutations {
+        buffer.put_u16_le(key.len() as u16);
+        buffer.put_u32_le(value.as_ref().map_or(DELETE_MARKER, |value| value.len() as u32));
+        buffer.put_slice(key.as_bytes());
+        buffer.put_slice(value.as_deref().unwrap_or_default());
+    }
+    let record = &mut buffer[start..];
+    let checksum = compute_checksum(record);
+    record[CHECKSUM].copy_from_slice(&checksum.to_le_bytes());
+}
+
+/// Sets the txid and the commit time of the transaction at the start of `record`, which has been
+/// parsed. A checksum that was wrong stays wrong.
+pub fn stamp_transaction(record: &mut [u8], txid: Txid, commit_time: Timestamp) {
+    let body_checksum = (&record[CHECKSUM]).get_u64_le() ^ xxh3_64(&record[STAMP]);
+    let mut stamp = &mut record[STAMP];
+    stamp.put_u64_le(txid.0);
+    stamp.put_u64_le(commit_time.0);
+    let checksum = body_checksum ^ xxh3_64(&record[STAMP]);
+    record[CHECKSUM].copy_from_slice(&checksum.to_le_bytes());
+}
+
+fn compute_checksum(record: &[u8]) -> u64 {
+    xxh3_64(&record[STAMP.end..]) ^ xxh3_64(&record[STAMP])
+}
+
+/// An encoded transaction, read in place.
+#[derive(Clone, Copy, Debug)]
+pub struct TransactionView<'a> {
+    /// Invariant: exactly one transaction, which is long enough for its tenant and writer.
+    bytes: &'a [u8],
+}
+
+/// One put or delete of a [`TransactionView`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChangeView<'a> {
+    /// UTF-8.
+    pub key: &'a [u8],
+    /// `None` for a delete.
+    pub value: Option<&'a [u8]>,
+}
+
+impl<'a> TransactionView<'a> {
+    /// Reads the header of the transaction at the start of `bytes`. Bytes from a socket, a disk or
+    /// the bucket also need [`Self::verify`].
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, RecordError> {
+        let size_bytes = { bytes }.try_get_u32_le().map_err(|_| RecordError::Malformed)?;
+        let view = Self { bytes: bytes.get(..size_bytes as usize).ok_or(RecordError::Malformed)? };
+        if view.bytes.len() < TENANT_OFFSET || view.bytes.len() < view.get_changes_offset() {
+            return Err(RecordError::Malformed);
+        }
+        Ok(view)
+    }
+
+    /// Checks the checksum, and that the changes fill the record.
+    pub fn verify(self) -> Result<(), RecordError> {
+        if compute_checksum(self.bytes) != self.get_checksum() {
+            return Err(RecordError::ChecksumMismatch(self.get_txid()));
+        }
+        let mut changes = self.iterate_changes();
+        if changes.by_ref().count() != self.get_change_count() || !changes.remaining.is_empty() {
+            return Err(RecordError::Malformed);
+        }
+        Ok(())
+    }
+
+    /// Returns the whole encoding.
+    pub fn as_bytes(self) -> &'a [u8] {
+        self.bytes
+    }
+
+    /// Returns the stored checksum. Wrapping sums of these identify a set of transactions.
+    pub fn get_checksum(self) -> u64 {
+        self.read_u64(CHECKSUM.start)
+    }
+
+    /// Returns the txid.
+    pub fn get_txid(self) -> Txid {
+        Txid(self.read_u64(STAMP.start))
+    }
+
+    /// Returns the commit time.
+    pub fn get_commit_time(self) -> Timestamp {
+        Timestamp(self.read_u64(STAMP.start + 8))
+    }
+
+    /// Returns the hash of the tenant.
+    pub fn get_tenant_hash(self) -> TenantHash {
+        TenantHash(self.read_u64(TENANT_HASH_OFFSET))
+    }
+
+    /// Returns the tenant. The name is empty if it is not UTF-8, which the checksum rules out.
+    pub fn get_tenant(self) -> Tenant<'a> {
+        let name = str::from_utf8(&self.bytes[TENANT_OFFSET..self.get_writer_offset()]);
+        Tenant { hash: self.get_tenant_hash(), name: name.unwrap_or_default() }
+    }
+
+    /// Returns the request ID.
+    pub fn get_request_id(self) -> RequestId {
+        RequestId((&self.bytes[REQUEST_ID_OFFSET..]).get_u128().to_be_bytes())
+    }
+
+    /// Returns the ID of the token that wrote the transaction, as UTF-8.
+    pub fn get_writer(self) -> &'a [u8] {
+        &self.bytes[self.get_writer_offset()..self.get_changes_offset()]
+    }
+
+    /// Returns the number of changes, which is the transaction's share of a tail's record count.
+    pub fn get_change_count(self) -> usize {
+        usize::from((&self.bytes[CHANGE_COUNT_OFFSET..]).get_u16_le())
+    }
+
+    /// Returns the encoded changes, which are equal for every attempt of one write.
+    pub fn get_encoded_changes(self) -> &'a [u8] {
+        &self.bytes[self.get_changes_offset()..]
+    }
+
+    /// Returns the changes in the order of the request.
+    pub fn iterate_changes(self) -> Changes<'a> {
+        Changes { remaining: self.get_encoded_changes() }
+    }
+
+    fn get_writer_offset(self) -> usize {
+        TENANT_OFFSET + usize::from(self.bytes[TENANT_LENGTH_OFFSET])
+    }
+
+    fn get_changes_offset(self) -> usize {
+        self.get_writer_offset() + usize::from(self.bytes[WRITER_LENGTH_OFFSET])
+    }
+
+    fn read_u64(self, offset: usize) -> u64 {
+        (&self.bytes[offset..]).get_u64_le()
+    }
+}
+
+/// The iterator of [`TransactionView::iterate_changes`].
+#[derive(Clone, Debug)]
+pub struct Changes<'a> {
+    remaining: &'a [u8],
+}
+
+impl<'a> Iterator for Changes<'a> {
+    type Item = ChangeView<'a>;
+
+    fn next(&mut self) -> Option<ChangeView<'a>> {
+        let mut bytes = self.remaining;
+        let key_length = bytes.try_get_u16_le().ok()?;
+        let value_length = bytes.try_get_u32_le().ok()?;
+        let key = bytes.split_off(..usize::from(key_length))?;
+        let value = match value_length {
+            DELETE_MARKER => None,
+            length => Some(bytes.split_off(..length as usize)?),
+        };
+        self.remaining = bytes;
+        Some(ChangeView { key, value })
+    }
+}
+
+/// Parses the transactions of a slice, and ends after the first error.
+pub fn iterate_transactions(
+    mut slice: &[u8],
+) -> impl Iterator<Item = Result<TransactionView<'_>, RecordError>> + Clone {
+    std::iter::from_fn(move || {
+        let transaction = (!slice.is_empty()).then(|| TransactionView::parse(slice))?;
+        slice = &slice[transaction.map_or(slice.len(), |view| view.bytes.len())..];
+        Some(transaction)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_record() -> Vec<u8> {
+        let mutations = [Mutation::put("b", "1"), Mutation::delete("a"), Mutation::put("c", "")];
+        let tenant = Tenant::parse("acme").unwrap();
+        let mut record = Vec::new();
+        encode_transaction(&mut record, tenant, RequestId([7; 16]), "admin", &mutations);
+        stamp_transaction(&mut record, Txid(42), Timestamp(99));
+        record
+    }
+
+    #[test]
+    fn stamped_transaction_round_trips() {
+        let record = create_record();
+        let view = TransactionView::parse(&record).unwrap();
+        view.verify().unwrap();
+        assert_eq!((view.get_txid(), view.get_commit_time()), (Txid(42), Timestamp(99)));
+        assert_eq!(view.get_tenant(), Tenant::parse("acme").unwrap());
+        assert_eq!((view.get_request_id(), view.get_writer()), (RequestId([7; 16]), &b"admin"[..]));
+        let changes: Vec<_> = view.iterate_changes().map(|c| (c.key, c.value)).collect();
+        assert_eq!(changes, [(&b"b"[..], Some(&b"1"[..])), (b"a", None), (b"c", Some(b""))]);
+    }
+
+    #[test]
+    fn every_bit_flip_and_truncation_is_detected() {
+        let record = create_record();
+        let verify = |bytes: &[u8]| TransactionView::parse(bytes).and_then(TransactionView::verify);
+        for bit_index in 0..record.len() * 8 {
+            let mut corrupt = record.clone();
+            corrupt[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert!(verify(&corrupt).is_err(), "bit {bit_index}");
+            assert!(verify(&record[..bit_index / 8]).is_err(), "length {}", bit_index / 8);
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! What the log records about a shard, and how an indexer changes it.
+
+use std::fmt;
+
+use logkv_protocol::{HashRange, Timestamp, Txid};
+use serde::{Deserialize, Serialize};
+
+/// Identifies a shard. A split ends one ID and creates two, so an ID's range never changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ShardId(pub u64);
+
+impl fmt::Display for ShardId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// One indexer's right to commit manifests for one shard. Generations increase store-wide, and one
+/// that no shard holds has ended for good.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Generation(pub u64);
+
+/// The committed state of a shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardState {
+    /// The shard.
+    pub id: ShardId,
+    /// Its tenants. After a split, the manifest may also cover tenants outside the range.
+    pub range: HashRange,
+    /// The only generation whose commits are accepted.
+    pub generation: Generation,
+    /// The object name of the manifest, or `None` before the first commit.
+    pub manifest_name: Option<String>,
+    /// Highest txid that the manifest covers, inclusive. The tail holds the transactions above it.
+    pub watermark: Txid,
+    /// Figures from the last commit.
+    pub summary: IndexSummary,
+    /// In txid order: the newest snapshot at or below the retention floor, and all later ones.
+    pub snapshots: Vec<SnapshotReference>,
+    /// The commit time of the shard's first transaction above its newest snapshot, if it has one.
+    pub snapshot_backlog_time: Option<Timestamp>,
+}
+
+/// The figures of an index that drive backpressure, splits and status.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexSummary {
+    /// Delta layers that a latest read may visit.
+    pub unmerged_delta_count: u64,
+    /// The estimated size of the current state.
+    pub live_size_bytes: u64,
+    /// The size of every layer that the manifest references.
+    pub stored_size_bytes: u64,
+}
+
+/// A verified copy, under `snapshots/`, of a shard's state at one txid.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotReference {
+    /// The object that lists the snapshot's files.
+    pub name: String,
+    /// The snapshot covers the shard's transactions up to this txid, inclusive.
+    pub txid: Txid,
+}
+
+/// An indexer's request to replace a shard's manifest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ManifestCommit {
+    /// The shard.
+    pub shard_id: ShardId,
+    /// Must be the shard's generation.
+    pub generation: Generation,
+    /// Must be the shard's manifest.
+    pub previous_manifest_name: Option<String>,
+    /// Durable, as is every object that it references.
+    pub manifest_name: String,
+    /// The previous watermark, or a higher txid that was passed to [`ShardSink::commit`].
+    pub watermark: Txid,
+    /// The wrapping sum of the checksums of the shard's transactions above the previous watermark
+    /// and up to `watermark`. The sequencer compares it with the log.
+    pub flushed_checksum: u64,
+    /// Figures of the new manifest.
+    pub summary: IndexSummary,
+    /// A new snapshot, whose txid is at most `watermark`.
+    pub snapshot: Option<SnapshotReference>,
+}
+
+/// Receives one shard's part of the log. Calls are serialized and must not block.
+///
+/// Slices arrive while their segment is being uploaded, so a sink indexes them ahead of the commit,
+/// which then costs one store. The first call is [`Self::reset`].
+pub trait ShardSink: Send + Sync {
+    /// Discards everything. The slices that follow hold every transaction above `state.watermark`.
+    fn reset(&self, state: &ShardState);
+
+    /// Adds the shard's transactions of one segment, which may be uncommitted. They are verified,
+    /// sorted by (tenant, txid), and above every txid that was appended before.
+    fn append_slice(&self, slice: bytes::Bytes);
+
+    /// Every transaction of the shard up to `txid` has been appended and is committed. `txid` is
+    /// the last txid of a segment or the watermark of [`Self::reset`], and never decreases
+    /// between resets.
+    fn commit(&self, txid: Txid);
+
+    /// Discards the transactions above the last [`Self::commit`], because their epoch or the
+    /// connection ended. Their txids may be assigned again.
+    fn discard_uncommitted(&self);
+
+    /// A control record changed the shard's state. `state.watermark` has been committed here.
+    fn update_state(&self, state: &ShardState);
+}

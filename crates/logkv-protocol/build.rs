@@ -1,0 +1,31 @@
+//! Generates the gRPC code with a protobuf compiler written in Rust.
+
+use std::path::PathBuf;
+
+use prost::Message;
+
+/// Messages whose JSON form is their fields, unchanged.
+const JSON_MESSAGES: [&str; 7] = [
+    "Status",
+    "NodeStatus",
+    "ShardStatus",
+    "CacheStatus",
+    "TenantSummary",
+    "TenantLimits",
+    "ListTenantsResponse",
+];
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    println!("cargo:rerun-if-changed=proto");
+    let descriptors = protox::compile(["logkv/v1/logkv.proto", "logkv/v1/admin.proto"], ["proto"])?;
+    let output_directory = PathBuf::from(std::env::var("OUT_DIR")?);
+    std::fs::write(output_directory.join("descriptors.bin"), descriptors.encode_to_vec())?;
+    let mut builder = tonic_prost_build::configure().bytes(".");
+    for message in JSON_MESSAGES {
+        builder = builder.type_attribute(
+            format!(".logkv.v1.{message}"),
+            "#[derive(serde::Serialize, serde::Deserialize)] #[serde(default)]",
+        );
+    }
+    Ok(builder.compile_fds(descriptors)?)
+}

@@ -1,0 +1,161 @@
+//! The public error, which is the same in every interface.
+
+use std::fmt;
+use std::ops::{Deref, DerefMut};
+use std::time::Duration;
+
+use prost::Message;
+use tonic::{Code, Status};
+
+use crate::{ErrorCode, RequestId, Txid, v1};
+
+/// The result of a public operation.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A boxed [`v1::Error`], whose fields it dereferences to.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Error(Box<v1::Error>);
+
+impl ErrorCode {
+    /// Returns the name in JSON and in messages, the HTTP status, and the gRPC code.
+    const fn get_representations(self) -> (&'static str, u16, Code) {
+        match self {
+            Self::Unspecified => ("unspecified", 500, Code::Unknown),
+            Self::InvalidArgument => ("invalid_argument", 400, Code::InvalidArgument),
+            Self::TooLarge => ("too_large", 413, Code::InvalidArgument),
+            Self::Unauthenticated => ("unauthenticated", 401, Code::Unauthenticated),
+            Self::PermissionDenied => ("permission_denied", 403, Code::PermissionDenied),
+            Self::NotFound => ("not_found", 404, Code::NotFound),
+            Self::RequestIdExpired => ("request_id_expired", 409, Code::FailedPrecondition),
+            Self::HistoryExpired => ("history_expired", 410, Code::OutOfRange),
+            Self::ConditionFailed => ("condition_failed", 412, Code::FailedPrecondition),
+            Self::FutureTxid => ("future_txid", 416, Code::OutOfRange),
+            Self::Throttled => ("throttled", 429, Code::ResourceExhausted),
+            Self::Unavailable => ("unavailable", 503, Code::Unavailable),
+            Self::OutcomeUnknown => ("outcome_unknown", 504, Code::DeadlineExceeded),
+            Self::SlowSubscriber => ("slow_subscriber", 429, Code::Aborted),
+            Self::DataCorrupt => ("data_corrupt", 500, Code::DataLoss),
+        }
+    }
+
+    /// Returns the name in JSON and in messages, such as `history_expired`.
+    pub const fn get_name(self) -> &'static str {
+        self.get_representations().0
+    }
+
+    /// Returns the HTTP status.
+    pub const fn get_http_status(self) -> u16 {
+        self.get_representations().1
+    }
+}
+
+impl Error {
+    /// Creates an error without details.
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        v1::Error { code: code.into(), message: message.into(), ..Default::default() }.into()
+    }
+
+    /// The request is malformed.
+    pub fn invalid_argument(message: impl Into<String>) -> Self {
+        Self::new(ErrorCode::InvalidArgument, message)
+    }
+
+    /// The request is past a size limit.
+    pub fn too_large(message: impl Into<String>) -> Self {
+        Self::new(ErrorCode::TooLarge, message)
+    }
+
+    /// The request was not applied and may be retried.
+    pub fn unavailable(message: impl Into<String>) -> Self {
+        Self::new(ErrorCode::Unavailable, message)
+    }
+
+    /// The request was not applied and may be retried after `retry_after`.
+    pub fn throttled(message: impl Into<String>, retry_after: Duration) -> Self {
+        let mut error = Self::new(ErrorCode::Throttled, message);
+        error.retry_after_ms = Some(retry_after.as_millis() as u64);
+        error
+    }
+
+    /// The write may have been applied.
+    pub fn outcome_unknown(cause: impl fmt::Display, request_id: RequestId) -> Self {
+        let message = format!("{cause}; retry the write with request_id {request_id}");
+        let mut error = Self::new(ErrorCode::OutcomeUnknown, message);
+        error.request_id = Some(request_id.to_bytes());
+        error
+    }
+
+    /// `point`, a txid or a time, is below the retention floor.
+    pub fn history_expired(point: impl fmt::Display, retention_floor: Txid) -> Self {
+        let message = format!("{point} is below retention_floor_txid {retention_floor}");
+        let mut error = Self::new(ErrorCode::HistoryExpired, message);
+        error.retention_floor_txid = Some(retention_floor.0);
+        error
+    }
+
+    /// `txid` is not committed yet.
+    pub fn future_txid(txid: Txid, committed_txid: Txid) -> Self {
+        let message = format!("txid {txid} is above committed_txid {committed_txid}");
+        let mut error = Self::new(ErrorCode::FutureTxid, message);
+        error.committed_txid = Some(committed_txid.0);
+        error
+    }
+
+    /// Adds the txid after which the stream that this error ends can be resumed.
+    pub fn with_resume_txid(mut self, resume_txid: Txid) -> Self {
+        self.resume_txid = Some(resume_txid.0);
+        self
+    }
+
+    /// Returns the code.
+    pub fn get_code(&self) -> ErrorCode {
+        self.0.code()
+    }
+
+    /// Returns the error that a node put in `status`, or `None` if the transport produced it.
+    pub fn from_status(status: &Status) -> Option<Self> {
+        let error = v1::Error::decode(status.details()).ok()?;
+        (error.code() != ErrorCode::Unspecified).then(|| error.into())
+    }
+}
+
+impl Deref for Error {
+    type Target = v1::Error;
+
+    fn deref(&self) -> &v1::Error {
+        &self.0
+    }
+}
+
+impl DerefMut for Error {
+    fn deref_mut(&mut self) -> &mut v1::Error {
+        &mut self.0
+    }
+}
+
+impl From<v1::Error> for Error {
+    fn from(error: v1::Error) -> Self {
+        Self(Box::new(error))
+    }
+}
+
+impl From<Error> for v1::Error {
+    fn from(error: Error) -> Self {
+        *error.0
+    }
+}
+
+impl From<Error> for Status {
+    fn from(error: Error) -> Self {
+        let (_, _, code) = error.get_code().get_representations();
+        Self::with_details(code, error.to_string(), error.encode_to_vec().into())
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}: {}", self.get_code().get_name(), self.message)
+    }
+}
+
+impl std::error::Error for Error {}

@@ -1,0 +1,34 @@
+//! The vocabulary that clients and servers share: identifiers, limits, errors and gRPC messages.
+
+mod error;
+mod identifiers;
+pub mod limits;
+mod messages;
+mod selector;
+mod tenant;
+mod timestamp;
+pub mod validation;
+
+pub use error::{Error, Result};
+pub use identifiers::{RequestId, Txid};
+pub use selector::KeySelector;
+pub use tenant::{HashRange, Tenant, TenantHash};
+pub use timestamp::Timestamp;
+pub use v1::ErrorCode;
+
+/// The generated code of the `logkv.v1` package.
+#[allow(missing_docs, clippy::all, clippy::too_many_lines)]
+pub mod v1 {
+    tonic::include_proto!("logkv.v1");
+
+    /// The encoded descriptors, for server reflection.
+    pub const FILE_DESCRIPTOR_SET: &[u8] = tonic::include_file_descriptor_set!("descriptors");
+}
+
+/// The metadata key that marks a request that one node forwards to another. The receiver answers
+/// it from its own replica instead of forwarding it again.
+pub const FORWARDED_HEADER: &str = "logkv-forwarded";
+
+/// The response metadata key that holds the node's wall clock, in microseconds since the Unix
+/// epoch. Clients use it to create request IDs when their own clock is wrong.
+pub const SERVER_TIME_HEADER: &str = "logkv-time-us";

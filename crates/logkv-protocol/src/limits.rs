@@ -1,0 +1,38 @@
+//! The limits of the public interface. All maximums are inclusive.
+
+use std::time::Duration;
+
+/// The longest tenant name.
+pub const MAX_TENANT_BYTES: usize = 63;
+/// The longest key.
+pub const MAX_KEY_BYTES: usize = 1024;
+/// The longest value.
+pub const MAX_VALUE_BYTES: usize = 1 << 20;
+/// The most mutations plus conditions in a transaction.
+pub const MAX_TRANSACTION_OPERATIONS: usize = 1000;
+/// The most bytes of keys and values in a transaction.
+pub const MAX_TRANSACTION_BYTES: usize = 4 << 20;
+/// The highest txid, which a JSON number holds exactly.
+pub const MAX_TXID: u64 = (1 << 53) - 1;
+/// The rows in a page whose request names no limit.
+pub const DEFAULT_PAGE_ROWS: u32 = 100;
+/// The most rows in a page.
+pub const MAX_PAGE_ROWS: u32 = 10_000;
+/// A page ends at the first row that takes it past this size.
+pub const PAGE_SIZE_BYTES: usize = 1 << 20;
+/// The largest gRPC message. A sender ends a batch at [`BATCH_SIZE_BYTES`].
+pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
+/// A batch of requests, responses or updates ends at the first item that takes it past this size.
+pub const BATCH_SIZE_BYTES: usize = 256 << 10;
+/// The credit with which a multiplexed watch opens.
+pub const INITIAL_WATCH_CREDIT_BYTES: u64 = 256 << 10;
+/// The oldest request ID that is accepted, unless the retention is shorter.
+pub const MAX_REQUEST_ID_AGE: Duration = Duration::from_secs(60);
+/// How far in the future a request ID may be.
+pub const MAX_REQUEST_ID_LEAD: Duration = Duration::from_secs(5);
+/// How long a node waits for a handoff or a shard before it answers `unavailable`.
+pub const AVAILABILITY_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long backpressure delays a write before it is `throttled`.
+pub const MAX_BACKPRESSURE_DELAY: Duration = Duration::from_secs(1);
+/// The retention of a new store.
+pub const DEFAULT_RETENTION: Duration = Duration::from_secs(90 * 24 * 3600);

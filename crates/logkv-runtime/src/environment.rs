@@ -1,0 +1,185 @@
+//! The handle through which a component reaches clocks, tasks and sockets.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use foldhash::fast::FixedState;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::sync::oneshot;
+
+use crate::{Instant, Network, SystemPlatform, Task, TcpNetwork};
+
+/// The kind of synchronous work that is moved off the async threads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WorkClass {
+    /// Disk access or computation that a request or a flush waits for.
+    Foreground,
+    /// Computation that yields the processor to everything else, such as compaction.
+    Background,
+}
+
+/// The operating system services of one process.
+pub trait Platform: Send + Sync {
+    /// Reads the monotonic clock, which counts the time that the host is suspended.
+    fn get_instant(&self) -> Instant;
+
+    /// Reads the wall clock, which may jump in either direction.
+    fn get_wall_time(&self) -> SystemTime;
+
+    /// Identifies the monotonic clock: processes that share one return the same value.
+    fn get_clock_id(&self) -> String;
+
+    /// Returns a future that completes once the monotonic clock reaches `deadline`.
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
+
+    /// Returns 64 random bits, which are cryptographically strong in production.
+    fn get_random_u64(&self) -> u64;
+
+    /// Runs `task` until it completes or the process ends.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+
+    /// Runs `work` on a thread where it may block.
+    fn spawn_blocking(&self, class: WorkClass, work: Box<dyn FnOnce() + Send>);
+}
+
+/// A deadline passed before the future completed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the operation timed out")]
+pub struct TimeoutError;
+
+/// A cheaply cloned handle to a [`Platform`] and a [`Network`].
+#[derive(Clone)]
+pub struct Environment {
+    platform: Arc<dyn Platform>,
+    network: Arc<dyn Network>,
+}
+
+impl fmt::Debug for Environment {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Environment")
+    }
+}
+
+impl Environment {
+    /// Combines a platform and a network.
+    pub fn new(platform: Arc<dyn Platform>, network: Arc<dyn Network>) -> Self {
+        Self { platform, network }
+    }
+
+    /// Uses the operating system, plain TCP, and the Tokio runtime of the calling thread.
+    ///
+    /// # Panics
+    /// Panics outside a Tokio runtime.
+    pub fn from_system() -> Self {
+        Self::new(Arc::new(SystemPlatform::new()), Arc::new(TcpNetwork))
+    }
+
+    /// Returns this environment with another network, such as one that adds TLS.
+    pub fn with_network(&self, network: Arc<dyn Network>) -> Self {
+        Self::new(self.platform.clone(), network)
+    }
+
+    /// Returns the network.
+    pub fn get_network(&self) -> &Arc<dyn Network> {
+        &self.network
+    }
+
+    /// See [`Platform::get_instant`].
+    pub fn get_instant(&self) -> Instant {
+        self.platform.get_instant()
+    }
+
+    /// See [`Platform::get_wall_time`].
+    pub fn get_wall_time(&self) -> SystemTime {
+        self.platform.get_wall_time()
+    }
+
+    /// See [`Platform::get_clock_id`].
+    pub fn get_clock_id(&self) -> String {
+        self.platform.get_clock_id()
+    }
+
+    /// See [`Platform::get_random_u64`].
+    pub fn get_random_u64(&self) -> u64 {
+        self.platform.get_random_u64()
+    }
+
+    /// Returns 128 random bits.
+    pub fn get_random_u128(&self) -> u128 {
+        u128::from(self.get_random_u64()) << 64 | u128::from(self.get_random_u64())
+    }
+
+    /// Returns a uniform value in `[0, 1)`.
+    pub fn get_random_fraction(&self) -> f64 {
+        (self.get_random_u64() >> 11) as f64 / (1u64 << 53) as f64
+    }
+
+    /// Returns a randomly seeded hasher, for a [`crate::HashMap`] keyed by client input.
+    pub fn create_hasher(&self) -> FixedState {
+        FixedState::with_seed(self.get_random_u64())
+    }
+
+    /// See [`Platform::sleep_until`].
+    pub fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        self.platform.sleep_until(deadline)
+    }
+
+    /// Returns a future that completes `duration` after this call.
+    pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.sleep_until(self.get_instant() + duration)
+    }
+
+    /// Runs `future` until `deadline`. No timer is created if it is ready at once.
+    pub async fn timeout_at<F: Future>(
+        &self,
+        deadline: Instant,
+        future: F,
+    ) -> Result<F::Output, TimeoutError> {
+        tokio::select! {
+            biased;
+            output = future => Ok(output),
+            () = async { self.sleep_until(deadline).await } => Err(TimeoutError),
+        }
+    }
+
+    /// Runs `future` for at most `duration`.
+    pub fn timeout<F: Future>(
+        &self,
+        duration: Duration,
+        future: F,
+    ) -> impl Future<Output = Result<F::Output, TimeoutError>> {
+        self.timeout_at(self.get_instant() + duration, future)
+    }
+
+    /// Runs `future` as a task that nothing owns.
+    pub fn spawn(&self, future: impl Future<Output = ()> + Send + 'static) {
+        self.platform.spawn(Box::pin(future));
+    }
+
+    /// Runs `future` as a task that ends when the returned handle is dropped.
+    pub fn spawn_task<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let (task, handle) = future.remote_handle();
+        self.spawn(task);
+        Task(handle)
+    }
+
+    /// Runs `work` off the async threads and returns its result.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        class: WorkClass,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (sender, receiver) = oneshot::channel();
+        self.platform.spawn_blocking(class, Box::new(move || drop(sender.send(work()))));
+        match receiver.await {
+            Ok(output) => output,
+            // The work was discarded because the process is ending, which ends this task too.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}

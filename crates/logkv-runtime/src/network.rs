@@ -1,0 +1,34 @@
+//! Byte-stream connections between processes.
+
+use std::io;
+
+use async_trait::async_trait;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+/// An ordered, reliable byte stream.
+pub trait Transport: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Transport for T {}
+
+/// An established connection.
+pub type Connection = Box<dyn Transport>;
+
+/// Opens connections. Addresses have the form `host:port`.
+#[async_trait]
+pub trait Network: Send + Sync {
+    /// Connects to `address`. The caller applies the timeout.
+    async fn connect(&self, address: &str) -> io::Result<Connection>;
+
+    /// Binds `address`. Port 0 selects a free port.
+    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
+}
+
+/// A bound address.
+#[async_trait]
+pub trait Listener: Send + Sync {
+    /// Waits for the next connection. Cancelling the call loses no connection.
+    async fn accept(&mut self) -> io::Result<Connection>;
+
+    /// Returns the bound address, with the selected port.
+    fn get_address(&self) -> String;
+}

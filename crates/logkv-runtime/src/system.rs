@@ -1,0 +1,135 @@
+//! The production platform and network.
+#![allow(clippy::disallowed_methods, reason = "this module is their replacement")]
+
+use std::io;
+use std::sync::OnceLock;
+use std::time::{Duration, SystemTime};
+
+use async_trait::async_trait;
+use futures::future::BoxFuture;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::{Connection, Instant, Listener, Network, Platform, WorkClass};
+
+/// Leases depend on a clock that counts suspended time. On macOS, `CLOCK_MONOTONIC` does.
+#[cfg(target_os = "linux")]
+const MONOTONIC_CLOCK: ClockId = ClockId::Boottime;
+#[cfg(not(target_os = "linux"))]
+const MONOTONIC_CLOCK: ClockId = ClockId::Monotonic;
+
+/// Holds the connection attempts of every client and node after a restart.
+const LISTEN_BACKLOG: u32 = 8192;
+
+/// The operating system and a Tokio runtime.
+pub struct SystemPlatform {
+    runtime: Handle,
+}
+
+impl SystemPlatform {
+    /// Uses the Tokio runtime of the calling thread.
+    #[expect(clippy::new_without_default, reason = "it panics outside a Tokio runtime")]
+    pub fn new() -> Self {
+        Self { runtime: Handle::current() }
+    }
+}
+
+impl Platform for SystemPlatform {
+    fn get_instant(&self) -> Instant {
+        let time = clock_gettime(MONOTONIC_CLOCK);
+        Instant::from_origin(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+    }
+
+    fn get_wall_time(&self) -> SystemTime {
+        SystemTime::now()
+    }
+
+    fn get_clock_id(&self) -> String {
+        // Containers on one host have different host names but share the boot ID and the clock.
+        std::fs::read_to_string("/proc/sys/kernel/random/boot_id")
+            .unwrap_or_else(|_| rustix::system::uname().nodename().to_string_lossy().into_owned())
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        Box::pin(tokio::time::sleep(deadline - self.get_instant()))
+    }
+
+    fn get_random_u64(&self) -> u64 {
+        rand::random()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.runtime.spawn(task);
+    }
+
+    fn spawn_blocking(&self, class: WorkClass, work: Box<dyn FnOnce() + Send>) {
+        match class {
+            WorkClass::Foreground => self.runtime.spawn_blocking(work),
+            WorkClass::Background => get_background_pool().spawn_blocking(work),
+        };
+    }
+}
+
+/// Returns a runtime that is used only for its pool of low-priority blocking threads.
+fn get_background_pool() -> &'static Runtime {
+    static POOL: OnceLock<Runtime> = OnceLock::new();
+    POOL.get_or_init(|| {
+        Builder::new_current_thread()
+            .max_blocking_threads(std::thread::available_parallelism().map_or(1, usize::from))
+            .thread_name("background")
+            .on_thread_start(lower_thread_priority)
+            .build()
+            .expect("a runtime without I/O drivers needs no operating system resource")
+    })
+}
+
+/// Only on Linux does a nice value belong to a thread instead of the process.
+fn lower_thread_priority() {
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::nice(10)
+    {
+        tracing::warn!(%error, "cannot lower the priority of a background thread");
+    }
+}
+
+/// Plain TCP, with Nagle's algorithm off.
+pub struct TcpNetwork;
+
+#[async_trait]
+impl Network for TcpNetwork {
+    async fn connect(&self, address: &str) -> io::Result<Connection> {
+        configure_stream(TcpStream::connect(address).await?)
+    }
+
+    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        let resolved = tokio::net::lookup_host(address).await?.next();
+        let resolved = resolved.ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(resolved)?;
+        let listener = socket.listen(LISTEN_BACKLOG)?;
+        Ok(Box::new(BoundListener { address: listener.local_addr()?.to_string(), listener }))
+    }
+}
+
+struct BoundListener {
+    listener: TcpListener,
+    address: String,
+}
+
+#[async_trait]
+impl Listener for BoundListener {
+    async fn accept(&mut self) -> io::Result<Connection> {
+        configure_stream(self.listener.accept().await?.0)
+    }
+
+    fn get_address(&self) -> String {
+        self.address.clone()
+    }
+}
+
+fn configure_stream(stream: TcpStream) -> io::Result<Connection> {
+    stream.set_nodelay(true)?;
+    Ok(Box::new(stream))
+}
