@@ -11,15 +11,6 @@ use tokio::sync::oneshot;
 
 use crate::{Instant, Network, SystemPlatform, Task, TcpNetwork};
 
-/// The kind of synchronous work that is moved off the async threads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum WorkClass {
-    /// Disk access or computation that a request or a flush waits for.
-    Foreground,
-    /// Computation that yields the processor to everything else, such as compaction.
-    Background,
-}
-
 /// The operating system services of one process.
 pub trait Platform: Send + Sync {
     /// Reads the monotonic clock, which counts the time that the host is suspended.
@@ -40,8 +31,11 @@ pub trait Platform: Send + Sync {
     /// Runs `task` until it completes or the process ends.
     fn spawn(&self, task: BoxFuture<'static, ()>);
 
+    /// Runs `task` on threads that yield the processor to all other work, and that it may occupy.
+    fn spawn_background(&self, task: BoxFuture<'static, ()>);
+
     /// Runs `work` on a thread where it may block.
-    fn spawn_blocking(&self, class: WorkClass, work: Box<dyn FnOnce() + Send>);
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
 }
 
 /// A deadline passed before the future completed.
@@ -168,14 +162,23 @@ impl Environment {
         Task(handle)
     }
 
+    /// Like [`Self::spawn_task`], for long computations such as compaction.
+    pub fn spawn_background_task<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let (task, handle) = future.remote_handle();
+        self.platform.spawn_background(Box::pin(task));
+        Task(handle)
+    }
+
     /// Runs `work` off the async threads and returns its result.
     pub async fn run_blocking<T: Send + 'static>(
         &self,
-        class: WorkClass,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let (sender, receiver) = oneshot::channel();
-        self.platform.spawn_blocking(class, Box::new(move || drop(sender.send(work()))));
+        self.platform.spawn_blocking(Box::new(move || drop(sender.send(work()))));
         match receiver.await {
             Ok(output) => output,
             // The work was discarded because the process is ending, which ends this task too.

@@ -15,7 +15,7 @@ mod task;
 mod time;
 
 pub use backoff::Backoff;
-pub use environment::{Environment, Platform, TimeoutError, WorkClass};
+pub use environment::{Environment, Platform, TimeoutError};
 pub use hash::{HashMap, HashSet};
 pub use network::{Connection, Listener, Network, Transport};
 pub use system::{SystemPlatform, TcpNetwork};

@@ -11,7 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::{Connection, Instant, Listener, Network, Platform, WorkClass};
+use crate::{Connection, Instant, Listener, Network, Platform};
 
 /// Leases depend on a clock that counts suspended time. On macOS, `CLOCK_MONOTONIC` does.
 #[cfg(target_os = "linux")]
@@ -63,24 +63,25 @@ impl Platform for SystemPlatform {
         self.runtime.spawn(task);
     }
 
-    fn spawn_blocking(&self, class: WorkClass, work: Box<dyn FnOnce() + Send>) {
-        match class {
-            WorkClass::Foreground => self.runtime.spawn_blocking(work),
-            WorkClass::Background => get_background_pool().spawn_blocking(work),
-        };
+    fn spawn_background(&self, task: BoxFuture<'static, ()>) {
+        get_background_runtime(self.runtime.metrics().num_workers()).spawn(task);
+    }
+
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        self.runtime.spawn_blocking(work);
     }
 }
 
-/// Returns a runtime that is used only for its pool of low-priority blocking threads.
-fn get_background_pool() -> &'static Runtime {
-    static POOL: OnceLock<Runtime> = OnceLock::new();
-    POOL.get_or_init(|| {
-        Builder::new_current_thread()
-            .max_blocking_threads(std::thread::available_parallelism().map_or(1, usize::from))
+fn get_background_runtime(thread_count: usize) -> &'static Runtime {
+    static RUNTIME: OnceLock<Runtime> = OnceLock::new();
+    RUNTIME.get_or_init(|| {
+        Builder::new_multi_thread()
+            .worker_threads(thread_count)
             .thread_name("background")
             .on_thread_start(lower_thread_priority)
+            .enable_time()
             .build()
-            .expect("a runtime without I/O drivers needs no operating system resource")
+            .expect("a runtime without an I/O driver needs only threads")
     })
 }
 

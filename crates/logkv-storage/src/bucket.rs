@@ -1,0 +1,75 @@
+//! What logkv requires of object storage.
+
+use std::ops::Range;
+use std::time::SystemTime;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+/// The metadata of an object.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ObjectInfo {
+    /// Relative to the store's root.
+    pub name: String,
+    /// The length of the object.
+    pub size_bytes: u64,
+    /// On the bucket's clock, possibly truncated to seconds.
+    pub last_modified: SystemTime,
+}
+
+/// A failed bucket request, classified by what the caller does next.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BucketError {
+    /// The object does not exist.
+    #[error("bucket object {0} does not exist")]
+    NotFound(String),
+    /// A create got 409 or 412. The object may be absent, or be the caller's own earlier attempt.
+    #[error("creating bucket object {0} conflicts with another request")]
+    Conflict(String),
+    /// The object exists but fails its checksum or cannot be decoded.
+    #[error("bucket object {name} is corrupt: {cause}")]
+    Corrupt {
+        /// The object.
+        name: String,
+        /// The check that failed.
+        cause: String,
+    },
+    /// The configuration or the credentials are wrong; a retry will not help.
+    #[error("the bucket refused the request: {0}")]
+    Refused(String),
+    /// A timeout, throttling or a server error. A write may have been applied, or may still be.
+    #[error("bucket request failed: {0}")]
+    Transient(String),
+}
+
+impl BucketError {
+    /// Creates a [`BucketError::Corrupt`].
+    pub fn corrupt(name: &str, cause: impl ToString) -> Self {
+        Self::Corrupt { name: name.to_owned(), cause: cause.to_string() }
+    }
+}
+
+/// Strongly consistent object storage. Each call is one attempt, without retries or a timeout.
+#[async_trait]
+pub trait Bucket: Send + Sync {
+    /// Stores `payload` if `name` is absent. Of concurrent calls, at most one succeeds.
+    async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError>;
+
+    /// Reads an object, or the part of `range` that lies within it.
+    async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError>;
+
+    /// Reads an object's metadata.
+    async fn head(&self, name: &str) -> Result<ObjectInfo, BucketError>;
+
+    /// Returns the first `limit` objects under `prefix` above `start_after`, in name order. Fewer
+    /// than `limit` means that there are no more.
+    async fn list(
+        &self,
+        prefix: &str,
+        start_after: &str,
+        limit: usize,
+    ) -> Result<Vec<ObjectInfo>, BucketError>;
+
+    /// Deletes objects. An absent object counts as deleted; after an error, any subset may remain.
+    async fn delete(&self, names: &[String]) -> Result<(), BucketError>;
+}

@@ -1,0 +1,207 @@
+//! Bucket operations with timeouts, retries and hedging.
+//!
+//! Every operation is idempotent, so one loop serves them all: it starts another attempt when one
+//! fails or is slower than the hedge delay, keeps the slow ones running, and returns the first
+//! definite outcome.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use logkv_runtime::{Backoff, Environment};
+
+use crate::envelope::Stored;
+use crate::limiter::Limiter;
+use crate::{Bucket, BucketError, ObjectInfo, Priority};
+
+/// Just above the slowest normal request, so that a healthy bucket sees almost no duplicates.
+const HEDGE_DELAY: Duration = Duration::from_millis(215);
+/// The rate of one connection, which extends the hedge delay and the timeout of large transfers.
+const TRANSFER_BYTES_PER_S: f64 = 80e6;
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_CONCURRENT_ATTEMPTS: usize = 3;
+const MAX_FAILED_ATTEMPTS: usize = 8;
+const LIST_PAGE_OBJECTS: usize = 1000;
+
+/// The definite outcome of [`BucketClient::create`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CreateOutcome {
+    /// The object holds the caller's bytes.
+    Created,
+    /// The object holds these other bytes.
+    Occupied(Bytes),
+}
+
+/// A cheaply cloned handle to a process's [`Bucket`] and its request limit.
+#[derive(Clone)]
+pub struct BucketClient {
+    environment: Environment,
+    bucket: Arc<dyn Bucket>,
+    limiter: Arc<Limiter>,
+    priority: Priority,
+}
+
+impl BucketClient {
+    /// Creates a client with [`Priority::Control`].
+    pub fn new(environment: Environment, bucket: Arc<dyn Bucket>) -> Self {
+        let limiter = Arc::new(Limiter::new(environment.get_instant()));
+        Self { environment, bucket, limiter, priority: Priority::Control }
+    }
+
+    /// Returns a handle whose requests have `priority`, under the same limit.
+    pub fn with_priority(&self, priority: Priority) -> Self {
+        Self { priority, ..self.clone() }
+    }
+
+    /// Returns the environment.
+    pub fn get_environment(&self) -> &Environment {
+        &self.environment
+    }
+
+    /// Returns the bucket, for callers that must know when a single attempt started.
+    pub fn get_bucket(&self) -> &Arc<dyn Bucket> {
+        &self.bucket
+    }
+
+    /// Sets this process's share of the bucket's request rate.
+    pub fn set_request_budget(&self, requests_per_s: f64) {
+        self.limiter.set_budget(requests_per_s);
+    }
+
+    /// Creates `name` unless it exists. A conflict is resolved by reading the object back, since it
+    /// may be an earlier attempt. After an error the object may exist, or may still appear.
+    pub async fn create(&self, name: &str, payload: Bytes) -> Result<CreateOutcome, BucketError> {
+        self.run_attempts("put", payload.len() as u64, || async {
+            match self.bucket.create(name, payload.clone()).await {
+                Err(BucketError::Conflict(_)) => {}
+                outcome => return outcome.map(|()| CreateOutcome::Created),
+            }
+            match self.bucket.get(name, None).await {
+                Ok(stored) if stored == payload => Ok(CreateOutcome::Created),
+                Ok(stored) => Ok(CreateOutcome::Occupied(stored)),
+                Err(BucketError::NotFound(_)) => Err(BucketError::Conflict(name.into())),
+                Err(error) => Err(error),
+            }
+        })
+        .await
+    }
+
+    /// Like [`Self::create`], but repeats until the outcome is definite.
+    pub async fn create_until_resolved(&self, name: &str, payload: Bytes) -> CreateOutcome {
+        loop {
+            match self.create(name, payload.clone()).await {
+                Ok(outcome) => return outcome,
+                Err(error) => tracing::warn!(name, %error, "retrying an upload"),
+            }
+            self.environment.sleep(Duration::from_millis(500)).await;
+        }
+    }
+
+    /// Reads a whole object of about `size_hint_bytes`.
+    pub async fn get(&self, name: &str, size_hint_bytes: u64) -> Result<Bytes, BucketError> {
+        self.run_attempts("get", size_hint_bytes, || self.bucket.get(name, None)).await
+    }
+
+    /// Reads the part of `range` that lies within the object.
+    pub async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, BucketError> {
+        let size_bytes = range.end - range.start;
+        self.run_attempts("get", size_bytes, || self.bucket.get(name, Some(range.clone()))).await
+    }
+
+    /// Reads and decodes a small object.
+    pub async fn get_stored<T: Stored>(&self, name: &str) -> Result<T, BucketError> {
+        T::decode(name, &self.get(name, 0).await?)
+    }
+
+    /// See [`Bucket::head`].
+    pub async fn head(&self, name: &str) -> Result<ObjectInfo, BucketError> {
+        self.run_attempts("head", 0, || self.bucket.head(name)).await
+    }
+
+    /// Returns the first object under `prefix` above `start_after`.
+    pub async fn find_first(
+        &self,
+        prefix: &str,
+        start_after: &str,
+    ) -> Result<Option<ObjectInfo>, BucketError> {
+        Ok(self.run_attempts("list", 0, || self.bucket.list(prefix, start_after, 1)).await?.pop())
+    }
+
+    /// Lists the objects under `prefix` above `start_after`, up to the first for which
+    /// `is_included` is false. The result is not a snapshot.
+    pub async fn list_while(
+        &self,
+        prefix: &str,
+        start_after: &str,
+        mut is_included: impl FnMut(&ObjectInfo) -> bool,
+    ) -> Result<Vec<ObjectInfo>, BucketError> {
+        let mut objects = Vec::<ObjectInfo>::new();
+        loop {
+            let start_after = objects.last().map_or(start_after, |object| &object.name);
+            let list_page = || self.bucket.list(prefix, start_after, LIST_PAGE_OBJECTS);
+            let page = self.run_attempts("list", 0, list_page).await?;
+            let previous_count = objects.len();
+            objects.extend(page.into_iter().take_while(&mut is_included));
+            if objects.len() - previous_count < LIST_PAGE_OBJECTS {
+                return Ok(objects);
+            }
+        }
+    }
+
+    /// See [`Bucket::delete`].
+    pub async fn delete(&self, names: &[String]) -> Result<(), BucketError> {
+        let batches = names.chunks(LIST_PAGE_OBJECTS);
+        let deletions =
+            batches.map(|batch| self.run_attempts("delete", 0, || self.bucket.delete(batch)));
+        futures::future::try_join_all(deletions).await.map(drop)
+    }
+
+    async fn run_attempts<T, F: Future<Output = Result<T, BucketError>>>(
+        &self,
+        method: &'static str,
+        size_bytes: u64,
+        start_attempt: impl Fn() -> F,
+    ) -> Result<T, BucketError> {
+        let environment = &self.environment;
+        let _permit = self.limiter.acquire(environment, self.priority).await;
+        let transfer_time = Duration::from_secs_f64(size_bytes as f64 / TRANSFER_BYTES_PER_S);
+        // Only commits justify the duplicates that a tight delay causes on a busy machine.
+        let slack_factor = if self.priority == Priority::Control { 1 } else { 3 };
+        let hedge_delay = (HEDGE_DELAY + transfer_time) * slack_factor;
+        let mut backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(2));
+        let mut attempts = FuturesUnordered::new();
+        let mut next_start = environment.get_instant();
+        let mut failure_count = 0;
+        loop {
+            let now = environment.get_instant();
+            let has_capacity = attempts.len() < MAX_CONCURRENT_ATTEMPTS;
+            if has_capacity && now >= next_start {
+                metrics::counter!("logkv_bucket_requests_total", "method" => method).increment(1);
+                attempts.push(
+                    environment.timeout(ATTEMPT_TIMEOUT + transfer_time * 10, start_attempt()),
+                );
+                next_start = now + hedge_delay;
+                continue;
+            }
+            let outcome = tokio::select! {
+                biased;
+                Some(outcome) = attempts.next() => outcome,
+                () = environment.sleep_until(next_start), if has_capacity => continue,
+            };
+            let outcome =
+                outcome.unwrap_or_else(|error| Err(BucketError::Transient(error.to_string())));
+            let is_failure =
+                matches!(outcome, Err(BucketError::Transient(_) | BucketError::Conflict(_)));
+            self.limiter.record_outcome(environment.get_instant(), is_failure);
+            failure_count += 1;
+            if !is_failure || failure_count == MAX_FAILED_ATTEMPTS {
+                return outcome;
+            }
+            metrics::counter!("logkv_bucket_failures_total", "method" => method).increment(1);
+            next_start = environment.get_instant() + backoff.take_delay(environment);
+        }
+    }
+}

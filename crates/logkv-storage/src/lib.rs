@@ -1,0 +1,17 @@
+//! Access to the bucket: single attempts ([`Bucket`]), retries, hedging and request limits
+//! ([`BucketClient`]), and a local disk cache of immutable objects ([`ObjectCache`]).
+
+mod bucket;
+mod cache;
+mod client;
+pub mod envelope;
+mod limiter;
+mod memory;
+mod s3;
+
+pub use bucket::{Bucket, BucketError, ObjectInfo};
+pub use cache::{CacheConfig, CacheStatistics, CachedObject, ObjectCache};
+pub use client::{BucketClient, CreateOutcome};
+pub use limiter::Priority;
+pub use memory::MemoryBucket;
+pub use s3::S3Bucket;

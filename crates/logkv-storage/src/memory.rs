@@ -1,0 +1,82 @@
+//! A bucket in memory, for tests and the simulator.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::{Bound, Range};
+use std::time::SystemTime;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use logkv_runtime::Environment;
+use parking_lot::Mutex;
+
+use crate::{Bucket, BucketError, ObjectInfo};
+
+/// A [`Bucket`] that answers at once and never fails.
+pub struct MemoryBucket {
+    environment: Environment,
+    objects: Mutex<BTreeMap<String, (Bytes, SystemTime)>>,
+}
+
+impl MemoryBucket {
+    /// Creates an empty bucket whose clock is the wall clock of `environment`.
+    pub fn new(environment: Environment) -> Self {
+        Self { environment, objects: Mutex::default() }
+    }
+
+    fn find_object(&self, name: &str) -> Result<(Bytes, SystemTime), BucketError> {
+        self.objects.lock().get(name).cloned().ok_or_else(|| BucketError::NotFound(name.into()))
+    }
+}
+
+fn describe_object(name: &str, (bytes, last_modified): &(Bytes, SystemTime)) -> ObjectInfo {
+    ObjectInfo { name: name.into(), size_bytes: bytes.len() as u64, last_modified: *last_modified }
+}
+
+#[async_trait]
+impl Bucket for MemoryBucket {
+    async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError> {
+        let mut objects = self.objects.lock();
+        let Entry::Vacant(entry) = objects.entry(name.into()) else {
+            return Err(BucketError::Conflict(name.into()));
+        };
+        entry.insert((payload, self.environment.get_wall_time()));
+        Ok(())
+    }
+
+    async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        let (bytes, _) = self.find_object(name)?;
+        let Range { start, end } = range.unwrap_or(0..u64::MAX);
+        let clamp = |offset: u64| offset.min(bytes.len() as u64) as usize;
+        Ok(bytes.slice(clamp(start)..clamp(end)))
+    }
+
+    async fn head(&self, name: &str) -> Result<ObjectInfo, BucketError> {
+        Ok(describe_object(name, &self.find_object(name)?))
+    }
+
+    async fn list(
+        &self,
+        prefix: &str,
+        start_after: &str,
+        limit: usize,
+    ) -> Result<Vec<ObjectInfo>, BucketError> {
+        let start = if start_after < prefix {
+            Bound::Included(prefix)
+        } else {
+            Bound::Excluded(start_after)
+        };
+        let objects = self.objects.lock();
+        let matches = objects.range::<str, _>((start, Bound::Unbounded));
+        let matches = matches.take_while(|(name, _)| name.starts_with(prefix)).take(limit);
+        Ok(matches.map(|(name, object)| describe_object(name, object)).collect())
+    }
+
+    async fn delete(&self, names: &[String]) -> Result<(), BucketError> {
+        let mut objects = self.objects.lock();
+        for name in names {
+            objects.remove(name);
+        }
+        Ok(())
+    }
+}
