@@ -4,8 +4,9 @@ use std::path::PathBuf;
 
 use prost::Message;
 
-/// Messages whose JSON form is their fields, unchanged.
-const JSON_MESSAGES: [&str; 7] = [
+/// Messages that are also serialized field by field, as JSON or between nodes.
+const SERDE_MESSAGES: [&str; 8] = [
+    "Error",
     "Status",
     "NodeStatus",
     "ShardStatus",
@@ -21,7 +22,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let output_directory = PathBuf::from(std::env::var("OUT_DIR")?);
     std::fs::write(output_directory.join("descriptors.bin"), descriptors.encode_to_vec())?;
     let mut builder = tonic_prost_build::configure().bytes(".");
-    for message in JSON_MESSAGES {
+    for message in SERDE_MESSAGES {
         builder = builder.type_attribute(
             format!(".logkv.v1.{message}"),
             "#[derive(serde::Serialize, serde::Deserialize)] #[serde(default)]",

@@ -1,5 +1,17 @@
 //! The ordered write log: its format, the sequencer that appends to it, and the feed that carries it
 //! to compute nodes.
+//!
+//! - [`format`] defines the objects in the bucket.
+//! - [`state`] is what replaying segment headers produces, on a sequencer, a standby or a reader.
+//! - [`reader`] replays the log from the bucket.
+//! - [`sequencer`] claims an epoch and appends.
+//! - [`feed`] is a compute node's connection to the sequencer.
 
+pub mod feed;
+pub mod format;
+pub mod reader;
 pub mod record;
+pub mod sequencer;
 pub mod shard;
+pub mod state;
+mod wire;

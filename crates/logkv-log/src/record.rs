@@ -84,14 +84,15 @@ pub fn encode_transaction(
 }
 
 /// Sets the txid and the commit time of the transaction at the start of `record`, which has been
-/// parsed. A checksum that was wrong stays wrong.
-pub fn stamp_transaction(record: &mut [u8], txid: Txid, commit_time: Timestamp) {
+/// parsed, and returns its new checksum. A checksum that was wrong stays wrong.
+pub fn stamp_transaction(record: &mut [u8], txid: Txid, commit_time: Timestamp) -> u64 {
     let body_checksum = (&record[CHECKSUM]).get_u64_le() ^ xxh3_64(&record[STAMP]);
     let mut stamp = &mut record[STAMP];
     stamp.put_u64_le(txid.0);
     stamp.put_u64_le(commit_time.0);
     let checksum = body_checksum ^ xxh3_64(&record[STAMP]);
     record[CHECKSUM].copy_from_slice(&checksum.to_le_bytes());
+    checksum
 }
 
 fn compute_checksum(record: &[u8]) -> u64 {
@@ -239,6 +240,11 @@ pub fn iterate_transactions(
         slice = &slice[transaction.map_or(slice.len(), |view| view.bytes.len())..];
         Some(transaction)
     })
+}
+
+/// Verifies every transaction of a slice.
+pub fn verify_slice(slice: &[u8]) -> Result<(), RecordError> {
+    iterate_transactions(slice).try_for_each(|transaction| transaction?.verify())
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use logkv_protocol::{HashRange, Timestamp, Txid};
+use logkv_protocol::{HashRange, TenantHash, Txid};
 use serde::{Deserialize, Serialize};
 
 /// Identifies a shard. A split ends one ID and creates two, so an ID's range never changes.
@@ -37,10 +37,11 @@ pub struct ShardState {
     pub watermark: Txid,
     /// Figures from the last commit.
     pub summary: IndexSummary,
+    /// The process that holds `generation`.
+    pub indexer: Option<NodeId>,
     /// In txid order: the newest snapshot at or below the retention floor, and all later ones.
-    pub snapshots: Vec<SnapshotReference>,
-    /// The commit time of the shard's first transaction above its newest snapshot, if it has one.
-    pub snapshot_backlog_time: Option<Timestamp>,
+    /// Never empty: a shard starts with the empty snapshot at txid 0.
+    pub snapshots: Vec<SnapshotCoverage>,
 }
 
 /// The figures of an index that drive backpressure, splits and status.
@@ -52,7 +53,23 @@ pub struct IndexSummary {
     pub live_size_bytes: u64,
     /// The size of every layer that the manifest references.
     pub stored_size_bytes: u64,
+    /// The first hash of the upper half of the current state, unless one tenant holds most of it.
+    pub median_hash: Option<TenantHash>,
 }
+
+/// A snapshot, and how much of the log it replaces.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotCoverage {
+    /// `None` for the empty snapshot at txid 0.
+    pub snapshot: Option<SnapshotReference>,
+    /// The shard's state is unchanged from the snapshot up to this txid, inclusive. It is
+    /// [`Txid::MAX`] until the shard's next transaction, so an idle shard holds no segment back.
+    pub covered_txid: Txid,
+}
+
+/// Identifies one start of a compute node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u64);
 
 /// A verified copy, under `snapshots/`, of a shard's state at one txid.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

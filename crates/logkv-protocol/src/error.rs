@@ -13,7 +13,7 @@ use crate::{ErrorCode, RequestId, Txid, v1};
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// A boxed [`v1::Error`], whose fields it dereferences to.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Error(Box<v1::Error>);
 
 impl ErrorCode {

@@ -1,0 +1,283 @@
+//! A compute node's connection to whichever sequencer is active.
+//!
+//! One control connection finds the sequencer and carries barriers, calls and the cluster view. The
+//! connections for writes and for each shard follow it. Everything is repeated on the successor after
+//! a handoff, so callers see only a delay.
+
+mod barriers;
+mod control;
+mod subscription;
+mod writes;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use arc_swap::{ArcSwap, Guard};
+use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
+use logkv_protocol::v1::Status;
+use logkv_protocol::{Error, Result, Timestamp, Txid};
+use logkv_runtime::{Environment, Task};
+use logkv_storage::BucketClient;
+use parking_lot::Mutex;
+use tokio::sync::{oneshot, watch};
+
+use self::barriers::Barriers;
+use self::writes::WriteLane;
+pub use self::writes::{WriteBatch, WriteSink};
+use crate::format::{Epoch, RequestIdentity, StoreDescriptor};
+use crate::shard::{ManifestCommit, NodeId, ShardId, ShardSink};
+use crate::state::{ControlState, SettingsChange};
+use crate::wire::{Call, Credentials, Head, NodeMessage, Reply, Sender};
+pub use crate::wire::{
+    ClusterView, Commit, NodeReport, ReadSet, ShardReport, ShardRoute, WriteOutcome,
+};
+
+/// One TCP connection between machines may carry less than a node writes.
+const WRITE_CONNECTION_COUNT: usize = 2;
+
+/// The active sequencer.
+#[derive(Clone, Debug, PartialEq)]
+struct Link {
+    epoch: Epoch,
+    address: String,
+}
+
+#[derive(Default)]
+struct ControlChannel {
+    /// Present while connected.
+    sender: Option<Sender<NodeMessage>>,
+    /// The unanswered calls, which a new connection repeats.
+    calls: BTreeMap<u64, (Call, oneshot::Sender<Result<Reply>>)>,
+    last_call_id: u64,
+    report: NodeReport,
+    barriers: Barriers,
+}
+
+struct Shared {
+    environment: Environment,
+    bucket: BucketClient,
+    credentials: Credentials,
+    node_id: NodeId,
+    url: String,
+    channel: Mutex<ControlChannel>,
+    link: watch::Sender<Option<Link>>,
+    view: ArcSwap<ClusterView>,
+    view_changes: watch::Sender<()>,
+    /// The ID and the txid of the last answered barrier.
+    barrier_replies: watch::Sender<(u64, Txid)>,
+    committed_txid: AtomicU64,
+    floor_txid: AtomicU64,
+    write_lanes: [WriteLane; WRITE_CONNECTION_COUNT],
+    next_lane: AtomicUsize,
+}
+
+impl Shared {
+    fn record_head(&self, head: Head) {
+        for (known, txid) in
+            [(&self.committed_txid, head.committed_txid), (&self.floor_txid, head.floor_txid)]
+        {
+            // Every read loads these, so they are written only when they change.
+            if known.load(Ordering::Acquire) < txid.0 {
+                known.fetch_max(txid.0, Ordering::AcqRel);
+            }
+        }
+    }
+
+    /// Calls `serve` with each active sequencer in turn, and cancels it when that is no longer current.
+    async fn follow_link<F: Future<Output = std::io::Result<()>>>(
+        &self,
+        mut serve: impl FnMut(Link) -> F,
+    ) {
+        let mut links = self.link.subscribe();
+        loop {
+            let link = links.wait_for(Option::is_some).await.ok().and_then(|link| link.clone());
+            let Some(link) = link else { return };
+            tokio::select! {
+                biased;
+                _ = links.changed() => {}
+                outcome = serve(link) => match outcome {
+                    Ok(()) => return,
+                    Err(error) => {
+                        tracing::debug!(%error, "reconnecting to the sequencer");
+                        drop(self.environment.timeout(Duration::from_millis(100), links.changed()).await);
+                    }
+                },
+            }
+        }
+    }
+}
+
+/// A node's handle to the log. Dropping it closes its connections.
+pub struct LogClient {
+    shared: Arc<Shared>,
+    _tasks: Vec<Task>,
+}
+
+impl LogClient {
+    /// Starts looking for the sequencer. `url` is where clients reach this node.
+    pub fn start(bucket: BucketClient, store: &StoreDescriptor, url: String) -> Self {
+        let environment = bucket.get_environment().clone();
+        let shared = Arc::new(Shared {
+            environment: environment.clone(),
+            bucket,
+            credentials: Credentials::new(store),
+            node_id: NodeId(environment.get_random_u64()),
+            url,
+            channel: Mutex::default(),
+            link: watch::Sender::new(None),
+            view: ArcSwap::default(),
+            view_changes: watch::Sender::default(),
+            barrier_replies: watch::Sender::default(),
+            committed_txid: 0.into(),
+            floor_txid: 0.into(),
+            write_lanes: Default::default(),
+            next_lane: 0.into(),
+        });
+        let lanes = (0..WRITE_CONNECTION_COUNT)
+            .map(|index| environment.spawn_task(writes::run_lane(shared.clone(), index)));
+        let control = environment.spawn_task(control::run_control_connection(shared.clone()));
+        Self { _tasks: lanes.chain([control]).collect(), shared }
+    }
+
+    /// Returns this process's ID in the view.
+    pub fn get_node_id(&self) -> NodeId {
+        self.shared.node_id
+    }
+
+    /// Returns whether a sequencer is connected.
+    pub fn is_connected(&self) -> bool {
+        self.shared.link.borrow().is_some()
+    }
+
+    /// Returns the newest view, which is empty until a sequencer has been reached.
+    pub fn get_view(&self) -> Guard<Arc<ClusterView>> {
+        self.shared.view.load()
+    }
+
+    /// Returns a receiver that is notified of each new view.
+    pub fn watch_view(&self) -> watch::Receiver<()> {
+        self.shared.view_changes.subscribe()
+    }
+
+    /// Returns a txid that is committed. Only a barrier shows that it is the latest.
+    pub fn get_committed_txid(&self) -> Txid {
+        Txid(self.shared.committed_txid.load(Ordering::Acquire))
+    }
+
+    /// Returns the retention floor, which is at least as new as every shard state that was delivered.
+    pub fn get_floor_txid(&self) -> Txid {
+        Txid(self.shared.floor_txid.load(Ordering::Acquire))
+    }
+
+    /// Returns the committed txid at some instant after this call. The caller applies the timeout.
+    pub fn request_barrier(&self) -> impl Future<Output = Txid> + Send + use<> {
+        let id = self.shared.request_barrier();
+        let mut replies = self.shared.barrier_replies.subscribe();
+        async move {
+            match replies.wait_for(|(answered_id, _)| *answered_id >= id).await.map(|reply| reply.1)
+            {
+                Ok(txid) => txid,
+                Err(_) => std::future::pending().await,
+            }
+        }
+    }
+
+    /// Sends writes. Each is completed once, within the availability timeout.
+    pub fn submit_writes(&self, batch: WriteBatch, sink: Arc<dyn WriteSink>) {
+        let index = self.shared.next_lane.fetch_add(1, Ordering::Relaxed) % WRITE_CONNECTION_COUNT;
+        self.shared.write_lanes[index].submit_batch(
+            batch,
+            sink,
+            self.shared.environment.get_instant(),
+        );
+    }
+
+    /// Feeds a shard to `sink`, until the task is dropped or the shard is split.
+    pub fn subscribe_shard(&self, shard_id: ShardId, sink: Arc<dyn ShardSink>) -> Task {
+        self.shared.environment.spawn_task(subscription::run_subscription(
+            self.shared.clone(),
+            shard_id,
+            sink,
+        ))
+    }
+
+    /// Tells the sequencer what this node holds.
+    pub fn report_status(&self, report: NodeReport) {
+        let mut channel = self.shared.channel.lock();
+        channel.sender.iter().for_each(|sender| sender.send(&NodeMessage::Report(report.clone())));
+        channel.report = report;
+    }
+
+    /// Commits a manifest. After `unavailable` the outcome is unknown, and the call may be repeated.
+    pub async fn commit_manifest(&self, commit: ManifestCommit) -> Result<()> {
+        self.call_sequencer(Call::CommitManifest(commit), |_| Some(())).await
+    }
+
+    /// Commits a change of the settings.
+    pub async fn change_settings(&self, change: SettingsChange) -> Result<()> {
+        self.call_sequencer(Call::ChangeSettings(change), |_| Some(())).await
+    }
+
+    /// Returns the commit of an earlier attempt of a write, if there is one.
+    pub async fn find_request(&self, request: RequestIdentity) -> Result<Option<Commit>> {
+        let unpack = |reply| if let Reply::Request(commit) = reply { Some(commit) } else { None };
+        self.call_sequencer(Call::FindRequest(request), unpack).await
+    }
+
+    /// Returns the highest txid that is, or will ever be, committed at or before `time`.
+    pub async fn resolve_time(&self, time: Timestamp) -> Result<Txid> {
+        let unpack = |reply| if let Reply::Txid(txid) = reply { Some(txid) } else { None };
+        let txid = self.call_sequencer(Call::ResolveTime(time), unpack).await?;
+        self.shared.record_head(Head { committed_txid: txid, floor_txid: Txid::ZERO });
+        Ok(txid)
+    }
+
+    /// Returns the control state at one committed position.
+    pub async fn get_control_state(&self) -> Result<ControlState> {
+        let unpack =
+            |reply| if let Reply::ControlState(state) = reply { Some(state) } else { None };
+        self.call_sequencer(Call::GetControlState, unpack).await
+    }
+
+    /// Returns the sequencer's description of the cluster.
+    pub async fn get_status(&self) -> Result<Status> {
+        let unpack = |reply| if let Reply::Status(status) = reply { Some(*status) } else { None };
+        self.call_sequencer(Call::GetStatus, unpack).await
+    }
+
+    /// Makes the active sequencer hand over, and returns when its successor is active.
+    pub async fn request_handoff(&self) -> Result<()> {
+        let epoch = Epoch(self.get_status().await?.epoch);
+        self.call_sequencer(Call::Handoff(epoch), |_| Some(())).await
+    }
+
+    async fn call_sequencer<T>(
+        &self,
+        call: Call,
+        unpack: impl FnOnce(Reply) -> Option<T>,
+    ) -> Result<T> {
+        let (reply_sender, reply) = oneshot::channel();
+        {
+            let mut channel = self.shared.channel.lock();
+            channel.last_call_id += 1;
+            let id = channel.last_call_id;
+            channel
+                .sender
+                .iter()
+                .for_each(|sender| sender.send(&NodeMessage::Call(id, call.clone())));
+            channel.calls.insert(id, (call, reply_sender));
+        }
+        match self.shared.environment.timeout(AVAILABILITY_TIMEOUT, reply).await {
+            Ok(Ok(reply)) => unpack(reply?)
+                .ok_or_else(|| Error::unavailable("the sequencer sent a reply of another kind")),
+            _ => Err(create_timeout_error()),
+        }
+    }
+}
+
+/// Returns the error for an operation that found no sequencer in time.
+pub fn create_timeout_error() -> Error {
+    Error::unavailable(format!("no sequencer answered within {AVAILABILITY_TIMEOUT:?}"))
+}

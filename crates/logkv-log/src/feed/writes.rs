@@ -1,0 +1,253 @@
+//! The connections that carry writes to the sequencer.
+//!
+//! A write stays pending until the sequencer replies, and is sent again on each new connection. Once a
+//! connection has ended with it unanswered, only a commit is a definite outcome.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
+use logkv_protocol::v1::Mutation;
+use logkv_protocol::{Error, RequestId, Tenant};
+use logkv_runtime::Instant;
+use parking_lot::Mutex;
+
+use super::{Link, Shared, create_timeout_error};
+use crate::record;
+use crate::wire::{
+    Purpose, ReadSet, Sender, WriteHeader, WriteOutcome, WriteReply, open_connection,
+};
+
+const MAX_PENDING_BYTES: usize = 384 << 20;
+const EXPIRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Receives the outcomes of writes. It must not block.
+pub trait WriteSink: Send + Sync {
+    /// Completes writes, each with the tag that it was added with.
+    fn complete_writes(&self, outcomes: &mut dyn Iterator<Item = (u64, WriteOutcome)>);
+}
+
+struct PendingWrite {
+    tag: u64,
+    request_id: RequestId,
+    content_hash: u64,
+    read_set: Option<Box<ReadSet>>,
+    bytes: Range<usize>,
+}
+
+/// Writes that are encoded into one buffer and sent in one message.
+#[derive(Default)]
+pub struct WriteBatch {
+    buffer: Vec<u8>,
+    writes: Vec<Option<PendingWrite>>,
+}
+
+impl WriteBatch {
+    /// Creates a batch with room for `size_bytes` of transactions.
+    pub fn with_capacity(size_bytes: usize) -> Self {
+        Self { buffer: Vec::with_capacity(size_bytes), writes: Vec::new() }
+    }
+
+    /// Returns whether the batch has no write.
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty()
+    }
+
+    /// Adds a validated transaction. `content_hash` is equal for all attempts of one write.
+    pub fn add_write(
+        &mut self,
+        tag: u64,
+        tenant: Tenant<'_>,
+        (request_id, content_hash): (RequestId, u64),
+        writer: &str,
+        mutations: &[Mutation],
+        read_set: Option<ReadSet>,
+    ) {
+        let start = self.buffer.len();
+        record::encode_transaction(&mut self.buffer, tenant, request_id, writer, mutations);
+        let (read_set, bytes) = (read_set.map(Box::new), start..self.buffer.len());
+        self.writes.push(Some(PendingWrite { tag, request_id, content_hash, read_set, bytes }));
+    }
+}
+
+struct PendingBatch {
+    buffer: Bytes,
+    /// A write is taken out when it is answered.
+    writes: Vec<Option<PendingWrite>>,
+    unanswered_count: usize,
+    sink: Arc<dyn WriteSink>,
+    deadline: Instant,
+    send_count: u32,
+}
+
+impl PendingBatch {
+    fn send(&mut self, first_id: u64, sender: &Sender<Vec<WriteHeader>>) {
+        let unanswered = || {
+            self.writes.iter().zip(first_id..).filter_map(|(write, id)| Some((write.as_ref()?, id)))
+        };
+        let headers = unanswered().map(|(write, id)| WriteHeader {
+            id,
+            content_hash: write.content_hash,
+            read_set: write.read_set.clone(),
+        });
+        let payload = if self.unanswered_count == self.writes.len() {
+            self.buffer.clone()
+        } else {
+            unanswered()
+                .map(|(write, _)| &self.buffer[write.bytes.clone()])
+                .collect::<Vec<_>>()
+                .concat()
+                .into()
+        };
+        sender.send_with_payload(&headers.collect(), payload);
+        self.send_count += 1;
+    }
+
+    fn fail(self, error: &Error) {
+        let may_be_applied = self.send_count > 0;
+        self.sink.complete_writes(&mut self.writes.into_iter().flatten().map(|write| {
+            let error = if may_be_applied {
+                Error::outcome_unknown(&error.message, write.request_id)
+            } else {
+                error.clone()
+            };
+            (write.tag, WriteOutcome::Failed(error))
+        }));
+    }
+}
+
+#[derive(Default)]
+struct LaneState {
+    sender: Option<Sender<Vec<WriteHeader>>>,
+    /// By the ID of their first write. A batch's writes have consecutive IDs.
+    batches: BTreeMap<u64, PendingBatch>,
+    next_id: u64,
+    size_bytes: usize,
+}
+
+impl LaneState {
+    fn remove_batch(&mut self, first_id: u64) -> Option<PendingBatch> {
+        self.batches.remove(&first_id).inspect(|batch| self.size_bytes -= batch.buffer.len())
+    }
+}
+
+/// One connection's pending writes.
+#[derive(Default)]
+pub(super) struct WriteLane(Mutex<LaneState>);
+
+impl WriteLane {
+    pub fn submit_batch(
+        &self,
+        WriteBatch { buffer, writes }: WriteBatch,
+        sink: Arc<dyn WriteSink>,
+        now: Instant,
+    ) {
+        let (unanswered_count, deadline) = (writes.len(), now + AVAILABILITY_TIMEOUT);
+        let mut batch = PendingBatch {
+            buffer: buffer.into(),
+            writes,
+            unanswered_count,
+            sink,
+            deadline,
+            send_count: 0,
+        };
+        let mut state = self.0.lock();
+        if state.size_bytes > MAX_PENDING_BYTES {
+            drop(state);
+            let message =
+                format!("over {MAX_PENDING_BYTES} bytes of writes wait for the sequencer");
+            return batch.fail(&Error::throttled(message, Duration::from_secs(1)));
+        }
+        let first_id = state.next_id;
+        state.next_id += unanswered_count as u64;
+        state.size_bytes += batch.buffer.len();
+        state.sender.iter().for_each(|sender| batch.send(first_id, sender));
+        state.batches.insert(first_id, batch);
+    }
+
+    fn handle_replies(&self, replies: Vec<WriteReply>) {
+        let mut replies = replies.into_iter().peekable();
+        let mut outcomes = Vec::new();
+        while let Some(&(id, _)) = replies.peek() {
+            let mut state = self.0.lock();
+            let found = state.batches.range_mut(..=id).next_back();
+            let Some((&first_id, batch)) =
+                found.filter(|(first_id, batch)| id < **first_id + batch.writes.len() as u64)
+            else {
+                replies.next();
+                continue;
+            };
+            let ids = first_id..first_id + batch.writes.len() as u64;
+            while let Some((id, outcome)) = replies.next_if(|(id, _)| ids.contains(id)) {
+                let Some(write) = batch.writes[(id - first_id) as usize].take() else { continue };
+                batch.unanswered_count -= 1;
+                outcomes.push((
+                    write.tag,
+                    match outcome {
+                        WriteOutcome::Failed(error) if batch.send_count > 1 => {
+                            WriteOutcome::Failed(Error::outcome_unknown(error, write.request_id))
+                        }
+                        WriteOutcome::Conflict if batch.send_count > 1 => WriteOutcome::Failed(
+                            Error::outcome_unknown("the sequencer changed", write.request_id),
+                        ),
+                        outcome => outcome,
+                    },
+                ));
+            }
+            let sink = batch.sink.clone();
+            if batch.unanswered_count == 0 {
+                state.remove_batch(first_id);
+            }
+            drop(state);
+            sink.complete_writes(&mut outcomes.drain(..));
+        }
+    }
+
+    fn take_expired_batch(&self, now: Instant) -> Option<PendingBatch> {
+        let mut state = self.0.lock();
+        let (&first_id, _) =
+            state.batches.first_key_value().filter(|(_, batch)| batch.deadline <= now)?;
+        state.remove_batch(first_id)
+    }
+}
+
+/// Clears a lane's sender when its connection ends, so that later writes count as not sent.
+struct Connected<'a>(&'a WriteLane);
+
+impl Drop for Connected<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().sender = None;
+    }
+}
+
+pub(super) async fn run_lane(shared: Arc<Shared>, index: usize) {
+    let lane = &shared.write_lanes[index];
+    let expire_batches = async {
+        loop {
+            shared.environment.sleep(EXPIRY_INTERVAL).await;
+            while let Some(batch) = lane.take_expired_batch(shared.environment.get_instant()) {
+                batch.fail(&create_timeout_error());
+            }
+        }
+    };
+    futures::join!(shared.follow_link(|link| serve_lane(&shared, lane, link)), expire_batches);
+}
+
+async fn serve_lane(shared: &Shared, lane: &WriteLane, link: Link) -> io::Result<()> {
+    let purpose = Purpose::Writes(link.epoch);
+    let (sender, mut receiver) =
+        open_connection(&shared.environment, &shared.credentials, &link.address, purpose).await?;
+    let _connected = Connected(lane);
+    {
+        let mut state = lane.0.lock();
+        state.batches.iter_mut().for_each(|(first_id, batch)| batch.send(*first_id, &sender));
+        state.sender = Some(sender);
+    }
+    loop {
+        lane.handle_replies(receiver.receive().await?.0);
+    }
+}

@@ -1,0 +1,23 @@
+//! The log's objects in the bucket. `docs/storage-format.md` describes them.
+
+mod claim;
+mod position;
+mod segment;
+mod store;
+
+pub use claim::EpochClaim;
+pub use position::{Epoch, Position};
+pub use segment::{
+    DirectoryEntry, PendingTransaction, RequestIdentity, SEAL, Segment, SegmentHeader, SegmentLink,
+};
+pub use store::StoreDescriptor;
+
+/// The prefix of segments and seals.
+pub const LOG_PREFIX: &str = "log/";
+/// The prefix of checkpoints, whose names sort newest first.
+pub const CHECKPOINT_PREFIX: &str = "checkpoints/state/";
+/// The prefix of the archived parts of the time index.
+pub const TIME_INDEX_PREFIX: &str = "checkpoints/times/";
+/// The prefix of the checkpoints that were current when segments were deleted. Unlike those under
+/// [`CHECKPOINT_PREFIX`], they cannot be derived from the log that remains.
+pub const BOUNDARY_PREFIX: &str = "snapshots/log/";

@@ -1,0 +1,276 @@
+//! Segments: a header in an envelope, then the transactions in (tenant, txid) order.
+//!
+//! The header has a fixed-size entry per transaction, in the same order. Everything that a sequencer
+//! must recover (request IDs, tail sizes, control records) is therefore in the headers, and a range
+//! of tenant hashes is one range of bytes.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes};
+use logkv_protocol::{HashRange, RequestId, TenantHash, Timestamp, Txid};
+use logkv_storage::BucketError;
+use logkv_storage::envelope::{Preamble, Stored};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::Position;
+use crate::record::{self, TransactionView};
+use crate::state::ControlRecord;
+
+/// The object that ends an epoch. It is shorter than any segment, so a listing tells them apart.
+pub const SEAL: &[u8] = b"LKSEAL1";
+
+const ENTRY_BYTES: usize = 52;
+
+/// What deduplication knows of a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestIdentity {
+    /// The hash of the tenant and the request ID.
+    pub key: u64,
+    /// The hash of the conditions and mutations.
+    pub content_hash: u64,
+    /// The creation time in the request ID.
+    pub creation_time: Timestamp,
+}
+
+impl RequestIdentity {
+    /// Identifies a write.
+    pub fn new(tenant_hash: TenantHash, request_id: RequestId, content_hash: u64) -> Self {
+        let key = xxh3_64_with_seed(&request_id.0, tenant_hash.0);
+        Self { key, content_hash, creation_time: request_id.get_creation_time() }
+    }
+}
+
+/// The header's entry for one transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DirectoryEntry {
+    /// The tenant.
+    pub tenant_hash: TenantHash,
+    /// The checksum in the transaction.
+    pub checksum: u64,
+    /// The write.
+    pub request: RequestIdentity,
+    /// The txid, less the segment's first.
+    pub txid_offset: u32,
+    /// Where the transaction ends, from the end of the header.
+    pub end_offset: u32,
+    /// The number of puts and deletes.
+    pub change_count: u32,
+}
+
+impl DirectoryEntry {
+    fn encode(&self, buffer: &mut Vec<u8>) {
+        let RequestIdentity { key, content_hash, creation_time } = self.request;
+        for field in [self.tenant_hash.0, self.checksum, key, content_hash, creation_time.0] {
+            buffer.put_u64_le(field);
+        }
+        for field in [self.txid_offset, self.end_offset, self.change_count] {
+            buffer.put_u32_le(field);
+        }
+    }
+
+    fn decode(bytes: &[u8; ENTRY_BYTES]) -> Self {
+        let mut bytes = &bytes[..];
+        Self {
+            tenant_hash: TenantHash(bytes.get_u64_le()),
+            checksum: bytes.get_u64_le(),
+            request: RequestIdentity {
+                key: bytes.get_u64_le(),
+                content_hash: bytes.get_u64_le(),
+                creation_time: Timestamp(bytes.get_u64_le()),
+            },
+            txid_offset: bytes.get_u32_le(),
+            end_offset: bytes.get_u32_le(),
+            change_count: bytes.get_u32_le(),
+        }
+    }
+}
+
+/// The end of a prefix of the log, which the next segment continues. The default is the empty log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentLink {
+    /// The slot after the last segment. Between epochs, this is where the lowest seal is.
+    pub end: Position,
+    /// The highest txid, inclusive.
+    pub last_txid: Txid,
+    /// The commit time of the last segment.
+    pub commit_time: Timestamp,
+    /// The checksum of the last segment's header.
+    pub checksum: u64,
+}
+
+/// The header of a segment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SegmentHeader {
+    /// The store.
+    pub store_id: u128,
+    /// The segment's own slot.
+    pub position: Position,
+    /// The log before this segment. In slot 0, it records where the previous epoch ended.
+    pub previous: SegmentLink,
+    /// Invariant: above `previous.commit_time`.
+    pub commit_time: Timestamp,
+    /// They take effect after the segment's transactions, and have no txid.
+    pub control_records: Vec<ControlRecord>,
+    /// Encoded [`DirectoryEntry`] values.
+    directory: Bytes,
+    #[serde(skip)]
+    checksum: u64,
+    #[serde(skip)]
+    size_bytes: usize,
+}
+
+impl Stored for SegmentHeader {
+    const MAGIC: [u8; 4] = *b"LKSG";
+}
+
+impl SegmentHeader {
+    /// Starts a header without transactions.
+    pub fn new(store_id: u128, position: Position, previous: SegmentLink, time: Timestamp) -> Self {
+        let (control_records, directory, checksum, size_bytes) = Default::default();
+        let commit_time = time;
+        Self {
+            store_id,
+            position,
+            previous,
+            commit_time,
+            control_records,
+            directory,
+            checksum,
+            size_bytes,
+        }
+    }
+
+    /// Decodes the header at the start of `bytes`, which came from the object `name`.
+    pub fn parse(name: &str, bytes: &[u8]) -> Result<Self, BucketError> {
+        let Preamble { size_bytes, checksum } = Preamble::parse::<Self>(name, bytes)?;
+        Ok(Self { checksum, size_bytes, ..Self::decode(name, bytes)? })
+    }
+
+    /// Returns the log's end after this segment.
+    pub fn get_link(&self) -> SegmentLink {
+        let last_txid = Txid(self.previous.last_txid.0 + self.get_entries().len() as u64);
+        let (commit_time, checksum) = (self.commit_time, self.checksum);
+        SegmentLink { end: self.position.get_next(), last_txid, commit_time, checksum }
+    }
+
+    /// Returns the txid of the transaction that `entry` describes.
+    pub fn get_txid(&self, entry: &DirectoryEntry) -> Txid {
+        Txid(self.previous.last_txid.0 + 1 + u64::from(entry.txid_offset))
+    }
+
+    /// Returns the entries of the tenants in `range`.
+    pub fn iterate_entries(&self, range: HashRange) -> impl Iterator<Item = DirectoryEntry> {
+        self.get_entries()[self.find_entries(range)].iter().map(DirectoryEntry::decode)
+    }
+
+    /// Returns the bytes of the object that hold the tenants in `range`.
+    pub fn find_slice(&self, range: HashRange) -> Range<usize> {
+        let get_offset = |index: usize| {
+            let previous = index.checked_sub(1).map(|index| &self.get_entries()[index]);
+            self.size_bytes
+                + previous.map_or(0, |entry| DirectoryEntry::decode(entry).end_offset as usize)
+        };
+        let entries = self.find_entries(range);
+        get_offset(entries.start)..get_offset(entries.end)
+    }
+
+    fn find_entries(&self, range: HashRange) -> Range<usize> {
+        let get_hash = |entry: &[u8; ENTRY_BYTES]| TenantHash((&entry[..]).get_u64_le());
+        let entries = self.get_entries();
+        entries.partition_point(|entry| get_hash(entry) < range.first)
+            ..entries.partition_point(|entry| get_hash(entry) <= range.last)
+    }
+
+    fn get_entries(&self) -> &[[u8; ENTRY_BYTES]] {
+        self.directory.as_chunks().0
+    }
+}
+
+/// A transaction that has a txid and waits for the next segment.
+#[derive(Clone, Debug)]
+pub struct PendingTransaction {
+    /// One well-formed transaction.
+    pub record: Bytes,
+    /// The hash in `record`.
+    pub tenant_hash: TenantHash,
+    /// The write.
+    pub request: RequestIdentity,
+}
+
+/// A whole segment.
+#[derive(Clone, Debug)]
+pub struct Segment {
+    /// The decoded header.
+    pub header: Arc<SegmentHeader>,
+    /// The object.
+    pub bytes: Bytes,
+}
+
+impl Segment {
+    /// Builds the segment that gives `transactions` consecutive txids after `header.previous`.
+    pub fn build(mut header: SegmentHeader, transactions: &[PendingTransaction]) -> Self {
+        let parse = |index: u32| {
+            TransactionView::parse(&transactions[index as usize].record)
+                .expect("a pending transaction must be well-formed")
+        };
+        let mut order: Vec<_> =
+            transactions.iter().map(|pending| pending.tenant_hash).zip(0..).collect();
+        // Names are compared only for equal hashes, which almost always belong to one tenant.
+        order.sort_by(|a, b| {
+            a.0.cmp(&b.0).then_with(|| parse(a.1).get_tenant().cmp(&parse(b.1).get_tenant()))
+        });
+        header.directory = vec![0; order.len() * ENTRY_BYTES].into();
+        let size_bytes = header.encode().len();
+        let body_size_bytes: usize = transactions.iter().map(|pending| pending.record.len()).sum();
+        let mut bytes = Vec::with_capacity(size_bytes + body_size_bytes);
+        bytes.resize(size_bytes, 0);
+        let mut directory = Vec::with_capacity(header.directory.len());
+        for (tenant_hash, txid_offset) in order {
+            let (start, view) = (bytes.len(), parse(txid_offset));
+            bytes.extend_from_slice(view.as_bytes());
+            let mut entry = DirectoryEntry {
+                tenant_hash,
+                checksum: 0,
+                request: transactions[txid_offset as usize].request,
+                txid_offset,
+                end_offset: (bytes.len() - size_bytes) as u32,
+                change_count: view.get_change_count() as u32,
+            };
+            let txid = header.get_txid(&entry);
+            entry.checksum =
+                record::stamp_transaction(&mut bytes[start..], txid, header.commit_time);
+            entry.encode(&mut directory);
+        }
+        header.directory = directory.into();
+        bytes[..size_bytes].copy_from_slice(&header.encode());
+        header.checksum = xxh3_64(&bytes[logkv_storage::envelope::PREAMBLE_BYTES..size_bytes]);
+        header.size_bytes = size_bytes;
+        Self { header: Arc::new(header), bytes: bytes.into() }
+    }
+
+    /// Checks that `bytes` are the segment that `header` describes.
+    pub fn verify(header: Arc<SegmentHeader>, bytes: Bytes) -> Result<Self, BucketError> {
+        let name = header.position.get_object_name();
+        let body = bytes.get(header.find_slice(HashRange::ALL));
+        let body = body.ok_or_else(|| BucketError::corrupt(&name, "it is truncated"))?;
+        record::verify_slice(body).map_err(|error| BucketError::corrupt(&name, error))?;
+        let checksums =
+            record::iterate_transactions(body).flatten().map(TransactionView::get_checksum);
+        if !checksums.eq(header.iterate_entries(HashRange::ALL).map(|entry| entry.checksum)) {
+            return Err(BucketError::corrupt(&name, "its transactions do not match its header"));
+        }
+        Ok(Self { header, bytes })
+    }
+
+    /// Returns the encoded header, in an allocation of its own.
+    pub fn copy_header_bytes(&self) -> Bytes {
+        Bytes::copy_from_slice(&self.bytes[..self.header.size_bytes])
+    }
+
+    /// Returns the transactions of the tenants in `range`, without copying them.
+    pub fn get_slice(&self, range: HashRange) -> Bytes {
+        self.bytes.slice(self.header.find_slice(range))
+    }
+}

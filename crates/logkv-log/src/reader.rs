@@ -1,0 +1,234 @@
+//! Reads the committed log from the bucket alone.
+//!
+//! A segment in the contiguous prefix of its epoch is below that epoch's lowest seal, whenever the
+//! seal is written. So the durable end of the log can be found without a sequencer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use logkv_protocol::HashRange;
+use logkv_storage::envelope::{Preamble, Stored};
+use logkv_storage::{BucketClient, BucketError};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use crate::format::{
+    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, Epoch, Position, SEAL, Segment, SegmentHeader,
+};
+use crate::state::{Checkpoint, LogState};
+
+/// Holds the header of a full segment of 1 KiB values.
+const HEADER_READ_BYTES: u64 = 64 << 10;
+const CONCURRENT_HEADER_READS: usize = 192;
+
+/// Reads one store's segments and checkpoints.
+#[derive(Clone)]
+pub struct LogReader {
+    bucket: BucketClient,
+    store_id: u128,
+}
+
+impl LogReader {
+    /// Creates a reader that refuses segments of any store but `store_id`.
+    pub fn new(bucket: BucketClient, store_id: u128) -> Self {
+        Self { bucket, store_id }
+    }
+
+    /// Reads the header of the segment at `position`.
+    pub async fn read_header(&self, position: Position) -> Result<Arc<SegmentHeader>, BucketError> {
+        let name = position.get_object_name();
+        let mut bytes = self.bucket.get_range(&name, 0..HEADER_READ_BYTES).await?;
+        let size_bytes = Preamble::parse::<SegmentHeader>(&name, &bytes)?.size_bytes;
+        if size_bytes > bytes.len() {
+            bytes = self.bucket.get_range(&name, 0..size_bytes as u64).await?;
+        }
+        let header = SegmentHeader::parse(&name, &bytes)?;
+        if (header.store_id, header.position) != (self.store_id, position) {
+            let cause = format!("it is {:?} of store {:x}", header.position, header.store_id);
+            return Err(BucketError::corrupt(&name, cause));
+        }
+        Ok(Arc::new(header))
+    }
+
+    /// Reads and verifies the segment that `header` describes.
+    pub async fn read_segment(&self, header: &Arc<SegmentHeader>) -> Result<Segment, BucketError> {
+        let size_bytes = header.find_slice(HashRange::ALL).end as u64;
+        let bytes = self.bucket.get(&header.position.get_object_name(), size_bytes).await?;
+        Segment::verify(header.clone(), bytes)
+    }
+
+    /// Returns the headers from `start` to `end`, exclusive, where `end` is known to be in the log.
+    pub async fn read_headers(
+        &self,
+        start: Position,
+        mut end: Position,
+    ) -> Result<impl Stream<Item = Result<Arc<SegmentHeader>, BucketError>> + use<>, BucketError>
+    {
+        let mut epochs = Vec::new();
+        while end.epoch > start.epoch {
+            epochs.push((end.epoch, 0..end.slot));
+            end = self.read_header(end.epoch.get_position(0)).await?.previous.end;
+        }
+        epochs.push((start.epoch, start.slot..end.slot));
+        let positions = epochs.into_iter().rev();
+        Ok(self.read_in_order(
+            positions
+                .flat_map(|(epoch, slots)| slots.map(move |slot| epoch.get_position(slot)))
+                .collect(),
+        ))
+    }
+
+    fn read_in_order(
+        &self,
+        positions: Vec<Position>,
+    ) -> impl Stream<Item = Result<Arc<SegmentHeader>, BucketError>> + use<> {
+        let reader = self.clone();
+        let read = move |position| {
+            let reader = reader.clone();
+            async move { reader.read_header(position).await }
+        };
+        stream::iter(positions).map(read).buffered(CONCURRENT_HEADER_READS)
+    }
+
+    /// Applies the segments from the head of `state` to `end`, exclusive.
+    pub async fn advance_state(
+        &self,
+        state: &mut LogState,
+        end: Position,
+    ) -> Result<(), BucketError> {
+        if end > state.committed.head.end {
+            let mut headers = self.read_headers(state.committed.head.end, end).await?;
+            while let Some(header) = headers.try_next().await? {
+                state.apply_segment(&header)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `known_state` if it is at least as new as the newest checkpoint, and otherwise the
+    /// state at that checkpoint. No segment above the result was deleted before this call.
+    pub async fn load_state(
+        &self,
+        known_state: Option<LogState>,
+        includes_requests: bool,
+    ) -> Result<LogState, BucketError> {
+        for prefix in [CHECKPOINT_PREFIX, BOUNDARY_PREFIX] {
+            let Some(newest) = self.bucket.find_first(prefix, "").await? else { continue };
+            let is_current = |state: &LogState| {
+                state.committed.head.end.get_descending_name(prefix) <= newest.name
+            };
+            if let Some(state) = known_state.filter(is_current) {
+                return Ok(state);
+            }
+            let bytes = self.bucket.get(&newest.name, newest.size_bytes).await?;
+            return self
+                .restore_state(Checkpoint::decode(&newest.name, &bytes)?, includes_requests)
+                .await;
+        }
+        Ok(known_state.unwrap_or_default())
+    }
+
+    async fn restore_state(
+        &self,
+        checkpoint: Checkpoint,
+        includes_requests: bool,
+    ) -> Result<LogState, BucketError> {
+        let positions = checkpoint.list_required_segments(includes_requests);
+        let mut headers = self.read_in_order(positions.into_iter().collect());
+        let mut state = LogState::from_checkpoint(checkpoint);
+        while let Some(header) = headers.try_next().await? {
+            state.restore_segment(&header);
+        }
+        Ok(state)
+    }
+
+    /// Returns the end of the contiguous durable log, given that it reaches `start` and that no epoch
+    /// above `newest_epoch` has a segment.
+    pub async fn find_durable_end(
+        &self,
+        start: Position,
+        newest_epoch: Epoch,
+    ) -> Result<Position, BucketError> {
+        for epoch in (start.epoch.0 + 1..=newest_epoch.0).rev().map(Epoch) {
+            let end = self.find_epoch_end(epoch.get_position(0)).await?;
+            if end.slot > 0 {
+                return Ok(end);
+            }
+        }
+        self.find_epoch_end(start).await
+    }
+
+    /// Returns the first slot from `end` on that is missing or sealed.
+    async fn find_epoch_end(&self, mut end: Position) -> Result<Position, BucketError> {
+        let previous = end.slot.checked_sub(1).map(|slot| end.epoch.get_position(slot));
+        let start_after = previous.map(Position::get_object_name).unwrap_or_default();
+        let prefix = end.epoch.get_log_prefix();
+        let listing = self.bucket.list_while(&prefix, &start_after, |object| {
+            let is_segment =
+                object.name == end.get_object_name() && object.size_bytes != SEAL.len() as u64;
+            end.slot += u64::from(is_segment);
+            is_segment
+        });
+        listing.await?;
+        Ok(end)
+    }
+}
+
+/// A read-through cache of the tail's segments, in which concurrent misses share one GET.
+pub struct SegmentCache {
+    reader: LogReader,
+    capacity_bytes: usize,
+    contents: Mutex<CacheContents>,
+}
+
+#[derive(Default)]
+struct CacheContents {
+    /// Each segment with its length.
+    segments: BTreeMap<Position, (Arc<OnceCell<Segment>>, usize)>,
+    size_bytes: usize,
+}
+
+impl SegmentCache {
+    /// Creates a cache that evicts the oldest segments beyond `capacity_bytes`.
+    pub fn new(reader: LogReader, capacity_bytes: usize) -> Self {
+        Self { reader, capacity_bytes, contents: Mutex::default() }
+    }
+
+    /// Adds a segment that this process built.
+    pub fn insert_segment(&self, segment: Segment) {
+        drop(self.get_cell(&segment.header).set(segment));
+    }
+
+    /// Returns a segment, from the bucket if necessary.
+    pub async fn get_segment(&self, header: &Arc<SegmentHeader>) -> Result<Segment, BucketError> {
+        self.get_cell(header).get_or_try_init(|| self.reader.read_segment(header)).await.cloned()
+    }
+
+    /// Evicts the segments below `position`.
+    pub fn trim(&self, position: Position) {
+        self.contents.lock().evict_while(|oldest, _| oldest < position);
+    }
+
+    fn get_cell(&self, header: &SegmentHeader) -> Arc<OnceCell<Segment>> {
+        let mut contents = self.contents.lock();
+        if let Some((cell, _)) = contents.segments.get(&header.position) {
+            return cell.clone();
+        }
+        contents.evict_while(|_, size_bytes| size_bytes > self.capacity_bytes);
+        let (cell, size_bytes) = (Arc::new(OnceCell::new()), header.find_slice(HashRange::ALL).end);
+        contents.segments.insert(header.position, (cell.clone(), size_bytes));
+        contents.size_bytes += size_bytes;
+        cell
+    }
+}
+
+impl CacheContents {
+    fn evict_while(&mut self, should_evict: impl Fn(Position, usize) -> bool) {
+        while let Some(oldest) = self.segments.first_entry()
+            && should_evict(*oldest.key(), self.size_bytes)
+        {
+            self.size_bytes -= oldest.remove().1;
+        }
+    }
+}

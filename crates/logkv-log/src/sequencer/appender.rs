@@ -1,0 +1,365 @@
+//! The state machine that orders writes, cuts segments and commits them. It does no I/O.
+//!
+//! ```text
+//! submit_write ──▶ open batch ──cut_segment──▶ in flight ──mark_durable──▶ commit_segments
+//!   txid assigned                 uploaded by the driver     in any order    in slot order
+//! ```
+//!
+//! `R` identifies whoever waits for a write. Replies accumulate until the driver takes them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
+use logkv_protocol::{Error, ErrorCode, Timestamp, Txid};
+use logkv_runtime::Instant;
+
+use super::SequencerConfig;
+use super::admission::{Admission, ShardLoad, Verdict};
+use super::conflicts::ConflictWindow;
+use crate::format::{
+    Epoch, PendingTransaction, Position, RequestIdentity, Segment, SegmentHeader, SegmentLink,
+};
+use crate::record::TransactionView;
+use crate::state::{ControlRecord, ControlState, LogState, TailSize};
+use crate::wire::{Commit, ReadSet, WriteOutcome};
+
+const MAX_SEGMENTS_IN_FLIGHT: usize = 384;
+/// The open batch grows past the segment size only while the upload window is full.
+const MAX_BATCH_BYTES: u64 = 16 << 20;
+const MAX_DELAYED_BYTES: usize = 256 << 20;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// One reading of both clocks.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Now {
+    pub instant: Instant,
+    pub time: Timestamp,
+}
+
+pub(super) struct Write<R> {
+    /// One verified transaction.
+    pub record: Bytes,
+    pub content_hash: u64,
+    pub read_set: Option<Box<ReadSet>>,
+    pub waiter: R,
+}
+
+struct Upload {
+    segment: Segment,
+    cut_instant: Instant,
+    is_durable: bool,
+}
+
+pub(super) struct Appender<R> {
+    pub state: LogState,
+    /// The control state after every proposed record, which new records are validated against.
+    pub proposed_control: ControlState,
+    pub replies: Vec<(R, WriteOutcome)>,
+    config: SequencerConfig,
+    store_id: u128,
+    next_position: Position,
+    /// The end of the segments that were cut.
+    cut_head: SegmentLink,
+    /// Invariant: every later segment has a commit time above this.
+    min_commit_time: Timestamp,
+    last_cut_instant: Instant,
+    batch: Vec<PendingTransaction>,
+    batch_records: Vec<ControlRecord>,
+    batch_size: TailSize,
+    /// The sum of the tails in `state`.
+    tail_size: TailSize,
+    /// In slot order.
+    uploads: VecDeque<Upload>,
+    /// In txid order.
+    waiters: VecDeque<(Txid, R)>,
+    /// By release time and arrival.
+    delayed_writes: BTreeMap<(Instant, u64), Write<R>>,
+    delayed_write_count: u64,
+    delayed_size_bytes: usize,
+    admission: Admission,
+    conflicts: ConflictWindow,
+}
+
+impl<R> Appender<R> {
+    /// Continues the log in `state`, which ends at the predecessor's seal.
+    pub fn new(
+        config: SequencerConfig,
+        store_id: u128,
+        epoch: Epoch,
+        state: LogState,
+        min_commit_time: Timestamp,
+    ) -> Self {
+        let mut appender = Self {
+            proposed_control: state.committed.control.clone(),
+            replies: Vec::new(),
+            store_id,
+            next_position: epoch.get_position(0),
+            cut_head: state.committed.head,
+            min_commit_time: min_commit_time.max(state.committed.head.commit_time),
+            last_cut_instant: Instant::default(),
+            batch: Vec::new(),
+            batch_records: Vec::new(),
+            batch_size: TailSize::default(),
+            tail_size: state.get_tail_size(),
+            uploads: VecDeque::new(),
+            waiters: VecDeque::new(),
+            delayed_writes: BTreeMap::new(),
+            delayed_write_count: 0,
+            delayed_size_bytes: 0,
+            admission: Admission::new(config.max_tail_size),
+            conflicts: ConflictWindow::default(),
+            config,
+            state,
+        };
+        let SequencerConfig { shard_count, retention, .. } = appender.config;
+        // It is rejected, and the store keeps its settings, unless the log is empty.
+        drop(appender.propose_record(ControlRecord::CreateStore { shard_count, retention }));
+        appender
+    }
+
+    /// Returns the end of the segments that were cut.
+    pub fn get_cut_head(&self) -> SegmentLink {
+        self.cut_head
+    }
+
+    /// Returns the position that the committed log reaches with everything accepted so far.
+    pub fn get_accepted_end(&self) -> Position {
+        if self.has_batch() { self.next_position.get_next() } else { self.next_position }
+    }
+
+    /// Returns when the oldest uncommitted segment was cut.
+    pub fn get_oldest_upload_instant(&self) -> Option<Instant> {
+        self.uploads.front().map(|upload| upload.cut_instant)
+    }
+
+    /// Returns the commit time that a segment cut now would get, and promises no earlier one.
+    pub fn advance_time(&mut self, time: Timestamp) -> Timestamp {
+        self.min_commit_time = self.min_commit_time.max(time);
+        self.min_commit_time + Duration::from_micros(1)
+    }
+
+    pub fn decay_counters(&mut self) {
+        self.admission.decay_counters();
+    }
+
+    /// Returns the txid that an earlier attempt got, or an error if the ID must not be applied.
+    pub fn find_request(
+        &mut self,
+        request: &RequestIdentity,
+        now: Now,
+    ) -> Result<Option<Txid>, Error> {
+        let commit_time = self.advance_time(now.time);
+        let (horizon, creation_time) =
+            (self.state.get_request_horizon(commit_time), request.creation_time);
+        if creation_time < horizon {
+            let message = format!(
+                "request_id was created at {creation_time}; the oldest accepted is {horizon}"
+            );
+            return Err(Error::new(ErrorCode::RequestIdExpired, message));
+        }
+        match self.state.requests.find_request(request) {
+            Some((txid, content_hash)) if content_hash == request.content_hash => Ok(Some(txid)),
+            Some(_) => {
+                Err(Error::invalid_argument("request_id was already used for a different write"))
+            }
+            None if creation_time > commit_time + MAX_REQUEST_ID_LEAD => {
+                Err(Error::invalid_argument(format!(
+                    "request_id was created at {creation_time}, over {MAX_REQUEST_ID_LEAD:?} after {commit_time}"
+                )))
+            }
+            None => Ok(None),
+        }
+    }
+
+    /// Returns the acknowledgement of a recent `txid`, if it is committed.
+    pub fn find_commit(&self, txid: Txid) -> Option<Commit> {
+        self.state
+            .committed
+            .times
+            .find_by_txid(txid)
+            .map(|entry| Commit { txid, time: entry.commit_time })
+    }
+
+    /// Gives `write` a txid, delays it, or replies to it.
+    pub fn submit_write(&mut self, write: Write<R>, now: Now) {
+        self.judge_write(write, now, true);
+    }
+
+    fn judge_write(&mut self, write: Write<R>, now: Now, may_delay: bool) {
+        let view =
+            TransactionView::parse(&write.record).expect("a submitted write must be verified");
+        let tenant_hash = view.get_tenant_hash();
+        let request = RequestIdentity::new(tenant_hash, view.get_request_id(), write.content_hash);
+        match self.find_request(&request, now) {
+            Ok(None) => {}
+            Ok(Some(txid)) => return self.wait_for_commit(txid, write.waiter),
+            Err(error) => return self.replies.push((write.waiter, WriteOutcome::Failed(error))),
+        }
+        let size = TailSize {
+            record_count: view.get_change_count() as u64,
+            size_bytes: write.record.len() as u64,
+        };
+        match self.judge_load(view, size) {
+            Verdict::Delay(delay) if may_delay && self.delayed_size_bytes < MAX_DELAYED_BYTES => {
+                return self.delay_write(write, now.instant + delay);
+            }
+            Verdict::Delay(_) if !may_delay => {}
+            Verdict::Admit => {}
+            Verdict::Delay(_) | Verdict::Refuse => {
+                let message = format!(
+                    "indexing or uploads lag; the tail has {} records",
+                    self.tail_size.record_count
+                );
+                let error = Error::throttled(message, RETRY_DELAY);
+                return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
+            }
+        }
+        let last_txid = Txid(self.cut_head.last_txid.0 + self.batch.len() as u64);
+        if write
+            .read_set
+            .is_some_and(|read_set| self.conflicts.has_conflict(tenant_hash, &read_set, last_txid))
+        {
+            return self.replies.push((write.waiter, WriteOutcome::Conflict));
+        }
+        let txid = Txid(last_txid.0 + 1);
+        self.conflicts.record_write(view, txid);
+        self.state.requests.insert_request(&request, txid);
+        self.waiters.push_back((txid, write.waiter));
+        self.batch.push(PendingTransaction { record: write.record, tenant_hash, request });
+        self.batch_size.add(size);
+    }
+
+    fn judge_load(&mut self, view: TransactionView<'_>, size: TailSize) -> Verdict {
+        if self.batch_size.size_bytes > MAX_BATCH_BYTES {
+            return Verdict::Refuse;
+        }
+        let control = &self.state.committed.control;
+        let index = control.find_shard_index(view.get_tenant_hash());
+        let shard = ShardLoad {
+            tail: self.state.tails[index].get_size(),
+            segment_count: self.state.tails[index].get_segment_count(),
+            unmerged_delta_count: control.shards[index].summary.unmerged_delta_count,
+        };
+        let mut total = self.tail_size;
+        total.add(self.batch_size);
+        self.admission.judge_write(view.get_tenant_hash(), size, &shard, total)
+    }
+
+    fn delay_write(&mut self, mut write: Write<R>, release_instant: Instant) {
+        // A copy, so that the write does not keep its whole frame in memory.
+        write.record = Bytes::copy_from_slice(&write.record);
+        self.delayed_write_count += 1;
+        self.delayed_size_bytes += write.record.len();
+        self.delayed_writes.insert((release_instant, self.delayed_write_count), write);
+    }
+
+    /// Judges one delayed write whose time has come. Returns whether there was one.
+    pub fn release_delayed_write(&mut self, now: Now) -> bool {
+        let entry = self.delayed_writes.first_entry().filter(|entry| entry.key().0 <= now.instant);
+        let Some(write) = entry.map(|entry| entry.remove()) else { return false };
+        self.delayed_size_bytes -= write.record.len();
+        self.judge_write(write, now, false);
+        true
+    }
+
+    fn wait_for_commit(&mut self, txid: Txid, waiter: R) {
+        match self.find_commit(txid) {
+            Some(commit) => self.replies.push((waiter, WriteOutcome::Committed(commit))),
+            None => self
+                .waiters
+                .insert(self.waiters.partition_point(|(other, _)| *other <= txid), (txid, waiter)),
+        }
+    }
+
+    /// Adds a control record to the open batch, or says why it is invalid.
+    pub fn propose_record(&mut self, record: ControlRecord) -> Result<(), String> {
+        if let ControlRecord::CommitManifest(commit) = &record
+            && let Some(proposed) = self.proposed_control.find_shard(commit.shard_id)
+            && let Some((_, tail)) = self.state.find_shard(commit.shard_id)
+            && (commit.watermark > self.state.committed.head.last_txid
+                || commit.flushed_checksum
+                    != tail.sum_checksums(proposed.watermark, commit.watermark))
+        {
+            return Err(format!(
+                "the flush up to txid {} does not match the log",
+                commit.watermark
+            ));
+        }
+        self.proposed_control.apply_record(&record, self.min_commit_time, Txid::MAX)?;
+        self.batch_records.push(record);
+        Ok(())
+    }
+
+    /// An epoch's first segment is written even if it is empty: it records the predecessor's end.
+    fn has_batch(&self) -> bool {
+        !self.batch.is_empty() || !self.batch_records.is_empty() || self.next_position.slot == 0
+    }
+
+    fn get_cut_instant(&self) -> Option<Instant> {
+        let is_full = self.batch_size.size_bytes >= self.config.segment_size_bytes as u64;
+        let interval = if is_full { Duration::ZERO } else { self.config.segment_interval };
+        (self.has_batch() && self.uploads.len() < MAX_SEGMENTS_IN_FLIGHT)
+            .then(|| self.last_cut_instant + interval)
+    }
+
+    /// Returns when a segment is due or a delayed write is released.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let release_instant =
+            self.delayed_writes.first_key_value().map(|((instant, _), _)| *instant);
+        self.get_cut_instant().into_iter().chain(release_instant).min()
+    }
+
+    /// Returns the next segment to upload, if one is due.
+    pub fn cut_segment(&mut self, now: Now) -> Option<Segment> {
+        self.get_cut_instant().filter(|instant| *instant <= now.instant)?;
+        self.min_commit_time = self.advance_time(now.time);
+        let mut header = SegmentHeader::new(
+            self.store_id,
+            self.next_position,
+            self.cut_head,
+            self.min_commit_time,
+        );
+        header.control_records = std::mem::take(&mut self.batch_records);
+        let segment = Segment::build(header, &self.batch);
+        self.batch.clear();
+        self.tail_size.add(std::mem::take(&mut self.batch_size));
+        self.cut_head = segment.header.get_link();
+        (self.next_position, self.last_cut_instant) = (self.cut_head.end, now.instant);
+        self.state.append_segment(&segment.header);
+        self.uploads.push_back(Upload {
+            segment: segment.clone(),
+            cut_instant: now.instant,
+            is_durable: false,
+        });
+        Some(segment)
+    }
+
+    /// Records that the bucket holds this process's segment at `position`.
+    pub fn mark_durable(&mut self, position: Position) {
+        let index = self.uploads.len() - (self.next_position.slot - position.slot) as usize;
+        self.uploads[index].is_durable = true;
+    }
+
+    /// Commits the contiguous durable prefix, and returns its segments.
+    pub fn commit_segments(&mut self) -> Vec<Segment> {
+        let mut segments = Vec::new();
+        while let Some(Upload { segment, .. }) =
+            self.uploads.pop_front_if(|upload| upload.is_durable)
+        {
+            self.state
+                .commit_segment(&segment.header)
+                .expect("a proposed record must be valid at its commit");
+            let SegmentLink { last_txid, commit_time: time, .. } = self.state.committed.head;
+            while let Some((txid, waiter)) =
+                self.waiters.pop_front_if(|(txid, _)| *txid <= last_txid)
+            {
+                self.replies.push((waiter, WriteOutcome::Committed(Commit { txid, time })));
+            }
+            segments.push(segment);
+        }
+        self.tail_size = self.state.get_tail_size();
+        segments
+    }
+}

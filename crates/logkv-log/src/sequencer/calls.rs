@@ -1,0 +1,171 @@
+//! The sequencer's answers to the calls of nodes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_protocol::v1::{NodeStatus, ShardStatus, Status};
+use logkv_protocol::{Error, Result, Timestamp, Txid};
+
+use super::active::ActiveSequencer;
+use crate::format::RequestIdentity;
+use crate::shard::{ManifestCommit, NodeId};
+use crate::state::{ControlRecord, TimeChunk, TimeEntry};
+use crate::wire::{Call, Reply};
+
+/// A time this far ahead of the commit clock is waited for, since it may be the caller's present.
+const MAX_CLOCK_LEAD: Duration = Duration::from_millis(250);
+const LAGGING_TAIL_AGE: Duration = Duration::from_secs(30);
+
+pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Result<Reply> {
+    match call {
+        Call::CommitManifest(commit) => commit_manifest(&active, commit).await?,
+        Call::ChangeSettings(change) => {
+            active
+                .propose_record(ControlRecord::ChangeSettings(change))
+                .map_err(Error::invalid_argument)?;
+            active.wait_until_accepted_is_committed().await;
+        }
+        Call::FindRequest(request) => return find_request(&active, &request).await,
+        Call::ResolveTime(time) => return resolve_time(&active, time).await.map(Reply::Txid),
+        Call::GetControlState => {
+            return Ok(Reply::ControlState(active.appender.lock().state.committed.control.clone()));
+        }
+        Call::GetStatus => return Ok(Reply::Status(Box::new(get_status(&active)))),
+        Call::Handoff(epoch) if epoch == active.term.epoch => {
+            if active.cluster.lock().view.sequencer_addresses.len() < 2 {
+                return Err(Error::invalid_argument("no standby sequencer is connected"));
+            }
+            active.term.handoff.cancel();
+            // The caller repeats the call to the successor, which answers it.
+            std::future::pending().await
+        }
+        Call::Handoff(_) => {}
+    }
+    Ok(Reply::Done)
+}
+
+async fn commit_manifest(active: &Arc<ActiveSequencer>, commit: ManifestCommit) -> Result<()> {
+    let (shard_id, name) = (commit.shard_id, Some(commit.manifest_name.clone()));
+    let outcome = active.propose_record(ControlRecord::CommitManifest(commit));
+    let proposed_name = active
+        .appender
+        .lock()
+        .proposed_control
+        .find_shard(shard_id)
+        .map(|shard| shard.manifest_name.clone());
+    // An indexer repeats a commit whose reply it did not get.
+    if proposed_name != Some(name) {
+        outcome.map_err(Error::invalid_argument)?;
+    }
+    active.wait_until_accepted_is_committed().await;
+    Ok(())
+}
+
+async fn find_request(active: &ActiveSequencer, request: &RequestIdentity) -> Result<Reply> {
+    let now = active.get_now();
+    let Some(txid) = active.appender.lock().find_request(request, now)? else {
+        return Ok(Reply::Request(None));
+    };
+    drop(active.head.subscribe().wait_for(|head| head.head.committed_txid >= txid).await);
+    Ok(Reply::Request(active.appender.lock().find_commit(txid)))
+}
+
+async fn resolve_time(active: &ActiveSequencer, time: Timestamp) -> Result<Txid> {
+    let now = active.get_now().time;
+    let (committed_time, promised_time) = {
+        let mut appender = active.appender.lock();
+        (appender.state.committed.head.commit_time, appender.advance_time(now))
+    };
+    if time > promised_time + MAX_CLOCK_LEAD {
+        return Err(Error::invalid_argument(format!(
+            "time {time} is in the future; it is now {now}"
+        )));
+    }
+    if time > committed_time {
+        // Close the time to later commits, here and on a successor, and wait for the earlier ones.
+        active.process.environment.sleep(time - promised_time).await;
+        active.appender.lock().advance_time(time);
+        let lease = *active.term.lease.borrow();
+        if !lease.is_valid(active.process.environment.get_instant(), active.process.config.lease) {
+            active.term.confirm_leadership().await;
+        }
+        active.wait_until_accepted_is_committed().await;
+    }
+    let floor_txid = || active.head.borrow().head.floor_txid;
+    match find_time_entry(active, time).await {
+        Ok(Some(entry)) if entry.last_txid >= floor_txid() => Ok(entry.last_txid),
+        Ok(None) if floor_txid() == Txid::ZERO => Ok(Txid::ZERO),
+        Ok(_) => Err(Error::history_expired(format_args!("time {time}"), floor_txid())),
+        Err(error) => Err(Error::unavailable(error.to_string())),
+    }
+}
+
+/// Returns the last committed segment at or before `time`, or `None` if it has expired.
+pub(super) async fn find_time_entry(
+    active: &ActiveSequencer,
+    time: Timestamp,
+) -> Result<Option<TimeEntry>, logkv_storage::BucketError> {
+    {
+        let appender = active.appender.lock();
+        let entry = appender.state.committed.times.find_by_time(time);
+        if entry.is_some() || time < appender.state.committed.control.get_floor().commit_time {
+            return Ok(entry);
+        }
+    }
+    let bucket = active.process.bucket.with_priority(logkv_storage::Priority::Foreground);
+    Ok(TimeChunk::read(&bucket, time).await?.find_by_time(time))
+}
+
+fn get_status(active: &ActiveSequencer) -> Status {
+    let appender = active.appender.lock();
+    let (cluster, state) = (active.cluster.lock(), &appender.state);
+    let get_url = |node: &NodeId| cluster.view.nodes.get(node).cloned();
+    let mut status = Status {
+        committed_txid: state.committed.head.last_txid.0,
+        retention_floor_txid: state.committed.control.get_floor().last_txid.0,
+        epoch: active.term.epoch.0,
+        sequencer_address: active.process.config.address.clone(),
+        tail_record_count: state.get_tail_size().record_count,
+        tail_size_bytes: state.get_tail_size().size_bytes,
+        retention_ms: state.committed.control.settings.retention.as_millis() as u64,
+        store_id: format!("{:032x}", active.process.store_id),
+        standby_addresses: cluster.view.sequencer_addresses[1..].to_vec(),
+        ..Status::default()
+    };
+    if status.standby_addresses.is_empty() {
+        status.problems.push("no standby sequencer is connected".into());
+    }
+    for ((shard, tail), route) in state.iterate_shards().zip(&cluster.view.shards) {
+        let indexer_url = shard.indexer.as_ref().and_then(get_url);
+        let tail_age = tail.get_oldest_time().map(|time| active.get_now().time - time);
+        if indexer_url.is_none() {
+            status.problems.push(format!("shard {} has no indexer", shard.id));
+        } else if let Some(age) = tail_age.filter(|age| *age > LAGGING_TAIL_AGE) {
+            status.problems.push(format!(
+                "shard {} has not been indexed for {} s",
+                shard.id,
+                age.as_secs()
+            ));
+        }
+        status.unmerged_delta_count += shard.summary.unmerged_delta_count;
+        status.shards.push(ShardStatus {
+            shard_id: shard.id.0,
+            first_hash: format!("{:016x}", shard.range.first.0),
+            watermark_txid: shard.watermark.0,
+            tail_record_count: tail.get_size().record_count,
+            tail_size_bytes: tail.get_size().size_bytes,
+            unmerged_delta_count: shard.summary.unmerged_delta_count,
+            live_size_bytes: shard.summary.live_size_bytes,
+            stored_size_bytes: shard.summary.stored_size_bytes,
+            indexer_url: indexer_url.unwrap_or_default(),
+            replica_urls: route.serving.iter().filter_map(get_url).collect(),
+        });
+    }
+    status.nodes.extend(cluster.reports.iter().map(|(node, report)| NodeStatus {
+        url: get_url(node).unwrap_or_default(),
+        shard_count: report.shards.len() as u64,
+        requests_per_s: report.shards.values().map(|shard| shard.requests_per_s).sum(),
+        watch_count: report.watch_count,
+    }));
+    status
+}

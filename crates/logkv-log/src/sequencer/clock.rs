@@ -1,0 +1,37 @@
+//! The clock that commit times and the retention floor come from.
+//!
+//! The host's wall clock may jump, and a jump forward would expire history. So it is trusted only
+//! within a margin of the bucket's clock, which is read from the modification time of a new object and
+//! extrapolated on the monotonic clock.
+
+use std::time::Duration;
+
+use logkv_protocol::Timestamp;
+use logkv_runtime::Instant;
+
+/// The bucket truncates times to seconds, and stamps an object before its PUT returns.
+const BUCKET_CLOCK_MARGIN: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct CommitClock {
+    /// The bucket's clock had reached this time at `anchor_instant`.
+    anchor_time: Timestamp,
+    anchor_instant: Instant,
+}
+
+impl CommitClock {
+    pub fn new(anchor_time: Timestamp, anchor_instant: Instant) -> Self {
+        Self { anchor_time, anchor_instant }
+    }
+
+    /// Returns the bucket's time, erring on the early side.
+    pub fn get_bucket_time(&self, now: Instant) -> Timestamp {
+        self.anchor_time + (now - self.anchor_instant)
+    }
+
+    /// Returns `wall_time`, limited to the margin around the bucket's time.
+    pub fn get_time(&self, now: Instant, wall_time: Timestamp) -> Timestamp {
+        let bucket_time = self.get_bucket_time(now);
+        wall_time.clamp(bucket_time - BUCKET_CLOCK_MARGIN, bucket_time + BUCKET_CLOCK_MARGIN)
+    }
+}

@@ -1,0 +1,56 @@
+//! The settings of a sequencer process.
+
+use std::time::Duration;
+
+use logkv_protocol::limits::DEFAULT_RETENTION;
+
+use crate::state::TailSize;
+
+/// The settings of a sequencer. The defaults suit S3; the simulator shrinks the sizes.
+#[derive(Clone, Debug)]
+pub struct SequencerConfig {
+    /// Where other processes reach this one.
+    pub address: String,
+    /// The retention of a new store. An existing store keeps its own.
+    pub retention: Duration,
+    /// The shards of a new store.
+    pub shard_count: u64,
+    /// The nodes that hold each shard, unless it is hot or nodes would be idle.
+    pub replica_count: usize,
+    /// A shard whose current state is larger is split.
+    pub split_size_bytes: u64,
+    /// A segment is cut at this size.
+    pub segment_size_bytes: usize,
+    /// The shortest time between two cuts of segments that are not full.
+    pub segment_interval: Duration,
+    /// The bound on the sum of all tails, uncommitted writes included.
+    pub max_tail_size: TailSize,
+    /// The memory for the tail's segments, which nodes catch up from.
+    pub cache_size_bytes: usize,
+    /// How long a probe that finds no successor allows latest reads.
+    pub lease: Duration,
+    /// How long the active sequencer may be silent before a standby takes over.
+    pub takeover_timeout: Duration,
+    /// The entries in an archived chunk of the time index.
+    pub time_chunk_entry_count: usize,
+}
+
+impl SequencerConfig {
+    /// Returns the defaults.
+    pub fn new(address: String) -> Self {
+        Self {
+            address,
+            retention: DEFAULT_RETENTION,
+            shard_count: 16,
+            replica_count: 2,
+            split_size_bytes: 8 << 30,
+            segment_size_bytes: 1 << 20,
+            segment_interval: Duration::from_millis(7),
+            max_tail_size: TailSize { record_count: 1_200_000, size_bytes: 2 << 30 },
+            cache_size_bytes: 2 << 30,
+            lease: Duration::from_millis(550),
+            takeover_timeout: Duration::from_millis(400),
+            time_chunk_entry_count: 8192,
+        }
+    }
+}

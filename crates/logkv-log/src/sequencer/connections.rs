@@ -1,0 +1,293 @@
+//! The sequencer's side of each kind of connection.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use logkv_protocol::Txid;
+use logkv_runtime::{Connection, Listener};
+use tokio::sync::broadcast::error::RecvError;
+
+use super::Process;
+use super::active::ActiveSequencer;
+use super::appender::Write;
+use super::calls::answer_call;
+use super::lease::EchoTracker;
+use super::term::Term;
+use crate::format::Epoch;
+use crate::record::iterate_transactions;
+use crate::shard::{NodeId, ShardId, ShardState};
+use crate::wire::{
+    LeaseProof, NodeMessage, Purpose, Receiver, Sender, SequencerMessage, ShardMessage,
+    WriteHeader, WriteReply, accept_connection,
+};
+
+const STANDBY_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
+/// A node that is silent for this long loses its shards.
+const NODE_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long a standby holds a node's connection in case it becomes active.
+const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(3);
+const CONCURRENT_SEGMENT_READS: usize = 32;
+const MAX_QUEUED_SLICE_BYTES: usize = 4 << 20;
+
+pub(super) async fn accept_connections(process: Arc<Process>, mut listener: Box<dyn Listener>) {
+    loop {
+        match listener.accept().await {
+            Ok(connection) => {
+                let served = serve_connection(process.clone(), connection);
+                process.environment.spawn(async move {
+                    if let Err(error) = served.await {
+                        tracing::debug!(%error, "connection ended");
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                process.environment.sleep(Duration::from_millis(50)).await;
+            }
+        }
+    }
+}
+
+async fn serve_connection(process: Arc<Process>, connection: Connection) -> io::Result<()> {
+    let (purpose, sender, receiver) =
+        accept_connection(&process.environment, &process.credentials, connection).await?;
+    let term = match purpose {
+        Purpose::Control { .. } => wait_for_term(&process, None, ACTIVATION_TIMEOUT).await,
+        // A rival can read this process's claim before this process learns that it won.
+        Purpose::Standby { epoch, .. } => {
+            wait_for_term(&process, Some(epoch), Duration::from_millis(250)).await
+        }
+        Purpose::Writes(epoch) | Purpose::Shard { epoch, .. } => {
+            wait_for_term(&process, Some(epoch), Duration::ZERO).await
+        }
+    };
+    let term = term.ok_or_else(|| io::Error::other("this process does not hold the epoch"))?;
+    let served = async {
+        if let Purpose::Standby { address, clock_id, .. } = purpose {
+            return serve_standby(&process, &term, address, &clock_id, sender.cast(), receiver)
+                .await;
+        }
+        let Some(active) = term.wait_until_active().await else { return Ok(()) };
+        match purpose {
+            Purpose::Control { node_id, url, clock_id } => {
+                let connection_id = active.cluster.lock().add_node(node_id, url, sender.cast());
+                let outcome =
+                    serve_node(&active, node_id, &clock_id, sender.cast(), receiver).await;
+                active.cluster.lock().remove_node(node_id, connection_id);
+                outcome
+            }
+            Purpose::Shard { shard_id, applied_txid, .. } => {
+                let (mut receiver, sender) = (receiver, sender.cast());
+                tokio::select! {
+                    biased;
+                    Err(error) = send_shard(&active, shard_id, applied_txid, &sender) => Err(error),
+                    error = receiver.wait_until_closed() => Err(error),
+                }
+            }
+            _ => receive_writes(&active, sender.cast(), receiver).await,
+        }
+    };
+    term.end.run_until_cancelled(served).await.unwrap_or(Ok(()))
+}
+
+async fn wait_for_term(
+    process: &Process,
+    epoch: Option<Epoch>,
+    timeout: Duration,
+) -> Option<Arc<Term>> {
+    let mut terms = process.term.subscribe();
+    let is_expected = |term: &Option<Arc<Term>>| {
+        term.as_ref().is_some_and(|term| epoch.is_none_or(|epoch| epoch == term.epoch))
+    };
+    let term = async { terms.wait_for(is_expected).await.ok()?.clone() };
+    process.environment.timeout(timeout, term).await.ok()?
+}
+
+async fn serve_standby(
+    process: &Process,
+    term: &Term,
+    address: String,
+    clock_id: &str,
+    sender: Sender<u8>,
+    mut receiver: Receiver,
+) -> io::Result<()> {
+    let send_heartbeats = async {
+        loop {
+            sender.send(&0);
+            process.environment.sleep(STANDBY_HEARTBEAT_INTERVAL).await;
+        }
+    };
+    let send_headers = async {
+        let Some(active) = term.wait_until_active().await else { return };
+        let mut headers = active.committed_headers.subscribe();
+        active.cluster.lock().record_clock(clock_id);
+        active.cluster.lock().add_standby(address.clone());
+        loop {
+            match headers.recv().await {
+                Ok(header) => sender.send_with_payload(&0, header),
+                Err(RecvError::Lagged(_)) => {}
+                Err(RecvError::Closed) => return,
+            }
+            sender.wait_until_drained(MAX_QUEUED_SLICE_BYTES).await;
+        }
+    };
+    let outcome = tokio::select! {
+        biased;
+        () = send_heartbeats => Ok(()),
+        () = send_headers => Ok(()),
+        error = receiver.wait_until_closed() => Err(error),
+    };
+    let active = term.active.borrow().clone();
+    active.inspect(|active| active.cluster.lock().remove_standby(&address));
+    outcome
+}
+
+async fn serve_node(
+    active: &Arc<ActiveSequencer>,
+    node_id: NodeId,
+    clock_id: &str,
+    sender: Sender<SequencerMessage>,
+    mut receiver: Receiver,
+) -> io::Result<()> {
+    let (shares_clock, spans_hosts) = {
+        let cluster = active.cluster.lock();
+        (cluster.record_clock(clock_id), cluster.spans_hosts.clone())
+    };
+    let mut echoes = EchoTracker::default();
+    receiver.set_silence_timeout(NODE_SILENCE_TIMEOUT);
+    loop {
+        match receiver.receive().await?.0 {
+            NodeMessage::Heartbeat(send_time) => {
+                echoes.record_message(send_time, &active.term.lease.borrow());
+                sender.send(&SequencerMessage::Head(active.head.borrow().head));
+            }
+            NodeMessage::Barrier { id, send_time, requires_probe } => {
+                let lease = *active.term.lease.borrow();
+                // If both clocks can freeze together while another host's runs, neither proves anything.
+                let has_second_clock = !(shares_clock && spans_hosts.load(Ordering::Relaxed));
+                let is_leased = lease.is_valid(
+                    active.process.environment.get_instant(),
+                    active.process.config.lease,
+                );
+                let echo = echoes
+                    .record_message(send_time, &lease)
+                    .filter(|_| is_leased && has_second_clock && !requires_probe);
+                match echo {
+                    Some(echo) => {
+                        let head = active.head.borrow().head;
+                        sender.send(&SequencerMessage::Barrier {
+                            id,
+                            head,
+                            proof: LeaseProof::Leased(echo),
+                        });
+                    }
+                    None => answer_barrier_after_probe(active, id, sender.clone()),
+                }
+            }
+            NodeMessage::Report(report) => active.cluster.lock().record_report(node_id, report),
+            NodeMessage::Call(id, call) => {
+                let (reply, sender) = (answer_call(active.clone(), call), sender.clone());
+                active.spawn(async move { sender.send(&SequencerMessage::Reply(id, reply.await)) });
+            }
+        }
+    }
+}
+
+fn answer_barrier_after_probe(active: &ActiveSequencer, id: u64, sender: Sender<SequencerMessage>) {
+    let (probe, head) = (active.term.confirm_leadership(), active.head.subscribe());
+    active.spawn(async move {
+        probe.await;
+        sender.send(&SequencerMessage::Barrier {
+            id,
+            head: head.borrow().head,
+            proof: LeaseProof::Probed,
+        });
+    });
+}
+
+async fn receive_writes(
+    active: &Arc<ActiveSequencer>,
+    sender: Sender<Vec<WriteReply>>,
+    mut receiver: Receiver,
+) -> io::Result<()> {
+    let sender = Arc::new(sender);
+    loop {
+        let (headers, payload): (Vec<WriteHeader>, _) = receiver.receive().await?;
+        if active.term.handoff.is_cancelled() {
+            // The node sends them again to the successor.
+            continue;
+        }
+        let mut writes = Vec::with_capacity(headers.len());
+        for (WriteHeader { id, content_hash, read_set }, transaction) in
+            headers.into_iter().zip(iterate_transactions(&payload))
+        {
+            // A record that was damaged on its way would make its segment unreadable for good.
+            let transaction = transaction
+                .and_then(|view| view.verify().map(|()| view))
+                .map_err(io::Error::other)?;
+            let record = payload.slice_ref(transaction.as_bytes());
+            writes.push(Write { record, content_hash, read_set, waiter: (sender.clone(), id) });
+        }
+        active.submit_writes(writes);
+    }
+}
+
+/// Sends a shard's slices, commit marks and states. The sequencer never waits for it: a node that
+/// falls behind the shard's watermark is reset to the manifest.
+async fn send_shard(
+    active: &ActiveSequencer,
+    shard_id: ShardId,
+    mut sent_txid: Option<Txid>,
+    sender: &Sender<ShardMessage>,
+) -> io::Result<()> {
+    let mut signal = active.feed_signal.subscribe();
+    let mut marked_txid = sent_txid.unwrap_or_default();
+    let mut sent_state: Option<ShardState> = None;
+    loop {
+        signal.mark_unchanged();
+        let (state, headers, cut_txid, head) = {
+            let appender = active.appender.lock();
+            let Some((state, tail)) = appender.state.find_shard(shard_id) else { break };
+            let headers: Vec<_> =
+                tail.iterate_headers(sent_txid.unwrap_or_default()).cloned().collect();
+            (state.clone(), headers, appender.get_cut_head().last_txid, active.head.borrow().head)
+        };
+        if sent_txid.is_none_or(|txid| txid < state.watermark) {
+            sender.send(&ShardMessage::Reset(state.clone()));
+            (sent_txid, marked_txid) = (Some(state.watermark), state.watermark);
+        }
+        let mut send_mark = |complete_txid: Txid| {
+            let txid = complete_txid.min(head.committed_txid);
+            if txid > marked_txid {
+                sender.send(&ShardMessage::Commit(txid));
+                marked_txid = txid;
+            }
+        };
+        let reads = headers
+            .into_iter()
+            .map(|header| async move { active.segments.get_segment(&header).await });
+        let mut segments = stream::iter(reads).buffered(CONCURRENT_SEGMENT_READS);
+        while let Some(segment) = segments.next().await {
+            let segment = segment
+                .inspect_err(|error| tracing::warn!(%error, "cannot read the tail"))
+                .map_err(io::Error::other)?;
+            // Reads wait for marks, so a mark goes ahead of the slices that it does not cover.
+            send_mark(segment.header.previous.last_txid);
+            sender.send_with_payload(&ShardMessage::Slice, segment.get_slice(state.range));
+            sender.wait_until_drained(MAX_QUEUED_SLICE_BYTES).await;
+        }
+        send_mark(cut_txid);
+        sent_txid = sent_txid.max(Some(cut_txid));
+        if sent_state.as_ref().is_none_or(|sent| sent.manifest_name != state.manifest_name) {
+            sender.send(&ShardMessage::State(state.clone(), head.floor_txid));
+            sent_state = Some(state);
+        }
+        sender.wait_until_drained(MAX_QUEUED_SLICE_BYTES).await;
+        signal.changed().await.map_err(io::Error::other)?;
+    }
+    sender.send(&ShardMessage::End);
+    Ok(())
+}

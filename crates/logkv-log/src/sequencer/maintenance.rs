@@ -1,0 +1,190 @@
+//! The sequencer's periodic work: checkpoints, the retention floor, and deleting expired segments.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use logkv_protocol::Timestamp;
+use logkv_storage::envelope::Stored;
+use logkv_storage::{BucketClient, BucketError};
+
+use super::active::ActiveSequencer;
+use super::calls::find_time_entry;
+use super::clock::CommitClock;
+use crate::format::{
+    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, LOG_PREFIX, Position, SEAL, TIME_INDEX_PREFIX,
+};
+use crate::state::{Checkpoint, ControlRecord, TimeChunk};
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
+/// The floor moves in steps of this share of the retention, or of the interval if that is longer.
+const FLOOR_STEP_SHARE: f64 = 0.004;
+/// The bucket's clock is read again when the wall clock moves this far against the monotonic one.
+const CLOCK_STEP_THRESHOLD: Duration = Duration::from_secs(1);
+/// Bounds the memory of one deletion pass.
+const MAX_DELETIONS_PER_PASS: usize = 100_000;
+
+struct Maintenance {
+    active: Arc<ActiveSequencer>,
+    bucket: BucketClient,
+    checkpoint_end: Position,
+    /// Every segment up to this one has been deleted.
+    deleted_position: Position,
+    /// The wall time at the monotonic clock's origin, when the bucket's clock was last read.
+    wall_origin: Timestamp,
+}
+
+pub(super) async fn run_maintenance(active: Arc<ActiveSequencer>) {
+    let environment = active.process.environment.clone();
+    let (bucket, wall_origin) = (active.process.bucket.clone(), get_wall_origin(&active));
+    let (checkpoint_end, deleted_position) = Default::default();
+    let mut maintenance = Maintenance {
+        active: active.clone(),
+        bucket,
+        checkpoint_end,
+        deleted_position,
+        wall_origin,
+    };
+    let advance_floors = async {
+        loop {
+            active.appender.lock().decay_counters();
+            if let Err(error) = advance_floor(&active).await {
+                tracing::warn!(%error, "cannot advance the retention floor");
+            }
+            environment.sleep(MAINTENANCE_INTERVAL).await;
+        }
+    };
+    let write_checkpoints = async {
+        loop {
+            if let Err(error) = maintenance.run_pass().await {
+                tracing::warn!(%error, "cannot write a checkpoint or delete segments");
+            }
+            environment.sleep(MAINTENANCE_INTERVAL).await;
+        }
+    };
+    futures::join!(advance_floors, write_checkpoints);
+}
+
+fn get_wall_origin(active: &ActiveSequencer) -> Timestamp {
+    let environment = &active.process.environment;
+    Timestamp::from(environment.get_wall_time()) - environment.get_instant().since_origin()
+}
+
+async fn advance_floor(active: &Arc<ActiveSequencer>) -> Result<(), BucketError> {
+    let now = active.get_now();
+    let earlier_time = now.time.min(active.clock.lock().get_bucket_time(now.instant));
+    let (floor, retention) = {
+        let control = &active.appender.lock().proposed_control;
+        (control.get_floor(), control.settings.retention)
+    };
+    // Rounding down makes the steps, and so the number of floor records, independent of the write rate.
+    let step_us = retention.mul_f64(FLOOR_STEP_SHARE).as_micros().max(1) as u64;
+    let time = Timestamp((earlier_time - retention).0 / step_us * step_us);
+    if let Some(entry) =
+        find_time_entry(active, time).await?.filter(|entry| entry.position > floor.position)
+        && active.appender.lock().proposed_control.settings.retention == retention
+    {
+        drop(active.propose_record(ControlRecord::AdvanceFloor(entry)));
+    }
+    Ok(())
+}
+
+impl Maintenance {
+    async fn run_pass(&mut self) -> Result<(), BucketError> {
+        let wall_origin = get_wall_origin(&self.active);
+        if wall_origin.0.abs_diff(self.wall_origin.0) > CLOCK_STEP_THRESHOLD.as_micros() as u64 {
+            let name = format!(
+                "checkpoints/probes/{:x}",
+                self.active.process.environment.get_random_u64()
+            );
+            self.create_and_read_clock(&name, Bytes::new()).await?;
+            self.bucket.delete(&[name]).await?;
+        }
+        if self.active.head.borrow().end == self.checkpoint_end {
+            return Ok(());
+        }
+        let checkpoint = self.active.appender.lock().state.create_checkpoint();
+        let (end, bytes) = (checkpoint.head.end, Bytes::from(checkpoint.encode()));
+        self.create_and_read_clock(&end.get_descending_name(CHECKPOINT_PREFIX), bytes.clone())
+            .await?;
+        // A successor that claims after this probe finds the checkpoint, so it never seals a slot
+        // that is deleted below. One that claimed before it may still need every segment.
+        self.active.term.confirm_leadership().await;
+        self.delete_older_checkpoints(CHECKPOINT_PREFIX, end).await?;
+        self.archive_times(&checkpoint).await?;
+        if self.delete_segments(&checkpoint, bytes).await? {
+            self.checkpoint_end = end;
+        }
+        Ok(())
+    }
+
+    async fn create_and_read_clock(&mut self, name: &str, bytes: Bytes) -> Result<(), BucketError> {
+        self.bucket.create(name, bytes).await?;
+        let instant = self.active.process.environment.get_instant();
+        let time = self.bucket.head(name).await?.last_modified.into();
+        *self.active.clock.lock() = CommitClock::new(time, instant);
+        self.wall_origin = get_wall_origin(&self.active);
+        Ok(())
+    }
+
+    async fn delete_older_checkpoints(
+        &self,
+        prefix: &str,
+        end: Position,
+    ) -> Result<(), BucketError> {
+        let older =
+            self.bucket.list_while(prefix, &end.get_descending_name(prefix), |_| true).await?;
+        self.bucket.delete(&older.into_iter().map(|object| object.name).collect::<Vec<_>>()).await
+    }
+
+    async fn archive_times(&self, checkpoint: &Checkpoint) -> Result<(), BucketError> {
+        let entry_count = self.active.process.config.time_chunk_entry_count;
+        if let Some(chunk) =
+            checkpoint.times.copy_oldest(entry_count, checkpoint.get_request_commit_horizon())
+        {
+            let time = chunk.get_last_time();
+            self.bucket.create(&TimeChunk::get_object_name(time), chunk.encode().into()).await?;
+            drop(self.active.propose_record(ControlRecord::ArchiveTimes(time)));
+        }
+        Ok(())
+    }
+
+    /// Deletes expired segments that `checkpoint` does not need. Returns whether none remains.
+    async fn delete_segments(
+        &mut self,
+        checkpoint: &Checkpoint,
+        bytes: Bytes,
+    ) -> Result<bool, BucketError> {
+        let Some(boundary) = checkpoint.control.get_deletion_boundary() else { return Ok(true) };
+        let required = checkpoint.list_required_segments(true).first().copied();
+        let end = boundary.position.get_next().min(required.unwrap_or(checkpoint.head.end));
+        if end <= self.deleted_position.get_next() {
+            return Ok(true);
+        }
+        self.bucket
+            .create(&checkpoint.head.end.get_descending_name(BOUNDARY_PREFIX), bytes)
+            .await?;
+        let (start_after, end_name, mut count) =
+            (self.deleted_position.get_object_name(), end.get_object_name(), 0);
+        let objects = self.bucket.list_while(LOG_PREFIX, &start_after, |object| {
+            count += 1;
+            object.name < end_name && count <= MAX_DELETIONS_PER_PASS
+        });
+        let objects = objects.await?;
+        let last_position =
+            objects.last().and_then(|object| Position::parse_object_name(&object.name));
+        // Seals stay for good: they fence a predecessor however long it is paused.
+        let segments = objects.into_iter().filter(|object| object.size_bytes != SEAL.len() as u64);
+        let mut names: Vec<_> = segments.map(|object| object.name).collect();
+        let floor_name = TimeChunk::get_object_name(checkpoint.control.get_floor().commit_time);
+        let chunks = self
+            .bucket
+            .list_while(TIME_INDEX_PREFIX, "", |object| object.name < floor_name)
+            .await?;
+        names.extend(chunks.into_iter().map(|object| object.name));
+        self.bucket.delete(&names).await?;
+        self.delete_older_checkpoints(BOUNDARY_PREFIX, checkpoint.head.end).await?;
+        self.deleted_position = last_position.unwrap_or(self.deleted_position);
+        Ok(count <= MAX_DELETIONS_PER_PASS)
+    }
+}

@@ -1,0 +1,48 @@
+//! The continuous probes for a successor's claim.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use logkv_storage::BucketError;
+
+use super::Process;
+use super::term::Term;
+use crate::format::EpochClaim;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// A sequencer that has no successful probe for this long lets another take over.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Renews the lease until a successor appears or the bucket is unreachable, and then ends the term.
+pub(super) async fn run_probes(process: Arc<Process>, term: Arc<Term>) {
+    let environment = &process.environment;
+    let name = EpochClaim::get_object_name(term.epoch.get_next());
+    let mut probes = FuturesUnordered::new();
+    let mut timer = environment.sleep(Duration::ZERO);
+    // Counted in probes, not in time, so that a pause without a successor does not end the term.
+    let max_failure_count = PROBE_TIMEOUT.div_duration_f64(PROBE_INTERVAL) as u64;
+    loop {
+        tokio::select! {
+            biased;
+            Some((number, start, outcome)) = probes.next() => match outcome {
+                Ok(Err(BucketError::NotFound(_))) => term.lease.send_modify(|lease| lease.confirm_probe(number, start)),
+                Ok(Ok(_)) => return term.end_with("a successor has claimed the next epoch"),
+                Ok(Err(_)) | Err(_) => {}
+            },
+            () = &mut timer => {
+                timer = environment.sleep(PROBE_INTERVAL);
+                // Only confirmations wake the waiters.
+                term.lease.send_if_modified(|lease| { lease.started_count += 1; false });
+                let (lease, start) = (*term.lease.borrow(), environment.get_instant());
+                if lease.started_count - lease.confirmed_number > max_failure_count {
+                    return term.end_with("the bucket does not answer lease probes");
+                }
+                // A GET, because the 404 of a HEAD does not say whether the bucket itself is missing.
+                let probe = environment.timeout(PROBE_TIMEOUT, process.bucket.get_bucket().get(&name, None));
+                probes.push(async move { (lease.started_count, start, probe.await) });
+            }
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! One epoch, from its claim to its end.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_protocol::Timestamp;
+use logkv_storage::BucketError;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use super::active::ActiveSequencer;
+use super::clock::CommitClock;
+use super::lease::LeaseState;
+use super::{Process, cluster, maintenance, probes, takeover};
+use crate::format::{Epoch, EpochClaim};
+use crate::state::LogState;
+
+/// Allows for monotonic clocks whose rates differ.
+const CLOCK_DRIFT_FACTOR: f64 = 1.05;
+/// How long a handoff waits for the uploads in flight.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(600);
+
+/// What exists from the claim on, including during recovery.
+pub(super) struct Term {
+    pub epoch: Epoch,
+    pub lease: watch::Sender<LeaseState>,
+    /// Set once the first segment is committed and the predecessors' leases have expired.
+    pub active: watch::Sender<Option<Arc<ActiveSequencer>>>,
+    /// Cancelled to request a clean handoff.
+    pub handoff: CancellationToken,
+    /// Cancelled when the term ends, which ends its tasks and closes its connections.
+    pub end: CancellationToken,
+}
+
+pub(super) struct TermEnd {
+    pub has_served_nodes: bool,
+}
+
+impl Term {
+    pub fn end_with(&self, reason: &str) {
+        if !self.end.is_cancelled() {
+            tracing::warn!(%self.epoch, reason, "ending the epoch");
+            self.end.cancel();
+        }
+    }
+
+    /// Waits for a probe that starts after this call and finds no successor.
+    pub fn confirm_leadership(&self) -> impl Future<Output = ()> + use<> {
+        let mut lease = self.lease.subscribe();
+        let started_count = lease.borrow().started_count;
+        async move {
+            if lease.wait_for(|lease| lease.confirmed_number > started_count).await.is_err() {
+                std::future::pending().await
+            }
+        }
+    }
+
+    pub async fn wait_until_active(&self) -> Option<Arc<ActiveSequencer>> {
+        self.active.subscribe().wait_for(Option::is_some).await.ok()?.clone()
+    }
+}
+
+/// Serves the epoch of `claim`, which this process has just created.
+pub(super) async fn run_term(
+    process: &Arc<Process>,
+    claim: &EpochClaim,
+    state: Option<LogState>,
+) -> TermEnd {
+    tracing::info!(%claim.epoch, "claimed an epoch");
+    let term = Arc::new(Term {
+        epoch: claim.epoch,
+        lease: watch::Sender::default(),
+        active: watch::Sender::new(None),
+        handoff: process.shutdown.child_token(),
+        end: CancellationToken::new(),
+    });
+    process.term.send_replace(Some(term.clone()));
+    let _probes = process.environment.spawn_task(probes::run_probes(process.clone(), term.clone()));
+    let reason = tokio::select! {
+        biased;
+        () = term.end.cancelled() => String::new(),
+        () = hand_over(process, &term) => "handing over".to_owned(),
+        Err(error) = serve_epoch(process, &term, claim, state) => error.to_string(),
+    };
+    term.end_with(&reason);
+    process.term.send_replace(None);
+    let active = term.active.send_replace(None);
+    TermEnd {
+        has_served_nodes: active.is_some_and(|active| active.cluster.lock().has_served_nodes),
+    }
+}
+
+async fn hand_over(process: &Process, term: &Term) {
+    term.handoff.cancelled().await;
+    let active = term.active.borrow().clone();
+    if let Some(active) = active {
+        process
+            .environment
+            .timeout(DRAIN_TIMEOUT, active.wait_until_accepted_is_committed())
+            .await
+            .ok();
+        // Lets the last acknowledgements and headers reach their sockets.
+        process.environment.sleep(Duration::from_millis(5)).await;
+    }
+}
+
+async fn serve_epoch(
+    process: &Arc<Process>,
+    term: &Arc<Term>,
+    claim: &EpochClaim,
+    state: Option<LogState>,
+) -> Result<(), BucketError> {
+    let environment = &process.environment;
+    let claim_instant = environment.get_instant();
+    let lease_wait = if claim.epoch == Epoch(1) {
+        Duration::ZERO
+    } else {
+        claim.max_lease.mul_f64(CLOCK_DRIFT_FACTOR)
+    };
+    let claim_name = EpochClaim::get_object_name(claim.epoch);
+    let (state, claim_object) = futures::try_join!(
+        takeover::recover_log(&process.bucket, &process.reader, claim.epoch, state),
+        process.bucket.head(&claim_name),
+    )?;
+    let clock = CommitClock::new(claim_object.last_modified.into(), claim_instant);
+    // A predecessor may resolve times until its lease expires, so no commit may have an earlier one.
+    let now = environment.get_instant();
+    let min_commit_time = clock.get_time(now, Timestamp::from(environment.get_wall_time()))
+        + (claim_instant + lease_wait - now);
+    let active = ActiveSequencer::new(process.clone(), term.clone(), state, clock, min_commit_time);
+    let _timer = environment.spawn_task(active.clone().run_timer());
+    active.wait_until_accepted_is_committed().await;
+    environment.sleep_until(claim_instant + lease_wait).await;
+    let retention = active.head.borrow().settings.retention;
+    if retention != process.config.retention {
+        tracing::info!(
+            ?retention,
+            "keeping the store's retention; `logkv retention set` changes it"
+        );
+    }
+    term.active.send_replace(Some(active.clone()));
+    tracing::info!(%claim.epoch, takeover_time = ?(environment.get_instant() - claim_instant), "active");
+    let _maintenance = environment.spawn_task(maintenance::run_maintenance(active.clone()));
+    cluster::run_placement(&active).await;
+    Ok(())
+}

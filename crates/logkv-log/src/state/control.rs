@@ -1,0 +1,240 @@
+//! The state that control records change: shards, settings and the retention floor.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_protocol::v1::TenantLimits;
+use logkv_protocol::{HashRange, TenantHash, Timestamp, Txid};
+use serde::{Deserialize, Serialize};
+
+use super::TimeEntry;
+use crate::shard::{
+    Generation, IndexSummary, ManifestCommit, NodeId, ShardId, ShardState, SnapshotCoverage,
+};
+
+/// The settings that every node knows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StoreSettings {
+    /// How long history stays readable.
+    pub retention: Duration,
+    /// By tenant name.
+    pub tenant_limits: BTreeMap<String, TenantLimits>,
+    /// The ID of each revoked token, and when it expires anyway.
+    pub revoked_tokens: BTreeMap<String, Timestamp>,
+}
+
+/// An operator's change of the [`StoreSettings`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields mirror StoreSettings")]
+pub enum SettingsChange {
+    SetRetention(Duration),
+    SetTenantLimits { tenant: String, limits: TenantLimits },
+    RevokeToken { token_id: String, expiry_time: Timestamp },
+}
+
+/// A change of the [`ControlState`], ordered by the log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ControlRecord {
+    /// The first record of a store.
+    CreateStore {
+        /// The hash space is divided evenly among this many shards.
+        shard_count: u64,
+        /// The initial retention.
+        retention: Duration,
+    },
+    /// Ends a shard's generation and grants the next to a node.
+    AssignIndexer(ShardId, NodeId),
+    /// Replaces a shard's manifest.
+    CommitManifest(ManifestCommit),
+    /// Replaces a shard by two that share its manifest. The second starts at the hash.
+    SplitShard(ShardId, TenantHash),
+    /// Raises the retention floor to the end of a segment.
+    AdvanceFloor(TimeEntry),
+    /// Records that the time index is archived up to this commit time.
+    ArchiveTimes(Timestamp),
+    /// Changes a setting.
+    ChangeSettings(SettingsChange),
+}
+
+/// The result of applying the log's control records in order.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ControlState {
+    /// Invariant: in hash order, and covering every hash once the store is created.
+    pub shards: Vec<ShardState>,
+    /// Replaced, never mutated in place, so that a change shows as another pointer.
+    pub settings: Arc<StoreSettings>,
+    /// In log order: the newest floor that snapshots cover, and all later ones.
+    floors: Vec<TimeEntry>,
+    /// The highest shard ID or generation so far. They share one sequence.
+    last_serial: u64,
+}
+
+impl ControlState {
+    /// Returns the shard with this ID, unless it was split.
+    pub fn find_shard(&self, id: ShardId) -> Option<&ShardState> {
+        self.shards.iter().find(|shard| shard.id == id)
+    }
+
+    /// Returns the index in `shards` of the shard that holds `hash`.
+    pub fn find_shard_index(&self, hash: TenantHash) -> usize {
+        self.shards.partition_point(|shard| shard.range.last < hash)
+    }
+
+    /// Returns the segment whose last txid is the retention floor.
+    pub fn get_floor(&self) -> TimeEntry {
+        self.floors.last().copied().unwrap_or_default()
+    }
+
+    /// Returns the newest segment that is expired and that every shard's base snapshot covers.
+    pub fn get_deletion_boundary(&self) -> Option<TimeEntry> {
+        let covered_txid = self.shards.iter().map(|shard| shard.snapshots[0].covered_txid).min()?;
+        self.floors.iter().rev().find(|floor| floor.last_txid <= covered_txid).copied()
+    }
+
+    /// Returns whether `generation` was granted and can never commit again.
+    pub fn has_generation_ended(&self, generation: Generation) -> bool {
+        generation.0 <= self.last_serial
+            && self.shards.iter().all(|shard| shard.generation != generation)
+    }
+
+    /// Records that the shard at `index` changed after `unchanged_txid`.
+    pub(super) fn end_snapshot_coverage(&mut self, index: usize, unchanged_txid: Txid) {
+        if let Some(newest) = self.shards[index].snapshots.last_mut() {
+            newest.covered_txid = newest.covered_txid.min(unchanged_txid);
+        }
+    }
+
+    /// Applies `record`, or changes nothing and says why it is invalid. `last_write_txid` bounds the
+    /// txid of the last transaction of the shard that the record names.
+    pub fn apply_record(
+        &mut self,
+        record: &ControlRecord,
+        commit_time: Timestamp,
+        last_write_txid: Txid,
+    ) -> Result<(), String> {
+        match record {
+            ControlRecord::CreateStore { shard_count, retention } => {
+                self.create_store(*shard_count, *retention)?;
+            }
+            ControlRecord::AssignIndexer(shard_id, node_id) => {
+                let index = self.get_shard_index(*shard_id)?;
+                self.shards[index].generation = Generation(self.take_serial());
+                self.shards[index].indexer = Some(*node_id);
+            }
+            ControlRecord::CommitManifest(commit) => {
+                self.commit_manifest(commit, last_write_txid)?
+            }
+            ControlRecord::SplitShard(shard_id, hash) => self.split_shard(*shard_id, *hash)?,
+            ControlRecord::AdvanceFloor(floor) if floor.position <= self.get_floor().position => {
+                return Err(format!("floor {} does not advance", floor.last_txid));
+            }
+            ControlRecord::AdvanceFloor(floor) => self.floors.push(*floor),
+            ControlRecord::ArchiveTimes(_) => {}
+            ControlRecord::ChangeSettings(change) => self.change_settings(change, commit_time),
+        }
+        self.trim_expired_entries();
+        Ok(())
+    }
+
+    fn take_serial(&mut self) -> u64 {
+        self.last_serial += 1;
+        self.last_serial
+    }
+
+    fn get_shard_index(&self, id: ShardId) -> Result<usize, String> {
+        let index = self.shards.iter().position(|shard| shard.id == id);
+        index.ok_or_else(|| format!("shard {id} does not exist"))
+    }
+
+    fn create_store(&mut self, shard_count: u64, retention: Duration) -> Result<(), String> {
+        if !self.shards.is_empty() || shard_count == 0 {
+            return Err(format!("cannot create {shard_count} shards beside {}", self.shards.len()));
+        }
+        let get_boundary = |index: u64| (u128::from(index) << 64) / u128::from(shard_count);
+        for index in 0..shard_count {
+            let serial = self.take_serial();
+            let (first, last) = (get_boundary(index) as u64, (get_boundary(index + 1) - 1) as u64);
+            self.shards.push(ShardState {
+                id: ShardId(serial),
+                range: HashRange { first: TenantHash(first), last: TenantHash(last) },
+                generation: Generation(serial),
+                manifest_name: None,
+                watermark: Txid::ZERO,
+                summary: IndexSummary::default(),
+                indexer: None,
+                snapshots: vec![SnapshotCoverage { snapshot: None, covered_txid: Txid::MAX }],
+            });
+        }
+        self.settings = Arc::new(StoreSettings { retention, ..StoreSettings::default() });
+        Ok(())
+    }
+
+    fn commit_manifest(&mut self, commit: &ManifestCommit, last_write: Txid) -> Result<(), String> {
+        let index = self.get_shard_index(commit.shard_id)?;
+        let shard = &mut self.shards[index];
+        let expected = (shard.generation, &shard.manifest_name);
+        let actual = (commit.generation, &commit.previous_manifest_name);
+        if actual != expected || commit.watermark < shard.watermark {
+            let watermark = shard.watermark;
+            return Err(format!("commit follows {actual:?}; expected {expected:?} at {watermark}"));
+        }
+        shard.manifest_name = Some(commit.manifest_name.clone());
+        (shard.watermark, shard.summary) = (commit.watermark, commit.summary);
+        if let Some(snapshot) = &commit.snapshot {
+            let covered_txid = if last_write <= snapshot.txid { Txid::MAX } else { snapshot.txid };
+            shard
+                .snapshots
+                .push(SnapshotCoverage { snapshot: Some(snapshot.clone()), covered_txid });
+        }
+        Ok(())
+    }
+
+    fn split_shard(&mut self, id: ShardId, hash: TenantHash) -> Result<(), String> {
+        let index = self.get_shard_index(id)?;
+        let parent = self.shards[index].clone();
+        if hash <= parent.range.first || hash > parent.range.last {
+            return Err(format!("{hash:?} is not inside {:?}", parent.range));
+        }
+        let lower = HashRange { last: TenantHash(hash.0 - 1), ..parent.range };
+        let children = [lower, HashRange { first: hash, ..parent.range }].map(|range| {
+            let serial = self.take_serial();
+            let live_size_bytes = parent.summary.live_size_bytes / 2;
+            let summary = IndexSummary { live_size_bytes, median_hash: None, ..parent.summary };
+            let (id, generation) = (ShardId(serial), Generation(serial));
+            ShardState { id, range, generation, summary, indexer: None, ..parent.clone() }
+        });
+        self.shards.splice(index..=index, children);
+        Ok(())
+    }
+
+    fn change_settings(&mut self, change: &SettingsChange, commit_time: Timestamp) {
+        let mut settings = StoreSettings::clone(&self.settings);
+        match change.clone() {
+            SettingsChange::SetRetention(retention) => settings.retention = retention,
+            SettingsChange::SetTenantLimits { tenant, limits } => {
+                settings.tenant_limits.insert(tenant, limits);
+                settings.tenant_limits.retain(|_, limits| *limits != TenantLimits::default());
+            }
+            SettingsChange::RevokeToken { token_id, expiry_time } => {
+                settings.revoked_tokens.retain(|_, expiry_time| *expiry_time > commit_time);
+                settings.revoked_tokens.insert(token_id, expiry_time);
+            }
+        }
+        self.settings = Arc::new(settings);
+    }
+
+    fn trim_expired_entries(&mut self) {
+        let floor_txid = self.get_floor().last_txid;
+        for shard in &mut self.shards {
+            let is_at_or_below_floor = |coverage: &SnapshotCoverage| {
+                coverage.snapshot.as_ref().is_none_or(|snapshot| snapshot.txid <= floor_txid)
+            };
+            let base_index = shard.snapshots.iter().rposition(is_at_or_below_floor);
+            shard.snapshots.drain(..base_index.unwrap_or(0));
+        }
+        if let Some(boundary) = self.get_deletion_boundary() {
+            self.floors.retain(|floor| floor.position >= boundary.position);
+        }
+    }
+}

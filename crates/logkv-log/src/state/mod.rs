@@ -1,0 +1,202 @@
+//! The state that results from replaying segment headers. It does no I/O.
+//!
+//! A segment passes through [`LogState::append_segment`] and then [`LogState::commit_segment`]. On the
+//! active sequencer, its upload lies between the two; everyone else calls [`LogState::apply_segment`].
+
+mod control;
+mod requests;
+mod tail;
+mod times;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use logkv_protocol::limits::{MAX_REQUEST_ID_AGE, MAX_REQUEST_ID_LEAD};
+use logkv_protocol::{HashRange, Timestamp, Txid};
+use logkv_storage::BucketError;
+use logkv_storage::envelope::Stored;
+use serde::{Deserialize, Serialize};
+
+pub use self::control::{ControlRecord, ControlState, SettingsChange, StoreSettings};
+pub use self::requests::RequestTable;
+pub use self::tail::{ShardTail, TailSize};
+pub use self::times::{TimeChunk, TimeEntry};
+use crate::format::{Position, SegmentHeader, SegmentLink};
+use crate::shard::{ShardId, ShardState};
+
+/// The part of a [`LogState`] that is stored. The rest is rebuilt from the headers that it names.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// The end of the committed log.
+    pub head: SegmentLink,
+    /// The committed control state.
+    pub control: ControlState,
+    /// The entries of the time index that are not archived.
+    pub times: TimeChunk,
+    /// Invariant: every committed request ID that was created from this time on is in the table.
+    /// It never decreases, so a longer retention cannot revive an ID that was forgotten.
+    pub request_horizon: Timestamp,
+    /// The segments that hold a slice above its shard's watermark, when the checkpoint was taken.
+    tail_positions: BTreeSet<Position>,
+}
+
+impl Stored for Checkpoint {
+    const MAGIC: [u8; 4] = *b"LKCP";
+}
+
+impl Checkpoint {
+    /// Returns the earliest commit time of a request ID that must be in the table.
+    pub fn get_request_commit_horizon(&self) -> Timestamp {
+        self.request_horizon - MAX_REQUEST_ID_LEAD
+    }
+
+    /// Returns the segments whose headers [`LogState::restore_segment`] needs, in log order.
+    pub fn list_required_segments(&self, includes_requests: bool) -> BTreeSet<Position> {
+        let horizon = self.get_request_commit_horizon();
+        let has_requests = |entry: &&TimeEntry| {
+            includes_requests
+                && entry.commit_time >= horizon
+                && entry.position != Position::default()
+        };
+        let recent = self.times.entries.iter().filter(has_requests).map(|entry| entry.position);
+        recent.chain(self.tail_positions.iter().copied()).collect()
+    }
+}
+
+/// Everything that a sequencer knows of the log.
+#[derive(Debug, Default)]
+pub struct LogState {
+    /// The committed state.
+    pub committed: Checkpoint,
+    /// Invariant: parallel to `committed.control.shards`.
+    pub tails: Vec<ShardTail>,
+    /// On the active sequencer it includes uncommitted writes.
+    pub requests: RequestTable,
+}
+
+impl LogState {
+    /// Starts from a checkpoint. The state is complete once its required segments are restored.
+    pub fn from_checkpoint(committed: Checkpoint) -> Self {
+        let tails = vec![ShardTail::default(); committed.control.shards.len()];
+        Self { committed, tails, requests: RequestTable::default() }
+    }
+
+    /// Returns the committed state.
+    pub fn create_checkpoint(&self) -> Checkpoint {
+        let headers = self.tails.iter().flat_map(|tail| tail.iterate_headers(Txid::ZERO));
+        let positions = headers.map(|header| header.position);
+        let tail_positions =
+            positions.filter(|position| *position < self.committed.head.end).collect();
+        Checkpoint { tail_positions, ..self.committed.clone() }
+    }
+
+    /// Returns a shard and its tail.
+    pub fn find_shard(&self, id: ShardId) -> Option<(&ShardState, &ShardTail)> {
+        self.iterate_shards().find(|(shard, _)| shard.id == id)
+    }
+
+    /// Returns each shard and its tail, in hash order.
+    pub fn iterate_shards(&self) -> impl Iterator<Item = (&ShardState, &ShardTail)> {
+        self.committed.control.shards.iter().zip(&self.tails)
+    }
+
+    /// Returns the sum of all tails.
+    pub fn get_tail_size(&self) -> TailSize {
+        let mut size = TailSize::default();
+        self.tails.iter().for_each(|tail| size.add(tail.get_size()));
+        size
+    }
+
+    /// Returns the creation time below which a request ID is rejected at the commit time `now`.
+    pub fn get_request_horizon(&self, now: Timestamp) -> Timestamp {
+        let max_age = MAX_REQUEST_ID_AGE.min(self.committed.control.settings.retention);
+        if max_age.is_zero() {
+            return self.committed.request_horizon;
+        }
+        self.committed.request_horizon.max(now - max_age)
+    }
+
+    /// Adds the request IDs and the slices of a segment.
+    pub fn restore_segment(&mut self, header: &Arc<SegmentHeader>) {
+        for entry in header.iterate_entries(HashRange::ALL) {
+            self.requests.insert_request(&entry.request, header.get_txid(&entry));
+        }
+        self.append_segment(header);
+    }
+
+    /// Adds a committed segment, after checking that it continues the log.
+    pub fn apply_segment(&mut self, header: &Arc<SegmentHeader>) -> Result<(), BucketError> {
+        let name = || header.position.get_object_name();
+        if header.previous != self.committed.head {
+            let cause =
+                format!("it follows {:?}; expected {:?}", header.previous, self.committed.head);
+            return Err(BucketError::corrupt(&name(), cause));
+        }
+        self.restore_segment(header);
+        self.commit_segment(header).map_err(|cause| BucketError::corrupt(&name(), cause))
+    }
+
+    /// Adds a segment's slices to the tails.
+    pub fn append_segment(&mut self, header: &Arc<SegmentHeader>) {
+        let last_txid = header.get_link().last_txid;
+        for (shard, tail) in self.committed.control.shards.iter().zip(&mut self.tails) {
+            if last_txid > shard.watermark {
+                tail.append_segment(header, shard.range);
+            }
+        }
+    }
+
+    /// Advances the head past an appended segment, and applies its control records.
+    pub fn commit_segment(&mut self, header: &SegmentHeader) -> Result<(), String> {
+        let head = header.get_link();
+        for (index, tail) in self.tails.iter().enumerate() {
+            if tail.find_last_txid(head.last_txid) > Some(header.previous.last_txid) {
+                self.committed.control.end_snapshot_coverage(index, header.previous.last_txid);
+            }
+        }
+        self.committed.head = head;
+        let SegmentLink { commit_time, last_txid, .. } = head;
+        let entry = TimeEntry { position: header.position, commit_time, last_txid };
+        self.committed.times.entries.push_back(entry);
+        header.control_records.iter().try_for_each(|record| self.apply_record(record))?;
+        self.committed.request_horizon = self.get_request_horizon(commit_time);
+        self.requests.expire_requests(self.committed.request_horizon);
+        let floor_time = self.committed.control.get_floor().commit_time;
+        self.committed.times.trim(floor_time.min(self.committed.get_request_commit_horizon()));
+        Ok(())
+    }
+
+    fn apply_record(&mut self, record: &ControlRecord) -> Result<(), String> {
+        let SegmentLink { commit_time, last_txid, .. } = self.committed.head;
+        let shard_id = match record {
+            ControlRecord::CommitManifest(commit) => Some(commit.shard_id),
+            ControlRecord::SplitShard(shard_id, _) => Some(*shard_id),
+            _ => None,
+        };
+        let control = &mut self.committed.control;
+        let index = control.shards.iter().position(|shard| Some(shard.id) == shard_id);
+        let last_write_txid = index.map_or(last_txid, |index| {
+            self.tails[index].find_last_txid(last_txid).unwrap_or(control.shards[index].watermark)
+        });
+        control.apply_record(record, commit_time, last_write_txid)?;
+        match (record, index) {
+            (ControlRecord::CommitManifest(commit), Some(index)) => {
+                self.tails[index].trim(commit.watermark)
+            }
+            (ControlRecord::SplitShard(..), Some(index)) => {
+                let parent = self.tails.remove(index);
+                for child_index in [index, index + 1] {
+                    let (mut tail, range) =
+                        (ShardTail::default(), control.shards[child_index].range);
+                    parent
+                        .iterate_headers(Txid::ZERO)
+                        .for_each(|header| tail.append_segment(header, range));
+                    self.tails.insert(child_index, tail);
+                }
+            }
+            (ControlRecord::ArchiveTimes(time), _) => self.committed.times.trim(*time),
+            _ => self.tails.resize_with(control.shards.len(), ShardTail::default),
+        }
+        Ok(())
+    }
+}

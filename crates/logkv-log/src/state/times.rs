@@ -1,0 +1,86 @@
+//! The index from commit times to txids.
+//!
+//! It has an entry per segment. Recent entries are in memory and in each checkpoint. Older ones are
+//! archived in chunks that are named by their last commit time, so a lookup costs one LIST and one
+//! GET however old the store is.
+
+use std::collections::VecDeque;
+
+use logkv_protocol::{Timestamp, Txid};
+use logkv_storage::envelope::Stored;
+use logkv_storage::{BucketClient, BucketError};
+use serde::{Deserialize, Serialize};
+
+use crate::format::{Position, TIME_INDEX_PREFIX};
+
+/// One segment in the time index. The default stands for the empty log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeEntry {
+    /// The segment.
+    pub position: Position,
+    /// Its commit time.
+    pub commit_time: Timestamp,
+    /// The highest txid up to and including the segment.
+    pub last_txid: Txid,
+}
+
+/// The entries of consecutive segments. Neighboring chunks share one entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TimeChunk {
+    /// Invariant: not empty, and strictly increasing in position and commit time.
+    pub(super) entries: VecDeque<TimeEntry>,
+}
+
+impl Stored for TimeChunk {
+    const MAGIC: [u8; 4] = *b"LKTI";
+}
+
+impl Default for TimeChunk {
+    fn default() -> Self {
+        Self { entries: [TimeEntry::default()].into() }
+    }
+}
+
+impl TimeChunk {
+    /// Returns the name that a chunk which ends at `time` has.
+    pub fn get_object_name(time: Timestamp) -> String {
+        format!("{TIME_INDEX_PREFIX}{:020}", time.0)
+    }
+
+    /// Reads the archived chunk that resolves `time`.
+    pub async fn read(bucket: &BucketClient, time: Timestamp) -> Result<Self, BucketError> {
+        let start_after = Self::get_object_name(time);
+        match bucket.find_first(TIME_INDEX_PREFIX, &start_after).await? {
+            Some(object) => bucket.get_stored(&object.name).await,
+            None => Err(BucketError::NotFound(start_after)),
+        }
+    }
+
+    /// Returns the commit time of the last entry.
+    pub fn get_last_time(&self) -> Timestamp {
+        self.entries.back().map(|entry| entry.commit_time).unwrap_or_default()
+    }
+
+    /// Returns the last entry at or before `time`, or `None` if an earlier chunk has it.
+    pub fn find_by_time(&self, time: Timestamp) -> Option<TimeEntry> {
+        let index = self.entries.partition_point(|entry| entry.commit_time <= time);
+        Some(self.entries[index.checked_sub(1)?])
+    }
+
+    /// Returns the entry of the segment that holds `txid`, which is within this chunk.
+    pub fn find_by_txid(&self, txid: Txid) -> Option<TimeEntry> {
+        self.entries.get(self.entries.partition_point(|entry| entry.last_txid < txid)).copied()
+    }
+
+    /// Returns the first `entry_count` entries, if all were committed before `horizon`.
+    pub fn copy_oldest(&self, entry_count: usize, horizon: Timestamp) -> Option<Self> {
+        self.entries.get(entry_count).filter(|entry| entry.commit_time < horizon)?;
+        Some(Self { entries: self.entries.range(..entry_count).copied().collect() })
+    }
+
+    /// Removes the entries that no time from `time` on resolves to.
+    pub fn trim(&mut self, time: Timestamp) {
+        let index = self.entries.partition_point(|entry| entry.commit_time <= time);
+        self.entries.drain(..index.saturating_sub(1));
+    }
+}

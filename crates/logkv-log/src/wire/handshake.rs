@@ -1,0 +1,77 @@
+//! Mutual authentication: each side proves that it has read the store's secret from the bucket.
+
+use std::io;
+use std::time::Duration;
+
+use logkv_runtime::{Connection, Environment};
+
+use super::channel::create_channel;
+use super::{Purpose, Receiver, Sender};
+use crate::format::StoreDescriptor;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The key of the handshake.
+#[derive(Clone)]
+pub struct Credentials([u8; 32]);
+
+impl Credentials {
+    pub fn new(store: &StoreDescriptor) -> Self {
+        Self(store.derive_key("logkv 1 sequencer handshake"))
+    }
+
+    fn create_proof(&self, side: &str, nonce: u128) -> blake3::Hash {
+        blake3::keyed_hash(&self.0, format!("{side} {nonce}").as_bytes())
+    }
+
+    fn check_proof(&self, side: &str, nonce: u128, proof: [u8; 32]) -> io::Result<()> {
+        // `Hash` compares in constant time.
+        if self.create_proof(side, nonce) != proof {
+            let message = format!("the {side} does not have this store's secret");
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
+        }
+        Ok(())
+    }
+}
+
+/// Connects to the sequencer process at `address`.
+pub async fn open_connection<T>(
+    environment: &Environment,
+    credentials: &Credentials,
+    address: &str,
+    purpose: Purpose,
+) -> io::Result<(Sender<T>, Receiver)> {
+    let handshake = async {
+        let (sender, mut receiver) =
+            create_channel(environment, environment.get_network().connect(address).await?);
+        let nonce = environment.get_random_u128();
+        sender.cast().send(&nonce);
+        let ((peer_nonce, proof), _) = receiver.receive().await?;
+        credentials.check_proof("server", nonce, proof)?;
+        sender.cast().send(&(*credentials.create_proof("client", peer_nonce).as_bytes(), purpose));
+        receiver.set_authenticated();
+        Ok((sender.cast(), receiver))
+    };
+    environment.timeout(CONNECT_TIMEOUT, handshake).await.map_err(|_| io::ErrorKind::TimedOut)?
+}
+
+/// Authenticates the peer of an accepted connection.
+pub async fn accept_connection(
+    environment: &Environment,
+    credentials: &Credentials,
+    connection: Connection,
+) -> io::Result<(Purpose, Sender<()>, Receiver)> {
+    let handshake = async {
+        let (sender, mut receiver) = create_channel(environment, connection);
+        let (nonce, (peer_nonce, _)) = (environment.get_random_u128(), receiver.receive().await?);
+        sender.cast().send(&(nonce, *credentials.create_proof("server", peer_nonce).as_bytes()));
+        let ((proof, purpose), _) = receiver.receive().await?;
+        credentials.check_proof("client", nonce, proof)?;
+        receiver.set_authenticated();
+        Ok((purpose, sender, receiver))
+    };
+    environment
+        .timeout(CONNECT_TIMEOUT * 4, handshake)
+        .await
+        .map_err(|_| io::ErrorKind::TimedOut)?
+}

@@ -1,0 +1,190 @@
+//! The messages of each kind of connection.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_protocol::v1::Status;
+use logkv_protocol::{Error, HashRange, Timestamp, Txid};
+use serde::{Deserialize, Serialize};
+
+use crate::format::{Epoch, RequestIdentity};
+use crate::shard::{Generation, ManifestCommit, NodeId, ShardId, ShardState};
+use crate::state::{ControlState, SettingsChange, StoreSettings};
+
+/// What a connection is for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Purpose {
+    /// [`NodeMessage`] up and [`SequencerMessage`] down. A standby holds it until it is active.
+    Control { node_id: NodeId, url: String, clock_id: String },
+    /// `Vec<WriteHeader>` with the transactions as payload up, and `Vec<WriteReply>` down.
+    Writes(Epoch),
+    /// [`ShardMessage`] down, for a node that has applied the shard up to `applied_txid`.
+    Shard { epoch: Epoch, shard_id: ShardId, applied_txid: Option<Txid> },
+    /// `u8` heartbeats down, each with a committed segment's header or nothing as its payload.
+    Standby { epoch: Epoch, address: String, clock_id: String },
+}
+
+/// A reading of the sending node's monotonic clock, which only that node interprets.
+pub type NodeTime = Duration;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum NodeMessage {
+    Heartbeat(NodeTime),
+    Barrier { id: u64, send_time: NodeTime, requires_probe: bool },
+    Report(NodeReport),
+    Call(u64, Call),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum SequencerMessage {
+    /// Answers a heartbeat, and announces a new floor.
+    Head(Head),
+    Barrier {
+        id: u64,
+        head: Head,
+        proof: LeaseProof,
+    },
+    /// The first message, and after every change.
+    View(Arc<ClusterView>),
+    Reply(u64, Result<Reply, Error>),
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Head {
+    pub committed_txid: Txid,
+    pub floor_txid: Txid,
+}
+
+/// Why no successor had acknowledged a write when a barrier was answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LeaseProof {
+    /// A probe that started after the barrier arrived found no successor. This needs no clock.
+    Probed,
+    /// The node's message with this time preceded a successful probe, whose lease is valid on the
+    /// sequencer's clock. The node checks it on its own.
+    Leased(NodeTime),
+}
+
+/// What a node tells the sequencer every second.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// The shards that the node holds.
+    pub shards: BTreeMap<ShardId, ShardReport>,
+    /// Open watches.
+    pub watch_count: u64,
+}
+
+/// A node's replica of one shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShardReport {
+    /// Whether the current state is on the local disk.
+    pub is_warm: bool,
+    /// Reads served.
+    pub requests_per_s: u64,
+}
+
+/// The cluster, as the active sequencer announces it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClusterView {
+    /// The sequencer's epoch.
+    pub epoch: Epoch,
+    /// Increases with every change within the epoch.
+    pub version: u64,
+    /// The active sequencer and its standbys.
+    pub sequencer_addresses: Vec<String>,
+    /// The length of the sequencer's read lease.
+    pub lease: Duration,
+    /// The committed settings.
+    pub settings: Arc<StoreSettings>,
+    /// The URL of each connected node.
+    pub nodes: BTreeMap<NodeId, String>,
+    /// In hash order.
+    pub shards: Vec<ShardRoute>,
+}
+
+/// The nodes that hold one shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardRoute {
+    /// The shard.
+    pub id: ShardId,
+    /// Its tenants.
+    pub range: HashRange,
+    /// The nodes that requests go to.
+    pub serving: Vec<NodeId>,
+    /// The nodes that must hold the shard, including those that are still loading it.
+    pub assigned: Vec<NodeId>,
+    /// The committed indexer.
+    pub indexer: Option<(NodeId, Generation)>,
+}
+
+/// A request to the sequencer. Each is safe to repeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Call {
+    CommitManifest(ManifestCommit),
+    ChangeSettings(SettingsChange),
+    FindRequest(RequestIdentity),
+    ResolveTime(Timestamp),
+    GetControlState,
+    GetStatus,
+    Handoff(Epoch),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Request(Option<Commit>),
+    Txid(Txid),
+    ControlState(ControlState),
+    Status(Box<Status>),
+}
+
+/// The keys that a conditional transaction read, and the snapshot at which it read them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadSet {
+    /// The txid of a read barrier.
+    pub snapshot_txid: Txid,
+    /// The keys of the conditions.
+    pub keys: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WriteHeader {
+    pub id: u64,
+    pub content_hash: u64,
+    pub read_set: Option<Box<ReadSet>>,
+}
+
+pub type WriteReply = (u64, WriteOutcome);
+
+/// An acknowledgement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    /// The transaction's txid.
+    pub txid: Txid,
+    /// Its commit time.
+    pub time: Timestamp,
+}
+
+/// The result of one write.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum WriteOutcome {
+    /// The write is in the log, through this attempt or an earlier one.
+    Committed(Commit),
+    /// Not applied: the read set may have changed, so the conditions must be evaluated again.
+    Conflict,
+    /// The error says whether the write may have been applied.
+    Failed(Error),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ShardMessage {
+    Reset(ShardState),
+    /// The slice is the payload.
+    Slice,
+    Commit(Txid),
+    /// The floor is at least as new as the state.
+    State(ShardState, Txid),
+    /// The shard was split.
+    End,
+}

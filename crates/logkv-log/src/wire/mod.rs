@@ -1,0 +1,12 @@
+//! The protocol between the sequencer and its peers.
+//!
+//! Each connection has one purpose, which its handshake names. Barriers therefore never queue behind
+//! bulk data, each shard's slices are applied on their own task, and TCP does the flow control.
+
+mod channel;
+mod handshake;
+mod messages;
+
+pub use channel::{Receiver, Sender};
+pub use handshake::{Credentials, accept_connection, open_connection};
+pub use messages::*;
