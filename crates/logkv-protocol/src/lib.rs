@@ -2,6 +2,7 @@
 
 mod error;
 mod identifiers;
+pub mod json;
 pub mod limits;
 mod messages;
 mod selector;
