@@ -16,9 +16,9 @@
 
 use std::ops::Range;
 
-use bytes::{Buf, BufMut};
-use logkv_protocol::v1::Mutation;
-use logkv_protocol::{RequestId, Tenant, TenantHash, Timestamp, Txid};
+use bytes::{Buf, BufMut, Bytes};
+use logkv_protocol::v1::{Mutation, Transaction};
+use logkv_protocol::{KeySelector, RequestId, Tenant, TenantHash, Timestamp, Txid};
 use xxhash_rust::xxh3::xxh3_64;
 
 const CHECKSUM: Range<usize> = 4..12;
@@ -193,6 +193,23 @@ impl<'a> TransactionView<'a> {
     /// Returns the changes in the order of the request.
     pub fn iterate_changes(self) -> Changes<'a> {
         Changes { remaining: self.get_encoded_changes() }
+    }
+
+    /// Copies the transaction with only the changes that `selector` matches, if there are any.
+    pub fn select_changes(self, selector: &KeySelector) -> Option<Transaction> {
+        let matches = self.iterate_changes().filter(|change| selector.matches(change.key));
+        let copy_change = |ChangeView { key, value }| Mutation {
+            key: String::from_utf8_lossy(key).into_owned(),
+            value: value.map(Bytes::copy_from_slice),
+        };
+        let changes: Vec<_> = matches.map(copy_change).collect();
+        (!changes.is_empty()).then(|| Transaction {
+            txid: self.get_txid().0,
+            commit_time_us: self.get_commit_time().0,
+            request_id: self.get_request_id().to_bytes(),
+            writer: String::from_utf8_lossy(self.get_writer()).into_owned(),
+            changes,
+        })
     }
 
     fn get_writer_offset(self) -> usize {

@@ -26,10 +26,6 @@ pub mod v1 {
     pub const FILE_DESCRIPTOR_SET: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 }
 
-/// The metadata key that marks a request that one node forwards to another. The receiver answers
-/// it from its own replica instead of forwarding it again.
-pub const FORWARDED_HEADER: &str = "logkv-forwarded";
-
 /// The response metadata key that holds the node's wall clock, in microseconds since the Unix
 /// epoch. Clients use it to create request IDs when their own clock is wrong.
 pub const SERVER_TIME_HEADER: &str = "logkv-time-us";

@@ -65,6 +65,11 @@ impl CachedObject {
         self.size_bytes
     }
 
+    /// Returns whether every byte is cached.
+    pub fn is_complete(&self) -> bool {
+        self.get_cached_size() == self.size_bytes
+    }
+
     /// Marks the object as part of a replica's current state, which is evicted last.
     pub fn set_resident(&self, is_resident: bool) {
         self.is_resident.store(is_resident, Relaxed);

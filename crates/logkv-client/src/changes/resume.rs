@@ -1,0 +1,182 @@
+//! The retry loop of a watch or a replay.
+//!
+//! The request is rewritten with each batch that the caller receives: `after` becomes the batch's
+//! `resume_txid`, and a replay's `through` its `through_txid`. Sending the request again, to any
+//! node, therefore continues exactly where the caller is.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use logkv_protocol::{Error, Result, TenantHash, Txid, v1};
+use logkv_runtime::Instant;
+
+use super::multiplexer::{Multiplexer, Subscription};
+use super::replay::{Replay, is_last_batch};
+use crate::routing::Node;
+use crate::{Client, retry};
+
+pub(super) enum ChangeRequest {
+    Watch(v1::WatchRequest),
+    WatchOnce(v1::WatchRequest),
+    History(v1::HistoryRequest),
+}
+
+impl ChangeRequest {
+    fn get_tenant(&self) -> &str {
+        match self {
+            Self::Watch(request) | Self::WatchOnce(request) => &request.tenant,
+            Self::History(request) => &request.tenant,
+        }
+    }
+
+    fn advance_past(&mut self, batch: &v1::ChangeBatch) {
+        let after = Some(Txid(batch.resume_txid).into());
+        match self {
+            Self::Watch(request) | Self::WatchOnce(request) => request.after = after,
+            Self::History(request) => {
+                request.after = after;
+                request.through = batch.through_txid.map(|txid| Txid(txid).into());
+            }
+        }
+    }
+}
+
+enum Source {
+    Watch(Subscription),
+    Replay(Box<Replay>),
+}
+
+impl Source {
+    async fn receive_batch(&mut self) -> Result<v1::ChangeBatch> {
+        match self {
+            Self::Watch(subscription) => subscription.receive_batch().await,
+            Self::Replay(replay) => Box::pin(replay.receive_batch()).await,
+        }
+    }
+}
+
+pub(super) struct ChangeStream {
+    client: Client,
+    request: ChangeRequest,
+    connection: Option<(Arc<Node>, Source)>,
+    /// The `resume_txid` of the last batch that the caller received.
+    resume_txid: Option<Txid>,
+    /// The retries since `resume_txid` last changed.
+    retry_count: u32,
+    /// The end of the timeout that began at the first of those retries.
+    deadline: Option<Instant>,
+}
+
+impl ChangeStream {
+    pub fn start(
+        client: &Client,
+        request: ChangeRequest,
+    ) -> BoxStream<'static, Result<v1::ChangeBatch>> {
+        let state = Box::new(Self {
+            client: client.clone(),
+            request,
+            connection: None,
+            resume_txid: None,
+            retry_count: 0,
+            deadline: None,
+        });
+        let stream = stream::unfold(Some(state), |state| async move {
+            let mut state = state?;
+            let result = state.receive_batch().await;
+            let has_more = result.as_ref().is_ok_and(|batch| !is_last_batch(batch));
+            Some((result, has_more.then_some(state)))
+        });
+        stream.fuse().boxed()
+    }
+
+    async fn receive_batch(&mut self) -> Result<v1::ChangeBatch> {
+        let failure = match &mut self.connection {
+            Some((node, source)) => match source.receive_batch().await {
+                Ok(batch) => return Ok(self.record_batch(batch)),
+                Err(error) => Some((node.clone(), error)),
+            },
+            None => None,
+        };
+        self.connection = None;
+        // Boxed so that an open watch does not hold the memory of this rarely used future.
+        match Box::pin(self.reconnect_source(failure)).await {
+            Ok(batch) => Ok(self.record_batch(batch)),
+            Err(mut error) => {
+                error.resume_txid = self.resume_txid.map(|txid| txid.0).or(error.resume_txid);
+                Err(error)
+            }
+        }
+    }
+
+    fn record_batch(&mut self, batch: v1::ChangeBatch) -> v1::ChangeBatch {
+        let resume_txid = Some(Txid(batch.resume_txid));
+        if self.resume_txid != resume_txid {
+            (self.resume_txid, self.retry_count, self.deadline) = (resume_txid, 0, None);
+        }
+        self.request.advance_past(&batch);
+        batch
+    }
+
+    /// Opens sources until one yields its first batch, and returns that batch.
+    async fn reconnect_source(
+        &mut self,
+        mut failure: Option<(Arc<Node>, Error)>,
+    ) -> Result<v1::ChangeBatch> {
+        let router = self.client.get_router().clone();
+        let environment = &router.environment;
+        let timeout_end = environment.get_instant() + router.config.timeout;
+        let is_open_watch =
+            matches!(self.request, ChangeRequest::Watch(_)) && self.resume_txid.is_some();
+        let deadline = (!is_open_watch).then(|| *self.deadline.get_or_insert(timeout_end));
+        let hash = TenantHash::from_name(self.request.get_tenant().as_bytes());
+        router.wait_for_topology().await;
+        loop {
+            let mut avoided = None;
+            if let Some((node, error)) = failure {
+                avoided = retry::is_node_failure(&error).then_some(node);
+                avoided.iter().for_each(|node| router.request_probe(node));
+                self.wait_before_retry(error, deadline).await?;
+            }
+            let node = router.select_node(Some(hash), avoided.as_deref());
+            let attempt_deadline =
+                deadline.unwrap_or_else(|| environment.get_instant() + router.config.timeout);
+            let result = environment.timeout_at(attempt_deadline, self.open_source(&node)).await;
+            match result.unwrap_or_else(|_| Err(router.create_timeout_error(&node))) {
+                Ok(batch) => return Ok(batch),
+                Err(error) => failure = Some((node, error)),
+            }
+        }
+    }
+
+    /// Returns `error` if it ends the stream.
+    async fn wait_before_retry(&mut self, error: Error, deadline: Option<Instant>) -> Result<()> {
+        let environment = &self.client.get_router().environment;
+        let retry_time =
+            environment.get_instant() + retry::get_delay(environment, self.retry_count, &error);
+        if matches!(self.request, ChangeRequest::WatchOnce(_))
+            || !retry::is_transient(&error)
+            || deadline.is_some_and(|deadline| retry_time >= deadline)
+        {
+            return Err(error);
+        }
+        self.retry_count = self.retry_count.saturating_add(1);
+        environment.sleep_until(retry_time).await;
+        Ok(())
+    }
+
+    async fn open_source(&mut self, node: &Arc<Node>) -> Result<v1::ChangeBatch> {
+        let router = self.client.get_router();
+        let mut source = match &self.request {
+            ChangeRequest::Watch(request) | ChangeRequest::WatchOnce(request) => {
+                Source::Watch(Multiplexer::subscribe(router, node, request.clone())?)
+            }
+            ChangeRequest::History(request) => {
+                Source::Replay(Box::pin(Replay::open(router, node, request.clone())).await?.into())
+            }
+        };
+        let batch = source.receive_batch().await?;
+        self.connection = Some((node.clone(), source));
+        Ok(batch)
+    }
+}

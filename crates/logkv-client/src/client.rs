@@ -1,0 +1,151 @@
+//! The client handle, with its reads and writes.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use logkv_protocol::v1::request::Operation;
+use logkv_protocol::v1::response::Outcome;
+use logkv_protocol::{Error, RequestId, Result, v1};
+use logkv_runtime::{Environment, Task};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::routing::{Router, refresh_topology};
+use crate::{ClientConfig, ResponseSink};
+
+/// A handle to a cluster. Clones share their connections, which close once the last clone and the
+/// last stream are dropped and every request is complete.
+///
+/// Concurrent requests have no defined order. Dropping a future does not withdraw its request.
+#[derive(Clone)]
+pub struct Client(Arc<ClientState>);
+
+struct ClientState {
+    router: Arc<Router>,
+    _topology_task: Option<Task>,
+}
+
+impl Drop for ClientState {
+    fn drop(&mut self) {
+        self.router.close();
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Client").field(&self.get_router().config).finish()
+    }
+}
+
+impl Client {
+    /// Validates `config`. Each connection is opened by the first request that needs it.
+    pub fn connect(environment: Environment, config: ClientConfig) -> Result<Self> {
+        let router = Arc::new(Router::new(environment, config)?);
+        let _topology_task = (!router.config.is_direct)
+            .then(|| router.environment.spawn_task(refresh_topology(router.clone())));
+        Ok(Self(Arc::new(ClientState { router, _topology_task })))
+    }
+
+    /// Creates a request ID on the nodes' clock, or before the first response on the local clock.
+    /// A write needs one only if the caller retries it after `outcome_unknown`.
+    pub fn create_request_id(&self) -> RequestId {
+        self.get_router().connector.clock.create_request_id()
+    }
+
+    /// Queues `requests`, and later calls `sink` exactly once for each, with its tag. It does not
+    /// block and may be called from any thread. A request that is refused locally is completed
+    /// before this call returns.
+    pub fn submit(
+        &self,
+        requests: impl IntoIterator<Item = (u64, Operation)>,
+        sink: &Arc<dyn ResponseSink>,
+    ) {
+        self.get_router().submit(requests, sink);
+    }
+
+    /// Runs one operation of any kind. The outcome is never [`Outcome::Error`].
+    pub async fn execute(&self, operation: Operation) -> Result<Outcome> {
+        let (sender, receiver) = oneshot::channel();
+        let sink: Arc<dyn ResponseSink> = Arc::new(OneshotSink(Mutex::new(Some(sender))));
+        self.submit([(0, operation)], &sink);
+        receiver.await.expect("the sink is alive until it has sent the result")
+    }
+
+    /// Reads one key. An absent key is a response without a value, not an error.
+    pub async fn get(&self, request: v1::GetRequest) -> Result<v1::GetResponse> {
+        match self.execute(Operation::Get(request)).await? {
+            Outcome::Get(response) => Ok(response),
+            _ => Err(create_mismatch_error()),
+        }
+    }
+
+    /// Reads one page of the keys under a prefix.
+    pub async fn scan(&self, request: v1::ScanRequest) -> Result<v1::ScanResponse> {
+        match self.execute(Operation::Scan(request)).await? {
+            Outcome::Scan(response) => Ok(response),
+            _ => Err(create_mismatch_error()),
+        }
+    }
+
+    /// Reads one page of the keys whose values differ between two points.
+    pub async fn diff(&self, request: v1::DiffRequest) -> Result<v1::DiffResponse> {
+        match self.execute(Operation::Diff(request)).await? {
+            Outcome::Diff(response) => Ok(response),
+            _ => Err(create_mismatch_error()),
+        }
+    }
+
+    /// Applies several mutations under one txid, if every condition holds.
+    pub async fn transact(&self, request: v1::TransactRequest) -> Result<v1::WriteResponse> {
+        self.execute_write(Operation::Transact(request)).await
+    }
+
+    /// Writes one key.
+    pub async fn put(
+        &self,
+        tenant: impl Into<String>,
+        key: impl Into<String>,
+        value: impl Into<Bytes>,
+    ) -> Result<v1::WriteResponse> {
+        let (tenant, key, value) = (tenant.into(), key.into(), value.into());
+        let request = v1::PutRequest { tenant, key, value, request_id: Bytes::new() };
+        self.execute_write(Operation::Put(request)).await
+    }
+
+    /// Deletes one key.
+    pub async fn delete(
+        &self,
+        tenant: impl Into<String>,
+        key: impl Into<String>,
+    ) -> Result<v1::WriteResponse> {
+        let (tenant, key) = (tenant.into(), key.into());
+        let request = v1::DeleteRequest { tenant, key, request_id: Bytes::new() };
+        self.execute_write(Operation::Delete(request)).await
+    }
+
+    async fn execute_write(&self, operation: Operation) -> Result<v1::WriteResponse> {
+        match self.execute(operation).await? {
+            Outcome::Write(response) => Ok(response),
+            _ => Err(create_mismatch_error()),
+        }
+    }
+
+    pub(crate) fn get_router(&self) -> &Arc<Router> {
+        &self.0.router
+    }
+}
+
+fn create_mismatch_error() -> Error {
+    Error::new(v1::ErrorCode::Unspecified, "the node's response is of another operation's type")
+}
+
+struct OneshotSink(Mutex<Option<oneshot::Sender<Result<Outcome>>>>);
+
+impl ResponseSink for OneshotSink {
+    fn complete(&self, _tag: u64, result: Result<Outcome>) {
+        if let Some(sender) = self.0.lock().take() {
+            sender.send(result).ok();
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! The settings of a client.
+
+use std::fmt;
+use std::time::Duration;
+
+/// The settings of a [`Client`](crate::Client).
+#[derive(Clone)]
+pub struct ClientConfig {
+    /// One or more compute nodes or load balancers: `http://host:port` or `https://host:port`.
+    pub endpoints: Vec<String>,
+    /// The bearer token.
+    pub token: String,
+    /// The limit on one request with all its retries. It is checked every 100 ms.
+    pub timeout: Duration,
+    /// Contacts only `endpoints` and does not fetch the topology. This costs a forwarding hop when
+    /// the node is not a replica; set it to test one node, or when no other node is reachable.
+    pub is_direct: bool,
+    /// Sends each request as a unary call, and only liveness probes on the pipeline. This costs
+    /// several times the CPU (journal/client-pipeline.md); set it to test the unary calls.
+    pub use_unary: bool,
+    /// The certificate authorities that `https` trusts instead of the system's.
+    pub ca_certificate_pem: Option<Vec<u8>>,
+    /// The limit on the memory of incomplete requests. A request beyond it fails with `throttled`.
+    pub max_pending_bytes: usize,
+}
+
+impl ClientConfig {
+    /// Returns the default settings.
+    pub fn new(endpoints: Vec<String>, token: String) -> Self {
+        Self {
+            endpoints,
+            token,
+            // Longer than the 10 s for which a node waits for a handoff.
+            timeout: Duration::from_secs(15),
+            is_direct: false,
+            use_unary: false,
+            ca_certificate_pem: None,
+            // About two seconds of 500,000 writes/s of 1 KiB.
+            max_pending_bytes: 1 << 30,
+        }
+    }
+}
+
+/// Omits the token.
+impl fmt::Debug for ClientConfig {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("ClientConfig")
+            .field("endpoints", &self.endpoints)
+            .field("timeout", &self.timeout)
+            .field("is_direct", &self.is_direct)
+            .field("use_unary", &self.use_unary)
+            .field("max_pending_bytes", &self.max_pending_bytes)
+            .finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,299 @@
+//! The task that owns one node's pipeline and decides whether the node is available.
+//!
+//! While a request is outstanding, each tick after a response sends an empty batch, which a live
+//! node answers at once however slow its requests are. After [`FAILOVER_TICK_COUNT`] ticks without
+//! a response the node is unavailable, and its requests move to another node if there is one. The
+//! connection stays open, so a node that resumes is available again at its first response.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{BoxFuture, Fuse, FusedFuture, FutureExt};
+use futures::stream::FuturesUnordered;
+use logkv_protocol::limits::BATCH_SIZE_BYTES;
+use logkv_protocol::v1::response::Outcome;
+use logkv_protocol::{Error, ErrorCode, Result, v1};
+use logkv_runtime::Backoff;
+
+use super::in_flight::InFlightRequests;
+use super::stream::{PipelineStream, append_request, start_unary_call};
+use super::{PendingRequest, RECONNECT_TICK_COUNT, TICK_INTERVAL};
+use crate::retry;
+use crate::routing::{Node, Router};
+
+/// The silence after which a request moves to another node. It doubles with each move, so that a
+/// large request on a slow link, which delays the probes behind it, is not moved forever.
+const FAILOVER_TICK_COUNT: u32 = 5;
+const MAX_FAILOVER_DOUBLINGS: u8 = 4;
+const RECONNECT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(5));
+/// The responses after which the task yields, so that its sends are not delayed behind them.
+const YIELD_RESPONSE_COUNT: usize = 256;
+
+pub(super) struct Driver {
+    router: Arc<Router>,
+    node: Arc<Node>,
+    /// Requests that have not been sent to this node.
+    backlog: VecDeque<PendingRequest>,
+    in_flight: InFlightRequests,
+    unary_calls: FuturesUnordered<BoxFuture<'static, v1::Response>>,
+    /// The ticks since the last response, counted only while one is expected.
+    silent_tick_count: u32,
+    is_probe_due: bool,
+    /// The version in the node's last response.
+    topology_version: Option<u64>,
+    /// Why the last connection failed, until the node answers again.
+    connection_error: Option<Error>,
+    backoff: Backoff,
+}
+
+impl Driver {
+    pub fn spawn(router: &Arc<Router>, node: &Arc<Node>) {
+        let driver = Self {
+            router: router.clone(),
+            node: node.clone(),
+            backlog: VecDeque::new(),
+            in_flight: InFlightRequests::default(),
+            unary_calls: FuturesUnordered::new(),
+            silent_tick_count: 0,
+            is_probe_due: false,
+            topology_version: None,
+            connection_error: None,
+            backoff: RECONNECT_BACKOFF,
+        };
+        router.environment.spawn(driver.run_connections());
+    }
+
+    async fn run_connections(mut self) {
+        while let Err(error) = self.run_connection().await {
+            tracing::debug!(endpoint = %self.node.endpoint, %error, "the pipeline failed");
+            self.unary_calls.clear();
+            self.backlog.extend(self.in_flight.abandon_requests(|_| true));
+            if !retry::is_transient(&error) && self.node.is_seed {
+                self.refuse_backlog(&error);
+                if self.node.queue.try_release_driver() {
+                    return;
+                }
+                continue;
+            }
+            self.connection_error = Some(error);
+            self.mark_unavailable();
+            self.wait_before_reconnect().await;
+            if self.try_stop() {
+                return;
+            }
+        }
+    }
+
+    /// Returns `Ok` when the driver has been released.
+    async fn run_connection(&mut self) -> Result<()> {
+        self.silent_tick_count = 0;
+        let mut open = pin!(PipelineStream::open(self.router.connector.clone(), self.node.clone()));
+        let stream = loop {
+            match self.router.environment.timeout(TICK_INTERVAL, &mut open).await {
+                Ok(stream) => break stream?,
+                Err(_) => self.count_silent_tick()?,
+            }
+            self.sweep_requests();
+        };
+        (self.silent_tick_count, self.is_probe_due, self.topology_version) = (1, true, None);
+        self.serve_stream(stream).await
+    }
+
+    async fn serve_stream(&mut self, mut stream: PipelineStream) -> Result<()> {
+        let mut tick = Fuse::terminated();
+        let mut response_count = 0;
+        loop {
+            self.drain_queue();
+            self.send_backlog(&stream);
+            if self.try_stop() {
+                return Ok(());
+            }
+            if tick.is_terminated() && self.expects_response() {
+                tick = self.router.environment.sleep(TICK_INTERVAL).fuse();
+            }
+            if response_count >= YIELD_RESPONSE_COUNT {
+                response_count = 0;
+                tokio::task::yield_now().await;
+            }
+            let is_blocked =
+                (self.is_probe_due || !self.backlog.is_empty()) && !stream.batches.is_closed();
+            tokio::select! {
+                biased;
+                () = &mut tick => self.handle_tick()?,
+                result = stream.responses.message() => {
+                    let batch = self.node.require_message(result)?;
+                    response_count += batch.responses.len();
+                    self.handle_batch(batch);
+                }
+                Some(response) = self.unary_calls.next() => self.handle_response(response),
+                _ = stream.batches.reserve(), if is_blocked => {}
+                () = self.node.queue.wait_for_change() => {}
+            }
+        }
+    }
+
+    /// Waits for the backoff, but for at most a tick while requests have no other node to go to.
+    async fn wait_before_reconnect(&mut self) {
+        let environment = self.router.environment.clone();
+        let end = environment.get_instant() + self.backoff.take_delay(&environment);
+        self.sweep_requests();
+        loop {
+            environment.sleep_until(end.min(environment.get_instant() + TICK_INTERVAL)).await;
+            self.sweep_requests();
+            let is_needed = !self.backlog.is_empty() || self.router.is_unused(&self.node);
+            if is_needed || environment.get_instant() >= end {
+                return;
+            }
+        }
+    }
+
+    fn drain_queue(&mut self) {
+        let is_probe_requested = self.node.queue.drain_into(&mut self.backlog);
+        if is_probe_requested && self.silent_tick_count == 0 {
+            (self.silent_tick_count, self.is_probe_due) = (1, true);
+        }
+    }
+
+    fn has_requests(&self) -> bool {
+        !self.backlog.is_empty() || !self.in_flight.is_empty()
+    }
+
+    fn expects_response(&self) -> bool {
+        self.has_requests() || self.silent_tick_count > 0
+    }
+
+    fn try_stop(&self) -> bool {
+        !self.has_requests()
+            && self.router.is_unused(&self.node)
+            && self.node.queue.try_release_driver()
+    }
+
+    fn send_backlog(&mut self, stream: &PipelineStream) {
+        while (self.is_probe_due || !self.backlog.is_empty())
+            && let Ok(permit) = stream.batches.try_reserve()
+        {
+            let mut batch = Vec::new();
+            if !mem::take(&mut self.is_probe_due) {
+                self.fill_batch(&mut batch, stream);
+                if batch.is_empty() {
+                    return;
+                }
+            }
+            permit.send(batch);
+        }
+    }
+
+    /// Moves requests from the backlog to `batch`, or with `use_unary` to calls of their own.
+    fn fill_batch(&mut self, batch: &mut Vec<u8>, stream: &PipelineStream) {
+        while batch.len() < BATCH_SIZE_BYTES
+            && let Some(mut request) = self.backlog.pop_front()
+        {
+            request.assign_request_id(|| self.router.connector.clock.create_request_id());
+            let (id, request) = self.in_flight.insert_request(request);
+            if self.router.config.use_unary {
+                let (node, operation) = (self.node.clone(), request.operation.clone());
+                self.unary_calls.push(start_unary_call(&stream.channel, node, *id, operation));
+            } else {
+                append_request(batch, *id, &request.operation);
+            }
+        }
+    }
+
+    fn handle_batch(&mut self, batch: v1::ResponseBatch) {
+        self.silent_tick_count = 0;
+        if !self.node.is_available() {
+            self.node.set_available(true);
+            self.connection_error = None;
+            self.backoff.reset();
+        }
+        let version = Some(batch.topology_version);
+        let has_changed = mem::replace(&mut self.topology_version, version) != version;
+        if has_changed && self.router.table.load().version != version {
+            self.router.topology.request_refresh(Some(self.node.clone()));
+        }
+        batch.responses.into_iter().for_each(|response| self.handle_response(response));
+    }
+
+    fn handle_response(&mut self, response: v1::Response) {
+        // A request that timed out or moved to another node is no longer in flight here.
+        let Some(request) = self.in_flight.remove_request(response.id) else { return };
+        let error = match response.outcome {
+            Some(Outcome::Error(error)) => error.into(),
+            Some(outcome) => return request.succeed(outcome, &self.router.budget),
+            None => Error::new(ErrorCode::OutcomeUnknown, "the response has no outcome"),
+        };
+        self.router.retry_or_fail(request, error, &self.node);
+    }
+
+    fn handle_tick(&mut self) -> Result<()> {
+        if self.expects_response() {
+            self.is_probe_due |= self.silent_tick_count == 0;
+            self.count_silent_tick()?;
+        }
+        self.sweep_requests();
+        Ok(())
+    }
+
+    fn count_silent_tick(&mut self) -> Result<()> {
+        self.silent_tick_count += 1;
+        if self.silent_tick_count >= FAILOVER_TICK_COUNT {
+            self.mark_unavailable();
+        }
+        if self.silent_tick_count >= RECONNECT_TICK_COUNT {
+            return Err(self.node.create_silence_error());
+        }
+        Ok(())
+    }
+
+    fn mark_unavailable(&self) {
+        if self.node.is_available() {
+            self.node.set_available(false);
+            self.router.topology.request_refresh(None);
+        }
+    }
+
+    /// Fails the requests that are past their deadline, and moves the others if the node is down.
+    fn sweep_requests(&mut self) {
+        self.drain_queue();
+        let now = self.router.environment.get_instant();
+        let is_expired = |request: &PendingRequest| request.deadline <= now;
+        let mut expired = self.in_flight.abandon_requests(is_expired);
+        if self.backlog.iter().any(is_expired) {
+            let mut backlog = Vec::from(mem::take(&mut self.backlog));
+            expired.extend(backlog.extract_if(.., |request| is_expired(request)));
+            self.backlog = backlog.into();
+        }
+        self.backlog.shrink_to(self.backlog.len().max(1024));
+        for request in expired {
+            let error = self.connection_error.clone();
+            let error = error.unwrap_or_else(|| self.router.create_timeout_error(&self.node));
+            request.fail(error, &self.router.budget);
+        }
+        if self.has_requests() && self.router.should_fail_over(&self.node) {
+            self.move_requests();
+        }
+    }
+
+    fn move_requests(&mut self) {
+        let mut requests = self.in_flight.abandon_requests(|request| {
+            self.silent_tick_count >= FAILOVER_TICK_COUNT << request.failover_count
+        });
+        for request in &mut requests {
+            request.failover_count = MAX_FAILOVER_DOUBLINGS.min(request.failover_count + 1);
+        }
+        self.router.dispatch(requests.into_iter().chain(self.backlog.drain(..)), None);
+    }
+
+    /// Fails every request, because a configured endpoint refused the stream itself.
+    fn refuse_backlog(&mut self, error: &Error) {
+        self.node.set_available(true);
+        self.drain_queue();
+        for request in self.backlog.drain(..) {
+            request.fail(error.clone(), &self.router.budget);
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! The path of a read or a write.
+//!
+//! [`Router::submit`] appends requests to the queues of their nodes, with one lock per node. Each
+//! node has a driver task that sends whatever is queued as one message, matches the responses by
+//! ID, and sweeps its requests every [`TICK_INTERVAL`] for timeouts and failover. A request has no
+//! task, timer or channel of its own unless it is retried.
+
+mod budget;
+mod driver;
+mod in_flight;
+mod queue;
+mod request;
+mod stream;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub(crate) use budget::MemoryBudget;
+use driver::Driver;
+use logkv_protocol::v1::request::Operation;
+use logkv_protocol::v1::response::Outcome;
+use logkv_protocol::{Error, Result};
+pub(crate) use queue::RequestQueue;
+use request::PendingRequest;
+
+use crate::retry;
+use crate::routing::{Node, Router};
+
+/// The period of timeout checks and liveness probes. Silence is counted in ticks, not in elapsed
+/// time, so that a client that was itself paused does not fail every node.
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The silence after which a connection is replaced, because a partition may have stalled it.
+pub(crate) const RECONNECT_TICK_COUNT: u32 = 100;
+
+/// Receives the results of [`Client::submit`](crate::Client::submit).
+pub trait ResponseSink: Send + Sync {
+    /// Receives the final result of the request with `tag`, which is never [`Outcome::Error`].
+    /// It runs on the task of a connection, so it must not block. It may submit more requests.
+    fn complete(&self, tag: u64, result: Result<Outcome>);
+}
+
+impl Router {
+    pub fn submit(
+        self: &Arc<Self>,
+        requests: impl IntoIterator<Item = (u64, Operation)>,
+        sink: &Arc<dyn ResponseSink>,
+    ) {
+        let deadline = self.environment.get_instant() + self.config.timeout;
+        let admit_request = |(tag, operation)| {
+            PendingRequest::admit(tag, operation, sink, deadline, &self.budget)
+                .map_err(|error| sink.complete(tag, Err(error)))
+                .ok()
+        };
+        self.dispatch(requests.into_iter().filter_map(admit_request), None);
+    }
+
+    /// Makes the driver of `node` check within a tick that the node answers.
+    pub fn request_probe(self: &Arc<Self>, node: &Arc<Node>) {
+        if node.queue.request_probe() {
+            Driver::spawn(self, node);
+        }
+    }
+
+    fn dispatch(
+        self: &Arc<Self>,
+        requests: impl IntoIterator<Item = PendingRequest>,
+        avoided: Option<&Node>,
+    ) {
+        let table = self.table.load();
+        let mut batches = BTreeMap::<usize, Vec<PendingRequest>>::new();
+        for request in requests {
+            let index = table.select_index(Some(request.tenant_hash), avoided);
+            batches.entry(index).or_default().push(request);
+        }
+        for (index, batch) in batches {
+            if table.nodes[index].queue.push_requests(batch) {
+                Driver::spawn(self, &table.nodes[index]);
+            }
+        }
+    }
+
+    /// Handles the error that `node` answered to an attempt.
+    fn retry_or_fail(
+        self: &Arc<Self>,
+        mut request: PendingRequest,
+        error: Error,
+        node: &Arc<Node>,
+    ) {
+        let delay = retry::get_delay(&self.environment, request.retry_count.into(), &error);
+        let retry_time = self.environment.get_instant() + delay;
+        if !request.record_error(&error) || retry_time >= request.deadline {
+            return request.fail(error, &self.budget);
+        }
+        let avoided = retry::is_node_failure(&error).then(|| node.clone());
+        let router = self.clone();
+        self.environment.spawn(async move {
+            router.environment.sleep_until(retry_time).await;
+            router.dispatch([request], avoided.as_deref());
+        });
+    }
+}

@@ -1,0 +1,138 @@
+//! One request across its attempts.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use logkv_protocol::limits::{BATCH_SIZE_BYTES, MAX_MESSAGE_BYTES};
+use logkv_protocol::v1::request::Operation;
+use logkv_protocol::v1::response::Outcome;
+use logkv_protocol::{Error, ErrorCode, RequestId, Result, TenantHash};
+use logkv_runtime::Instant;
+
+use super::{MemoryBudget, ResponseSink};
+use crate::retry;
+
+/// A larger request could take its batch past the message limit, which would end the stream for
+/// every request on it. The node checks the limits of the data model, which are lower.
+const MAX_REQUEST_BYTES: usize = MAX_MESSAGE_BYTES - 2 * BATCH_SIZE_BYTES;
+
+pub(super) struct PendingRequest {
+    pub operation: Operation,
+    pub tenant_hash: TenantHash,
+    pub deadline: Instant,
+    /// The attempts that a node answered with an error.
+    pub retry_count: u8,
+    /// The attempts that were abandoned because their node was silent.
+    pub failover_count: u8,
+    /// Whether the client chose the request ID, and so may replace it.
+    is_id_generated: bool,
+    /// Whether an attempt had an unknown outcome. Invariant: the request ID is fixed once it is set.
+    may_be_applied: bool,
+    reserved_bytes: u32,
+    tag: u64,
+    sink: Arc<dyn ResponseSink>,
+}
+
+impl PendingRequest {
+    /// Checks `operation` and reserves its memory, until [`Self::succeed`] or [`Self::fail`].
+    pub fn admit(
+        tag: u64,
+        mut operation: Operation,
+        sink: &Arc<dyn ResponseSink>,
+        deadline: Instant,
+        budget: &MemoryBudget,
+    ) -> Result<Self> {
+        let size_bytes = operation.encoded_len();
+        if size_bytes > MAX_REQUEST_BYTES {
+            return Err(Error::too_large(format!(
+                "request has {size_bytes} bytes; the limit is {MAX_REQUEST_BYTES}"
+            )));
+        }
+        if let Some(id) = get_request_id_field(&mut operation).filter(|id| !id.is_empty()) {
+            RequestId::from_slice(id)?;
+        }
+        let reserved_bytes = size_bytes + size_of::<Self>();
+        budget.reserve_bytes(reserved_bytes)?;
+        Ok(Self {
+            tenant_hash: TenantHash::from_name(get_tenant(&operation).as_bytes()),
+            operation,
+            deadline,
+            retry_count: 0,
+            failover_count: 0,
+            is_id_generated: false,
+            may_be_applied: false,
+            reserved_bytes: reserved_bytes as u32,
+            tag,
+            sink: sink.clone(),
+        })
+    }
+
+    /// Gives a write its request ID if it has none. This happens when it is first sent, because
+    /// the nodes' time is known by then.
+    pub fn assign_request_id(&mut self, create_id: impl FnOnce() -> RequestId) {
+        if let Some(id) = get_request_id_field(&mut self.operation).filter(|id| id.is_empty()) {
+            *id = create_id().to_bytes();
+            self.is_id_generated = true;
+        }
+    }
+
+    /// Records an attempt that was sent and will not be answered.
+    pub fn record_unknown_outcome(&mut self) {
+        self.may_be_applied = true;
+    }
+
+    /// Records an attempt that failed with `error`, and returns whether another can succeed.
+    pub fn record_error(&mut self, error: &Error) -> bool {
+        self.retry_count = self.retry_count.saturating_add(1);
+        self.may_be_applied |= error.get_code() == ErrorCode::OutcomeUnknown;
+        let is_id_replaceable = self.is_id_generated && !self.may_be_applied;
+        if error.get_code() == ErrorCode::RequestIdExpired && is_id_replaceable {
+            // Every attempt with this ID was refused, so a new ID cannot apply the write twice.
+            get_request_id_field(&mut self.operation).map(std::mem::take);
+            return true;
+        }
+        retry::is_transient(error)
+    }
+
+    pub fn succeed(self, outcome: Outcome, budget: &MemoryBudget) {
+        self.complete(Ok(outcome), budget);
+    }
+
+    /// Reports `error`, or `outcome_unknown` if any attempt of a write may have been applied.
+    pub fn fail(mut self, error: Error, budget: &MemoryBudget) {
+        let id = get_request_id_field(&mut self.operation).map(|id| RequestId::from_slice(id));
+        let error = match (id, error.get_code()) {
+            (Some(_), ErrorCode::OutcomeUnknown) if error.request_id.is_some() => error,
+            (Some(Ok(id)), _) if self.may_be_applied => Error::outcome_unknown(error, id),
+            (None, ErrorCode::OutcomeUnknown) => Error::unavailable(&error.message),
+            _ => error,
+        };
+        self.complete(Err(error), budget);
+    }
+
+    fn complete(self, result: Result<Outcome>, budget: &MemoryBudget) {
+        budget.release_bytes(self.reserved_bytes as usize);
+        self.sink.complete(self.tag, result);
+    }
+}
+
+fn get_tenant(operation: &Operation) -> &str {
+    match operation {
+        Operation::Get(request) => &request.tenant,
+        Operation::Put(request) => &request.tenant,
+        Operation::Delete(request) => &request.tenant,
+        Operation::Transact(request) => &request.tenant,
+        Operation::Scan(request) => &request.tenant,
+        Operation::Diff(request) => &request.tenant,
+    }
+}
+
+/// Returns `None` for a read.
+fn get_request_id_field(operation: &mut Operation) -> Option<&mut Bytes> {
+    match operation {
+        Operation::Put(request) => Some(&mut request.request_id),
+        Operation::Delete(request) => Some(&mut request.request_id),
+        Operation::Transact(request) => Some(&mut request.request_id),
+        Operation::Get(_) | Operation::Scan(_) | Operation::Diff(_) => None,
+    }
+}

@@ -1,0 +1,82 @@
+//! Selects the node for each request. Any node answers any request, so routing affects only speed.
+
+mod node;
+mod table;
+mod topology;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use arc_swap::ArcSwap;
+use logkv_protocol::{Error, Result, TenantHash};
+use logkv_runtime::Environment;
+pub(crate) use node::Node;
+use table::RoutingTable;
+use topology::TopologySignal;
+pub(crate) use topology::refresh_topology;
+
+use crate::ClientConfig;
+use crate::pipeline::{MemoryBudget, TICK_INTERVAL};
+use crate::transport::{Connector, Endpoint};
+
+/// The state that a client's handles and tasks share.
+pub(crate) struct Router {
+    pub environment: Environment,
+    pub config: ClientConfig,
+    pub connector: Arc<Connector>,
+    pub table: ArcSwap<RoutingTable>,
+    pub topology: TopologySignal,
+    pub budget: MemoryBudget,
+    /// Set once every handle is dropped. Each task then ends when its requests are complete.
+    is_closed: AtomicBool,
+}
+
+impl Router {
+    pub fn new(environment: Environment, config: ClientConfig) -> Result<Self> {
+        if config.endpoints.is_empty() {
+            return Err(Error::invalid_argument("endpoints is empty; expected at least 1 URL"));
+        }
+        let seeds = config.endpoints.iter().map(|url| Endpoint::parse(url));
+        Ok(Self {
+            table: ArcSwap::from_pointee(RoutingTable::new(seeds.collect::<Result<_>>()?)),
+            connector: Arc::new(Connector::new(environment.clone(), &config)?),
+            topology: TopologySignal::default(),
+            budget: MemoryBudget::new(config.max_pending_bytes),
+            is_closed: AtomicBool::new(false),
+            environment,
+            config,
+        })
+    }
+
+    /// See [`RoutingTable::select_index`].
+    pub fn select_node(&self, hash: Option<TenantHash>, avoided: Option<&Node>) -> Arc<Node> {
+        let table = self.table.load();
+        table.nodes[table.select_index(hash, avoided)].clone()
+    }
+
+    /// Returns whether `node` is not answering while another node may be.
+    pub fn should_fail_over(&self, node: &Node) -> bool {
+        !node.is_available() && self.table.load().nodes.iter().any(|other| other.is_available())
+    }
+
+    /// Probes `node` until work should move to another node. Callers race it against a response.
+    pub async fn wait_for_failure(self: &Arc<Self>, node: &Arc<Node>) -> Error {
+        loop {
+            self.environment.sleep(TICK_INTERVAL).await;
+            if self.should_fail_over(node) {
+                return node.create_silence_error();
+            }
+            self.request_probe(node);
+        }
+    }
+
+    pub fn close(&self) {
+        self.is_closed.store(true, Ordering::SeqCst);
+        self.table.load().nodes.iter().for_each(|node| node.queue.wake_driver());
+    }
+
+    /// Returns whether no new request will be routed to `node`.
+    pub fn is_unused(&self, node: &Node) -> bool {
+        node.is_retired() || self.is_closed.load(Ordering::SeqCst)
+    }
+}

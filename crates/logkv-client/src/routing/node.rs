@@ -1,0 +1,120 @@
+//! The state that a client keeps for one node.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use logkv_protocol::{Error, ErrorCode, Result};
+use logkv_runtime::Instant;
+use parking_lot::Mutex;
+use tonic::{Code, Status};
+
+use crate::changes::Multiplexer;
+use crate::pipeline::RequestQueue;
+use crate::transport::{Channel, Connector, Endpoint};
+
+const MAX_IDLE_CHANNELS: usize = 16;
+/// Nothing probes an idle channel, so one that was idle for longer is not reused.
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(5);
+
+pub(crate) struct Node {
+    pub endpoint: Endpoint,
+    /// Whether the configuration names the node, as opposed to only the topology.
+    pub is_seed: bool,
+    pub queue: RequestQueue,
+    pub multiplexer: Mutex<Weak<Multiplexer>>,
+    /// True until the node fails. Invariant: while it is false and the node is in use, the
+    /// pipeline driver probes the node, and sets it at the first response.
+    is_available: AtomicBool,
+    /// Set when the topology no longer lists the node.
+    is_retired: AtomicBool,
+    /// For admin calls and replays, each with the time at which it became idle.
+    idle_channels: Mutex<Vec<(Channel, Instant)>>,
+}
+
+impl Node {
+    pub fn new(endpoint: Endpoint, is_seed: bool) -> Self {
+        Self {
+            endpoint,
+            is_seed,
+            queue: RequestQueue::default(),
+            multiplexer: Mutex::default(),
+            is_available: AtomicBool::new(true),
+            is_retired: AtomicBool::new(false),
+            idle_channels: Mutex::default(),
+        }
+    }
+
+    pub fn is_available(&self) -> bool {
+        self.is_available.load(Ordering::Relaxed)
+    }
+
+    pub fn set_available(&self, is_available: bool) {
+        self.is_available.store(is_available, Ordering::Relaxed);
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.is_retired.load(Ordering::SeqCst)
+    }
+
+    pub fn mark_retired(&self) {
+        self.is_retired.store(true, Ordering::SeqCst);
+        self.queue.wake_driver();
+    }
+
+    /// Returns a channel for the caller's exclusive use, so that an unread stream blocks no other.
+    pub async fn acquire_channel(&self, connector: &Arc<Connector>) -> Result<Channel> {
+        let now = connector.environment.get_instant();
+        let idle_channel = {
+            let mut channels = self.idle_channels.lock();
+            channels.retain(|(channel, since)| {
+                !channel.is_closed() && now - *since < MAX_IDLE_DURATION
+            });
+            channels.pop()
+        };
+        match idle_channel {
+            Some((channel, _)) => Ok(channel),
+            None => connector.open_channel(&self.endpoint).await,
+        }
+    }
+
+    /// Keeps `channel` for reuse after a call that succeeded.
+    pub fn release_channel(&self, channel: Channel, now: Instant) {
+        let mut channels = self.idle_channels.lock();
+        if channels.len() < MAX_IDLE_CHANNELS {
+            channels.push((channel, now));
+        }
+    }
+
+    /// Returns the node's error in `status`, or `unavailable` if the transport failed.
+    pub fn convert_status(&self, status: &Status) -> Error {
+        let error = Error::from_status(status).unwrap_or_else(|| {
+            let code = match status.code() {
+                Code::Unauthenticated => ErrorCode::Unauthenticated,
+                Code::PermissionDenied => ErrorCode::PermissionDenied,
+                _ => ErrorCode::Unavailable,
+            };
+            let message = status.message();
+            Error::new(
+                code,
+                format!("{} failed with {:?}: {message}", self.endpoint, status.code()),
+            )
+        });
+        // From the client's network, an advertised URL may lead to another server.
+        if error.get_code() == ErrorCode::Unauthenticated && !self.is_seed {
+            return Error::unavailable(format!("{} answered {error}", self.endpoint));
+        }
+        error
+    }
+
+    /// Converts the result of reading a stream that must not end.
+    pub fn require_message<T>(&self, result: Result<Option<T>, Status>) -> Result<T> {
+        result
+            .map_err(|status| self.convert_status(&status))?
+            .ok_or_else(|| Error::unavailable(format!("{} closed the stream", self.endpoint)))
+    }
+
+    pub fn create_silence_error(&self) -> Error {
+        Error::unavailable(format!("{} does not respond", self.endpoint))
+    }
+}

@@ -1,0 +1,128 @@
+//! An immutable map from tenant hashes to nodes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use logkv_protocol::{TenantHash, v1};
+
+use super::Node;
+use crate::transport::Endpoint;
+
+pub(crate) struct RoutingTable {
+    /// `None` until a topology is loaded.
+    pub version: Option<u64>,
+    /// The seeds, then the other advertised nodes.
+    pub nodes: Vec<Arc<Node>>,
+    /// Invariant: `1 <= seed_count <= nodes.len()`.
+    seed_count: usize,
+    /// Invariant: sorted by `first_hash`.
+    routes: Vec<Route>,
+}
+
+struct Route {
+    first_hash: u64,
+    /// Indexes into `nodes`.
+    replicas: Vec<usize>,
+}
+
+impl RoutingTable {
+    pub fn new(seeds: Vec<Endpoint>) -> Self {
+        let nodes: Vec<_> = seeds.into_iter().map(|seed| Arc::new(Node::new(seed, true))).collect();
+        Self { version: None, seed_count: nodes.len(), nodes, routes: Vec::new() }
+    }
+
+    /// Returns the index of the first available node other than `avoided`, among the replicas of
+    /// `hash`, then the seeds, then the rest. Each group starts at a position that depends only on
+    /// `hash`, so a tenant stays on one node's cache. With no such node, returns one that queues
+    /// the request until a node is available.
+    pub fn select_index(&self, hash: Option<TenantHash>, avoided: Option<&Node>) -> usize {
+        let replicas = hash.map_or(&[][..], |hash| self.get_replicas(hash));
+        let offset = hash.map_or(0, |hash| hash.0 as usize);
+        let mut fallback = None;
+        let mut candidates = rotate_range(0..replicas.len(), offset)
+            .map(|position| replicas[position])
+            .chain(rotate_range(0..self.seed_count, offset))
+            .chain(rotate_range(self.seed_count..self.nodes.len(), offset))
+            .filter(|&index| self.nodes[index].is_available());
+        let preferred = candidates.find(|&index| {
+            fallback = Some(index);
+            avoided.is_none_or(|avoided| !std::ptr::eq(avoided, &*self.nodes[index]))
+        });
+        preferred.or(fallback).unwrap_or_else(|| offset % self.seed_count)
+    }
+
+    fn get_replicas(&self, hash: TenantHash) -> &[usize] {
+        let end = self.routes.partition_point(|route| route.first_hash <= hash.0);
+        self.routes[..end].last().map_or(&[], |route| &route.replicas)
+    }
+
+    /// Returns the table for `topology`. It shares the nodes that remain; the others are retired.
+    pub fn apply_topology(&self, topology: v1::Topology) -> Self {
+        let (seeds, advertised) = self.nodes.split_at(self.seed_count);
+        let get_url = |node: &Arc<Node>| node.endpoint.to_string();
+        let mut previous: BTreeMap<_, _> = advertised.iter().map(|n| (get_url(n), n)).collect();
+        let mut indexes: BTreeMap<_, _> = seeds.iter().map(get_url).zip(0..).collect();
+        // The token is not sent in plain text if the configuration asks for TLS.
+        let requires_tls = seeds.iter().any(|seed| seed.endpoint.uses_tls());
+        let mut nodes = seeds.to_vec();
+        let mut add_node = |url: &String| {
+            let endpoint = Endpoint::parse(url).ok().filter(|e| e.uses_tls() || !requires_tls)?;
+            Some(*indexes.entry(endpoint.to_string()).or_insert_with_key(|url| {
+                let node = previous.remove(url).cloned();
+                nodes.push(node.unwrap_or_else(|| Arc::new(Node::new(endpoint, false))));
+                nodes.len() - 1
+            }))
+        };
+        let node_indexes: Vec<Option<usize>> =
+            topology.node_urls.iter().map(&mut add_node).collect();
+        let convert_route = |route: v1::Route| {
+            let replicas = route.node_indexes.iter();
+            let replicas = replicas.filter_map(|&index| *node_indexes.get(index as usize)?);
+            Route { first_hash: route.first_hash, replicas: replicas.collect() }
+        };
+        let mut routes: Vec<_> = topology.routes.into_iter().map(convert_route).collect();
+        routes.sort_by_key(|route| route.first_hash);
+        previous.values().for_each(|node| node.mark_retired());
+        Self { version: Some(topology.version), nodes, seed_count: self.seed_count, routes }
+    }
+}
+
+/// Yields all of `range`, starting `offset` positions into it and wrapping around.
+fn rotate_range(range: Range<usize>, offset: usize) -> impl Iterator<Item = usize> {
+    let Range { start, end } = range;
+    (0..end - start).map(move |step| start + offset.wrapping_add(step) % (end - start))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_table(seed: &str, node_urls: &[&str], node_indexes: Vec<u32>) -> RoutingTable {
+        RoutingTable::new(vec![Endpoint::parse(seed).unwrap()]).apply_topology(v1::Topology {
+            version: 1,
+            node_urls: node_urls.iter().map(|url| url.to_string()).collect(),
+            routes: vec![v1::Route { first_hash: 0, node_indexes }],
+        })
+    }
+
+    fn select_address(table: &RoutingTable) -> &str {
+        &table.nodes[table.select_index(Some(TenantHash(1)), None)].endpoint.address
+    }
+
+    #[test]
+    fn replicas_precede_seeds_and_seeds_precede_other_nodes() {
+        let table = create_table("seed:1", &["other:1", "a:1", "b:1"], vec![1, 2]);
+        for expected in ["b:1", "a:1", "seed:1", "other:1", "seed:1"] {
+            assert_eq!(select_address(&table), expected);
+            table.nodes[table.select_index(Some(TenantHash(1)), None)].set_available(false);
+        }
+    }
+
+    #[test]
+    fn malformed_routes_and_plain_text_urls_behind_tls_are_ignored() {
+        let table = create_table("https://seed:1", &["http://a:1", "not a URL"], vec![0, 1, 7]);
+        assert_eq!(table.nodes.len(), 1);
+        assert_eq!(select_address(&table), "seed:1");
+    }
+}

@@ -1,0 +1,64 @@
+//! Keeps the routing table current.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_protocol::v1;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+
+use super::{Node, Router};
+use crate::transport::Channel;
+use crate::unary::Effect;
+
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
+/// Covers a client that only watches, and so receives few topology versions.
+const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
+const FIRST_TOPOLOGY_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct TopologySignal {
+    refresh_requested: Notify,
+    /// The node that reported a new version. Other nodes may not have that version yet.
+    source: Mutex<Option<Arc<Node>>>,
+    /// Cancelled when the first fetch has ended, with or without success.
+    first_fetch: CancellationToken,
+}
+
+impl TopologySignal {
+    pub fn request_refresh(&self, source: Option<Arc<Node>>) {
+        *self.source.lock() = source;
+        self.refresh_requested.notify_one();
+    }
+}
+
+impl Router {
+    /// Waits briefly for the first topology, since a stream stays on the node where it starts.
+    pub async fn wait_for_topology(&self) {
+        if !self.config.is_direct && !self.topology.first_fetch.is_cancelled() {
+            self.topology.request_refresh(None);
+            let first_fetch = self.topology.first_fetch.cancelled();
+            self.environment.timeout(FIRST_TOPOLOGY_TIMEOUT, first_fetch).await.ok();
+        }
+    }
+}
+
+/// Fetches the topology on request and periodically, starting at the first request.
+pub(crate) async fn refresh_topology(router: Arc<Router>) {
+    let TopologySignal { refresh_requested, source, first_fetch } = &router.topology;
+    let get_topology = |channel: Channel| async move {
+        channel.create_key_value_client().get_topology(v1::GetTopologyRequest {}).await
+    };
+    refresh_requested.notified().await;
+    loop {
+        let source = source.lock().take();
+        match router.call_unary(Effect::None, source, get_topology).await {
+            Ok(topology) => router.table.store(router.table.load().apply_topology(topology).into()),
+            Err(error) => tracing::debug!(%error, "cannot fetch the topology"),
+        }
+        first_fetch.cancel();
+        router.environment.sleep(MIN_REFRESH_INTERVAL).await;
+        router.environment.timeout(MAX_REFRESH_INTERVAL, refresh_requested.notified()).await.ok();
+    }
+}

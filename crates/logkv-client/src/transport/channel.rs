@@ -1,0 +1,108 @@
+//! One HTTP/2 connection as a gRPC service.
+
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use futures::future::BoxFuture;
+use http::header::AUTHORIZATION;
+use http::{Request, Response, Uri};
+use hyper::body::Incoming;
+use hyper::client::conn::http2::{Builder, SendRequest};
+use hyper::rt::Executor;
+use hyper_util::rt::TokioIo;
+use logkv_protocol::limits::MAX_MESSAGE_BYTES;
+use logkv_protocol::v1::admin_client::AdminClient;
+use logkv_protocol::v1::key_value_client::KeyValueClient;
+use logkv_runtime::{Connection, Environment};
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tonic::body::Body;
+
+use super::{Connector, Endpoint};
+
+/// Sustains 1 GB/s at a round trip of 8 ms, and bounds the memory of an unread replay.
+const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
+/// Holds a whole batch, which the default of 16 KiB would split into 16 frames.
+const MAX_FRAME_BYTES: u32 = 1 << 20;
+
+/// A connection that adds the token to each call. It closes when the last clone is dropped.
+#[derive(Clone)]
+pub(crate) struct Channel {
+    sender: SendRequest<Body>,
+    shared: Arc<SharedState>,
+}
+
+struct SharedState {
+    connector: Arc<Connector>,
+    endpoint: Endpoint,
+    _task_guard: DropGuard,
+}
+
+impl Channel {
+    pub(super) async fn start(
+        connector: Arc<Connector>,
+        endpoint: Endpoint,
+        connection: Connection,
+    ) -> hyper::Result<Self> {
+        let cancellation = CancellationToken::new();
+        let _task_guard = cancellation.clone().drop_guard();
+        let executor = ChannelExecutor { environment: connector.environment.clone(), cancellation };
+        let (sender, dispatcher) = Builder::new(executor.clone())
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_frame_size(MAX_FRAME_BYTES)
+            .handshake(TokioIo::new(connection))
+            .await?;
+        executor.execute(dispatcher);
+        Ok(Self { sender, shared: Arc::new(SharedState { connector, endpoint, _task_guard }) })
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.sender.is_closed()
+    }
+
+    pub fn create_key_value_client(&self) -> KeyValueClient<Self> {
+        KeyValueClient::new(self.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES)
+    }
+
+    pub fn create_admin_client(&self) -> AdminClient<Self> {
+        AdminClient::new(self.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES)
+    }
+}
+
+impl tower::Service<Request<Body>> for Channel {
+    type Response = Response<Incoming>;
+    type Error = hyper::Error;
+    type Future = BoxFuture<'static, hyper::Result<Self::Response>>;
+
+    fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<hyper::Result<()>> {
+        self.sender.poll_ready(context)
+    }
+
+    fn call(&mut self, mut request: Request<Body>) -> Self::Future {
+        let SharedState { connector, endpoint, .. } = &*self.shared;
+        let mut parts = std::mem::take(request.uri_mut()).into_parts();
+        parts.scheme = Some(endpoint.scheme.clone());
+        parts.authority = Some(endpoint.authority.clone());
+        *request.uri_mut() = Uri::from_parts(parts).expect("a gRPC request has a path");
+        request.headers_mut().insert(AUTHORIZATION, connector.authorization.clone());
+        let connector = connector.clone();
+        let response = self.sender.send_request(request);
+        Box::pin(async move {
+            response.await.inspect(|response| connector.clock.observe_headers(response.headers()))
+        })
+    }
+}
+
+/// Ends hyper's tasks with the channel. A graceful shutdown would wait for a paused node forever.
+#[derive(Clone)]
+struct ChannelExecutor {
+    environment: Environment,
+    cancellation: CancellationToken,
+}
+
+impl<F: Future + Send + 'static> Executor<F> for ChannelExecutor {
+    fn execute(&self, future: F) {
+        self.environment.execute(self.cancellation.clone().run_until_cancelled_owned(future));
+    }
+}

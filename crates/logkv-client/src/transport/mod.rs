@@ -1,0 +1,10 @@
+//! Authenticated HTTP/2 connections, opened through the [`Environment`](crate::Environment).
+
+mod channel;
+mod clock;
+mod connector;
+mod endpoint;
+
+pub(crate) use channel::Channel;
+pub(crate) use connector::Connector;
+pub(crate) use endpoint::Endpoint;

@@ -1,0 +1,93 @@
+//! A block of entries: `entry... | start offset u32 per entry | entry_count u32`, compressed with LZ4.
+//!
+//! Keys are stored whole, because LZ4 removes their shared prefixes and a decompressed block can then
+//! be searched in place.
+
+use bytes::BufMut;
+use logkv_protocol::Txid;
+
+use super::entry::{Entry, compare_positions};
+
+const OFFSET_BYTES: usize = 4;
+
+/// Invariant: it has at least one entry, and every entry decodes.
+pub(crate) struct Block {
+    entries: Box<[u8]>,
+    /// The start of each entry, then the end of the last.
+    offsets: Box<[u32]>,
+}
+
+impl Block {
+    /// Decodes bytes whose checksum has been verified.
+    pub fn decode(compressed: &[u8]) -> Option<Self> {
+        let mut bytes = lz4_flex::decompress_size_prepended(compressed).ok()?;
+        let (rest, count) = bytes.split_last_chunk::<OFFSET_BYTES>()?;
+        let entries_length =
+            rest.len().checked_sub(u32::from_le_bytes(*count) as usize * OFFSET_BYTES)?;
+        let starts =
+            rest[entries_length..].as_chunks().0.iter().map(|start| u32::from_le_bytes(*start));
+        let offsets: Box<[u32]> = starts.chain([entries_length as u32]).collect();
+        bytes.truncate(entries_length);
+        let is_valid = |pair: &[u32]| {
+            bytes.get(pair[0] as usize..pair[1] as usize).and_then(Entry::decode).is_some()
+        };
+        (offsets.len() > 1 && offsets.windows(2).all(is_valid))
+            .then(|| Self { entries: bytes.into(), offsets })
+    }
+
+    pub fn get_size(&self) -> usize {
+        self.entries.len() + self.offsets.len() * OFFSET_BYTES + 96
+    }
+
+    pub fn get_entry_count(&self) -> usize {
+        self.offsets.len() - 1
+    }
+
+    pub fn get_entry(&self, index: usize) -> Entry<'_> {
+        let bytes = &self.entries[self.offsets[index] as usize..self.offsets[index + 1] as usize];
+        Entry::decode(bytes).expect("a block's entries are validated when it is decoded")
+    }
+
+    pub fn get_position(&self, index: usize) -> (&[u8], Txid) {
+        self.decode_position(self.offsets[index])
+    }
+
+    /// Returns the index of the first entry from `start` on that is not before `position`.
+    pub fn find_entry(&self, start: usize, position: (&[u8], Txid)) -> usize {
+        let starts = &self.offsets[start..self.get_entry_count()];
+        start
+            + starts.partition_point(|offset| {
+                compare_positions(self.decode_position(*offset), position).is_lt()
+            })
+    }
+
+    fn decode_position(&self, offset: u32) -> (&[u8], Txid) {
+        Entry::decode_position(&mut &self.entries[offset as usize..]).unwrap_or_default()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct BlockBuilder {
+    bytes: Vec<u8>,
+    offsets: Vec<u32>,
+}
+
+impl BlockBuilder {
+    pub fn add_entry(&mut self, entry: &Entry<'_>) {
+        self.offsets.push(self.bytes.len() as u32);
+        entry.encode(&mut self.bytes);
+    }
+
+    pub fn get_size(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Returns the compressed block, and starts the next.
+    pub fn finish(&mut self) -> Vec<u8> {
+        let entry_count = self.offsets.len() as u32;
+        self.offsets.drain(..).chain([entry_count]).for_each(|field| self.bytes.put_u32_le(field));
+        let compressed = lz4_flex::compress_prepend_size(&self.bytes);
+        self.bytes.clear();
+        compressed
+    }
+}

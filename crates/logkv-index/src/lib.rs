@@ -1,0 +1,23 @@
+//! The index of one shard: a tail in memory, and immutable layers in the bucket.
+//!
+//! A *run* is a sorted set of (tenant, key, txid) entries that point into *source* files. A *delta*
+//! run holds every change of a txid range, and its sources are the transactions in (tenant, txid)
+//! order: its entries are the prefix index and its sources are the version index. An *image* run holds
+//! the state at one txid, with its values in key order. A *window* is an image and the deltas up to the
+//! next image. A read at T merges the tail with the one window that holds T.
+//!
+//! Merging deltas rewrites their entries and not their values, so a value is usually uploaded once.
+
+mod context;
+mod indexer;
+mod layer;
+mod manifest;
+mod read;
+mod shard;
+mod tail;
+mod view;
+
+pub use context::{IndexConfig, IndexContext};
+pub use indexer::{IndexLog, run_garbage_collector, run_indexer};
+pub use read::{DiffPage, HistoryPage, HistoryQuery, RangeQuery, ScanPage, Version};
+pub use shard::ShardIndex;

@@ -1,0 +1,17 @@
+//! Reads, which merge the tail with the layers.
+//!
+//! The caller guarantees that every txid is at most [`crate::ShardIndex::get_applied_txid`]. Each
+//! future is ready on its first poll if the data is cached, and otherwise fetches from all runs at once.
+
+mod diff;
+mod get;
+mod history;
+mod merge;
+mod scan;
+mod tenants;
+
+pub use diff::DiffPage;
+pub use get::Version;
+pub use history::{HistoryPage, HistoryQuery};
+pub use merge::RangeQuery;
+pub use scan::ScanPage;
