@@ -125,11 +125,14 @@ impl ShardIndex {
         read: impl Fn() -> F,
     ) -> Result<T> {
         let mut views = self.view_signal.subscribe();
-        while matches!(error, ReadError::NotLoaded | ReadError::Bucket(BucketError::NotFound(_))) {
+        while error.is_retryable() {
             error = match read().await {
                 Ok(output) => return Ok(output),
                 Err(error) => error,
             };
+            if !error.is_retryable() {
+                break;
+            }
             if self.context.environment.timeout(MANIFEST_TIMEOUT, views.changed()).await.is_err() {
                 match self.load_error.lock().clone() {
                     Some(load_error) => return Err(Error::from(ReadError::Bucket(load_error))),

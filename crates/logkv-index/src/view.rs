@@ -155,6 +155,13 @@ pub(crate) enum ReadError {
     Bucket(BucketError),
 }
 
+impl ReadError {
+    /// Returns whether the read may succeed with the next manifest.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::NotLoaded | Self::Bucket(BucketError::NotFound(_)))
+    }
+}
+
 impl From<BucketError> for ReadError {
     fn from(error: BucketError) -> Self {
         Self::Bucket(error)

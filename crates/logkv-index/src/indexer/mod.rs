@@ -358,6 +358,7 @@ impl Indexer {
             if error.get_code() != ErrorCode::Unavailable {
                 return Err(error.to_string());
             }
+            self.context.environment.sleep(POLL_INTERVAL).await;
         }
         let mut names = edit.expired_names;
         names.extend(self.name.replace(name));

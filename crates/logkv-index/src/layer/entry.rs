@@ -147,20 +147,8 @@ impl<'a> Entry<'a> {
         Some(Self { sort_key, txid, source_index, transaction, value })
     }
 
-    pub fn get_position(&self) -> (&'a [u8], Txid) {
-        (self.sort_key, self.txid)
-    }
-
     pub fn is_deleted(&self) -> bool {
         self.value == ValueLocation::Deleted
-    }
-
-    pub fn get_value_length(&self) -> usize {
-        match self.value {
-            ValueLocation::Deleted => 0,
-            ValueLocation::Inline(value) => value.len(),
-            ValueLocation::Source { extent, .. } => extent.length as usize,
-        }
     }
 
     /// Returns a hash of the key, the txid and the value that does not depend on where they are stored.

@@ -16,7 +16,7 @@ const REMIX_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 pub(crate) struct Filter(Bytes);
 
 fn iterate_bits(hash: u64, size_bytes: usize) -> impl Iterator<Item = (usize, u8)> {
-    let group_index = (u128::from(hash) * (size_bytes / GROUP_BYTES) as u128 >> 64) as usize;
+    let group_index = ((u128::from(hash) * (size_bytes / GROUP_BYTES) as u128) >> 64) as usize;
     let bits = hash.wrapping_mul(REMIX_MULTIPLIER).to_be_bytes().into_iter().take(PROBE_COUNT);
     bits.map(move |bit| (group_index * GROUP_BYTES + usize::from(bit / 8), 1 << (bit % 8)))
 }

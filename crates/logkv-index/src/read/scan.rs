@@ -41,7 +41,8 @@ impl ShardIndex {
         delimiter: &str,
         keys_only: bool,
     ) -> Result<ScanPage, ReadError> {
-        let tail_row_count = if delimiter.is_empty() { query.limit + 1 } else { usize::MAX };
+        let tail_row_count =
+            if delimiter.is_empty() { query.limit.saturating_add(1) } else { usize::MAX };
         let mut snapshot = self.take_snapshot(&query, at, tail_row_count).await?;
         let mut merger =
             KeyMerger::open(&mut snapshot, &query, self.context.config.page_work_limit).await?;

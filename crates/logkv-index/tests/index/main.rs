@@ -1,0 +1,4 @@
+//! Tests of the index through its public interface.
+
+mod properties;
+mod support;

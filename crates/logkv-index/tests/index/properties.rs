@@ -1,0 +1,292 @@
+//! Seeded histories of writes, compactions, splits and restarts, with every read checked against a
+//! replay of the log. `LOGKV_SEEDS=100..200` selects other seeds.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_index::{HistoryQuery, IndexConfig, IndexLog, RangeQuery, run_garbage_collector};
+use logkv_log::record::iterate_transactions;
+use logkv_log::state::ControlRecord;
+use logkv_protocol::v1::Mutation;
+use logkv_protocol::{ErrorCode, HashRange, KeySelector, Result, Tenant, TenantHash, Txid};
+use logkv_runtime::Environment;
+use logkv_storage::{CacheConfig, MemoryBucket};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
+
+use crate::support::model::Model;
+use crate::support::platform::run_on_virtual_time;
+use crate::support::reads::{diff_all, replay_all, scan_all};
+use crate::support::store::{Node, Store, Write, create_cache_config};
+
+const STEP_COUNT: usize = 600;
+const KEY_PARTS: [&str; 6] = ["a", "b", "/", "\0", "é", "ab/"];
+
+struct Scenario {
+    random: StdRng,
+    store: Arc<Store>,
+    nodes: Vec<(Node, TempDir)>,
+    model: Model,
+    tenant_count: usize,
+    max_key_parts: usize,
+}
+
+fn create_tiny_config(random: &mut StdRng) -> IndexConfig {
+    IndexConfig {
+        memory_size_bytes: *[0, 20_000, 1 << 26].choose(random).unwrap(),
+        block_size_bytes: random.random_range(1..400),
+        key_file_entry_count: random.random_range(5..200),
+        flush_file_size_bytes: random.random_range(200..4000),
+        file_size_bytes: random.random_range(1000..20_000),
+        inline_value_bytes: random.random_range(0..40),
+        flush_record_count: random.random_range(1..200),
+        flush_interval: Duration::from_millis(random.random_range(100..3000)),
+        min_window_size_bytes: random.random_range(2000..200_000),
+        min_snapshot_interval: Duration::from_secs(random.random_range(3..60)),
+        deletion_delay: Duration::from_millis(random.random_range(100..2000)),
+        page_work_limit: *[1, 7, 60, 10_000].choose(random).unwrap(),
+        ..IndexConfig::default()
+    }
+}
+
+/// Truncates, overwrites or keeps each file.
+fn corrupt_files(directory: &Path, random: &mut StdRng) {
+    let entries = fs::read_dir(directory).unwrap();
+    let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+    paths.sort();
+    for path in paths {
+        let mut bytes = fs::read(&path).unwrap();
+        let offset = random.random_range(0..bytes.len().max(1));
+        match random.random_range(0..4) {
+            0 => bytes.truncate(offset),
+            1 => bytes.iter_mut().skip(offset).take(1).for_each(|byte| *byte ^= 0x10),
+            2 => bytes.fill(0),
+            _ => {}
+        }
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+impl Scenario {
+    fn new(environment: &Environment, seed: u64) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let retention = Duration::from_secs(*[5, 20, 1000].choose(&mut random).unwrap());
+        let objects = Arc::new(MemoryBucket::new(environment.clone()));
+        let store = Store::new(environment, objects, random.random_range(1..3), retention);
+        *store.lost_response_share.lock() = 0.05;
+        let (tenant_count, max_key_parts) = (random.random_range(1..9), random.random_range(1..5));
+        let (nodes, model) = Default::default();
+        let mut scenario = Self { random, store, nodes, model, tenant_count, max_key_parts };
+        (0..2).for_each(|_| scenario.start_node(TempDir::new().unwrap()));
+        scenario.nodes[0].0.start_indexers();
+        scenario
+    }
+
+    fn start_node(&mut self, directory: TempDir) {
+        let capacity_bytes = *[0, 30_000, 1 << 30].choose(&mut self.random).unwrap();
+        let chunk_size_bytes = self.random.random_range(50..5000);
+        let cache = CacheConfig {
+            chunk_size_bytes,
+            ..create_cache_config(directory.path(), capacity_bytes)
+        };
+        let node = Node::start(&self.store, cache, create_tiny_config(&mut self.random));
+        let max_latency = Duration::from_millis(*[0, 5, 40].choose(&mut self.random).unwrap());
+        *node.bucket.latency.lock() = Duration::ZERO..max_latency;
+        self.nodes.push((node, directory));
+    }
+
+    fn generate_tenant(&mut self) -> String {
+        format!("tenant-{}", self.random.random_range(0..self.tenant_count))
+    }
+
+    fn generate_key(&mut self, min_parts: usize, max_parts: usize) -> String {
+        let part_count = self.random.random_range(min_parts..=max_parts);
+        (0..part_count).map(|_| *KEY_PARTS.choose(&mut self.random).unwrap()).collect()
+    }
+
+    fn generate_write(&mut self) -> Write {
+        let mut mutations = Vec::<Mutation>::new();
+        for _ in 0..*[1, 1, 2, 12].choose(&mut self.random).unwrap() {
+            let key = self.generate_key(1, self.max_key_parts);
+            let length = *[0, 1, 20, 100].choose(&mut self.random).unwrap();
+            let value = vec![self.random.random_range(0..4); length];
+            mutations.retain(|mutation| mutation.key != key);
+            let is_delete = self.random.random_bool(0.3);
+            mutations.push(Mutation { key, value: (!is_delete).then(|| value.into()) });
+        }
+        (self.generate_tenant(), mutations)
+    }
+
+    fn generate_writes(&mut self) -> Vec<Write> {
+        (0..self.random.random_range(1..8)).map(|_| self.generate_write()).collect()
+    }
+
+    fn commit_writes(&mut self) {
+        let writes = self.generate_writes();
+        let slice = self.store.commit_writes(&writes).get_slice(HashRange::ALL);
+        for view in iterate_transactions(&slice).flatten() {
+            let transactions = self.model.0.entry(view.get_tenant().name.into()).or_default();
+            transactions.extend(view.select_changes(&KeySelector::Prefix(String::new())));
+        }
+    }
+
+    /// Sends slices whose epoch ends before they are committed.
+    async fn discard_writes(&mut self) {
+        let writes = self.generate_writes();
+        let store = self.store.clone();
+        let _gate = store.commit_gate.lock().await;
+        store.send_slices(&store.build_segment(&writes, Vec::new()));
+        self.check_read().await;
+        store.list_replicas().iter().for_each(|(_, index)| index.discard_uncommitted());
+    }
+
+    fn split_shard(&mut self) {
+        let hash = TenantHash::from_name(self.generate_tenant().as_bytes());
+        let control = self.store.get_control();
+        let index = control.find_shard_index(hash);
+        let record = ControlRecord::SplitShard(control.shards[index].id, hash);
+        if self.store.commit_record(record).is_ok() {
+            self.nodes.iter_mut().for_each(|(node, _)| node.open_shards());
+            for child in &self.store.get_control().shards[index..index + 2] {
+                self.nodes[self.random.random_range(0..2)].0.start_indexer(child.id);
+            }
+        }
+    }
+
+    async fn restart_node(&mut self) {
+        let (_, directory) = self.nodes.remove(self.random.random_range(0..2));
+        // The fetches of the dropped node end within this time.
+        self.store.environment.sleep(Duration::from_millis(500)).await;
+        corrupt_files(directory.path(), &mut self.random);
+        let keeps_cache = self.random.random_bool(0.6);
+        self.start_node(if keeps_cache { directory } else { TempDir::new().unwrap() });
+        self.nodes[self.random.random_range(0..2)].0.start_indexers();
+    }
+
+    fn generate_txid(&mut self) -> Txid {
+        let (floor, head) = (self.store.get_floor_txid().0, self.store.get_head_txid().0);
+        let watermark = self.store.get_control().shards[0].watermark.0;
+        let (retained, any) =
+            (self.random.random_range(floor..=head), self.random.random_range(0..=head));
+        Txid(
+            *[floor, head, head, watermark, retained, retained, any]
+                .choose(&mut self.random)
+                .unwrap(),
+        )
+    }
+
+    async fn check_read(&mut self) {
+        let (first, second) = (self.generate_txid(), self.generate_txid());
+        let is_expired = first.min(second) < self.store.get_floor_txid();
+        match self.compare_read(first, second).await {
+            Err(error) if is_expired && error.get_code() == ErrorCode::HistoryExpired => {}
+            outcome => outcome.unwrap(),
+        }
+    }
+
+    async fn compare_read(&mut self, at: Txid, other: Txid) -> Result<()> {
+        let (name, prefix) = (self.generate_tenant(), self.generate_key(0, 2));
+        let key = self.generate_key(1, self.max_key_parts);
+        let Self { random, nodes, model, .. } = self;
+        let tenant = Tenant::parse(&name)?;
+        let index = nodes[random.random_range(0..2)].0.get_shard(tenant);
+        let limit = *[1, 3, 100].choose(random).unwrap();
+        let query = RangeQuery { tenant, prefix: prefix.as_bytes(), start: &[], limit };
+        match random.random_range(0..4) {
+            0 => {
+                let expected = model.replay_state(&name, &key, at).remove(&key);
+                assert_eq!(
+                    index.get(tenant, key.as_bytes(), at).await?,
+                    expected,
+                    "{key:?} at {at}"
+                );
+            }
+            1 => {
+                let (delimiter, keys_only) =
+                    (*["", "", "/", "b/"].choose(random).unwrap(), random.random());
+                let expected = model.scan(&name, &prefix, at, delimiter, keys_only);
+                let actual = scan_all(index, query, at, delimiter, keys_only).await?;
+                assert_eq!(actual, expected, "{query:?} at {at} with delimiter {delimiter:?}");
+            }
+            2 => {
+                let expected = model.diff(&name, &prefix, at, other);
+                assert_eq!(diff_all(index, query, at, other).await?, expected, "{at} to {other}");
+            }
+            _ => {
+                let selectors = [KeySelector::Key(key), KeySelector::Prefix(prefix.clone())];
+                let (selector, after, through) =
+                    (selectors.choose(random).unwrap(), at.min(other), at.max(other));
+                let query = HistoryQuery { tenant, selector, after, through };
+                let expected = model.read_history(&name, selector, after, through);
+                assert_eq!(replay_all(index, query).await?, expected, "{query:?}");
+            }
+        }
+        Ok(())
+    }
+
+    async fn check_tenants(&self) {
+        let (head, mut actual) = (self.store.get_head_txid(), Vec::new());
+        for index in self.nodes[0].0.shards.values() {
+            let mut previous: Option<String> = None;
+            loop {
+                let tenant = previous.as_deref().map(|name| Tenant::parse(name).unwrap());
+                let Some(next) = index.find_next_tenant(tenant, head).await.unwrap() else { break };
+                actual.push((next.tenant.clone(), next.key_count, next.size_bytes));
+                previous = Some(next.tenant);
+            }
+        }
+        actual.retain(|(_, key_count, _)| *key_count > 0);
+        actual.sort();
+        let summarize = |name: &String| {
+            let state = self.model.replay_state(name, "", head);
+            let size: usize = state.iter().map(|(key, last)| key.len() + last.value.len()).sum();
+            (!state.is_empty()).then(|| (name.clone(), state.len() as u64, size as u64))
+        };
+        assert_eq!(actual, self.model.0.keys().flat_map(summarize).collect::<Vec<_>>());
+    }
+
+    async fn run_step(&mut self) {
+        match self.random.random_range(0..200) {
+            0 => self.split_shard(),
+            1 => self.restart_node().await,
+            2 => self.nodes[self.random.random_range(0..2)].0.start_indexers(),
+            3..6 => self.discard_writes().await,
+            6..8 => self.check_tenants().await,
+            8..16 => self.store.advance_floor(),
+            16..90 => self.commit_writes(),
+            90..160 => self.check_read().await,
+            _ => self.store.environment.sleep(Duration::from_millis(300)).await,
+        }
+    }
+}
+
+#[test]
+fn reads_equal_a_replay_of_the_log() {
+    let seeds = std::env::var("LOGKV_SEEDS").unwrap_or("0..12".into());
+    let (first, end) = seeds.split_once("..").expect("LOGKV_SEEDS must be FIRST..END");
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        println!("seed {seed}");
+        run_on_virtual_time(seed, async |environment| {
+            let mut scenario = Scenario::new(&environment, seed);
+            let collector_directory = TempDir::new().unwrap();
+            let cache = create_cache_config(collector_directory.path(), 0);
+            let config = create_tiny_config(&mut scenario.random);
+            let context = Node::start(&scenario.store, cache, config).context;
+            let _collector =
+                environment.spawn_task(run_garbage_collector(context, scenario.store.clone()));
+            for _ in 0..STEP_COUNT {
+                scenario.run_step().await;
+            }
+            environment.sleep(Duration::from_secs(300)).await;
+            let tail_size = scenario.store.log.lock().state.get_tail_size();
+            assert_eq!(tail_size.record_count, 0, "every indexer must have flushed");
+            for _ in 0..50 {
+                scenario.check_read().await;
+            }
+        });
+    }
+}

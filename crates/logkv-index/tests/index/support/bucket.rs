@@ -1,0 +1,88 @@
+//! A bucket that counts requests and adds latency.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use logkv_runtime::Environment;
+use logkv_storage::{Bucket, BucketError, ObjectInfo};
+use parking_lot::Mutex;
+
+/// Requests and bytes since the last [`CountingBucket::take_counts`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RequestCounts {
+    pub get_count: u64,
+    pub read_bytes: u64,
+    pub put_count: u64,
+    pub written_bytes: u64,
+}
+
+/// One client's connection to a shared bucket.
+pub struct CountingBucket {
+    environment: Environment,
+    objects: Arc<dyn Bucket>,
+    /// The range from which the latency of each request is drawn.
+    pub latency: Mutex<Range<Duration>>,
+    counts: Mutex<RequestCounts>,
+}
+
+impl CountingBucket {
+    pub fn new(environment: &Environment, objects: Arc<dyn Bucket>) -> Arc<Self> {
+        let (latency, counts) = Default::default();
+        Arc::new(Self { environment: environment.clone(), objects, latency, counts })
+    }
+
+    pub fn take_counts(&self) -> RequestCounts {
+        std::mem::take(&mut self.counts.lock())
+    }
+
+    async fn wait_for_latency(&self) {
+        let Range { start, end } = self.latency.lock().clone();
+        if !end.is_zero() {
+            let jitter = (end - start).mul_f64(self.environment.get_random_fraction());
+            self.environment.sleep(start + jitter).await;
+        }
+    }
+}
+
+#[async_trait]
+impl Bucket for CountingBucket {
+    async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError> {
+        {
+            let mut counts = self.counts.lock();
+            counts.put_count += 1;
+            counts.written_bytes += payload.len() as u64;
+        }
+        self.wait_for_latency().await;
+        self.objects.create(name, payload).await
+    }
+
+    async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        self.counts.lock().get_count += 1;
+        self.wait_for_latency().await;
+        let bytes = self.objects.get(name, range).await?;
+        self.counts.lock().read_bytes += bytes.len() as u64;
+        Ok(bytes)
+    }
+
+    async fn head(&self, name: &str) -> Result<ObjectInfo, BucketError> {
+        self.objects.head(name).await
+    }
+
+    async fn list(
+        &self,
+        prefix: &str,
+        start_after: &str,
+        limit: usize,
+    ) -> Result<Vec<ObjectInfo>, BucketError> {
+        self.wait_for_latency().await;
+        self.objects.list(prefix, start_after, limit).await
+    }
+
+    async fn delete(&self, names: &[String]) -> Result<(), BucketError> {
+        self.wait_for_latency().await;
+        self.objects.delete(names).await
+    }
+}

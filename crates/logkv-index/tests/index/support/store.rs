@@ -1,0 +1,247 @@
+//! A log that commits at once, with the real control state, and nodes that follow it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::path::Path;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use logkv_index::{IndexConfig, IndexContext, IndexLog, ShardIndex, run_indexer};
+use logkv_log::format::{Epoch, PendingTransaction, RequestIdentity, Segment, SegmentHeader};
+use logkv_log::record::encode_transaction;
+use logkv_log::shard::{ManifestCommit, NodeId, ShardId, ShardState};
+use logkv_log::state::{ControlRecord, ControlState, LogState};
+use logkv_protocol::v1::Mutation;
+use logkv_protocol::{Error, RequestId, Result, Tenant, Timestamp, Txid};
+use logkv_runtime::{Environment, Task};
+use logkv_storage::{Bucket, BucketClient, CacheConfig, ObjectCache};
+use parking_lot::Mutex;
+
+use super::bucket::CountingBucket;
+
+/// A tenant and the mutations of one of its transactions.
+pub type Write = (String, Vec<Mutation>);
+
+#[derive(Default)]
+pub struct Log {
+    pub state: LogState,
+    /// The segments above the lowest watermark.
+    segments: VecDeque<Segment>,
+    replicas: Vec<(ShardState, Weak<ShardIndex>)>,
+}
+
+pub struct Store {
+    pub environment: Environment,
+    pub objects: Arc<dyn Bucket>,
+    pub log: Mutex<Log>,
+    /// While it is locked, manifest commits wait.
+    pub commit_gate: tokio::sync::Mutex<()>,
+    /// The share of manifest commits that are applied but report an unknown outcome.
+    pub lost_response_share: Mutex<f64>,
+}
+
+impl Store {
+    pub fn new(
+        environment: &Environment,
+        objects: Arc<dyn Bucket>,
+        shard_count: u64,
+        retention: Duration,
+    ) -> Arc<Self> {
+        let (log, commit_gate, lost_response_share) = Default::default();
+        let environment = environment.clone();
+        let store = Self { environment, objects, log, commit_gate, lost_response_share };
+        store.commit_record(ControlRecord::CreateStore { shard_count, retention }).unwrap();
+        Arc::new(store)
+    }
+
+    pub fn get_control(&self) -> ControlState {
+        self.log.lock().state.committed.control.clone()
+    }
+
+    pub fn get_head_txid(&self) -> Txid {
+        self.log.lock().state.committed.head.last_txid
+    }
+
+    pub fn get_time(&self) -> Timestamp {
+        self.environment.get_wall_time().into()
+    }
+
+    /// Builds the segment that would continue the log.
+    pub fn build_segment(&self, writes: &[Write], records: Vec<ControlRecord>) -> Segment {
+        let head = self.log.lock().state.committed.head;
+        let time = self.get_time().max(Timestamp(head.commit_time.0 + 1));
+        let mut header = SegmentHeader::new(1, head.end.max(Epoch(1).get_position(0)), head, time);
+        header.control_records = records;
+        let encode = |(name, mutations): &Write| {
+            let (tenant, mut record) = (Tenant::parse(name).unwrap(), Vec::new());
+            let request_id = RequestId::new(time, self.environment.get_random_u128());
+            encode_transaction(&mut record, tenant, request_id, "admin", mutations);
+            let request = RequestIdentity::new(tenant.hash, request_id, 0);
+            PendingTransaction { record: Bytes::from(record), tenant_hash: tenant.hash, request }
+        };
+        Segment::build(header, &writes.iter().map(encode).collect::<Vec<_>>())
+    }
+
+    /// Sends the slices of `segment` to the replicas, as the feed does during its upload.
+    pub fn send_slices(&self, segment: &Segment) {
+        for (shard, index) in self.list_replicas() {
+            let slice = segment.get_slice(shard.range);
+            if !slice.is_empty() {
+                index.append_slice(slice);
+            }
+        }
+    }
+
+    /// Commits a segment whose slices have been sent.
+    pub fn commit_segment(&self, segment: Segment) {
+        let (replicas, mut log) = (self.list_replicas(), self.log.lock());
+        log.state.apply_segment(&segment.header).unwrap();
+        let (control, head) = (&log.state.committed.control, log.state.committed.head);
+        for (shard, index) in replicas {
+            index.commit(head.last_txid);
+            if let Some(state) = control.find_shard(shard.id)
+                && !segment.header.control_records.is_empty()
+            {
+                index.update_state(state);
+            }
+        }
+        let watermark = control.shards.iter().map(|shard| shard.watermark).min().unwrap();
+        log.segments.push_back(segment);
+        let is_indexed = |segment: &mut Segment| segment.header.get_link().last_txid <= watermark;
+        while log.segments.pop_front_if(is_indexed).is_some() {}
+    }
+
+    pub fn commit_writes(&self, writes: &[Write]) -> Segment {
+        let segment = self.build_segment(writes, Vec::new());
+        self.send_slices(&segment);
+        self.commit_segment(segment.clone());
+        segment
+    }
+
+    pub fn commit_record(&self, record: ControlRecord) -> Result<(), String> {
+        self.get_control().apply_record(&record, self.get_time(), self.get_head_txid())?;
+        self.commit_segment(self.build_segment(&[], vec![record]));
+        Ok(())
+    }
+
+    /// Raises the floor to the last segment that is older than the retention.
+    pub fn advance_floor(&self) {
+        let time = self.get_time() - self.get_retention();
+        let entry = self.log.lock().state.committed.times.find_by_time(time);
+        if let Some(entry) = entry.filter(|entry| entry.last_txid > self.get_floor_txid()) {
+            self.commit_record(ControlRecord::AdvanceFloor(entry)).unwrap();
+        }
+    }
+
+    pub fn list_replicas(&self) -> Vec<(ShardState, Arc<ShardIndex>)> {
+        let replicas = &mut self.log.lock().replicas;
+        replicas.retain(|(_, index)| index.strong_count() > 0);
+        replicas.iter().flat_map(|(shard, index)| Some((shard.clone(), index.upgrade()?))).collect()
+    }
+
+    fn open_replica(&self, context: &Arc<IndexContext>, shard: &ShardState) -> Arc<ShardIndex> {
+        let (index, mut log) = (ShardIndex::new(context.clone(), shard), self.log.lock());
+        for segment in &log.segments {
+            let slice = segment.get_slice(shard.range);
+            if segment.header.get_link().last_txid > shard.watermark && !slice.is_empty() {
+                index.append_slice(slice);
+            }
+        }
+        index.commit(log.state.committed.head.last_txid);
+        log.replicas.push((shard.clone(), Arc::downgrade(&index)));
+        index
+    }
+
+    /// Checks what the sequencer checks, and commits.
+    fn apply_commit(&self, commit: ManifestCommit) -> Result<(), String> {
+        if let Some((shard, tail)) = self.log.lock().state.find_shard(commit.shard_id) {
+            if shard.manifest_name.as_ref() == Some(&commit.manifest_name) {
+                return Ok(());
+            }
+            if shard.manifest_name == commit.previous_manifest_name {
+                let expected = tail.sum_checksums(shard.watermark, commit.watermark);
+                assert_eq!(commit.flushed_checksum, expected, "{commit:?}");
+            }
+        }
+        self.commit_record(ControlRecord::CommitManifest(commit))
+    }
+}
+
+#[async_trait]
+impl IndexLog for Store {
+    async fn commit_manifest(&self, commit: ManifestCommit) -> Result<()> {
+        drop(self.commit_gate.lock().await);
+        self.apply_commit(commit).map_err(Error::invalid_argument)?;
+        if self.environment.get_random_fraction() < *self.lost_response_share.lock() {
+            return Err(Error::unavailable("the response was lost"));
+        }
+        Ok(())
+    }
+
+    async fn get_control_state(&self) -> Result<ControlState> {
+        Ok(self.get_control())
+    }
+
+    fn get_floor_txid(&self) -> Txid {
+        self.log.lock().state.committed.control.get_floor().last_txid
+    }
+
+    fn get_retention(&self) -> Duration {
+        self.log.lock().state.committed.control.settings.retention
+    }
+}
+
+/// A node with a replica of every shard.
+pub struct Node {
+    pub store: Arc<Store>,
+    pub bucket: Arc<CountingBucket>,
+    pub cache: Arc<ObjectCache>,
+    pub context: Arc<IndexContext>,
+    pub shards: BTreeMap<ShardId, Arc<ShardIndex>>,
+    /// An indexer keeps running after its generation ends, as on a node that is cut off.
+    pub indexers: Vec<Task>,
+}
+
+pub fn create_cache_config(directory: &Path, capacity_bytes: u64) -> CacheConfig {
+    CacheConfig { directory: directory.into(), capacity_bytes, chunk_size_bytes: 64 << 10 }
+}
+
+impl Node {
+    pub fn start(store: &Arc<Store>, cache: CacheConfig, config: IndexConfig) -> Self {
+        let bucket = CountingBucket::new(&store.environment, store.objects.clone());
+        let client = BucketClient::new(store.environment.clone(), bucket.clone());
+        let cache = ObjectCache::open(client.clone(), cache);
+        let context = IndexContext::new(client, cache.clone(), config);
+        let (store, shards, indexers) = (store.clone(), BTreeMap::new(), Vec::new());
+        let mut node = Self { store, bucket, cache, context, shards, indexers };
+        node.open_shards();
+        node
+    }
+
+    /// Replaces the replicas of shards that were split.
+    pub fn open_shards(&mut self) {
+        let control = self.store.get_control();
+        self.shards.retain(|id, _| control.find_shard(*id).is_some());
+        for shard in &control.shards {
+            let open = || self.store.open_replica(&self.context, shard);
+            self.shards.entry(shard.id).or_insert_with(open);
+        }
+    }
+
+    pub fn start_indexer(&mut self, id: ShardId) {
+        self.store.commit_record(ControlRecord::AssignIndexer(id, NodeId(1))).unwrap();
+        let generation = self.store.get_control().find_shard(id).unwrap().generation;
+        let indexer = run_indexer(self.shards[&id].clone(), generation, self.store.clone());
+        self.indexers.push(self.store.environment.spawn_task(indexer));
+    }
+
+    pub fn start_indexers(&mut self) {
+        self.store.get_control().shards.iter().for_each(|shard| self.start_indexer(shard.id));
+    }
+
+    pub fn get_shard(&self, tenant: Tenant<'_>) -> &Arc<ShardIndex> {
+        let control = &self.store.log.lock().state.committed.control;
+        &self.shards[&control.shards[control.find_shard_index(tenant.hash)].id]
+    }
+}
