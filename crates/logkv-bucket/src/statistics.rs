@@ -1,0 +1,85 @@
+//! The counters that `GET /_control/stats` returns.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Method;
+use crate::injector::Outcome;
+
+/// The counters of the whole bucket, and of each top-level prefix.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Statistics {
+    /// The sum over all prefixes.
+    #[serde(flatten)]
+    pub total: Counters,
+    /// By the first path component of the key, such as `log`.
+    pub prefixes: BTreeMap<String, Counters>,
+}
+
+/// Counts since the start of the process, except for the last two.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    /// Authenticated S3 requests, whatever their outcome.
+    pub request_count: u64,
+    /// The same, by kind.
+    pub methods: MethodCounts,
+    /// Requests answered with 503 `SlowDown`.
+    pub throttled_count: u64,
+    /// Requests with an injected 500, 409 or lost response.
+    pub failed_count: u64,
+    /// Bytes in the bodies of all PUTs, duplicates included.
+    pub received_bytes: u64,
+    /// Bytes in the bodies of the PUTs that stored an object.
+    pub written_bytes: u64,
+    /// Bytes of objects that GETs returned.
+    pub sent_bytes: u64,
+    /// Objects that existed when they were deleted.
+    pub deleted_object_count: u64,
+    /// The objects that exist now.
+    pub object_count: u64,
+    /// Their total size.
+    pub stored_bytes: u64,
+}
+
+/// Request counts by kind, which determines a request's price on S3.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct MethodCounts {
+    /// `PutObject`.
+    pub put: u64,
+    /// `GetObject`.
+    pub get: u64,
+    /// `HeadObject`.
+    pub head: u64,
+    /// `ListObjectsV2`.
+    pub list: u64,
+    /// `DeleteObject` and `DeleteObjects`.
+    pub delete: u64,
+}
+
+impl Statistics {
+    /// Applies `update` to the total and to the prefix of `key`.
+    pub(crate) fn update_counters(&mut self, key: &str, update: impl Fn(&mut Counters)) {
+        let prefix = key.split_once('/').map_or(key, |(prefix, _)| prefix);
+        update(&mut self.total);
+        update(self.prefixes.entry(prefix.to_owned()).or_default());
+    }
+}
+
+impl Counters {
+    pub(crate) fn count_request(&mut self, method: Method, outcome: Outcome) {
+        self.request_count += 1;
+        *match method {
+            Method::Put => &mut self.methods.put,
+            Method::Get => &mut self.methods.get,
+            Method::Head => &mut self.methods.head,
+            Method::List => &mut self.methods.list,
+            Method::Delete | Method::Post => &mut self.methods.delete,
+        } += 1;
+        match outcome {
+            Outcome::Answered => {}
+            Outcome::Throttled => self.throttled_count += 1,
+            _ => self.failed_count += 1,
+        }
+    }
+}

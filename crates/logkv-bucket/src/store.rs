@@ -1,0 +1,291 @@
+//! Durable objects in a directory, with their keys in a sorted map.
+//!
+//! A PUT writes and syncs a file in `staging/`, renames it into `objects/`, syncs the directory and
+//! only then adds the key to the map. So an object that any request has seen survives a power loss.
+//! Methods that touch files block the calling thread.
+
+use std::collections::{BTreeMap, HashSet};
+use std::fs::{self, File, TryLockError};
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::ops::Bound;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use tempfile::{NamedTempFile, TempPath};
+
+use crate::Statistics;
+use crate::paths::{decode_path, encode_key};
+
+const KEY_LOCK_COUNT: usize = 4096;
+const LOCK_ATTEMPT_COUNT: usize = 100;
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ObjectMetadata {
+    pub size_bytes: u64,
+    pub last_modified: SystemTime,
+}
+
+impl ObjectMetadata {
+    pub(crate) fn from_file(metadata: fs::Metadata) -> io::Result<Self> {
+        Ok(Self { size_bytes: metadata.len(), last_modified: metadata.modified()? })
+    }
+
+    /// Identifies a version of an object. It is not a digest, which would cost more than the copy.
+    pub(crate) fn get_etag(&self) -> String {
+        let time = self.last_modified.duration_since(UNIX_EPOCH).unwrap_or_default();
+        format!("{:x}-{:x}", time.as_nanos(), self.size_bytes)
+    }
+}
+
+/// A durable file that is not an object yet. Dropping it deletes the file.
+pub(crate) struct StagedObject {
+    pub path: TempPath,
+    pub metadata: ObjectMetadata,
+}
+
+/// One page of a listing.
+#[derive(Default)]
+pub(crate) struct Listing {
+    pub objects: Vec<(String, ObjectMetadata)>,
+    pub common_prefixes: Vec<String>,
+    /// The `start_after` of the next page, if there is one.
+    pub next_start_after: Option<String>,
+}
+
+pub(crate) struct Store {
+    objects_directory: PathBuf,
+    staging_directory: PathBuf,
+    objects: RwLock<BTreeMap<String, ObjectMetadata>>,
+    /// Directories whose own entries are synced. None is removed while the process runs.
+    durable_directories: Mutex<HashSet<PathBuf>>,
+    /// A key's lock is held while its file and its map entry differ.
+    key_locks: Vec<Mutex<()>>,
+    key_hasher: RandomState,
+    pub statistics: Mutex<Statistics>,
+    _directory_lock: File,
+}
+
+impl Store {
+    /// Opens `directory`, which only one process may use, and loads its keys.
+    pub(crate) fn open(directory: &Path) -> io::Result<Self> {
+        let directory = std::path::absolute(directory)?;
+        let objects_directory = directory.join("objects");
+        create_durable_directory(&objects_directory)?;
+        let directory_lock = lock_directory(&directory)?;
+        let staging_directory = directory.join("staging");
+        fs::create_dir_all(&staging_directory)?;
+        for entry in fs::read_dir(&staging_directory)? {
+            fs::remove_file(entry?.path())?;
+        }
+        let store = Self {
+            objects_directory,
+            staging_directory,
+            objects: RwLock::default(),
+            durable_directories: Mutex::default(),
+            key_locks: (0..KEY_LOCK_COUNT).map(|_| Mutex::new(())).collect(),
+            key_hasher: RandomState::new(),
+            statistics: Mutex::default(),
+            _directory_lock: directory_lock,
+        };
+        store.load_directory("")?;
+        Ok(store)
+    }
+
+    /// Loads the objects below `relative_path`, which is empty or ends with `/`.
+    fn load_directory(&self, relative_path: &str) -> io::Result<()> {
+        let directory = self.objects_directory.join(relative_path);
+        for entry in fs::read_dir(&directory)? {
+            let entry = entry?;
+            let path = format!("{relative_path}{}", entry.file_name().to_string_lossy());
+            if entry.file_type()?.is_dir() {
+                self.load_directory(&format!("{path}/"))?;
+                // Fails unless the directory is empty.
+                drop(fs::remove_dir(entry.path()));
+            } else if let Some(key) = decode_path(&path) {
+                self.set_metadata(&key, Some(ObjectMetadata::from_file(entry.metadata()?)?));
+            }
+        }
+        // An earlier process may have been killed between a rename and its sync.
+        sync_directory(&directory)
+    }
+
+    pub(crate) fn get_metadata(&self, key: &str) -> Option<ObjectMetadata> {
+        self.objects.read().get(key).copied()
+    }
+
+    /// Opens an object. The file stays readable after the object is replaced or deleted.
+    pub(crate) fn open_object(&self, key: &str) -> io::Result<Option<(File, ObjectMetadata)>> {
+        let _lock = self.lock_key(key);
+        if self.get_metadata(key).is_none() {
+            return Ok(None);
+        }
+        let Some(file) = ignore_not_found(File::open(self.get_path(key)))? else {
+            self.set_metadata(key, None);
+            return Ok(None);
+        };
+        let metadata = ObjectMetadata::from_file(file.metadata()?)?;
+        Ok(Some((file, metadata)))
+    }
+
+    pub(crate) fn create_staging_file(&self) -> io::Result<NamedTempFile> {
+        NamedTempFile::new_in(&self.staging_directory)
+    }
+
+    /// Stores `object` as `key` if `is_allowed` accepts the current version, atomically.
+    pub(crate) fn commit_object(
+        &self,
+        key: &str,
+        object: StagedObject,
+        is_allowed: impl FnOnce(Option<ObjectMetadata>) -> bool,
+    ) -> io::Result<bool> {
+        let _lock = self.lock_key(key);
+        if !is_allowed(self.get_metadata(key)) {
+            return Ok(false);
+        }
+        let path = self.get_path(key);
+        let directory = path.parent().expect("an object's path must be below the root");
+        self.prepare_directory(directory)?;
+        object.path.persist(&path)?;
+        sync_directory(directory)?;
+        self.set_metadata(key, Some(object.metadata));
+        let size_bytes = object.metadata.size_bytes;
+        self.statistics.lock().update_counters(key, |counts| counts.written_bytes += size_bytes);
+        Ok(true)
+    }
+
+    /// Deletes the objects that exist, and returns when their removal is durable.
+    pub(crate) fn delete_objects(&self, keys: &[String]) -> io::Result<()> {
+        let mut directories = HashSet::new();
+        for key in keys {
+            let _lock = self.lock_key(key);
+            let path = self.get_path(key);
+            ignore_not_found(fs::remove_file(&path))?;
+            if self.set_metadata(key, None).is_some() {
+                directories.extend(path.parent().map(Path::to_owned));
+                self.statistics
+                    .lock()
+                    .update_counters(key, |counts| counts.deleted_object_count += 1);
+            }
+        }
+        directories.iter().try_for_each(|path| ignore_not_found(sync_directory(path)).map(drop))
+    }
+
+    /// Lists up to `limit` keys and common prefixes, in time proportional to `limit`.
+    pub(crate) fn list_objects(
+        &self,
+        prefix: &str,
+        delimiter: Option<&str>,
+        start_after: &str,
+        limit: usize,
+    ) -> Listing {
+        let objects = self.objects.read();
+        let mut listing = Listing::default();
+        let mut position = start_after.to_owned();
+        for entry_count in 0..=limit {
+            let start = if *position < *prefix {
+                Bound::Included(prefix)
+            } else {
+                Bound::Excluded(&*position)
+            };
+            let next_entry = objects.range::<str, _>((start, Bound::Unbounded)).next();
+            let Some((key, metadata)) = next_entry.filter(|(key, _)| key.starts_with(prefix))
+            else {
+                break;
+            };
+            if entry_count == limit {
+                listing.next_start_after = (limit > 0).then_some(position);
+                break;
+            }
+            let common_prefix = delimiter.and_then(|delimiter| {
+                let index = key[prefix.len()..].find(delimiter)?;
+                Some(&key[..prefix.len() + index + delimiter.len()])
+            });
+            if let Some(common_prefix) = common_prefix {
+                listing.common_prefixes.push(common_prefix.to_owned());
+                // U+10FFFF is a noncharacter that sorts after the keys with this prefix.
+                position = format!("{common_prefix}{}", char::MAX).max(key.clone());
+            } else {
+                listing.objects.push((key.clone(), *metadata));
+                position.clone_from(key);
+            }
+        }
+        listing
+    }
+
+    /// Replaces the map entry of `key`, and returns the previous one.
+    fn set_metadata(&self, key: &str, new: Option<ObjectMetadata>) -> Option<ObjectMetadata> {
+        let old = match new {
+            Some(metadata) => self.objects.write().insert(key.to_owned(), metadata),
+            None => self.objects.write().remove(key),
+        };
+        let [old_size, new_size] =
+            [old, new].map(|entry| entry.map_or(0, |entry| entry.size_bytes));
+        self.statistics.lock().update_counters(key, |counts| {
+            counts.object_count =
+                counts.object_count + u64::from(new.is_some()) - u64::from(old.is_some());
+            counts.stored_bytes = counts.stored_bytes + new_size - old_size;
+        });
+        old
+    }
+
+    fn prepare_directory(&self, directory: &Path) -> io::Result<()> {
+        if self.durable_directories.lock().contains(directory) && directory.is_dir() {
+            return Ok(());
+        }
+        // Another thread may have created an ancestor without having synced it yet.
+        fs::create_dir_all(directory)?;
+        let ancestors = directory.ancestors().skip(1);
+        ancestors
+            .take_while(|path| path.starts_with(&self.objects_directory))
+            .try_for_each(sync_directory)?;
+        self.durable_directories.lock().insert(directory.to_owned());
+        Ok(())
+    }
+
+    fn get_path(&self, key: &str) -> PathBuf {
+        self.objects_directory.join(encode_key(key))
+    }
+
+    fn lock_key(&self, key: &str) -> MutexGuard<'_, ()> {
+        self.key_locks[self.key_hasher.hash_one(key) as usize % KEY_LOCK_COUNT].lock()
+    }
+}
+
+/// Takes an exclusive lock on `directory`, which lasts until the returned file is closed. Waits
+/// briefly, because a killed process holds its lock until it has released its memory.
+pub fn lock_directory(directory: &Path) -> io::Result<File> {
+    let file = File::create(directory.join("lock"))?;
+    for _ in 0..LOCK_ATTEMPT_COUNT {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_RETRY_DELAY),
+            result => return result.map(|()| file).map_err(io::Error::from),
+        }
+    }
+    Err(io::Error::other(format!("another process is using {}", directory.display())))
+}
+
+/// Creates the absolute path `directory`, and syncs each ancestor that can be opened: a caller may
+/// have created some of them without syncing.
+fn create_durable_directory(directory: &Path) -> io::Result<()> {
+    fs::create_dir_all(directory)?;
+    sync_directory(directory)?;
+    for ancestor in directory.ancestors().skip(1) {
+        // An ancestor that the process may not read, or on a read-only mount, is not new.
+        drop(sync_directory(ancestor));
+    }
+    Ok(())
+}
+
+fn sync_directory(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
+}
+
+fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
