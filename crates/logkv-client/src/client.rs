@@ -53,6 +53,11 @@ impl Client {
         self.get_router().connector.clock.create_request_id()
     }
 
+    /// Routes by `topology` from now on. With `is_direct`, nothing else replaces it.
+    pub fn set_topology(&self, topology: v1::Topology) {
+        self.get_router().set_topology(topology);
+    }
+
     /// Queues `requests`, and later calls `sink` exactly once for each, with its tag. It does not
     /// block and may be called from any thread. A request that is refused locally is completed
     /// before this call returns.

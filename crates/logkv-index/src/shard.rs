@@ -77,6 +77,11 @@ impl ShardIndex {
         index
     }
 
+    /// Returns the shard's tenants.
+    pub fn get_range(&self) -> HashRange {
+        self.range
+    }
+
     /// Returns the highest txid that reads may name.
     pub fn get_applied_txid(&self) -> Txid {
         Txid(self.applied_txid.load(Ordering::Acquire))

@@ -34,6 +34,10 @@ impl TopologySignal {
 }
 
 impl Router {
+    pub fn set_topology(&self, topology: v1::Topology) {
+        self.table.store(self.table.load().apply_topology(topology).into());
+    }
+
     /// Waits briefly for the first topology, since a stream stays on the node where it starts.
     pub async fn wait_for_topology(&self) {
         if !self.config.is_direct && !self.topology.first_fetch.is_cancelled() {
@@ -54,7 +58,7 @@ pub(crate) async fn refresh_topology(router: Arc<Router>) {
     loop {
         let source = source.lock().take();
         match router.call_unary(Effect::None, source, get_topology).await {
-            Ok(topology) => router.table.store(router.table.load().apply_topology(topology).into()),
+            Ok(topology) => router.set_topology(topology),
             Err(error) => tracing::debug!(%error, "cannot fetch the topology"),
         }
         first_fetch.cancel();

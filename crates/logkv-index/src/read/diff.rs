@@ -78,8 +78,8 @@ impl ShardIndex {
                 items.push(Difference { key: convert_key(key), from, to });
             }
         };
-        let versions = items.iter_mut().flat_map(|item| item.from.iter_mut().chain(&mut item.to));
         let values = read_values(values).await?;
+        let versions = items.iter_mut().flat_map(|item| item.from.iter_mut().chain(&mut item.to));
         versions.zip(values).for_each(|(version, value)| version.value = value);
         items.retain(|item| {
             item.from.as_ref().map(|version| &version.value)

@@ -1,0 +1,102 @@
+//! Who may do what, and how much of it.
+
+mod admission;
+mod tokens;
+
+use std::sync::Arc;
+
+use logkv_protocol::v1::Scope;
+use logkv_protocol::{Error, ErrorCode, Result, Tenant};
+
+pub(crate) use self::admission::{Admission, WatchPermit, run_admission_controller};
+pub(crate) use self::tokens::{Claims, MAX_TOKEN_TTL, Principal, TokenAuthority};
+use crate::Node;
+use crate::node::NodeState;
+
+/// The `writer` of the admin token's transactions.
+const ADMIN_WRITER: &str = "admin";
+
+/// One token's access to a node. Every call validates and authorizes its own request.
+#[derive(Clone)]
+pub struct Session {
+    node: Node,
+    principal: Principal,
+}
+
+fn create_denial(message: String) -> Error {
+    Error::new(ErrorCode::PermissionDenied, message)
+}
+
+impl Session {
+    pub(crate) fn open(node: Node, principal: Principal) -> Result<Self> {
+        let session = Self { node, principal };
+        session.check_token()?;
+        Ok(session)
+    }
+
+    pub(crate) fn get_state(&self) -> &Arc<NodeState> {
+        self.node.get_state()
+    }
+
+    /// Returns whether the caller is a node, whose requests are never forwarded again.
+    pub(crate) fn is_forwarded(&self) -> bool {
+        matches!(self.principal, Principal::Node)
+    }
+
+    pub(crate) fn get_writer(&self) -> &str {
+        match &self.principal {
+            Principal::Tenant(claims) => &claims.token_id,
+            Principal::Admin | Principal::Node => ADMIN_WRITER,
+        }
+    }
+
+    /// Fails once the token has expired or was revoked. A stream repeats this for each message.
+    pub(crate) fn check_token(&self) -> Result<()> {
+        let Principal::Tenant(claims) = &self.principal else { return Ok(()) };
+        let (id, expiry_time) = (&claims.token_id, claims.get_expiry_time());
+        let view = self.get_state().log.get_view();
+        let message = if expiry_time <= self.get_state().get_time() {
+            format!("token {id} expired at {expiry_time}")
+        } else if view.settings.revoked_tokens.contains_key(id) {
+            format!("token {id} was revoked")
+        } else if view.shards.is_empty() {
+            return Err(Error::unavailable("the node has not loaded the revoked tokens"));
+        } else {
+            return Ok(());
+        };
+        Err(Error::new(ErrorCode::Unauthenticated, message))
+    }
+
+    /// Parses `tenant`, and requires `scope` on each key or prefix in `keys`.
+    pub(crate) fn authorize_keys<'a, 'k>(
+        &self,
+        tenant: &'a str,
+        scope: Scope,
+        keys: impl IntoIterator<Item = &'k str>,
+    ) -> Result<Tenant<'a>> {
+        let tenant = Tenant::parse(tenant)?;
+        let Principal::Tenant(claims) = &self.principal else { return Ok(tenant) };
+        let Claims { token_id: id, prefix, .. } = &**claims;
+        if claims.tenant != tenant.name {
+            return Err(create_denial(format!("token {id} has no access to tenant {tenant}")));
+        }
+        if scope == Scope::Write && !claims.may_write {
+            return Err(create_denial(format!("token {id} has scope read; expected write")));
+        }
+        match keys.into_iter().find(|key| !key.starts_with(prefix)) {
+            Some(key) => {
+                Err(create_denial(format!("{key:?} is outside prefix {prefix:?} of token {id}")))
+            }
+            None => Ok(tenant),
+        }
+    }
+
+    pub(crate) fn authorize_admin(&self) -> Result<()> {
+        match &self.principal {
+            Principal::Tenant(claims) => {
+                Err(create_denial(format!("token {} is not the admin token", claims.token_id)))
+            }
+            Principal::Admin | Principal::Node => Ok(()),
+        }
+    }
+}

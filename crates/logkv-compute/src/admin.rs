@@ -1,0 +1,208 @@
+//! The operator's calls.
+
+use std::time::Duration;
+
+use logkv_client::{Client, ClientConfig};
+use logkv_log::state::SettingsChange;
+use logkv_protocol::v1::{self, Scope};
+use logkv_protocol::validation::{parse_page_limit, validate_key_part};
+use logkv_protocol::{Error, Result, Tenant, TenantHash};
+
+use crate::Session;
+use crate::access::{Claims, MAX_TOKEN_TTL, Principal};
+
+const DEFAULT_TOKEN_TTL: Duration = Duration::from_secs(90 * 24 * 3600);
+const TOKEN_ID_DIGITS: usize = 16;
+/// A shorter retention would expire a read's snapshot before it is served.
+const MIN_RETENTION: Duration = Duration::from_secs(1);
+/// A page of tenants ends after this time, since counting a tenant's keys takes time.
+const TENANT_PAGE_DURATION: Duration = Duration::from_secs(2);
+
+/// The position in the list of tenants: a hash, and the last tenant with that hash that was returned.
+struct TenantCursor {
+    hash: TenantHash,
+    previous_name: String,
+}
+
+impl TenantCursor {
+    fn parse(text: &str) -> Result<Self> {
+        let (hash, name) =
+            if text.is_empty() { ("0", "") } else { text.split_once('.').unwrap_or_default() };
+        let hash = u64::from_str_radix(hash, 16).map(TenantHash).map_err(|_| {
+            Error::invalid_argument("cursor is not a next_cursor that a tenant list returned")
+        })?;
+        Ok(Self { hash, previous_name: name.to_owned() })
+    }
+
+    fn encode(&self) -> String {
+        format!("{:x}.{}", self.hash.0, self.previous_name)
+    }
+}
+
+impl Session {
+    /// Describes the cluster and this node.
+    pub async fn get_status(&self, _: v1::GetStatusRequest) -> Result<v1::Status> {
+        self.authorize_admin()?;
+        let state = self.get_state();
+        Ok(v1::Status { cache: Some(state.get_cache_status()), ..state.log.get_status().await? })
+    }
+
+    /// Makes a standby the active sequencer, and returns once it is.
+    pub async fn request_handoff(&self, _: v1::HandoffRequest) -> Result<v1::Status> {
+        self.authorize_admin()?;
+        self.get_state().log.request_handoff().await?;
+        self.get_status(v1::GetStatusRequest {}).await
+    }
+
+    /// Replaces a tenant's limits.
+    pub async fn set_tenant_limits(
+        &self,
+        request: v1::SetTenantLimitsRequest,
+    ) -> Result<v1::Acknowledgement> {
+        self.authorize_admin()?;
+        Tenant::parse(&request.tenant)?;
+        let limits = request.limits.unwrap_or_default();
+        self.change_settings(SettingsChange::SetTenantLimits { tenant: request.tenant, limits })
+            .await
+    }
+
+    /// Changes the retention. Shortening it destroys history.
+    pub async fn set_retention(
+        &self,
+        request: v1::SetRetentionRequest,
+    ) -> Result<v1::Acknowledgement> {
+        self.authorize_admin()?;
+        let retention = Duration::from_millis(request.retention_ms);
+        if retention < MIN_RETENTION {
+            let message =
+                format!("retention is {retention:?}; expected at least {MIN_RETENTION:?}");
+            return Err(Error::invalid_argument(message));
+        }
+        self.change_settings(SettingsChange::SetRetention(retention)).await
+    }
+
+    /// Creates a token for one tenant.
+    pub async fn create_token(
+        &self,
+        request: v1::CreateTokenRequest,
+    ) -> Result<v1::CreateTokenResponse> {
+        self.authorize_admin()?;
+        Tenant::parse(&request.tenant)?;
+        validate_key_part("prefix", &request.prefix)?;
+        if request.scope() == Scope::Unspecified {
+            return Err(Error::invalid_argument("scope is absent; expected read or write"));
+        }
+        let ttl = request.ttl_ms.map_or(DEFAULT_TOKEN_TTL, Duration::from_millis);
+        if ttl.is_zero() || ttl > MAX_TOKEN_TTL {
+            let (ttl_ms, limit_ms) = (ttl.as_millis(), MAX_TOKEN_TTL.as_millis());
+            return Err(Error::invalid_argument(format!(
+                "ttl_ms is {ttl_ms}; expected 1 to {limit_ms}"
+            )));
+        }
+        let state = self.get_state();
+        let claims = Claims {
+            token_id: format!("{:0TOKEN_ID_DIGITS$x}", state.environment.get_random_u64()),
+            expiry_time_s: (state.get_time() + ttl).0.div_ceil(1_000_000),
+            may_write: request.scope() == Scope::Write,
+            tenant: request.tenant,
+            prefix: request.prefix,
+        };
+        let (token, expiry_time_us) =
+            (state.tokens.sign_claims(&claims), claims.get_expiry_time().0);
+        Ok(v1::CreateTokenResponse { token, token_id: claims.token_id, expiry_time_us })
+    }
+
+    /// Revokes a token, which is named by itself or by its ID, on every node.
+    pub async fn revoke_token(
+        &self,
+        request: v1::RevokeTokenRequest,
+    ) -> Result<v1::Acknowledgement> {
+        self.authorize_admin()?;
+        let (state, token) = (self.get_state(), request.token.trim());
+        let is_id =
+            token.len() == TOKEN_ID_DIGITS && token.bytes().all(|byte| byte.is_ascii_hexdigit());
+        let (token_id, expiry_time) = match state.tokens.verify_token(token) {
+            Ok(Principal::Tenant(claims)) => (claims.token_id.clone(), claims.get_expiry_time()),
+            Err(_) if is_id => (token.to_ascii_lowercase(), state.get_time() + MAX_TOKEN_TTL),
+            _ => {
+                return Err(Error::invalid_argument(
+                    "token is neither a tenant token nor a token ID",
+                ));
+            }
+        };
+        self.change_settings(SettingsChange::RevokeToken { token_id, expiry_time }).await
+    }
+
+    async fn change_settings(&self, change: SettingsChange) -> Result<v1::Acknowledgement> {
+        self.get_state().log.change_settings(change).await?;
+        Ok(v1::Acknowledgement {})
+    }
+
+    /// Reads one page of the tenants, in the order of their hashes.
+    pub async fn list_tenants(
+        &self,
+        request: v1::ListTenantsRequest,
+    ) -> Result<v1::ListTenantsResponse> {
+        self.authorize_admin()?;
+        let (state, limit) = (self.get_state(), parse_page_limit(request.limit)?);
+        let deadline = state.environment.get_instant() + TENANT_PAGE_DURATION;
+        let mut page =
+            v1::ListTenantsResponse { tenants: Vec::new(), next_cursor: Some(request.cursor) };
+        while let Some(cursor) = &page.next_cursor {
+            let (cursor, row_count) = (TenantCursor::parse(cursor)?, limit - page.tenants.len());
+            let part = state.limit_wait(self.list_shard_tenants(cursor, row_count)).await?;
+            page.tenants.extend(part.tenants);
+            page.next_cursor = part.next_cursor;
+            let is_late = state.environment.get_instant() >= deadline;
+            if page.tenants.len() >= limit || is_late || self.is_forwarded() {
+                break;
+            }
+        }
+        Ok(page)
+    }
+
+    /// Lists at most `limit` tenants of the shard at `cursor`.
+    async fn list_shard_tenants(
+        &self,
+        mut cursor: TenantCursor,
+        limit: usize,
+    ) -> Result<v1::ListTenantsResponse> {
+        let state = self.get_state();
+        if self.should_forward(cursor.hash).await {
+            let request =
+                v1::ListTenantsRequest { limit: Some(limit as u32), cursor: cursor.encode() };
+            return self.connect_to_replicas(cursor.hash)?.list_tenants(request).await;
+        }
+        let txid = state.request_barrier().await?;
+        let (index, mut tenants) = (state.acquire_index(cursor.hash, txid).await, Vec::new());
+        let deadline = state.environment.get_instant() + TENANT_PAGE_DURATION;
+        while tenants.len() < limit && state.environment.get_instant() < deadline {
+            let previous = Tenant { hash: cursor.hash, name: &cursor.previous_name };
+            let Some(mut summary) = index.find_next_tenant(Some(previous), txid).await? else {
+                let next_hash = index.get_range().last.0.checked_add(1).map(TenantHash);
+                let next =
+                    next_hash.map(|hash| TenantCursor { hash, previous_name: String::new() });
+                return Ok(v1::ListTenantsResponse {
+                    tenants,
+                    next_cursor: next.map(|next| next.encode()),
+                });
+            };
+            summary.limits =
+                state.log.get_view().settings.tenant_limits.get(&summary.tenant).copied();
+            let hash = TenantHash::from_name(summary.tenant.as_bytes());
+            cursor = TenantCursor { hash, previous_name: summary.tenant.clone() };
+            tenants.push(summary);
+        }
+        Ok(v1::ListTenantsResponse { tenants, next_cursor: Some(cursor.encode()) })
+    }
+
+    /// Returns a client whose endpoints are the replicas of the shard that holds `hash`, then this node.
+    fn connect_to_replicas(&self, hash: TenantHash) -> Result<Client> {
+        let state = self.get_state();
+        let (view, config) = (state.log.get_view(), state.routing.peer_config.clone());
+        let routes = view.shards.iter().filter(|route| route.range.contains(hash));
+        let urls = routes.flat_map(|route| &route.serving).filter_map(|node| view.nodes.get(node));
+        let endpoints = urls.chain(&config.endpoints).cloned().collect();
+        Client::connect(state.environment.clone(), ClientConfig { endpoints, ..config })
+    }
+}

@@ -1,0 +1,73 @@
+//! Watches and replays.
+//!
+//! A *topic* is a tenant and a selector. Its transactions come from this node's replica, through the
+//! [`Dispatcher`], or from another node's, through one relay that all its watches here share. A watch
+//! subscribes to its topic, replays the transactions before the subscription, and then reads its
+//! mailbox. Whenever the subscription is lost, it repeats these steps from its last txid.
+
+mod dispatcher;
+mod mailbox;
+mod multiplexer;
+mod relay;
+mod replay;
+mod watch;
+
+use std::sync::Arc;
+
+use logkv_protocol::v1::{self, Scope};
+use logkv_protocol::validation::validate_selector;
+use logkv_protocol::{KeySelector, Result, Tenant, TenantHash};
+use tokio::sync::Semaphore;
+
+pub(crate) use self::dispatcher::Dispatcher;
+use self::mailbox::BufferBudget;
+pub(crate) use self::mailbox::SubscriptionEnd;
+use self::relay::Relays;
+use crate::Session;
+
+/// The pages that all replays of a node read at once, and that they may read ahead.
+const MAX_PAGE_READS: usize = 256;
+const MAX_READ_AHEAD_PAGES: usize = 64;
+
+/// The transactions that a watch or a replay follows.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Topic {
+    tenant_hash: TenantHash,
+    tenant: Box<str>,
+    selector: KeySelector,
+}
+
+impl Topic {
+    fn get_tenant(&self) -> Tenant<'_> {
+        Tenant { hash: self.tenant_hash, name: &self.tenant }
+    }
+}
+
+/// What the watches and replays of one node share.
+pub(crate) struct ChangeResources {
+    buffers: Arc<BufferBudget>,
+    relays: Relays,
+    page_reads: Semaphore,
+    read_ahead_pages: Arc<Semaphore>,
+}
+
+impl ChangeResources {
+    pub fn new(watch_buffer_bytes: usize) -> Self {
+        Self {
+            buffers: Arc::new(BufferBudget::new(watch_buffer_bytes)),
+            relays: Relays::default(),
+            page_reads: Semaphore::new(MAX_PAGE_READS),
+            read_ahead_pages: Arc::new(Semaphore::new(MAX_READ_AHEAD_PAGES)),
+        }
+    }
+}
+
+impl Session {
+    fn authorize_topic(&self, tenant: &str, selector: Option<v1::Selector>) -> Result<Arc<Topic>> {
+        self.check_token()?;
+        let selector = KeySelector::from(selector);
+        validate_selector(&selector)?;
+        let tenant_hash = self.authorize_keys(tenant, Scope::Read, [selector.as_str()])?.hash;
+        Ok(Arc::new(Topic { tenant_hash, tenant: tenant.into(), selector }))
+    }
+}

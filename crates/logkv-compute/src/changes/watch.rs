@@ -1,0 +1,201 @@
+//! The cursor of one watch.
+
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use logkv_protocol::{Error, ErrorCode, Result, Txid, v1};
+use logkv_runtime::Backoff;
+
+use super::mailbox::{Delivery, Mailbox, SubscriptionEnd};
+use super::relay::Relay;
+use super::replay::{BatchStream, replay_range};
+use super::{Dispatcher, Topic};
+use crate::Session;
+use crate::access::WatchPermit;
+use crate::read::get_point_kind;
+use crate::routing::Location;
+
+const SUBSCRIBE_BACKOFF: Backoff =
+    Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
+
+enum Source {
+    Local(Arc<Dispatcher>, Arc<Topic>),
+    Remote(Arc<Relay>),
+}
+
+/// A mailbox's membership of a topic, which ends when it is dropped.
+struct Subscription {
+    source: Source,
+    mailbox: Arc<Mailbox>,
+}
+
+impl Subscription {
+    /// Returns the next delivery, and a txid up to which a complete delivery holds every match.
+    async fn receive_delivery(&self) -> (Delivery, Txid) {
+        std::future::poll_fn(|context| -> Poll<_> {
+            // It is read first: whatever was published up to it is in the mailbox by then.
+            let published_txid = match &self.source {
+                Source::Local(dispatcher, _) => dispatcher.get_dispatched_txid(),
+                Source::Remote(relay) => relay.get_relayed_txid(),
+            };
+            self.mailbox.poll_delivery(context).map(|delivery| (delivery, published_txid))
+        })
+        .await
+    }
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        match &self.source {
+            Source::Local(dispatcher, topic) => dispatcher.remove_subscriber(topic, &self.mailbox),
+            Source::Remote(relay) => relay.remove_subscriber(&self.mailbox),
+        }
+    }
+}
+
+struct WatchCursor {
+    session: Session,
+    topic: Arc<Topic>,
+    /// Every match up to this txid, inclusive, has been returned.
+    position: Txid,
+    /// Invariant: it receives every match above the end of `catch_up`, or else above `position`.
+    subscription: Option<Subscription>,
+    catch_up: Option<BatchStream>,
+    _permit: WatchPermit,
+}
+
+impl Session {
+    /// Follows the transactions after a point. The first batch has none, and names that point.
+    pub async fn watch(&self, request: v1::WatchRequest) -> Result<BatchStream> {
+        let (state, topic) =
+            (self.get_state(), self.authorize_topic(&request.tenant, request.selector)?);
+        let _permit = state.admit_watch(topic.get_tenant(), self.is_forwarded())?;
+        let position =
+            state.limit_wait(state.resolve_point("after", get_point_kind(&request.after))).await?;
+        state.check_retention(position)?;
+        let (session, subscription, catch_up) = (self.clone(), None, None);
+        let mut cursor = WatchCursor { session, topic, position, subscription, catch_up, _permit };
+        cursor.subscribe().await?;
+        let batches = stream::try_unfold(cursor, |mut cursor| async move {
+            match cursor.read_batch().await {
+                Ok(batch) => Ok(Some((batch, cursor))),
+                Err(error) => Err(error.with_resume_txid(cursor.position)),
+            }
+        });
+        let first = v1::ChangeBatch { resume_txid: position.0, ..Default::default() };
+        Ok(stream::iter([Ok(first)]).chain(batches).boxed())
+    }
+}
+
+impl WatchCursor {
+    async fn read_batch(&mut self) -> Result<v1::ChangeBatch> {
+        loop {
+            let batch = match (&mut self.catch_up, &self.subscription) {
+                (Some(catch_up), _) => {
+                    let batch = catch_up.try_next().await?;
+                    if batch.is_none() {
+                        self.finish_catch_up();
+                    }
+                    batch
+                }
+                (None, Some(subscription)) => {
+                    let (delivery, published_txid) = subscription.receive_delivery().await;
+                    self.convert_delivery(delivery, published_txid)?
+                }
+                // Boxed, so that a live watch does not hold the memory of this future.
+                (None, None) => Box::pin(self.subscribe()).await.map(|()| None)?,
+            };
+            self.session.check_token()?;
+            if let Some(batch) = batch.filter(|batch| batch.resume_txid > self.position.0) {
+                self.position = Txid(batch.resume_txid);
+                let statistics = &self.session.get_state().statistics;
+                statistics.delivered_transaction_count.increment(batch.transactions.len() as u64);
+                return Ok(v1::ChangeBatch { through_txid: None, ..batch });
+            }
+        }
+    }
+
+    /// A subscriber that is still catching up is not cut off: it replays what its mailbox lost.
+    fn finish_catch_up(&mut self) {
+        self.catch_up = None;
+        self.subscription.take_if(|subscription| subscription.mailbox.has_overflowed());
+    }
+
+    fn convert_delivery(
+        &mut self,
+        delivery: Delivery,
+        published_txid: Txid,
+    ) -> Result<Option<v1::ChangeBatch>> {
+        let state = self.session.get_state();
+        match delivery {
+            Delivery::Transactions { mut transactions, is_complete } => {
+                transactions.retain(|transaction| transaction.txid > self.position.0);
+                let last_txid = transactions.last().map_or(0, |transaction| transaction.txid);
+                let resume_txid =
+                    if is_complete { last_txid.max(published_txid.0) } else { last_txid };
+                Ok(Some(v1::ChangeBatch { transactions, resume_txid, through_txid: None }))
+            }
+            Delivery::End(SubscriptionEnd::Detached) => {
+                self.subscription = None;
+                let is_local =
+                    state.routing.get_location(self.topic.tenant_hash) == Location::Local;
+                if self.session.is_forwarded() && !is_local {
+                    return Err(Error::unavailable("the shard has moved to another node"));
+                }
+                Ok(None)
+            }
+            Delivery::End(SubscriptionEnd::Overflowed) => {
+                metrics::counter!("logkv_watch_cutoffs_total").increment(1);
+                let (limit_bytes, position) =
+                    (state.changes.buffers.mailbox_limit_bytes, self.position);
+                let message = format!(
+                    "the watch fell behind by more than its buffer of at most {limit_bytes} bytes; \
+                     resume after txid {position}"
+                );
+                Err(Error::new(ErrorCode::SlowSubscriber, message))
+            }
+            Delivery::End(SubscriptionEnd::Failed(error)) => Err(error),
+        }
+    }
+
+    /// Subscribes to the topic, and starts replaying the transactions before the subscription.
+    async fn subscribe(&mut self) -> Result<()> {
+        let state = self.session.get_state().clone();
+        let (subscription, start_txid) =
+            state.limit_wait(open_subscription(&self.session, &self.topic)).await?;
+        let is_remote = matches!(subscription.source, Source::Remote(_));
+        self.subscription = Some(subscription);
+        self.catch_up = (self.position < start_txid)
+            .then(|| replay_range(&state, &self.topic, (self.position, start_txid), is_remote));
+        Ok(())
+    }
+}
+
+/// Returns a subscription that receives every match above the returned txid.
+async fn open_subscription(session: &Session, topic: &Arc<Topic>) -> Result<(Subscription, Txid)> {
+    let (state, mut backoff) = (session.get_state(), SUBSCRIBE_BACKOFF);
+    loop {
+        if state.shutdown.is_cancelled() {
+            return Err(Error::unavailable("the node is shutting down"));
+        }
+        let mailbox = Mailbox::new(state.changes.buffers.clone());
+        let (start_txid, source) = if session.should_forward(topic.tenant_hash).await {
+            let relay = state.changes.relays.acquire_relay(state, topic).await;
+            (relay.add_subscriber(mailbox.clone()), Source::Remote(relay))
+        } else {
+            // A replica that is loading would send the mailbox its whole tail.
+            let replica = state.acquire_replica(topic.tenant_hash).await;
+            replica.wait_for_txid(state.log.get_committed_txid()).await;
+            let start_txid = replica.dispatcher.add_subscriber(topic, mailbox.clone());
+            (start_txid, Source::Local(replica.dispatcher.clone(), topic.clone()))
+        };
+        let subscription = Subscription { source, mailbox };
+        if !subscription.mailbox.has_ended() {
+            return Ok((subscription, start_txid));
+        }
+        drop(subscription);
+        backoff.wait(&state.environment).await;
+    }
+}

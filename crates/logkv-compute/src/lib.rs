@@ -1,0 +1,23 @@
+//! The compute node: one implementation of every operation, behind every interface.
+//!
+//! A [`Node`] holds replicas of the shards that the sequencer assigns to it, and forwards the reads
+//! of other shards to their replicas. A [`Session`] is one token's access to it.
+//!
+//! - A write is validated, encoded and sent to the sequencer by whichever node receives it.
+//! - A latest read takes a barrier, waits until the replica has applied it, and reads the index.
+//! - A watch subscribes to a topic, replays the gap up to the subscription, then follows the topic.
+
+mod access;
+mod admin;
+mod changes;
+mod node;
+mod pipeline;
+mod read;
+mod replica;
+mod routing;
+mod statistics;
+mod write;
+
+pub use access::Session;
+pub use node::{Node, NodeConfig};
+pub use read::expand_scan_cursor;

@@ -1,0 +1,167 @@
+//! The state that all requests of one node share, and its start and shutdown.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_index::{IndexConfig, IndexContext};
+use logkv_log::feed::{LogClient, create_timeout_error};
+use logkv_log::format::StoreDescriptor;
+use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
+use logkv_protocol::{Error, Result, Timestamp, Txid};
+use logkv_runtime::{Backoff, Environment, Task};
+use logkv_storage::{BucketClient, BucketError, CacheConfig, ObjectCache};
+use tokio_util::sync::CancellationToken;
+
+use crate::Session;
+use crate::access::{Admission, TokenAuthority, run_admission_controller};
+use crate::changes::ChangeResources;
+use crate::replica::run_replica_manager;
+use crate::routing::Routing;
+use crate::statistics::Statistics;
+
+/// The time in which clients see a topology without this node.
+const DRAIN_DELAY: Duration = Duration::from_millis(300);
+
+/// The settings of a compute node.
+#[derive(Clone)]
+pub struct NodeConfig {
+    /// Where clients and other nodes reach this node.
+    pub url: String,
+    /// The disk cache. Each store gets a subdirectory of `cache.directory`.
+    pub cache: CacheConfig,
+    /// The index.
+    pub index: IndexConfig,
+    /// The token that may do everything. Without one, only tenant tokens are accepted.
+    pub admin_token: Option<String>,
+    /// The certificate authorities of nodes whose URL is `https`.
+    pub ca_certificate_pem: Option<Vec<u8>>,
+    /// A live watch whose undelivered transactions exceed this size is cut off.
+    pub watch_buffer_bytes: usize,
+}
+
+impl NodeConfig {
+    /// Returns the defaults.
+    pub fn new(url: String, cache: CacheConfig) -> Self {
+        Self {
+            url,
+            cache,
+            index: IndexConfig::default(),
+            admin_token: None,
+            ca_certificate_pem: None,
+            watch_buffer_bytes: 16 << 20,
+        }
+    }
+}
+
+pub(crate) struct NodeState {
+    pub environment: Environment,
+    pub log: Arc<LogClient>,
+    pub cache: Arc<ObjectCache>,
+    pub index_context: Arc<IndexContext>,
+    pub tokens: TokenAuthority,
+    pub routing: Routing,
+    pub admission: Admission,
+    pub changes: ChangeResources,
+    pub statistics: Statistics,
+    /// Cancelled when the node is about to exit.
+    pub shutdown: CancellationToken,
+}
+
+impl NodeState {
+    pub fn get_time(&self) -> Timestamp {
+        self.environment.get_wall_time().into()
+    }
+
+    /// Returns the committed txid at some instant after this call.
+    pub fn request_barrier(&self) -> impl Future<Output = Result<Txid>> + Send + use<> {
+        let (environment, barrier) = (self.environment.clone(), self.log.request_barrier());
+        async move {
+            let reply = environment.timeout(AVAILABILITY_TIMEOUT, barrier).await;
+            reply.map_err(|_| create_timeout_error())
+        }
+    }
+}
+
+/// A running compute node. Its tasks end when the last clone and the last [`Session`] are dropped.
+#[derive(Clone)]
+pub struct Node(Arc<RunningNode>);
+
+struct RunningNode {
+    state: Arc<NodeState>,
+    _tasks: [Task; 2],
+}
+
+impl Node {
+    /// Starts a node, once a sequencer has created the store in `bucket`.
+    pub async fn start(bucket: BucketClient, mut config: NodeConfig) -> Result<Self> {
+        let environment = bucket.get_environment().clone();
+        let store = wait_for_store(&bucket).await?;
+        config.cache.directory.push(format!("{:032x}", store.store_id));
+        let cache = ObjectCache::open(bucket.clone(), config.cache.clone());
+        let tokens = TokenAuthority::new(&store, config.admin_token.as_deref());
+        let state = Arc::new(NodeState {
+            routing: Routing::new(&environment, &config, tokens.get_node_token())?,
+            log: Arc::new(LogClient::start(bucket.clone(), &store, config.url)),
+            index_context: IndexContext::new(bucket, cache.clone(), config.index),
+            admission: Admission::default(),
+            changes: ChangeResources::new(config.watch_buffer_bytes),
+            statistics: Statistics::default(),
+            shutdown: CancellationToken::new(),
+            environment: environment.clone(),
+            cache,
+            tokens,
+        });
+        let _tasks = [
+            environment.spawn_task(run_replica_manager(state.clone())),
+            environment.spawn_task(run_admission_controller(state.clone())),
+        ];
+        Ok(Self(Arc::new(RunningNode { state, _tasks })))
+    }
+
+    /// Returns the access that `token` grants.
+    pub fn authenticate(&self, token: &str) -> Result<Session> {
+        Session::open(self.clone(), self.get_state().tokens.verify_token(token)?)
+    }
+
+    /// Returns whether the node has a sequencer, knows a replica of every shard, and is not draining.
+    pub fn is_ready(&self) -> bool {
+        let state = self.get_state();
+        state.log.is_connected() && state.routing.is_complete() && !state.shutdown.is_cancelled()
+    }
+
+    /// Prepares for an exit: ends the watches, and lets the pipelines finish their requests.
+    pub async fn drain(&self) {
+        let state = self.get_state();
+        state.shutdown.cancel();
+        state.environment.sleep(DRAIN_DELAY).await;
+    }
+
+    /// Returns the environment that the node runs in.
+    pub fn get_environment(&self) -> &Environment {
+        &self.get_state().environment
+    }
+
+    /// Sets the gauges of the `metrics` recorder.
+    pub fn update_metrics(&self) {
+        self.get_state().update_gauges();
+    }
+
+    pub(crate) fn get_state(&self) -> &Arc<NodeState> {
+        &self.0.state
+    }
+}
+
+async fn wait_for_store(bucket: &BucketClient) -> Result<StoreDescriptor> {
+    let mut backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
+    loop {
+        match StoreDescriptor::read(bucket).await {
+            Ok(store) => return Ok(store),
+            Err(BucketError::NotFound(_)) => tracing::debug!("no sequencer has created the store"),
+            Err(error @ BucketError::Transient(_)) => {
+                tracing::warn!(%error, "cannot open the store")
+            }
+            Err(error) => return Err(Error::unavailable(error.to_string())),
+        }
+        backoff.wait(bucket.get_environment()).await;
+    }
+}

@@ -1,0 +1,237 @@
+//! The stream that carries many independent requests.
+//!
+//! A batch stays a batch: its writes go to the sequencer in one message, its forwarded reads to
+//! their replicas in one call, and its local reads share one barrier and one task. Only a request
+//! that must wait for something else gets a task of its own.
+
+mod outbox;
+mod reads;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use logkv_client::ResponseSink;
+use logkv_log::feed::{WriteBatch, WriteOutcome, WriteSink};
+use logkv_protocol::v1::request::Operation;
+use logkv_protocol::v1::response::Outcome;
+use logkv_protocol::{Error, Result, v1};
+use logkv_runtime::Instant;
+
+use self::outbox::{Outbox, OutboxReceiver, Responses};
+use self::reads::LocalReads;
+use crate::Session;
+use crate::read::Read;
+use crate::routing::{Location, RoutingTable};
+use crate::statistics::OperationKind;
+use crate::write::{Write, convert_outcome};
+
+/// A second of writes at the sequencer's limit would fit in two streams.
+const MAX_IN_FLIGHT_REQUESTS: usize = 512 << 10;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+struct Pipeline {
+    session: Session,
+    outbox: Arc<Outbox>,
+}
+
+/// The requests of one batch, by the way that they are served.
+#[derive(Default)]
+struct SortedRequests {
+    refusals: Responses,
+    writes: Vec<(u64, Write)>,
+    local_reads: LocalReads,
+    forwarded_reads: Vec<(u64, Operation)>,
+}
+
+impl Session {
+    /// Answers `requests` in any order. The output ends once the input has ended and is answered.
+    pub fn run_pipeline(
+        &self,
+        requests: BoxStream<'static, Result<v1::RequestBatch>>,
+    ) -> BoxStream<'static, Result<v1::ResponseBatch>> {
+        let (state, receiver) = (self.get_state().clone(), OutboxReceiver(Arc::default()));
+        let pipeline = Arc::new(Pipeline { session: self.clone(), outbox: receiver.0.clone() });
+        let reader = state.environment.spawn_task(async move {
+            pipeline.outbox.finish(pipeline.receive_batches(requests).await);
+        });
+        let responses = stream::poll_fn(move |context| {
+            let _reader = &reader;
+            receiver.poll_batch(context).map_ok(|responses| {
+                let topology_version = state.routing.get_table().topology.version;
+                v1::ResponseBatch { responses, topology_version }
+            })
+        });
+        responses.boxed()
+    }
+}
+
+impl Pipeline {
+    async fn receive_batches(
+        self: &Arc<Self>,
+        mut requests: BoxStream<'static, Result<v1::RequestBatch>>,
+    ) -> Result<()> {
+        let mut shutdown = std::pin::pin!(self.session.get_state().shutdown.cancelled());
+        loop {
+            self.outbox.wait_for_room().await;
+            let batch = tokio::select! {
+                biased;
+                () = &mut shutdown => return Err(Error::unavailable("the node is shutting down")),
+                batch = requests.next() => batch,
+            };
+            match batch.transpose()? {
+                Some(batch) if batch.requests.is_empty() => self.outbox.answer_probe(),
+                Some(batch) => self.start_requests(batch.requests),
+                None => return Ok(()),
+            }
+        }
+    }
+
+    fn start_requests(self: &Arc<Self>, requests: Vec<v1::Request>) {
+        let state = self.session.get_state();
+        let start = state.environment.get_instant();
+        let admission = if self.outbox.begin_requests(requests.len()) >= MAX_IN_FLIGHT_REQUESTS {
+            let message = format!("the stream has {MAX_IN_FLIGHT_REQUESTS} requests in flight");
+            Err(Error::throttled(message, RETRY_DELAY))
+        } else {
+            self.session.check_token()
+        };
+        let (mut sorted, table) = (SortedRequests::default(), state.routing.get_table());
+        for v1::Request { id, operation } in requests {
+            let outcome = admission
+                .clone()
+                .and_then(|()| self.sort_request(id, operation, &table, &mut sorted));
+            if let Err(error) = outcome {
+                sorted.refusals.push(id, Err(error));
+            }
+        }
+        self.start_local_reads(sorted.local_reads, start);
+        if !sorted.forwarded_reads.is_empty() {
+            state
+                .routing
+                .peers
+                .submit(sorted.forwarded_reads, &(self.clone() as Arc<dyn ResponseSink>));
+        }
+        self.submit_writes(&sorted.writes, start);
+        self.outbox.send_responses(sorted.refusals);
+    }
+
+    fn sort_request(
+        self: &Arc<Self>,
+        id: u64,
+        operation: Option<Operation>,
+        table: &RoutingTable,
+        sorted: &mut SortedRequests,
+    ) -> Result<()> {
+        let read = match operation {
+            Some(Operation::Get(request)) => self.session.prepare_get(request)?,
+            Some(Operation::Scan(request)) => self.session.prepare_scan(request)?,
+            Some(Operation::Diff(request)) => self.session.prepare_diff(request)?,
+            Some(Operation::Put(request)) => return self.sort_write(id, request.into(), sorted),
+            Some(Operation::Delete(request)) => return self.sort_write(id, request.into(), sorted),
+            Some(Operation::Transact(request)) => return self.sort_write(id, request, sorted),
+            None => return Err(Error::invalid_argument(format!("request {id} has no operation"))),
+        };
+        match table.find_shard(read.tenant_hash).map(|shard| shard.location) {
+            Some(Location::Local) => sorted.local_reads.add_read(self, id, read),
+            Some(Location::Remote) if !self.session.is_forwarded() => {
+                sorted.forwarded_reads.push((id, read.into_operation()));
+                Ok(())
+            }
+            _ => self.start_routed_read(id, read),
+        }
+    }
+
+    fn sort_write(
+        self: &Arc<Self>,
+        id: u64,
+        request: v1::TransactRequest,
+        sorted: &mut SortedRequests,
+    ) -> Result<()> {
+        let write = self.session.prepare_write(request)?;
+        if !write.has_conditions() {
+            sorted.writes.push((id, write));
+            return Ok(());
+        }
+        let session = self.session.clone();
+        self.start_single_request(id, OperationKind::Write, async move {
+            session.run_conditional_write(write).await.map(Outcome::Write)
+        })
+    }
+
+    fn start_routed_read(self: &Arc<Self>, id: u64, read: Read) -> Result<()> {
+        let (session, kind) = (self.session.clone(), read.get_kind());
+        self.start_single_request(id, kind, async move { session.route_read(read).await })
+    }
+
+    /// Runs `request` as a task of its own.
+    fn start_single_request(
+        self: &Arc<Self>,
+        id: u64,
+        kind: OperationKind,
+        request: impl Future<Output = Result<Outcome>> + Send + 'static,
+    ) -> Result<()> {
+        let (pipeline, state) = (self.clone(), self.session.get_state());
+        let permit =
+            state.admission.waiting_requests.clone().try_acquire_owned().map_err(|_| {
+                Error::throttled(
+                    "too many requests wait for the bucket or the sequencer",
+                    RETRY_DELAY,
+                )
+            })?;
+        let start = state.environment.get_instant();
+        state.environment.spawn(async move {
+            pipeline.outbox.wait_for_room().await;
+            pipeline.outbox.send_response(id, request.await);
+            pipeline.record_requests(kind, 1, start);
+            drop(permit);
+        });
+        Ok(())
+    }
+
+    fn submit_writes(self: &Arc<Self>, writes: &[(u64, Write)], start: Instant) {
+        if writes.is_empty() {
+            return;
+        }
+        let writer = self.session.get_writer();
+        let size_bytes = writes.iter().map(|(_, write)| write.get_encoded_size(writer)).sum();
+        let mut batch = WriteBatch::with_capacity(size_bytes);
+        writes.iter().for_each(|(id, write)| write.add_to_batch(&mut batch, *id, writer, None));
+        let sink = Arc::new(PipelineWriteSink { pipeline: self.clone(), start });
+        self.session.get_state().log.submit_writes(batch, sink);
+    }
+
+    fn record_requests(&self, kind: OperationKind, request_count: usize, start: Instant) {
+        let state = self.session.get_state();
+        state.statistics.record_requests(
+            kind,
+            request_count,
+            state.environment.get_instant() - start,
+        );
+    }
+}
+
+impl ResponseSink for Pipeline {
+    fn complete(&self, id: u64, result: Result<Outcome>) {
+        self.outbox.send_response(id, result);
+    }
+}
+
+struct PipelineWriteSink {
+    pipeline: Arc<Pipeline>,
+    start: Instant,
+}
+
+impl WriteSink for PipelineWriteSink {
+    fn complete_writes(&self, outcomes: &mut dyn Iterator<Item = (u64, WriteOutcome)>) {
+        let (mut responses, mut write_count) =
+            (Responses::with_capacity(outcomes.size_hint().0), 0);
+        for (id, outcome) in outcomes {
+            responses.push(id, convert_outcome(outcome).map(Outcome::Write));
+            write_count += 1;
+        }
+        self.pipeline.outbox.send_responses(responses);
+        self.pipeline.record_requests(OperationKind::Write, write_count, self.start);
+    }
+}

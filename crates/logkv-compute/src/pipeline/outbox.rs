@@ -1,0 +1,165 @@
+//! The responses of one pipeline that wait for its connection.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use logkv_protocol::limits::BATCH_SIZE_BYTES;
+use logkv_protocol::v1::Response;
+use logkv_protocol::v1::response::Outcome;
+use logkv_protocol::{Error, Result};
+use parking_lot::Mutex;
+use prost::Message;
+use tokio::sync::Notify;
+
+use crate::statistics::record_error;
+
+/// No request is read or started while more than this waits for the client.
+const MAX_QUEUED_BYTES: usize = 8 << 20;
+
+/// Responses that are queued together.
+#[derive(Default)]
+pub(super) struct Responses {
+    items: Vec<Response>,
+    size_bytes: usize,
+}
+
+impl Responses {
+    pub fn with_capacity(response_count: usize) -> Self {
+        Self { items: Vec::with_capacity(response_count), size_bytes: 0 }
+    }
+
+    pub fn push(&mut self, id: u64, result: Result<Outcome>) {
+        let outcome =
+            result.inspect_err(record_error).unwrap_or_else(|error| Outcome::Error(error.into()));
+        let response = Response { id, outcome: Some(outcome) };
+        self.size_bytes += response.encoded_len();
+        self.items.push(response);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.size_bytes >= BATCH_SIZE_BYTES
+    }
+}
+
+#[derive(Default)]
+struct OutboxState {
+    batches: VecDeque<Responses>,
+    size_bytes: usize,
+    /// Requests that were read and have no queued response.
+    in_flight_count: usize,
+    /// Set once no more requests are read: `Ok` at the end of the input.
+    end: Option<Result<()>>,
+    /// Whether the connection is gone.
+    is_closed: bool,
+    waker: Option<Waker>,
+}
+
+#[derive(Default)]
+pub(super) struct Outbox {
+    state: Mutex<OutboxState>,
+    room: Notify,
+}
+
+impl Outbox {
+    fn update_state(&self, update: impl FnOnce(&mut OutboxState)) {
+        let mut state = self.state.lock();
+        update(&mut state);
+        let waker = state.waker.take();
+        drop(state);
+        waker.into_iter().for_each(Waker::wake);
+    }
+
+    /// Counts requests as in flight until they are answered, and returns how many were before.
+    pub fn begin_requests(&self, request_count: usize) -> usize {
+        let mut state = self.state.lock();
+        state.in_flight_count += request_count;
+        state.in_flight_count - request_count
+    }
+
+    pub fn send_responses(&self, responses: Responses) {
+        if !responses.items.is_empty() {
+            self.queue_batch(responses);
+        }
+    }
+
+    pub fn send_response(&self, id: u64, result: Result<Outcome>) {
+        let mut responses = Responses::default();
+        responses.push(id, result);
+        self.queue_batch(responses);
+    }
+
+    /// Makes sure that some batch is sent soon.
+    pub fn answer_probe(&self) {
+        self.queue_batch(Responses::default());
+    }
+
+    fn queue_batch(&self, mut responses: Responses) {
+        self.update_state(|state| {
+            state.in_flight_count -= responses.items.len();
+            if state.is_closed {
+                return;
+            }
+            state.size_bytes += responses.size_bytes;
+            match state.batches.back_mut() {
+                Some(last) if last.size_bytes + responses.size_bytes <= BATCH_SIZE_BYTES => {
+                    last.size_bytes += responses.size_bytes;
+                    last.items.append(&mut responses.items);
+                }
+                _ => state.batches.push_back(responses),
+            }
+        });
+    }
+
+    /// Ends the stream with `result`, after the responses to the requests in flight.
+    pub fn finish(&self, result: Result<()>) {
+        self.update_state(|state| state.end = Some(result));
+    }
+
+    pub async fn wait_for_room(&self) {
+        let has_room = || self.state.lock().size_bytes <= MAX_QUEUED_BYTES;
+        while !has_room() {
+            let room = self.room.notified();
+            if !has_room() {
+                room.await;
+            }
+        }
+    }
+}
+
+/// The connection's end of an [`Outbox`]. Dropping it discards all later responses.
+pub(super) struct OutboxReceiver(pub Arc<Outbox>);
+
+impl OutboxReceiver {
+    pub fn poll_batch(
+        &self,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Vec<Response>, Error>>> {
+        let mut state = self.0.state.lock();
+        if let Some(batch) = state.batches.pop_front() {
+            let was_full = state.size_bytes > MAX_QUEUED_BYTES;
+            state.size_bytes -= batch.size_bytes;
+            if was_full && state.size_bytes <= MAX_QUEUED_BYTES {
+                self.0.room.notify_waiters();
+            }
+            return Poll::Ready(Some(Ok(batch.items)));
+        }
+        if state.in_flight_count == 0
+            && let Some(end) = &mut state.end
+        {
+            return Poll::Ready(std::mem::replace(end, Ok(())).err().map(Err));
+        }
+        state.waker = Some(context.waker().clone());
+        Poll::Pending
+    }
+}
+
+impl Drop for OutboxReceiver {
+    fn drop(&mut self) {
+        self.0.update_state(|state| {
+            (state.is_closed, state.size_bytes) = (true, 0);
+            state.batches.clear();
+        });
+        self.0.room.notify_waiters();
+    }
+}

@@ -1,0 +1,203 @@
+//! The gets and scans of one batch that this node serves.
+
+use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::FutureExt;
+use logkv_protocol::v1::point;
+use logkv_protocol::{Result, Txid};
+use logkv_runtime::Instant;
+
+use super::Pipeline;
+use super::outbox::Responses;
+use crate::read::Read;
+use crate::statistics::OperationKind;
+
+/// A larger batch is divided among threads.
+const MAX_READS_PER_TASK: usize = 512;
+
+struct LocalRead {
+    id: u64,
+    read: Read,
+    /// The snapshot. For a latest read it is set from the barrier.
+    txid: Txid,
+}
+
+#[derive(Default)]
+pub(super) struct LocalReads {
+    latest: Vec<LocalRead>,
+    /// Reads at a txid that is known to be committed, which need no sequencer.
+    committed: Vec<LocalRead>,
+}
+
+impl LocalReads {
+    pub fn add_read(&mut self, pipeline: &Arc<Pipeline>, id: u64, read: Read) -> Result<()> {
+        let state = pipeline.session.get_state();
+        let (reads, txid) = match read.get_point() {
+            _ if read.get_kind() == OperationKind::Diff => {
+                return pipeline.start_routed_read(id, read);
+            }
+            None => (&mut self.latest, Txid::ZERO),
+            Some(&point::Kind::Txid(txid)) if txid <= state.log.get_committed_txid().0 => {
+                (&mut self.committed, Txid(txid))
+            }
+            Some(_) => return pipeline.start_routed_read(id, read),
+        };
+        state.admit_read(read.get_tenant())?;
+        reads.push(LocalRead { id, read, txid });
+        Ok(())
+    }
+}
+
+/// Yields `reads` in parts of at most [`MAX_READS_PER_TASK`].
+fn split_reads(mut reads: Vec<LocalRead>) -> impl Iterator<Item = Vec<LocalRead>> {
+    std::iter::from_fn(move || match reads.len() {
+        0 => None,
+        1..=MAX_READS_PER_TASK => Some(mem::take(&mut reads)),
+        length => Some(reads.split_off(length - MAX_READS_PER_TASK)),
+    })
+}
+
+impl Pipeline {
+    pub(super) fn start_local_reads(self: &Arc<Self>, reads: LocalReads, start: Instant) {
+        let state = self.session.get_state();
+        for mut reads in split_reads(reads.latest) {
+            let (pipeline, barrier) = (self.clone(), state.request_barrier());
+            state.environment.spawn(async move {
+                let state = pipeline.session.get_state();
+                state.admission.record_queue_delay(state.environment.get_instant() - start);
+                match barrier.await {
+                    Ok(txid) => {
+                        reads.iter_mut().for_each(|read| read.txid = txid);
+                        pipeline.serve_reads(reads, start).await;
+                    }
+                    Err(error) => pipeline.fail_reads(reads, &error),
+                }
+            });
+        }
+        for reads in split_reads(reads.committed) {
+            let pipeline = self.clone();
+            state.environment.spawn(async move { pipeline.serve_reads(reads, start).await });
+        }
+    }
+
+    fn fail_reads(&self, reads: Vec<LocalRead>, error: &logkv_protocol::Error) {
+        let mut responses = Responses::default();
+        reads.into_iter().for_each(|read| responses.push(read.id, Err(error.clone())));
+        self.outbox.send_responses(responses);
+    }
+
+    /// Serves the reads shard by shard. Those of a shard that has not applied their txid wait for it
+    /// in another task, so that they delay no other shard.
+    async fn serve_reads(self: &Arc<Self>, mut reads: Vec<LocalRead>, start: Instant) {
+        let table = Arc::clone(&self.session.get_state().routing.get_table());
+        let mut output = Output::new(self, reads.len(), start);
+        reads.sort_unstable_by_key(|read| read.read.tenant_hash);
+        while let Some(last) = reads.last() {
+            let shard =
+                table.find_shard(last.read.tenant_hash).expect("a table with a shard has all");
+            let first_index =
+                reads.partition_point(|read| read.read.tenant_hash < shard.range.first);
+            let shard_reads = &reads[first_index..];
+            let txid = shard_reads.iter().map(|read| read.txid).max().unwrap_or_default();
+            let replica = shard.replica.as_ref();
+            if let Some(replica) = replica {
+                replica.read_count.fetch_add(shard_reads.len() as u64, Relaxed);
+            }
+            match replica.and_then(|replica| replica.find_index(txid)) {
+                Some(index) => output.execute_reads(&index, reads.drain(first_index..)).await,
+                None => self.defer_reads(reads.split_off(first_index), txid, start),
+            }
+        }
+        output.flush();
+    }
+
+    /// Serves the reads of one shard once it has applied `txid`.
+    fn defer_reads(self: &Arc<Self>, reads: Vec<LocalRead>, txid: Txid, start: Instant) {
+        let pipeline = self.clone();
+        self.session.get_state().environment.spawn(async move {
+            let (state, hash) = (pipeline.session.get_state(), reads[0].read.tenant_hash);
+            let wait = async { Ok(state.acquire_replica(hash).await.wait_for_txid(txid).await) };
+            let mut output = Output::new(&pipeline, reads.len(), start);
+            match state.limit_wait(wait).await {
+                Ok(Some(index))
+                    if reads
+                        .iter()
+                        .all(|read| index.get_range().contains(read.read.tenant_hash)) =>
+                {
+                    output.execute_reads(&index, reads.into_iter()).await;
+                }
+                // The shard was split or has moved.
+                Ok(_) => reads.into_iter().for_each(|read| output.start_waiting_read(read)),
+                Err(error) => pipeline.fail_reads(reads, &error),
+            }
+            output.flush();
+        });
+    }
+}
+
+/// The responses that one task has not queued yet.
+struct Output<'a> {
+    pipeline: &'a Arc<Pipeline>,
+    responses: Responses,
+    get_count: usize,
+    scan_count: usize,
+    start: Instant,
+}
+
+impl<'a> Output<'a> {
+    fn new(pipeline: &'a Arc<Pipeline>, read_count: usize, start: Instant) -> Self {
+        let responses = Responses::with_capacity(read_count);
+        Self { pipeline, responses, get_count: 0, scan_count: 0, start }
+    }
+
+    async fn execute_reads(
+        &mut self,
+        index: &logkv_index::ShardIndex,
+        reads: impl Iterator<Item = LocalRead>,
+    ) {
+        let state = self.pipeline.session.get_state();
+        self.pipeline.outbox.wait_for_room().await;
+        for local in reads {
+            let Some(result) = local.read.execute(state, index, [local.txid; 2]).now_or_never()
+            else {
+                self.start_waiting_read(local);
+                continue;
+            };
+            match local.read.get_kind() {
+                OperationKind::Get => self.get_count += 1,
+                _ => self.scan_count += 1,
+            }
+            self.responses.push(local.id, result);
+            if self.responses.is_full() {
+                self.flush();
+                self.pipeline.outbox.wait_for_room().await;
+            }
+        }
+    }
+
+    /// Repeats a read that is not cached in a task of its own. Its fetches have continued meanwhile.
+    fn start_waiting_read(&mut self, LocalRead { id, read, txid }: LocalRead) {
+        let (state, kind) = (self.pipeline.session.get_state().clone(), read.get_kind());
+        let request =
+            async move { state.limit_wait(read.execute_when_applied(&state, [txid; 2])).await };
+        if let Err(error) = self.pipeline.start_single_request(id, kind, request) {
+            self.responses.push(id, Err(error));
+        }
+    }
+
+    fn flush(&mut self) {
+        self.pipeline.outbox.send_responses(mem::take(&mut self.responses));
+        self.pipeline.record_requests(
+            OperationKind::Get,
+            mem::take(&mut self.get_count),
+            self.start,
+        );
+        self.pipeline.record_requests(
+            OperationKind::Scan,
+            mem::take(&mut self.scan_count),
+            self.start,
+        );
+    }
+}

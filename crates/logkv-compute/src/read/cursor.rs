@@ -1,0 +1,172 @@
+//! The cursor of a scan or a diff: its parameters, its snapshots and the first key of the next page.
+//!
+//! A cursor grants nothing. Its parameters are copied into the request, which is then validated and
+//! authorized like any other.
+
+use std::fmt::Debug;
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use logkv_protocol::v1::{DiffRequest, Point, ScanRequest, point};
+use logkv_protocol::{Error, Result, Txid};
+use logkv_storage::envelope::Stored;
+use serde::{Deserialize, Serialize};
+
+/// Four keys and a tenant, in Base64, are shorter.
+const MAX_CURSOR_BYTES: usize = 8 << 10;
+
+/// A snapshot, and the time that named it in the first request.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct PinnedPoint {
+    txid: Txid,
+    time: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ScanCursor {
+    tenant: String,
+    prefix: String,
+    start_after: String,
+    delimiter: String,
+    keys_only: bool,
+    limit: Option<u32>,
+    as_of: PinnedPoint,
+    start: Vec<u8>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct DiffCursor {
+    tenant: String,
+    prefix: String,
+    limit: Option<u32>,
+    from: PinnedPoint,
+    to: PinnedPoint,
+    start: Vec<u8>,
+}
+
+impl Stored for ScanCursor {
+    const MAGIC: [u8; 4] = *b"LKSC";
+}
+
+impl Stored for DiffCursor {
+    const MAGIC: [u8; 4] = *b"LKDC";
+}
+
+/// What a cursor holds beyond the parameters of its request.
+#[derive(Debug, Default)]
+pub(super) struct Continuation {
+    /// The lowest key of the page, inclusive.
+    pub start: Vec<u8>,
+    /// The times that named the snapshots in the first request.
+    times: [Option<String>; 2],
+}
+
+fn get_time(point: Option<&Point>) -> Option<&String> {
+    match &point?.kind {
+        Some(point::Kind::Time(time)) => Some(time),
+        _ => None,
+    }
+}
+
+impl Continuation {
+    fn pin_point(&self, index: usize, point: Option<&Point>, txid: Txid) -> PinnedPoint {
+        PinnedPoint { txid, time: get_time(point).or(self.times[index].as_ref()).cloned() }
+    }
+}
+
+impl PinnedPoint {
+    /// Replaces `point` by the txid, if it is absent or names this snapshot.
+    fn apply_to(self, name: &str, point: &mut Option<Point>) -> Result<Option<String>> {
+        match point.replace(self.txid.into()).and_then(|point| point.kind) {
+            Some(point::Kind::Txid(txid)) if txid != self.txid.0 => {
+                Err(create_mismatch_error(name, &txid, &self.txid.0))
+            }
+            Some(point::Kind::Time(time)) if Some(&time) != self.time.as_ref() => {
+                Err(create_mismatch_error(name, &time, &self.txid.0))
+            }
+            _ => Ok(self.time),
+        }
+    }
+}
+
+fn create_mismatch_error(name: &str, actual: &dyn Debug, expected: &dyn Debug) -> Error {
+    Error::invalid_argument(format!("{name} is {actual:?}, but the cursor has {expected:?}"))
+}
+
+/// Sets `field` to the cursor's `value`, unless the request has another.
+fn apply_field<T: Debug + Default + PartialEq>(name: &str, field: &mut T, value: T) -> Result<()> {
+    if *field != T::default() && *field != value {
+        return Err(create_mismatch_error(name, field, &value));
+    }
+    *field = value;
+    Ok(())
+}
+
+fn decode_cursor<T: Stored>(text: &str, operation: &str) -> Result<T> {
+    let bytes = (text.len() <= MAX_CURSOR_BYTES).then(|| BASE64_URL_SAFE_NO_PAD.decode(text).ok());
+    bytes.flatten().and_then(|bytes| T::decode("cursor", &bytes).ok()).ok_or_else(|| {
+        Error::invalid_argument(format!("cursor is not a next_cursor that a {operation} returned"))
+    })
+}
+
+/// Copies the parameters that the cursor of `request` holds into `request`, which stays valid.
+/// A caller needs this to know the `keys_only` and `delimiter` of a request that has only a cursor.
+pub fn expand_scan_cursor(request: &mut ScanRequest) -> Result<()> {
+    continue_scan(request).map(drop)
+}
+
+pub(super) fn continue_scan(request: &mut ScanRequest) -> Result<Option<Continuation>> {
+    if request.cursor.is_empty() {
+        return Ok(None);
+    }
+    let cursor: ScanCursor = decode_cursor(&request.cursor, "scan")?;
+    apply_field("tenant", &mut request.tenant, cursor.tenant)?;
+    apply_field("prefix", &mut request.prefix, cursor.prefix)?;
+    apply_field("start_after", &mut request.start_after, cursor.start_after)?;
+    apply_field("delimiter", &mut request.delimiter, cursor.delimiter)?;
+    apply_field("keys_only", &mut request.keys_only, cursor.keys_only)?;
+    request.limit = request.limit.or(cursor.limit);
+    let times = [cursor.as_of.apply_to("as_of", &mut request.as_of)?, None];
+    Ok(Some(Continuation { start: cursor.start, times }))
+}
+
+pub(super) fn continue_diff(request: &mut DiffRequest) -> Result<Option<Continuation>> {
+    if request.cursor.is_empty() {
+        return Ok(None);
+    }
+    let cursor: DiffCursor = decode_cursor(&request.cursor, "diff")?;
+    apply_field("tenant", &mut request.tenant, cursor.tenant)?;
+    apply_field("prefix", &mut request.prefix, cursor.prefix)?;
+    request.limit = request.limit.or(cursor.limit);
+    let from_time = cursor.from.apply_to("from", &mut request.from)?;
+    let times = [from_time, cursor.to.apply_to("to", &mut request.to)?];
+    Ok(Some(Continuation { start: cursor.start, times }))
+}
+
+/// Returns the cursor of the page at `start` that follows the page of `request` and `previous`.
+pub(super) fn create_scan_cursor(
+    request: &ScanRequest,
+    previous: &Continuation,
+    txid: Txid,
+    start: Vec<u8>,
+) -> String {
+    let ScanRequest { tenant, prefix, as_of, limit, start_after, delimiter, keys_only, .. } =
+        request.clone();
+    let as_of = previous.pin_point(0, as_of.as_ref(), txid);
+    let cursor =
+        ScanCursor { tenant, prefix, start_after, delimiter, keys_only, limit, as_of, start };
+    BASE64_URL_SAFE_NO_PAD.encode(cursor.encode())
+}
+
+/// Like [`create_scan_cursor`].
+pub(super) fn create_diff_cursor(
+    request: &DiffRequest,
+    previous: &Continuation,
+    [from_txid, to_txid]: [Txid; 2],
+    start: Vec<u8>,
+) -> String {
+    let DiffRequest { tenant, prefix, from, to, limit, .. } = request.clone();
+    let from = previous.pin_point(0, from.as_ref(), from_txid);
+    let to = previous.pin_point(1, to.as_ref(), to_txid);
+    BASE64_URL_SAFE_NO_PAD.encode(DiffCursor { tenant, prefix, limit, from, to, start }.encode())
+}

@@ -1,0 +1,289 @@
+//! Gets, scans and diffs.
+//!
+//! A request becomes a [`Read`] once it is validated and authorized. The node that serves it resolves
+//! its points to txids, waits until its replica has applied them, and calls [`Read::execute`].
+
+mod cursor;
+mod points;
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use logkv_index::{RangeQuery, ShardIndex};
+use logkv_protocol::v1::request::Operation;
+use logkv_protocol::v1::response::Outcome;
+use logkv_protocol::v1::{self, Scope, point};
+use logkv_protocol::validation::{parse_page_limit, validate_key, validate_key_part};
+use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash, Txid};
+
+use self::cursor::Continuation;
+pub use self::cursor::expand_scan_cursor;
+pub(crate) use self::points::get_point_kind;
+use crate::Session;
+use crate::node::NodeState;
+use crate::statistics::OperationKind;
+
+/// Above every byte of UTF-8.
+const PREFIX_END: u8 = 0xff;
+
+/// A read that is valid and that its session may do.
+pub(crate) struct Read {
+    pub tenant_hash: TenantHash,
+    query: Query,
+}
+
+enum Query {
+    Get(v1::GetRequest),
+    Scan(Box<(v1::ScanRequest, Continuation)>),
+    Diff(Box<(v1::DiffRequest, Continuation)>),
+}
+
+/// The txids of a diff's two sides. Other reads have one snapshot, which is in both.
+pub(crate) type Snapshots = [Txid; 2];
+
+/// Returns the lowest key of a scan's first page.
+fn get_scan_start(request: &v1::ScanRequest) -> Vec<u8> {
+    let v1::ScanRequest { prefix, start_after, delimiter, .. } = request;
+    if start_after.is_empty() {
+        return Vec::new();
+    }
+    // A key under a collapsed prefix would return that prefix, which is not after `start_after`.
+    let suffix = start_after.strip_prefix(prefix).filter(|_| !delimiter.is_empty());
+    match suffix.and_then(|suffix| suffix.find(delimiter)) {
+        Some(index) => {
+            [&start_after.as_bytes()[..prefix.len() + index + delimiter.len()], &[PREFIX_END]]
+                .concat()
+        }
+        None => [start_after.as_bytes(), &[0]].concat(),
+    }
+}
+
+impl Session {
+    /// Reads one key.
+    pub async fn get(&self, request: v1::GetRequest) -> Result<v1::GetResponse> {
+        match self.run_read(OperationKind::Get, self.prepare_get(request)).await? {
+            Outcome::Get(response) => Ok(response),
+            _ => Err(create_mismatch_error()),
+        }
+    }
+
+    /// Reads one page of the keys under a prefix.
+    pub async fn scan(&self, request: v1::ScanRequest) -> Result<v1::ScanResponse> {
+        match self.run_read(OperationKind::Scan, self.prepare_scan(request)).await? {
+            Outcome::Scan(response) => Ok(response),
+            _ => Err(create_mismatch_error()),
+        }
+    }
+
+    /// Reads one page of the keys whose values differ between two points.
+    pub async fn diff(&self, request: v1::DiffRequest) -> Result<v1::DiffResponse> {
+        match self.run_read(OperationKind::Diff, self.prepare_diff(request)).await? {
+            Outcome::Diff(response) => Ok(response),
+            _ => Err(create_mismatch_error()),
+        }
+    }
+
+    pub(crate) fn prepare_get(&self, request: v1::GetRequest) -> Result<Read> {
+        validate_key(&request.key)?;
+        let tenant_hash = self.authorize_keys(&request.tenant, Scope::Read, [&*request.key])?.hash;
+        Ok(Read { tenant_hash, query: Query::Get(request) })
+    }
+
+    pub(crate) fn prepare_scan(&self, mut request: v1::ScanRequest) -> Result<Read> {
+        let continuation = cursor::continue_scan(&mut request)?;
+        validate_key_part("start_after", &request.start_after)?;
+        validate_key_part("delimiter", &request.delimiter)?;
+        let tenant_hash = self.authorize_page(&request.tenant, &request.prefix, request.limit)?;
+        let continuation = continuation.unwrap_or_else(|| {
+            let mut first = Continuation::default();
+            first.start = get_scan_start(&request);
+            first
+        });
+        Ok(Read { tenant_hash, query: Query::Scan(Box::new((request, continuation))) })
+    }
+
+    pub(crate) fn prepare_diff(&self, mut request: v1::DiffRequest) -> Result<Read> {
+        let continuation = cursor::continue_diff(&mut request)?.unwrap_or_default();
+        let tenant_hash = self.authorize_page(&request.tenant, &request.prefix, request.limit)?;
+        if get_point_kind(&request.from).is_none() {
+            return Err(Error::invalid_argument("from is absent; expected a txid or a time"));
+        }
+        Ok(Read { tenant_hash, query: Query::Diff(Box::new((request, continuation))) })
+    }
+
+    fn authorize_page(&self, tenant: &str, prefix: &str, limit: Option<u32>) -> Result<TenantHash> {
+        validate_key_part("prefix", prefix)?;
+        parse_page_limit(limit)?;
+        Ok(self.authorize_keys(tenant, Scope::Read, [prefix])?.hash)
+    }
+
+    async fn run_read(&self, kind: OperationKind, read: Result<Read>) -> Result<Outcome> {
+        let run = async {
+            self.check_token()?;
+            self.route_read(read?).await
+        };
+        self.get_state().measure_request(kind, run).await
+    }
+
+    /// Serves `read` on this node or on one of its shard's replicas.
+    pub(crate) async fn route_read(&self, read: Read) -> Result<Outcome> {
+        let state = self.get_state();
+        let route = async {
+            if self.should_forward(read.tenant_hash).await {
+                return state.routing.peers.execute(read.into_operation()).await;
+            }
+            state.admit_read(read.get_tenant())?;
+            let snapshots = read.resolve_snapshots(state).await?;
+            read.execute_when_applied(state, snapshots).await
+        };
+        state.limit_wait(route).await
+    }
+}
+
+fn create_mismatch_error() -> Error {
+    Error::unavailable("the replica's response is of another operation's type")
+}
+
+impl Read {
+    pub fn get_tenant(&self) -> Tenant<'_> {
+        let name = match &self.query {
+            Query::Get(request) => &request.tenant,
+            Query::Scan(scan) => &scan.0.tenant,
+            Query::Diff(diff) => &diff.0.tenant,
+        };
+        Tenant { hash: self.tenant_hash, name }
+    }
+
+    pub fn get_kind(&self) -> OperationKind {
+        match self.query {
+            Query::Get(_) => OperationKind::Get,
+            Query::Scan(_) => OperationKind::Scan,
+            Query::Diff(_) => OperationKind::Diff,
+        }
+    }
+
+    /// Returns the point of a get or a scan, or the second point of a diff. `None` is the latest txid.
+    pub fn get_point(&self) -> Option<&point::Kind> {
+        get_point_kind(match &self.query {
+            Query::Get(request) => &request.as_of,
+            Query::Scan(scan) => &scan.0.as_of,
+            Query::Diff(diff) => &diff.0.to,
+        })
+    }
+
+    /// Returns the request that another node serves in the same way.
+    pub fn into_operation(self) -> Operation {
+        match self.query {
+            Query::Get(request) => Operation::Get(request),
+            Query::Scan(scan) => Operation::Scan(scan.0),
+            Query::Diff(diff) => Operation::Diff(diff.0),
+        }
+    }
+
+    async fn resolve_snapshots(&self, state: &NodeState) -> Result<Snapshots> {
+        let Query::Diff(diff) = &self.query else {
+            return Ok([state.resolve_point("as_of", self.get_point()).await?; 2]);
+        };
+        let from_txid = state.resolve_point("from", get_point_kind(&diff.0.from)).await?;
+        Ok([from_txid, state.resolve_point("to", self.get_point()).await?])
+    }
+
+    /// Waits until the replica has applied `snapshots`. The caller applies the timeout.
+    pub async fn execute_when_applied(
+        &self,
+        state: &NodeState,
+        snapshots: Snapshots,
+    ) -> Result<Outcome> {
+        state.acquire_replica(self.tenant_hash).await.read_count.fetch_add(1, Relaxed);
+        let index = state.acquire_index(self.tenant_hash, snapshots[0].max(snapshots[1])).await;
+        self.execute(state, &index, snapshots).await
+    }
+
+    /// Reads `index`, which has applied `snapshots`. It is ready at once if the data is cached.
+    pub async fn execute(
+        &self,
+        state: &NodeState,
+        index: &ShardIndex,
+        snapshots: Snapshots,
+    ) -> Result<Outcome> {
+        let read = async {
+            state.check_retention(snapshots[0].min(snapshots[1]))?;
+            match &self.query {
+                Query::Get(request) => self.execute_get(index, request, snapshots[0]).await,
+                Query::Scan(scan) => {
+                    Box::pin(self.execute_scan(state, index, scan, snapshots[0])).await
+                }
+                Query::Diff(diff) => {
+                    Box::pin(self.execute_diff(state, index, diff, snapshots)).await
+                }
+            }
+        };
+        read.await.map_err(|error| {
+            let is_latest = self.get_point().is_none() && !matches!(self.query, Query::Diff(_));
+            if is_latest && error.get_code() == ErrorCode::HistoryExpired {
+                return Error::unavailable("the read's snapshot expired while the node was paused");
+            }
+            error
+        })
+    }
+
+    async fn execute_get(
+        &self,
+        index: &ShardIndex,
+        request: &v1::GetRequest,
+        at: Txid,
+    ) -> Result<Outcome> {
+        let version = index.get(self.get_tenant(), request.key.as_bytes(), at).await?;
+        let (value, txid) =
+            version.map_or((None, 0), |version| (Some(version.value), version.txid));
+        Ok(Outcome::Get(v1::GetResponse { value, txid, read_txid: at.0 }))
+    }
+
+    fn create_range_query<'a>(
+        &'a self,
+        prefix: &'a str,
+        limit: Option<u32>,
+        continuation: &'a Continuation,
+    ) -> Result<RangeQuery<'a>> {
+        let (tenant, limit) = (self.get_tenant(), parse_page_limit(limit)?);
+        Ok(RangeQuery { tenant, prefix: prefix.as_bytes(), start: &continuation.start, limit })
+    }
+
+    async fn execute_scan(
+        &self,
+        state: &NodeState,
+        index: &ShardIndex,
+        (request, continuation): &(v1::ScanRequest, Continuation),
+        at: Txid,
+    ) -> Result<Outcome> {
+        let query = self.create_range_query(&request.prefix, request.limit, continuation)?;
+        let page = index.scan(query, at, &request.delimiter, request.keys_only).await?;
+        state.admission.add_usage(self.tenant_hash, page.items.len() + page.prefixes.len());
+        let create_cursor = |start| cursor::create_scan_cursor(request, continuation, at, start);
+        Ok(Outcome::Scan(v1::ScanResponse {
+            read_txid: at.0,
+            items: page.items,
+            prefixes: page.prefixes,
+            next_cursor: page.next_start.map(create_cursor).unwrap_or_default(),
+        }))
+    }
+
+    async fn execute_diff(
+        &self,
+        state: &NodeState,
+        index: &ShardIndex,
+        (request, continuation): &(v1::DiffRequest, Continuation),
+        snapshots @ [from, to]: Snapshots,
+    ) -> Result<Outcome> {
+        let query = self.create_range_query(&request.prefix, request.limit, continuation)?;
+        let page = index.diff(query, from, to).await?;
+        state.admission.add_usage(self.tenant_hash, 2 * query.limit);
+        let create_cursor =
+            |start| cursor::create_diff_cursor(request, continuation, snapshots, start);
+        Ok(Outcome::Diff(v1::DiffResponse {
+            from_txid: from.0,
+            to_txid: to.0,
+            items: page.items,
+            next_cursor: page.next_start.map(create_cursor).unwrap_or_default(),
+        }))
+    }
+}

@@ -1,0 +1,44 @@
+//! The resolution of a request's points to committed txids.
+
+use logkv_protocol::v1::{Point, point};
+use logkv_protocol::validation::parse_txid;
+use logkv_protocol::{Error, Result, Timestamp, Txid};
+
+use crate::node::NodeState;
+
+/// Returns what `point` names, or `None` if it is absent or empty.
+pub(crate) fn get_point_kind(point: &Option<Point>) -> Option<&point::Kind> {
+    point.as_ref()?.kind.as_ref()
+}
+
+impl NodeState {
+    /// Returns the committed txid that the parameter `name` names, which is the latest if `kind` is
+    /// absent. The caller applies the timeout, and checks the retention floor.
+    pub async fn resolve_point(&self, name: &str, kind: Option<&point::Kind>) -> Result<Txid> {
+        match kind {
+            None => Ok(self.log.request_barrier().await),
+            Some(point::Kind::Time(time)) => {
+                self.log.resolve_time(Timestamp::parse(time, self.get_time())?).await
+            }
+            Some(point::Kind::Txid(txid)) => {
+                let txid = parse_txid(name, *txid)?;
+                if txid > self.log.get_committed_txid() {
+                    let committed_txid = self.log.request_barrier().await;
+                    if txid > committed_txid {
+                        return Err(Error::future_txid(txid, committed_txid));
+                    }
+                }
+                Ok(txid)
+            }
+        }
+    }
+
+    /// Fails if `txid` is below the retention floor.
+    pub fn check_retention(&self, txid: Txid) -> Result<()> {
+        let floor_txid = self.log.get_floor_txid();
+        if txid < floor_txid {
+            return Err(Error::history_expired(format_args!("txid {txid}"), floor_txid));
+        }
+        Ok(())
+    }
+}

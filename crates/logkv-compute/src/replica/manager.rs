@@ -1,0 +1,245 @@
+//! The task that matches this node's replicas and indexers to the sequencer's view.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use logkv_index::{IndexLog, ShardIndex, run_garbage_collector, run_indexer};
+use logkv_log::feed::{ClusterView, LogClient, NodeReport, ShardReport, ShardRoute};
+use logkv_log::shard::{Generation, ManifestCommit, ShardId};
+use logkv_log::state::ControlState;
+use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
+use logkv_protocol::{Error, Result, Txid};
+use logkv_runtime::{Instant, Task};
+
+use super::Replica;
+use crate::changes::{Dispatcher, SubscriptionEnd};
+use crate::node::NodeState;
+use crate::routing::{Location, RoutingTable, ShardEntry, create_topology};
+
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a replica that is not assigned stays after its last use.
+const DEMAND_TIMEOUT: Duration = Duration::from_secs(5);
+/// The ticks between two progress marks of an idle watch, unless the retention is very short.
+const PROGRESS_TICK_COUNT: u64 = 20;
+
+struct IndexerLog(Arc<LogClient>);
+
+#[async_trait]
+impl IndexLog for IndexerLog {
+    async fn commit_manifest(&self, commit: ManifestCommit) -> Result<()> {
+        self.0.commit_manifest(commit).await
+    }
+
+    async fn get_control_state(&self) -> Result<ControlState> {
+        self.0.get_control_state().await
+    }
+
+    fn get_floor_txid(&self) -> Txid {
+        self.0.get_floor_txid()
+    }
+
+    fn get_retention(&self) -> Duration {
+        self.0.get_view().settings.retention
+    }
+}
+
+struct ManagedReplica {
+    replica: Arc<Replica>,
+    indexer: Option<(Generation, Arc<ShardIndex>, Task)>,
+    /// When the shard was last assigned to this node or needed on it.
+    use_instant: Instant,
+    /// When the replica was last current or advancing, and its applied txid then.
+    progress: (Instant, Txid),
+    report: ShardReport,
+    _subscription: Task,
+}
+
+impl Drop for ManagedReplica {
+    fn drop(&mut self) {
+        self.replica.close();
+    }
+}
+
+struct Manager {
+    state: Arc<NodeState>,
+    log: Arc<dyn IndexLog>,
+    replicas: BTreeMap<ShardId, ManagedReplica>,
+    /// The view that the routing table was built from.
+    view: Arc<ClusterView>,
+    collector: Option<Task>,
+    report_instant: Instant,
+    tick_count: u64,
+}
+
+pub(crate) async fn run_replica_manager(state: Arc<NodeState>) {
+    let (environment, mut views) = (&state.environment, state.log.watch_view());
+    let mut manager = Manager {
+        log: Arc::new(IndexerLog(state.log.clone())),
+        state: state.clone(),
+        replicas: BTreeMap::new(),
+        view: Arc::default(),
+        collector: None,
+        report_instant: environment.get_instant(),
+        tick_count: 0,
+    };
+    let mut tick = environment.sleep(TICK_INTERVAL);
+    loop {
+        manager.update_replicas();
+        manager.update_indexers();
+        manager.send_report();
+        tokio::select! {
+            biased;
+            () = &mut tick => {
+                manager.check_watches();
+                tick = environment.sleep(TICK_INTERVAL);
+            }
+            _ = views.changed() => {}
+            () = state.routing.manager_signal.notified() => {}
+        }
+    }
+}
+
+impl Manager {
+    fn update_replicas(&mut self) {
+        let (view, now) = (self.state.log.get_view().clone(), self.state.environment.get_instant());
+        let demands = std::mem::take(&mut *self.state.routing.demands.lock());
+        let (mut previous, mut has_new_replica) = (std::mem::take(&mut self.replicas), false);
+        for route in &view.shards {
+            let is_needed = demands.contains_key(&route.id)
+                || route.assigned.contains(&self.state.log.get_node_id());
+            let mut managed = match previous.get(&route.id) {
+                Some(managed) if is_needed || now - managed.use_instant < DEMAND_TIMEOUT => {
+                    previous.remove(&route.id).expect("the entry exists")
+                }
+                None if is_needed => {
+                    has_new_replica = true;
+                    self.start_replica(route.id, now)
+                }
+                _ => continue,
+            };
+            if is_needed {
+                managed.use_instant = now;
+            }
+            self.replicas.insert(route.id, managed);
+        }
+        // The replicas in `previous` close afterwards, so that their waiters find the new table.
+        if has_new_replica || !previous.is_empty() || !Arc::ptr_eq(&view, &self.view) {
+            let shards = view.shards.iter().map(|route| self.create_entry(route)).collect();
+            self.state
+                .routing
+                .publish_table(RoutingTable { shards, topology: create_topology(&view) });
+            self.view = view;
+        }
+    }
+
+    fn start_replica(&self, id: ShardId, now: Instant) -> ManagedReplica {
+        let state = &self.state;
+        let dispatcher = Dispatcher::new(&state.environment);
+        let signal = state.routing.manager_signal.clone();
+        let replica = Arc::new(Replica::new(state.index_context.clone(), signal, dispatcher));
+        ManagedReplica {
+            _subscription: state.log.subscribe_shard(id, replica.clone()),
+            replica,
+            indexer: None,
+            use_instant: now,
+            progress: (now, Txid::ZERO),
+            report: ShardReport::default(),
+        }
+    }
+
+    fn create_entry(&self, route: &ShardRoute) -> ShardEntry {
+        let replica = self.replicas.get(&route.id).map(|managed| managed.replica.clone());
+        let location = if route.serving.contains(&self.state.log.get_node_id()) {
+            Location::Local
+        } else if route.serving.is_empty() {
+            Location::Unassigned
+        } else {
+            Location::Remote
+        };
+        ShardEntry { id: route.id, range: route.range, location, replica }
+    }
+
+    fn update_indexers(&mut self) {
+        let (environment, node_id) = (&self.state.environment, self.state.log.get_node_id());
+        let get_generation = |route: &ShardRoute| {
+            route.indexer.filter(|(node, _)| *node == node_id).map(|(_, generation)| generation)
+        };
+        for route in &self.view.shards {
+            let Some(managed) = self.replicas.get_mut(&route.id) else { continue };
+            let running = managed.indexer.take();
+            let Some((generation, index)) = get_generation(route).zip(managed.replica.get_index())
+            else {
+                continue;
+            };
+            let running = running.filter(|(running_generation, running_index, _)| {
+                *running_generation == generation && Arc::ptr_eq(running_index, &index)
+            });
+            managed.indexer = running.or_else(|| {
+                let indexer = run_indexer(index.clone(), generation, self.log.clone());
+                Some((generation, index, environment.spawn_task(indexer)))
+            });
+        }
+        if self.view.shards.first().and_then(get_generation).is_none() {
+            self.collector = None;
+        } else if self.collector.is_none() {
+            let collector =
+                run_garbage_collector(self.state.index_context.clone(), self.log.clone());
+            self.collector = Some(environment.spawn_task(collector));
+        }
+    }
+
+    /// Reports each interval, and at once when a replica has become warm.
+    fn send_report(&mut self) {
+        let now = self.state.environment.get_instant();
+        let elapsed = now - self.report_instant;
+        let mut is_due = elapsed >= REPORT_INTERVAL;
+        if is_due {
+            self.report_instant = now;
+        }
+        for ManagedReplica { replica, report, .. } in self.replicas.values_mut() {
+            if elapsed >= REPORT_INTERVAL {
+                let read_count = replica.read_count.swap(0, Relaxed);
+                self.state.statistics.read_count.fetch_add(read_count, Relaxed);
+                report.requests_per_s = (read_count as f64 / elapsed.as_secs_f64()) as u64;
+            }
+            let is_warm = replica.get_index().is_some_and(|index| index.is_warm());
+            is_due |= std::mem::replace(&mut report.is_warm, is_warm) != is_warm;
+        }
+        if is_due {
+            let shards = self.replicas.iter().map(|(id, managed)| (*id, managed.report)).collect();
+            let watch_count = self.state.admission.get_watch_count();
+            self.state.log.report_status(NodeReport { shards, watch_count });
+        }
+    }
+
+    /// Wakes a share of the watches for a progress mark, and ends those of a replica that has stalled.
+    fn check_watches(&mut self) {
+        let (log, now) = (&self.state.log, self.state.environment.get_instant());
+        let retention_ticks = self.view.settings.retention.as_millis() / TICK_INTERVAL.as_millis();
+        let period = (retention_ticks as u64 / 4).clamp(1, PROGRESS_TICK_COUNT);
+        self.tick_count += 1;
+        for (id, ManagedReplica { replica, progress, .. }) in &mut self.replicas {
+            let applied_txid =
+                replica.get_index().map_or(Txid::ZERO, |index| index.get_applied_txid());
+            let is_current = log.is_connected() && applied_txid >= log.get_committed_txid();
+            if is_current || applied_txid > progress.1 {
+                *progress = (now, applied_txid);
+            }
+            let message = if self.state.shutdown.is_cancelled() {
+                "the node is shutting down".to_owned()
+            } else if now - progress.0 > AVAILABILITY_TIMEOUT {
+                format!("shard {id} has received no commit for {AVAILABILITY_TIMEOUT:?}")
+            } else {
+                replica.dispatcher.wake_subscribers(self.tick_count % period, period);
+                continue;
+            };
+            replica
+                .dispatcher
+                .end_subscriptions(&SubscriptionEnd::Failed(Error::unavailable(message)));
+        }
+    }
+}

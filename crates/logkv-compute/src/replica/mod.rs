@@ -1,0 +1,107 @@
+//! This node's copy of one shard, which the feed keeps current.
+
+mod manager;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use bytes::Bytes;
+use logkv_index::{IndexContext, ShardIndex};
+use logkv_log::shard::{ShardSink, ShardState};
+use logkv_protocol::Txid;
+use tokio::sync::{Notify, watch};
+
+pub(crate) use self::manager::run_replica_manager;
+use crate::changes::{Dispatcher, SubscriptionEnd};
+
+#[derive(Default)]
+struct ReplicaState {
+    /// `None` until the feed's first message. A reset replaces it.
+    index: Option<Arc<ShardIndex>>,
+    /// Whether the feed has stopped, after a split or a change of the assignment.
+    is_closed: bool,
+}
+
+pub(crate) struct Replica {
+    context: Arc<IndexContext>,
+    /// Notifies its receivers of each commit too.
+    state: watch::Sender<ReplicaState>,
+    manager_signal: Arc<Notify>,
+    pub dispatcher: Arc<Dispatcher>,
+    /// The reads since the last report.
+    pub read_count: AtomicU64,
+}
+
+impl Replica {
+    fn new(
+        context: Arc<IndexContext>,
+        manager_signal: Arc<Notify>,
+        dispatcher: Dispatcher,
+    ) -> Self {
+        let (state, read_count) = Default::default();
+        Self { context, state, manager_signal, dispatcher: Arc::new(dispatcher), read_count }
+    }
+
+    pub fn get_index(&self) -> Option<Arc<ShardIndex>> {
+        self.state.borrow().index.clone()
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.state.borrow().is_closed
+    }
+
+    /// Returns the index if it has applied `txid`.
+    pub fn find_index(&self, txid: Txid) -> Option<Arc<ShardIndex>> {
+        self.get_index().filter(|index| index.get_applied_txid() >= txid)
+    }
+
+    /// Returns the index once it has applied `txid`, or `None` if the replica closes first.
+    pub async fn wait_for_txid(&self, txid: Txid) -> Option<Arc<ShardIndex>> {
+        if let Some(index) = self.find_index(txid) {
+            return Some(index);
+        }
+        let is_settled = |state: &ReplicaState| {
+            state.is_closed || state.index.iter().any(|index| index.get_applied_txid() >= txid)
+        };
+        drop(self.state.subscribe().wait_for(is_settled).await);
+        self.find_index(txid)
+    }
+
+    fn close(&self) {
+        self.state.send_modify(|state| state.is_closed = true);
+        self.dispatcher.close(&SubscriptionEnd::Detached);
+    }
+
+    fn get_loaded_index(&self) -> Arc<ShardIndex> {
+        self.get_index().expect("the feed's first call is a reset")
+    }
+}
+
+impl ShardSink for Replica {
+    fn reset(&self, shard: &ShardState) {
+        let index = ShardIndex::new(self.context.clone(), shard);
+        self.dispatcher.reset(shard.watermark);
+        self.state.send_modify(|state| state.index = Some(index));
+        self.manager_signal.notify_one();
+    }
+
+    fn append_slice(&self, slice: Bytes) {
+        self.dispatcher.append_slice(slice.clone());
+        self.get_loaded_index().append_slice(slice);
+    }
+
+    fn commit(&self, txid: Txid) {
+        self.get_loaded_index().commit(txid);
+        self.state.send_modify(|_| {});
+        self.dispatcher.commit(txid);
+    }
+
+    fn discard_uncommitted(&self) {
+        self.dispatcher.discard_uncommitted();
+        self.get_loaded_index().discard_uncommitted();
+    }
+
+    fn update_state(&self, shard: &ShardState) {
+        self.get_loaded_index().update_state(shard);
+    }
+}

@@ -1,0 +1,194 @@
+//! Which node serves a tenant. Routing affects speed, never an answer.
+//!
+//! A request for a shard that other nodes serve goes through a client whose topology is the
+//! sequencer's view. That client's only seed is this node, and a forwarded request is always served
+//! where it arrives, so a node loads the shard itself once every replica has failed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arc_swap::{ArcSwap, Guard};
+use logkv_client::{Client, ClientConfig};
+use logkv_index::ShardIndex;
+use logkv_log::feed::ClusterView;
+use logkv_log::shard::ShardId;
+use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
+use logkv_protocol::{Error, HashRange, Result, TenantHash, Txid, v1};
+use logkv_runtime::{Environment, Instant};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+
+use crate::node::NodeState;
+use crate::replica::Replica;
+use crate::{NodeConfig, Session};
+
+/// Where a shard's reads go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Location {
+    Local,
+    Remote,
+    /// The sequencer has not assigned the shard.
+    Unassigned,
+}
+
+pub(crate) struct ShardEntry {
+    pub id: ShardId,
+    pub range: HashRange,
+    pub location: Location,
+    pub replica: Option<Arc<Replica>>,
+}
+
+#[derive(Default)]
+pub(crate) struct RoutingTable {
+    /// Invariant: in hash order, and either empty or covering every hash.
+    pub shards: Vec<ShardEntry>,
+    pub topology: v1::Topology,
+}
+
+impl RoutingTable {
+    pub fn find_shard(&self, hash: TenantHash) -> Option<&ShardEntry> {
+        self.shards.get(self.shards.partition_point(|shard| shard.range.last < hash))
+    }
+}
+
+pub(crate) struct Routing {
+    table: ArcSwap<RoutingTable>,
+    table_changes: watch::Sender<()>,
+    pub peer_config: ClientConfig,
+    pub peers: Client,
+    /// When each shard that is not assigned to this node was last needed here.
+    pub demands: Mutex<BTreeMap<ShardId, Instant>>,
+    /// Wakes the replica manager.
+    pub manager_signal: Arc<Notify>,
+}
+
+impl Routing {
+    pub fn new(environment: &Environment, config: &NodeConfig, node_token: &str) -> Result<Self> {
+        let peer_config = ClientConfig {
+            timeout: AVAILABILITY_TIMEOUT,
+            is_direct: true,
+            ca_certificate_pem: config.ca_certificate_pem.clone(),
+            max_pending_bytes: 64 << 20,
+            ..ClientConfig::new(vec![config.url.clone()], node_token.to_owned())
+        };
+        Ok(Self {
+            table: ArcSwap::default(),
+            table_changes: watch::Sender::default(),
+            peers: Client::connect(environment.clone(), peer_config.clone())?,
+            peer_config,
+            demands: Mutex::default(),
+            manager_signal: Arc::default(),
+        })
+    }
+
+    pub fn get_table(&self) -> Guard<Arc<RoutingTable>> {
+        self.table.load()
+    }
+
+    pub fn publish_table(&self, table: RoutingTable) {
+        if table.topology.version != self.get_table().topology.version {
+            self.peers.set_topology(table.topology.clone());
+        }
+        self.table.store(Arc::new(table));
+        self.table_changes.send_replace(());
+    }
+
+    pub fn is_complete(&self) -> bool {
+        let shards = &self.get_table().shards;
+        !shards.is_empty() && shards.iter().all(|shard| shard.location != Location::Unassigned)
+    }
+
+    pub fn count_replicas(&self) -> usize {
+        self.get_table().shards.iter().filter(|shard| shard.replica.is_some()).count()
+    }
+
+    pub fn get_location(&self, hash: TenantHash) -> Location {
+        self.get_table().find_shard(hash).map_or(Location::Unassigned, |shard| shard.location)
+    }
+
+    /// Returns the first result of `find` that is present, trying each new table.
+    async fn wait_for_shard<T>(
+        &self,
+        hash: TenantHash,
+        find: impl Fn(&ShardEntry) -> Option<T>,
+    ) -> T {
+        let search = || self.get_table().find_shard(hash).and_then(&find);
+        if let Some(found) = search() {
+            return found;
+        }
+        let mut changes = self.table_changes.subscribe();
+        loop {
+            if let Some(found) = search() {
+                return found;
+            }
+            changes.changed().await.expect("self holds the sender");
+        }
+    }
+}
+
+/// Returns the routes that clients and peers use. The version is a hash, which every node agrees on.
+pub(crate) fn create_topology(view: &ClusterView) -> v1::Topology {
+    let indexes: BTreeMap<_, u32> = view.nodes.keys().zip(0..).collect();
+    let routes = view.shards.iter().map(|shard| v1::Route {
+        first_hash: shard.range.first.0,
+        node_indexes: shard.serving.iter().filter_map(|node| indexes.get(node)).copied().collect(),
+    });
+    let node_urls = view.nodes.values().cloned().collect();
+    let topology = v1::Topology { version: 0, node_urls, routes: routes.collect() };
+    let version = xxhash_rust::xxh3::xxh3_64(&prost::Message::encode_to_vec(&topology));
+    v1::Topology { version, ..topology }
+}
+
+impl NodeState {
+    /// Returns this node's replica of the shard that holds `hash`, and loads one if there is none.
+    /// The caller applies the timeout.
+    pub async fn acquire_replica(&self, hash: TenantHash) -> Arc<Replica> {
+        let find_replica = |shard: &ShardEntry| {
+            if shard.location != Location::Local {
+                let now = self.environment.get_instant();
+                if self.routing.demands.lock().insert(shard.id, now).is_none() {
+                    self.routing.manager_signal.notify_one();
+                }
+            }
+            shard.replica.clone().filter(|replica| !replica.is_closed())
+        };
+        self.routing.wait_for_shard(hash, find_replica).await
+    }
+
+    /// Returns an index of the shard that holds `hash` which has applied `txid`.
+    /// The caller applies the timeout.
+    pub async fn acquire_index(&self, hash: TenantHash, txid: Txid) -> Arc<ShardIndex> {
+        loop {
+            if let Some(index) = self.acquire_replica(hash).await.wait_for_txid(txid).await {
+                return index;
+            }
+        }
+    }
+
+    /// Runs `operation` for at most the availability timeout.
+    pub async fn limit_wait<T>(&self, operation: impl Future<Output = Result<T>>) -> Result<T> {
+        self.environment.timeout(AVAILABILITY_TIMEOUT, operation).await.unwrap_or_else(|_| {
+            Err(Error::unavailable(format!(
+                "the sequencer or the shard did not answer within {AVAILABILITY_TIMEOUT:?}"
+            )))
+        })
+    }
+}
+
+impl Session {
+    /// Returns the nodes that serve each shard.
+    pub fn get_topology(&self) -> Result<v1::Topology> {
+        self.check_token()?;
+        Ok(self.get_state().routing.get_table().topology.clone())
+    }
+
+    /// Returns whether another node serves the tenant with `hash`. The caller applies the timeout.
+    pub(crate) async fn should_forward(&self, hash: TenantHash) -> bool {
+        let is_remote = |shard: &ShardEntry| match shard.location {
+            Location::Local => Some(false),
+            Location::Remote => Some(true),
+            Location::Unassigned => None,
+        };
+        !self.is_forwarded() && self.get_state().routing.wait_for_shard(hash, is_remote).await
+    }
+}

@@ -1,0 +1,203 @@
+//! Transactions, with and without conditions.
+//!
+//! Conditions are evaluated here, at the snapshot of a barrier. The sequencer then accepts the write
+//! only if none of their keys changed after that snapshot, and otherwise they are evaluated again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use logkv_log::feed::{Commit, ReadSet, WriteBatch, WriteOutcome, WriteSink};
+use logkv_log::format::RequestIdentity;
+use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
+use logkv_protocol::v1::{self, Scope};
+use logkv_protocol::validation::validate_transaction;
+use logkv_protocol::{Error, ErrorCode, RequestId, Result, Tenant, TenantHash, Txid};
+use logkv_runtime::Backoff;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::Session;
+use crate::statistics::OperationKind;
+
+/// A conflicting write commits within about one upload.
+const CONFLICT_BACKOFF: Backoff =
+    Backoff::new(Duration::from_millis(10), Duration::from_millis(50));
+
+/// A transaction that is valid and that its session may write.
+pub(crate) struct Write {
+    request: v1::TransactRequest,
+    tenant_hash: TenantHash,
+    request_id: RequestId,
+    /// Equal for every attempt of the transaction, and part of the stored format.
+    content_hash: u64,
+}
+
+fn compute_content_hash(request: &v1::TransactRequest) -> u64 {
+    let hash = request.conditions.iter().fold(0, |hash, condition| {
+        xxh3_64_with_seed(
+            &condition.txid.to_le_bytes(),
+            xxh3_64_with_seed(condition.key.as_bytes(), hash),
+        )
+    });
+    request.mutations.iter().fold(!hash, |hash, mutation| {
+        let hash = xxh3_64_with_seed(mutation.key.as_bytes(), hash);
+        mutation.value.as_ref().map_or(!hash, |value| xxh3_64_with_seed(value, hash))
+    })
+}
+
+impl Write {
+    pub fn has_conditions(&self) -> bool {
+        !self.request.conditions.is_empty()
+    }
+
+    fn get_tenant(&self) -> Tenant<'_> {
+        Tenant { hash: self.tenant_hash, name: &self.request.tenant }
+    }
+
+    pub fn get_encoded_size(&self, writer: &str) -> usize {
+        logkv_log::record::get_encoded_size(self.get_tenant(), writer, &self.request.mutations)
+    }
+
+    pub fn add_to_batch(
+        &self,
+        batch: &mut WriteBatch,
+        tag: u64,
+        writer: &str,
+        read_set: Option<ReadSet>,
+    ) {
+        let identity = (self.request_id, self.content_hash);
+        batch.add_write(
+            tag,
+            self.get_tenant(),
+            identity,
+            writer,
+            &self.request.mutations,
+            read_set,
+        );
+    }
+}
+
+fn convert_commit(commit: Commit) -> v1::WriteResponse {
+    v1::WriteResponse { txid: commit.txid.0, commit_time_us: commit.time.0 }
+}
+
+/// Returns the result of a write that is not attempted again.
+pub(crate) fn convert_outcome(outcome: WriteOutcome) -> Result<v1::WriteResponse> {
+    match outcome {
+        WriteOutcome::Committed(commit) => Ok(convert_commit(commit)),
+        WriteOutcome::Conflict => Err(Error::unavailable(format!(
+            "other writes changed the keys of the conditions for {AVAILABILITY_TIMEOUT:?}"
+        ))),
+        WriteOutcome::Failed(error) => Err(error),
+    }
+}
+
+struct OneshotSink(Mutex<Option<oneshot::Sender<WriteOutcome>>>);
+
+impl WriteSink for OneshotSink {
+    fn complete_writes(&self, outcomes: &mut dyn Iterator<Item = (u64, WriteOutcome)>) {
+        if let Some((_, outcome)) = outcomes.next()
+            && let Some(sender) = self.0.lock().take()
+        {
+            drop(sender.send(outcome));
+        }
+    }
+}
+
+impl Session {
+    /// Applies mutations under one txid, if every condition holds.
+    pub async fn transact(&self, request: v1::TransactRequest) -> Result<v1::WriteResponse> {
+        let run = async {
+            self.check_token()?;
+            let write = self.prepare_write(request)?;
+            if write.has_conditions() {
+                return Box::pin(self.run_conditional_write(write)).await;
+            }
+            convert_outcome(self.submit_write(&write, None).await)
+        };
+        self.get_state().measure_request(OperationKind::Write, run).await
+    }
+
+    pub(crate) fn prepare_write(&self, request: v1::TransactRequest) -> Result<Write> {
+        validate_transaction(&request.conditions, &request.mutations)?;
+        let condition_keys = request.conditions.iter().map(|condition| &*condition.key);
+        let keys = condition_keys.chain(request.mutations.iter().map(|mutation| &*mutation.key));
+        let tenant_hash = self.authorize_keys(&request.tenant, Scope::Write, keys)?.hash;
+        let state = self.get_state();
+        let request_id = match &*request.request_id {
+            [] => RequestId::new(state.get_time(), state.environment.get_random_u128()),
+            bytes => RequestId::from_slice(bytes)?,
+        };
+        Ok(Write { content_hash: compute_content_hash(&request), request, tenant_hash, request_id })
+    }
+
+    async fn submit_write(&self, write: &Write, read_set: Option<ReadSet>) -> WriteOutcome {
+        let (mut batch, (sender, outcome)) = (WriteBatch::default(), oneshot::channel());
+        write.add_to_batch(&mut batch, 0, self.get_writer(), read_set);
+        self.get_state().log.submit_writes(batch, Arc::new(OneshotSink(Mutex::new(Some(sender)))));
+        outcome.await.unwrap_or_else(|_| {
+            WriteOutcome::Failed(Error::outcome_unknown("the node is stopping", write.request_id))
+        })
+    }
+
+    pub(crate) async fn run_conditional_write(&self, write: Write) -> Result<v1::WriteResponse> {
+        let state = self.get_state();
+        let deadline = state.environment.get_instant() + AVAILABILITY_TIMEOUT;
+        let mut backoff = CONFLICT_BACKOFF;
+        loop {
+            let snapshot_txid = state.request_barrier().await?;
+            let conditions = &write.request.conditions;
+            let checks: Vec<_> = conditions
+                .iter()
+                .map(|condition| self.check_condition(&write, condition, snapshot_txid))
+                .collect();
+            if let Err(error) = try_join_all(checks).await {
+                return self.find_earlier_attempt(&write, error).await;
+            }
+            let keys = conditions.iter().map(|condition| condition.key.clone()).collect();
+            match self.submit_write(&write, Some(ReadSet { snapshot_txid, keys })).await {
+                WriteOutcome::Conflict if state.environment.get_instant() < deadline => {
+                    backoff.wait(&state.environment).await;
+                }
+                outcome => return convert_outcome(outcome),
+            }
+        }
+    }
+
+    async fn check_condition(
+        &self,
+        write: &Write,
+        condition: &v1::Condition,
+        at: Txid,
+    ) -> Result<()> {
+        let (tenant, key) = (write.request.tenant.clone(), condition.key.clone());
+        let read = self.prepare_get(v1::GetRequest { tenant, key, as_of: Some(at.into()) })?;
+        let actual_txid = match self.route_read(read).await {
+            Ok(v1::response::Outcome::Get(response)) => response.txid,
+            Err(error) if error.get_code() != ErrorCode::HistoryExpired => return Err(error),
+            _ => {
+                return Err(Error::unavailable(format!("cannot read the conditions at txid {at}")));
+            }
+        };
+        if actual_txid == condition.txid {
+            return Ok(());
+        }
+        let describe =
+            |txid| if txid == 0 { "absent".to_owned() } else { format!("at txid {txid}") };
+        let (actual, expected) = (describe(actual_txid), describe(condition.txid));
+        let message = format!("key {:?} is {actual}; expected {expected}", condition.key);
+        Err(Error::new(ErrorCode::ConditionFailed, message))
+    }
+
+    /// A condition may fail because this write is a retry of one that was committed.
+    async fn find_earlier_attempt(&self, write: &Write, error: Error) -> Result<v1::WriteResponse> {
+        if error.get_code() != ErrorCode::ConditionFailed {
+            return Err(error);
+        }
+        let identity =
+            RequestIdentity::new(write.tenant_hash, write.request_id, write.content_hash);
+        self.get_state().log.find_request(identity).await?.map(convert_commit).ok_or(error)
+    }
+}
