@@ -1,0 +1,57 @@
+"""Client for logkv, a versioned key-value store.
+
+with logkv.Client("http://127.0.0.1:7480", token, tenant="acme") as client:
+    commit = client.put("users/1", "Ada")
+    entry = client.get("users/1", as_of=commit.txid)
+"""
+
+from logkv._async_client import AsyncClient
+from logkv._errors import (
+    ClientClosedError,
+    ConditionFailedError,
+    DataCorruptError,
+    FutureTxidError,
+    HistoryExpiredError,
+    InvalidArgumentError,
+    LogkvError,
+    OutcomeUnknownError,
+    PartialWriteError,
+    PermissionDeniedError,
+    RequestIdExpiredError,
+    ThrottledError,
+    TooLargeError,
+    UnauthenticatedError,
+    UnavailableError,
+)
+from logkv._streams import AsyncStream
+from logkv._sync_client import Client, Stream
+from logkv._types import Change, Commit, Difference, Entry, Point, Transaction, Value
+
+__all__ = [
+    "AsyncClient",
+    "AsyncStream",
+    "Change",
+    "Client",
+    "ClientClosedError",
+    "Commit",
+    "ConditionFailedError",
+    "DataCorruptError",
+    "Difference",
+    "Entry",
+    "FutureTxidError",
+    "HistoryExpiredError",
+    "InvalidArgumentError",
+    "LogkvError",
+    "OutcomeUnknownError",
+    "PartialWriteError",
+    "PermissionDeniedError",
+    "Point",
+    "RequestIdExpiredError",
+    "Stream",
+    "ThrottledError",
+    "TooLargeError",
+    "Transaction",
+    "UnauthenticatedError",
+    "UnavailableError",
+    "Value",
+]

@@ -1,0 +1,261 @@
+"""The asyncio client, which implements every operation."""
+
+import copy
+import os
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, Self
+from uuid import UUID
+
+from logkv._config import load_config, require_setting
+from logkv._errors import LogkvError, PartialWriteError
+from logkv._pages import generate_change_pages, generate_diff_pages, generate_scan_pages
+from logkv._requests import execute_request, execute_requests, require_response
+from logkv._routing import Router
+from logkv._streams import AsyncStream, open_stream
+from logkv._types import (
+    Commit,
+    Difference,
+    Entry,
+    Point,
+    Transaction,
+    Value,
+    decode_commit,
+    decode_entry,
+    encode_point,
+    encode_selector,
+    encode_value,
+)
+from logkv.v1 import logkv_pb2 as v1
+
+DEFAULT_TIMEOUT_S = 15.0
+"""Longer than the 10 s for which a node waits for a handoff."""
+_DEFAULT_PAGE_SIZE = 1000
+
+
+class AsyncClient:
+    """A client for one tenant. It connects at the first call and belongs to that event loop.
+
+    Args:
+        endpoint: One or more compute nodes or load balancers. Defaults to `LOGKV_ENDPOINT`.
+        token: The bearer token. Defaults to `LOGKV_TOKEN`.
+        tenant: Defaults to `LOGKV_TENANT`.
+        timeout: The limit in seconds on one request with all its retries.
+        ca_certificate: The PEM file of the certificate authorities that `https` trusts. Defaults to
+            `LOGKV_CA_CERTIFICATE`, then to gRPC's built-in list.
+        is_direct: Contacts only `endpoint`, and not the other nodes that the cluster advertises.
+    """
+
+    def __init__(
+        self,
+        endpoint: str | Sequence[str] | None = None,
+        token: str | None = None,
+        *,
+        tenant: str | None = None,
+        timeout: float = DEFAULT_TIMEOUT_S,
+        ca_certificate: str | os.PathLike[str] | None = None,
+        is_direct: bool = False,
+    ) -> None:
+        self._router = Router(load_config(endpoint, token, timeout, ca_certificate, is_direct))
+        self.tenant = require_setting("tenant") if tenant is None else tenant
+
+    def with_tenant(self, tenant: str) -> Self:
+        """Returns a client for `tenant` that shares these connections. Closing one closes all."""
+        client = copy.copy(self)
+        client.tenant = tenant
+        return client
+
+    async def get(self, key: str, *, as_of: Point | None = None) -> Entry | None:
+        """Returns the version of `key` at `as_of`, by default the latest, or `None`."""
+        response = await self._execute_request(self._create_get(key, encode_point(as_of)))
+        return decode_entry(key, response.get)
+
+    async def get_many(
+        self, keys: Iterable[str], *, as_of: Point | None = None
+    ) -> dict[str, Entry]:
+        """Reads `keys` from one snapshot, and returns those that have a value."""
+        keys = _list_keys(keys)
+        if not keys:
+            return {}
+        first = await self._execute_request(self._create_get(keys[0], encode_point(as_of)))
+        snapshot = v1.Point(txid=first.get.read_txid)
+        requests = (self._create_get(key, snapshot) for key in keys[1:])
+        outcomes = [first, *await execute_requests(self._router, self.tenant, requests)]
+        return {
+            key: entry
+            for key, outcome in zip(keys, outcomes, strict=True)
+            if (entry := decode_entry(key, require_response(outcome).get))
+        }
+
+    async def put(
+        self, key: str, value: Value, *, if_txid: int | None = None, request_id: UUID | None = None
+    ) -> Commit:
+        """Writes `key`. `if_txid` requires that version, or with 0 that the key is absent."""
+        if if_txid is None and request_id is None:
+            return decode_commit((await self._execute_request(self._create_put(key, value))).write)
+        conditions = None if if_txid is None else {key: if_txid}
+        return await self.transact({key: value}, conditions=conditions, request_id=request_id)
+
+    async def put_many(self, values: Mapping[str, Value]) -> dict[str, Commit]:
+        """Writes each key in a transaction of its own, in no particular order.
+
+        Raises:
+            PartialWriteError: Some writes failed. It has the outcome of each key.
+        """
+        keys = list(values)
+        requests = (self._create_put(key, values[key]) for key in keys)
+        outcomes = await execute_requests(self._router, self.tenant, requests)
+        commits: dict[str, Commit] = {}
+        errors: dict[str, LogkvError] = {}
+        for key, outcome in zip(keys, outcomes, strict=True):
+            if isinstance(outcome, LogkvError):
+                errors[key] = outcome
+            else:
+                commits[key] = decode_commit(outcome.write)
+        if errors:
+            key, cause = next(iter(errors.items()))
+            error = PartialWriteError(f"{len(errors)} of {len(keys)} puts failed; {key!r}: {cause}")
+            error.commits, error.errors = commits, errors
+            raise error from cause
+        return commits
+
+    async def delete(
+        self, key: str, *, if_txid: int | None = None, request_id: UUID | None = None
+    ) -> Commit:
+        """Deletes `key`. Its earlier versions stay readable until the retention passes."""
+        conditions = None if if_txid is None else {key: if_txid}
+        return await self.transact(deletes=[key], conditions=conditions, request_id=request_id)
+
+    async def transact(
+        self,
+        puts: Mapping[str, Value] | None = None,
+        deletes: Iterable[str] = (),
+        *,
+        conditions: Mapping[str, int] | None = None,
+        request_id: UUID | None = None,
+    ) -> Commit:
+        """Applies `puts` and `deletes` under one txid.
+
+        `conditions` maps keys to their required versions, where 0 requires an absent key.
+        `request_id` repeats a write that raised `OutcomeUnknownError`.
+        """
+        request = v1.TransactRequest(
+            tenant=self.tenant, request_id=request_id.bytes if request_id else None
+        )
+        for key, txid in (conditions or {}).items():
+            # Assigned, because the constructor would read `None` as 0.
+            request.conditions.add(key=key).txid = txid
+        for key, value in (puts or {}).items():
+            request.mutations.add(key=key, value=encode_value(value))
+        for key in _list_keys(deletes):
+            request.mutations.add(key=key)
+        return decode_commit((await self._execute_request(v1.Request(transact=request))).write)
+
+    async def scan(
+        self,
+        prefix: str = "",
+        *,
+        as_of: Point | None = None,
+        start_after: str = "",
+        keys_only: bool = False,
+        page_size: int = _DEFAULT_PAGE_SIZE,
+    ) -> AsyncStream[Entry]:
+        """Iterates over one snapshot in key order. With `keys_only`, each value is empty."""
+        request = self._create_scan(prefix, as_of, page_size)
+        request.start_after, request.keys_only = start_after, keys_only
+        return await open_stream(generate_scan_pages(self._router, request, _decode_entries))
+
+    async def list_prefixes(
+        self, prefix: str = "", *, delimiter: str = "/", as_of: Point | None = None
+    ) -> AsyncStream[str]:
+        """Iterates over the distinct key prefixes that end at the next `delimiter`."""
+        request = self._create_scan(prefix, as_of, _DEFAULT_PAGE_SIZE)
+        request.delimiter, request.keys_only = delimiter, True
+        pages = generate_scan_pages(self._router, request, lambda page: list(page.prefixes))
+        return await open_stream(pages)
+
+    async def diff(
+        self,
+        prefix: str = "",
+        *,
+        old: Point,
+        new: Point | None = None,
+        page_size: int = _DEFAULT_PAGE_SIZE,
+    ) -> AsyncStream[Difference]:
+        """Iterates over the keys that differ between `old` and `new`, by default the latest."""
+        points: dict[str, Any] = {"from": encode_point(old), "to": encode_point(new)}
+        request = v1.DiffRequest(tenant=self.tenant, prefix=prefix, limit=page_size, **points)
+        return await open_stream(generate_diff_pages(self._router, request))
+
+    async def history(
+        self,
+        prefix: str | None = None,
+        *,
+        key: str | None = None,
+        after: Point | None = None,
+        through: Point | None = None,
+    ) -> AsyncStream[Transaction]:
+        """Replays transactions in txid order, by default from the retention floor to the latest.
+
+        `after` is exclusive and `through` is inclusive.
+        """
+        request = v1.HistoryRequest(
+            tenant=self.tenant,
+            selector=encode_selector(prefix, key),
+            after=encode_point(after),
+            through=encode_point(through),
+        )
+        return await open_stream(generate_change_pages(self._router, request))
+
+    async def watch(
+        self, prefix: str | None = None, *, key: str | None = None, after: Point | None = None
+    ) -> AsyncStream[Transaction]:
+        """Follows transactions after `after`, by default the latest txid, without gaps or repeats.
+
+        The watch has started when this returns, and it resumes by itself after any outage.
+        """
+        request = v1.WatchRequest(
+            tenant=self.tenant, selector=encode_selector(prefix, key), after=encode_point(after)
+        )
+        return await open_stream(generate_change_pages(self._router, request))
+
+    async def snapshot_then_follow(
+        self, prefix: str = ""
+    ) -> tuple[dict[str, Entry], AsyncStream[Transaction]]:
+        """Returns the entries under `prefix`, and a watch that starts exactly at their snapshot."""
+        scan = await self.scan(prefix)
+        entries = {entry.key: entry async for entry in scan}
+        return entries, await self.watch(prefix, after=scan.txid)
+
+    async def close(self) -> None:
+        """Closes the connections. Calls in progress and open streams then raise."""
+        await self._router.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
+
+    async def _execute_request(self, request: v1.Request) -> v1.Response:
+        return await execute_request(self._router, self.tenant, request)
+
+    def _create_get(self, key: str, as_of: v1.Point | None) -> v1.Request:
+        return v1.Request(get=v1.GetRequest(tenant=self.tenant, key=key, as_of=as_of))
+
+    def _create_put(self, key: str, value: Value) -> v1.Request:
+        return v1.Request(put=v1.PutRequest(tenant=self.tenant, key=key, value=encode_value(value)))
+
+    def _create_scan(self, prefix: str, as_of: Point | None, limit: int) -> v1.ScanRequest:
+        return v1.ScanRequest(
+            tenant=self.tenant, prefix=prefix, as_of=encode_point(as_of), limit=limit
+        )
+
+
+def _decode_entries(page: v1.ScanResponse) -> list[Entry]:
+    return [Entry(item.key, item.value, item.txid) for item in page.items]
+
+
+def _list_keys(keys: Iterable[str]) -> list[str]:
+    if isinstance(keys, str):
+        raise TypeError(f"keys is the string {keys!r}; expected a list of keys")
+    return list(keys)

@@ -1,0 +1,274 @@
+"""One connection to a node, with its pipeline stream.
+
+An exchange is a group of requests that are sent together and awaited together. Exchanges that
+start while a write to the stream is in progress share the next message. While one is outstanding,
+a tick without a response sends an empty batch, which a live node answers at once however slow its
+requests are. The connection fails when the node stays silent. Silence is counted in ticks and not
+in seconds, so a blocked event loop does not look like a failed node.
+"""
+
+import asyncio
+import math
+import os
+import time
+from collections import deque
+from collections.abc import AsyncGenerator, Callable, Sequence
+from typing import TypeVar, cast
+
+import grpc
+from google.protobuf.message import Message
+
+from logkv._config import Config
+from logkv._errors import LogkvError, UnavailableError, decode_status
+from logkv.v1 import logkv_pb2 as v1
+
+MAX_MESSAGE_BYTES = 8 << 20
+BATCH_SIZE_BYTES = 256 << 10
+
+M = TypeVar("M", bound=Message)
+
+_SERVICE = "/logkv.v1.KeyValue"
+_TICK_INTERVAL_S = 0.1
+_STREAM_PROBE_INTERVAL_S = 1.0
+_IDLE_TIMEOUT_S = 60.0
+"""Releases the connections to nodes that have left, and those of a client that is never closed."""
+_FAILOVER_TICK_COUNT = 10
+"""Doubles with each retry, so that a large request on a slow link is not abandoned forever."""
+_MAX_FAILOVER_DOUBLINGS = 4
+_CHANNEL_OPTIONS = [
+    ("grpc.max_receive_message_length", MAX_MESSAGE_BYTES),
+    # Without it, a new channel inherits the socket and the reconnect backoff of a failed one.
+    ("grpc.use_local_subchannel_pool", 1),
+    # A retry inside gRPC would repeat a whole pipeline.
+    ("grpc.enable_retries", 0),
+]
+
+
+class Exchange:
+    """Requests in flight. With no requests it is a probe, which any response completes."""
+
+    def __init__(self, ids: range, deadline: float, retry_count: int) -> None:
+        self.ids = ids
+        self.deadline = deadline
+        self.silent_tick_limit = _FAILOVER_TICK_COUNT << min(retry_count, _MAX_FAILOVER_DOUBLINGS)
+        self.responses: dict[int, v1.Response] = {}
+        self.completion: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self.error: LogkvError | None = None
+
+    def complete_with(self, error: LogkvError | None) -> None:
+        if not self.completion.done():
+            self.error = error
+            self.completion.set_result(None)
+
+
+class Connection:
+    def __init__(self, url: str, config: Config, on_version: Callable[[int], None]) -> None:
+        self.url = url
+        self.error: LogkvError | None = None
+        """Why the connection ended. Invariant: once it is set, it does not change."""
+        self.is_open = False
+        """Set by the first response, which proves the token and supplies the node's time."""
+        self.is_idle = False
+        """Whether nothing was sent or received since the last idle check."""
+        self._idle_timer = asyncio.get_running_loop().call_later(_IDLE_TIMEOUT_S, self._check_idle)
+        self._timeout = config.timeout
+        self._on_version = on_version
+        self._metadata = (("authorization", f"Bearer {config.token}"),)
+        self._channel = _create_channel(url, config)
+        self._clock_offset_ns = time.time_ns() - time.monotonic_ns()
+        self._next_id = 1
+        self._unsent_requests: deque[bytes] = deque()
+        self._is_write_due = asyncio.Event()
+        self._exchanges: set[Exchange] = set()
+        self._exchanges_by_id: dict[int, Exchange] = {}
+        self._probes: list[Exchange] = []
+        self._silent_tick_count = 0
+        self._timer: asyncio.TimerHandle | None = None
+        self._call: grpc.aio.StreamStreamCall[bytes, v1.ResponseBatch] = (
+            self._channel.stream_stream(
+                f"{_SERVICE}/Pipeline", response_deserializer=v1.ResponseBatch.FromString
+            )(metadata=self._metadata)
+        )
+        self.task = asyncio.create_task(self._run_stream())
+
+    def create_request_id(self) -> bytes:
+        """Returns a UUIDv7 with the node's time, so that a wrong local clock has no effect."""
+        time_ms = (time.monotonic_ns() + self._clock_offset_ns) // 1_000_000
+        request_id = bytearray(time_ms.to_bytes(6) + os.urandom(10))
+        request_id[6] = 0x70 | request_id[6] & 0x0F
+        request_id[8] = 0x80 | request_id[8] & 0x3F
+        return bytes(request_id)
+
+    async def exchange_requests(
+        self, requests: Sequence[v1.Request], deadline: float, retry_count: int
+    ) -> list[v1.Response | LogkvError]:
+        """Returns each request's response, or why it has none although it may have been sent."""
+        exchange = await self._run_exchange(requests, deadline, retry_count)
+        if exchange.error is None:
+            return [exchange.responses[id_] for id_ in exchange.ids]
+        return [exchange.responses.get(id_, exchange.error) for id_ in exchange.ids]
+
+    async def probe_node(self, deadline: float, retry_count: int) -> None:
+        """Returns when the node responds."""
+        if error := (await self._run_exchange((), deadline, retry_count)).error:
+            raise error
+
+    async def stream_responses(
+        self, method: str, request: Message, response_type: type[M], retry_count: int
+    ) -> AsyncGenerator[M, None]:
+        """Yields the responses of a call beside the pipeline, and raises when the call ends.
+
+        The first response must arrive within the timeout. After it, the node need only stay live.
+        """
+        if self.error is not None:
+            raise self.error
+        stub: grpc.aio.UnaryStreamMultiCallable[bytes, M] = self._channel.unary_stream(
+            f"{_SERVICE}/{method}", response_deserializer=response_type.FromString
+        )
+        call = stub(request.SerializeToString(), metadata=self._metadata)
+        deadline = time.monotonic() + self._timeout
+        try:
+            while True:
+                yield await self._receive_response(call, deadline, retry_count)
+                deadline = math.inf
+        finally:
+            call.cancel()
+
+    async def _receive_response(
+        self, call: "grpc.aio.UnaryStreamCall[bytes, M]", deadline: float, retry_count: int
+    ) -> M:
+        self.is_idle = False
+        read = asyncio.create_task(call.read())
+        try:
+            while not (await asyncio.wait([read], timeout=_STREAM_PROBE_INTERVAL_S))[0]:
+                if time.monotonic() >= deadline:
+                    raise self._create_timeout_error()
+                await self.probe_node(deadline, retry_count)
+            # Closing the channel cancels its calls.
+            if read.cancelled() or (response := read.result()) is grpc.aio.EOF:
+                raise self.error or UnavailableError(f"{self.url} closed the stream")
+            return cast("M", response)
+        except grpc.aio.AioRpcError as status:
+            raise decode_status(status, self.url) from None
+        finally:
+            if not read.cancel() and not read.cancelled():
+                read.exception()  # Marks it as retrieved, if the probe failed first.
+
+    def close_with(self, error: LogkvError) -> None:
+        """Fails every exchange with `error`. `task` then closes the channel."""
+        if self.error is None:
+            self.error = error
+            self._call.cancel()
+            self._idle_timer.cancel()
+            for exchange in self._exchanges:
+                exchange.complete_with(error)
+
+    async def _run_exchange(
+        self, requests: Sequence[v1.Request], deadline: float, retry_count: int
+    ) -> Exchange:
+        ids = range(self._next_id, self._next_id + len(requests))
+        exchange = Exchange(ids, deadline, retry_count)
+        if self.error is not None:
+            exchange.complete_with(self.error)
+            return exchange
+        self._next_id, self.is_idle = ids.stop, False
+        for id_, request in zip(ids, requests, strict=True):
+            request.id = id_
+            # Encoded batches concatenate into one batch.
+            self._unsent_requests.append(v1.RequestBatch(requests=(request,)).SerializeToString())
+            self._exchanges_by_id[id_] = exchange
+        if not requests:
+            self._probes.append(exchange)
+        self._exchanges.add(exchange)
+        self._is_write_due.set()
+        self._schedule_tick()
+        try:
+            await exchange.completion
+        finally:
+            self._exchanges.remove(exchange)
+            if len(exchange.responses) < len(ids):
+                for id_ in ids:
+                    self._exchanges_by_id.pop(id_, None)
+        return exchange
+
+    async def _run_stream(self) -> None:
+        writer = asyncio.create_task(self._write_batches())
+        try:
+            self._observe_time(await self._call.initial_metadata())
+            async for batch in self._call:
+                self._handle_batch(batch)
+        except grpc.aio.AioRpcError as status:
+            self.close_with(decode_status(status, self.url))
+        finally:
+            self.close_with(UnavailableError(f"{self.url} closed the stream"))
+            writer.cancel()
+            # A failed write is not reported, because the read side has the cause.
+            await asyncio.gather(writer, return_exceptions=True)
+            await self._channel.close(None)
+
+    async def _write_batches(self) -> None:
+        while True:
+            await self._is_write_due.wait()
+            self._is_write_due.clear()
+            batch = bytearray()
+            while self._unsent_requests and len(batch) < BATCH_SIZE_BYTES:
+                batch += self._unsent_requests.popleft()
+            if self._unsent_requests:
+                self._is_write_due.set()
+            await self._call.write(bytes(batch))
+
+    def _observe_time(self, metadata: grpc.aio.Metadata | None) -> None:
+        if time_us := dict(metadata or ()).get("logkv-time-us"):
+            self._clock_offset_ns = int(time_us) * 1000 - time.monotonic_ns()
+
+    def _handle_batch(self, batch: v1.ResponseBatch) -> None:
+        self.is_open, self._silent_tick_count = True, 0
+        self._on_version(batch.topology_version)
+        while self._probes:
+            self._probes.pop().complete_with(None)
+        for response in batch.responses:
+            # An exchange that timed out or was cancelled is no longer registered.
+            if exchange := self._exchanges_by_id.pop(response.id, None):
+                exchange.responses[response.id] = response
+                if len(exchange.responses) == len(exchange.ids):
+                    exchange.complete_with(None)
+
+    def _schedule_tick(self) -> None:
+        if self._timer is None:
+            loop = asyncio.get_running_loop()
+            self._timer = loop.call_later(_TICK_INTERVAL_S, self._handle_tick)
+
+    def _handle_tick(self) -> None:
+        self._timer = None
+        if not self._exchanges or self.error is not None:
+            return
+        self._silent_tick_count += 1
+        if self._silent_tick_count > max(each.silent_tick_limit for each in self._exchanges):
+            self.close_with(UnavailableError(f"{self.url} does not respond"))
+            return
+        if self._silent_tick_count > 1:
+            self._is_write_due.set()
+        now = time.monotonic()
+        for exchange in self._exchanges:
+            if exchange.deadline <= now:
+                exchange.complete_with(self._create_timeout_error())
+        self._schedule_tick()
+
+    def _check_idle(self) -> None:
+        self._idle_timer = asyncio.get_running_loop().call_later(_IDLE_TIMEOUT_S, self._check_idle)
+        if self.is_idle:
+            self.close_with(UnavailableError(f"the connection to {self.url} was idle"))
+        self.is_idle = not self._exchanges
+
+    def _create_timeout_error(self) -> LogkvError:
+        return UnavailableError(f"{self.url} did not answer within timeout {self._timeout} s")
+
+
+def _create_channel(url: str, config: Config) -> grpc.aio.Channel:
+    scheme, address = url.split("://")
+    # The explicit resolver keeps a host named `unix` from being read as a URI scheme.
+    target = f"dns:///{address}"
+    if scheme == "http":
+        return grpc.aio.insecure_channel(target, _CHANNEL_OPTIONS)
+    credentials = grpc.ssl_channel_credentials(config.ca_certificate_pem)
+    return grpc.aio.secure_channel(target, credentials, _CHANNEL_OPTIONS)

@@ -1,0 +1,150 @@
+"""One exception class for each error code."""
+
+from collections.abc import Mapping
+from typing import ClassVar
+from uuid import UUID
+
+import grpc
+
+from logkv._types import Commit
+from logkv.v1 import logkv_pb2 as v1
+
+
+class LogkvError(Exception):
+    """The base class. `code` is the same in every interface."""
+
+    code: ClassVar[str] = "unspecified"
+    resume_txid: int | None = None
+    """If the error ends a watch or a replay, the `after` that continues it."""
+
+
+class InvalidArgumentError(LogkvError):
+    """The request is malformed and was not applied."""
+
+    code = "invalid_argument"
+
+
+class TooLargeError(LogkvError):
+    """The request is past a size limit and was not applied."""
+
+    code = "too_large"
+
+
+class UnauthenticatedError(LogkvError):
+    """The token is malformed, expired or revoked."""
+
+    code = "unauthenticated"
+
+
+class PermissionDeniedError(LogkvError):
+    """The token does not cover the tenant, the key or the operation."""
+
+    code = "permission_denied"
+
+
+class RequestIdExpiredError(LogkvError):
+    """The request ID is too old to deduplicate. History shows whether it was applied."""
+
+    code = "request_id_expired"
+
+
+class HistoryExpiredError(LogkvError):
+    """The point is below `retention_floor_txid`."""
+
+    code = "history_expired"
+    retention_floor_txid: int
+
+
+class ConditionFailedError(LogkvError):
+    """A condition does not hold, and the transaction was not applied."""
+
+    code = "condition_failed"
+
+
+class FutureTxidError(LogkvError):
+    """The txid is above `committed_txid`."""
+
+    code = "future_txid"
+    committed_txid: int
+
+
+class ThrottledError(LogkvError):
+    """Backpressure or a quota refused the request. Retry after `retry_after_ms`."""
+
+    code = "throttled"
+    retry_after_ms: int = 0
+
+
+class UnavailableError(LogkvError):
+    """No node answered within the timeout, and the request was not applied."""
+
+    code = "unavailable"
+
+
+class OutcomeUnknownError(LogkvError):
+    """The write may have been applied. Repeat it with `request_id` to apply it at most once."""
+
+    code = "outcome_unknown"
+    request_id: UUID
+
+
+class SlowSubscriberError(LogkvError):
+    """The node ended a watch that fell behind. The client resumes it."""
+
+    code = "slow_subscriber"
+
+
+class DataCorruptError(LogkvError):
+    """A bucket object that the answer needs is missing or corrupt."""
+
+    code = "data_corrupt"
+
+
+class ClientClosedError(LogkvError):
+    """The client was closed."""
+
+    code = "client_closed"
+
+
+class PartialWriteError(LogkvError):
+    """Some writes of `put_many` failed. Each key is in either `commits` or `errors`."""
+
+    code = "partial_write"
+    commits: Mapping[str, Commit]
+    errors: Mapping[str, LogkvError]
+
+
+NODE_FAILURES = (UnavailableError, OutcomeUnknownError)
+"""Errors that may be specific to a node, which the next attempt therefore avoids."""
+
+TRANSIENT_ERRORS = (*NODE_FAILURES, ThrottledError, SlowSubscriberError)
+"""Errors after which another attempt can succeed."""
+
+_CLASSES_BY_CODE = {
+    f"ERROR_CODE_{error_class.code.upper()}": error_class
+    for error_class in LogkvError.__subclasses__()
+}
+_CLASSES_BY_NUMBER = {
+    number: _CLASSES_BY_CODE.get(name, LogkvError) for name, number in v1.ErrorCode.items()
+}
+_CLASSES_BY_STATUS: dict[grpc.StatusCode, type[LogkvError]] = {
+    grpc.StatusCode.UNAUTHENTICATED: UnauthenticatedError,
+    grpc.StatusCode.PERMISSION_DENIED: PermissionDeniedError,
+}
+
+
+def decode_error(message: v1.Error) -> LogkvError:
+    error = _CLASSES_BY_NUMBER.get(message.code, LogkvError)(message.message)
+    for field, value in message.ListFields():
+        if field.name not in ("code", "message"):
+            setattr(error, field.name, UUID(bytes=value) if field.name == "request_id" else value)
+    return error
+
+
+def decode_status(status: grpc.aio.AioRpcError, url: str) -> LogkvError:
+    """Returns the node's error in `status`, or `UnavailableError` if the transport failed."""
+    details = (status.trailing_metadata() or grpc.aio.Metadata()).get("grpc-status-details-bin")
+    if isinstance(details, bytes):
+        return decode_error(v1.Error.FromString(details))
+    error_class = _CLASSES_BY_STATUS.get(status.code(), UnavailableError)
+    return error_class(f"{url} failed with {status.code().name}: {status.details()}")

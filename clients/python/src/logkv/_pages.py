@@ -1,0 +1,91 @@
+"""Generators of pages: those that follow cursors, and those that resume a stream of changes."""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import AsyncGenerator, Callable
+from typing import TypeVar
+
+from logkv._errors import NODE_FAILURES, TRANSIENT_ERRORS, LogkvError
+from logkv._requests import execute_request
+from logkv._routing import Router, get_retry_delay
+from logkv._streams import Page
+from logkv._types import Difference, Transaction, decode_difference, decode_transaction
+from logkv.v1 import logkv_pb2 as v1
+
+T = TypeVar("T")
+
+
+async def generate_scan_pages(
+    router: Router, request: v1.ScanRequest, decode_items: Callable[[v1.ScanResponse], list[T]]
+) -> AsyncGenerator[Page[T], None]:
+    while True:
+        page = (await execute_request(router, request.tenant, v1.Request(scan=request))).scan
+        yield Page(decode_items(page), page.read_txid, is_last=not page.next_cursor)
+        request = v1.ScanRequest(
+            tenant=request.tenant, limit=request.limit, cursor=page.next_cursor
+        )
+
+
+async def generate_diff_pages(
+    router: Router, request: v1.DiffRequest
+) -> AsyncGenerator[Page[Difference], None]:
+    while True:
+        page = (await execute_request(router, request.tenant, v1.Request(diff=request))).diff
+        items = [decode_difference(item) for item in page.items]
+        yield Page(items, page.to_txid, is_last=not page.next_cursor)
+        request = v1.DiffRequest(
+            tenant=request.tenant, limit=request.limit, cursor=page.next_cursor
+        )
+
+
+async def generate_change_pages(
+    router: Router, request: v1.WatchRequest | v1.HistoryRequest
+) -> AsyncGenerator[Page[Transaction], None]:
+    """Yields the batches of a watch or a replay, across connections.
+
+    Each batch rewrites `request`, so that sending it again, to any node, continues after that
+    batch. A watch that has started retries without limit. Anything else fails once it has made no
+    progress for the timeout.
+    """
+    is_watch = isinstance(request, v1.WatchRequest)
+    method = "Watch" if is_watch else "History"
+    resume_txid: int | None = None
+    deadline: float | None = time.monotonic() + router.config.timeout
+    retry_count, avoided_url = 0, None
+    while True:
+        url = router.select_url(request.tenant, avoided_url)
+        try:
+            connection = await router.open_connection(url, deadline or math.inf, retry_count)
+            batches = connection.stream_responses(method, request, v1.ChangeBatch, retry_count)
+            async with contextlib.aclosing(batches):
+                async for batch in batches:
+                    if batch.resume_txid != resume_txid:
+                        resume_txid, retry_count = batch.resume_txid, 0
+                        deadline = math.inf if is_watch else None
+                    yield _advance_request(request, batch)
+        except LogkvError as error:
+            deadline = deadline or time.monotonic() + router.config.timeout
+            delay = get_retry_delay(retry_count, error)
+            if not isinstance(error, TRANSIENT_ERRORS) or time.monotonic() + delay >= deadline:
+                # A connection's error is shared by all its streams.
+                stream_error = type(error)(*error.args)
+                vars(stream_error).update(vars(error), resume_txid=resume_txid)
+                raise stream_error from None
+            retry_count += 1
+            avoided_url = url if isinstance(error, NODE_FAILURES) else None
+            await asyncio.sleep(delay)
+
+
+def _advance_request(
+    request: v1.WatchRequest | v1.HistoryRequest, batch: v1.ChangeBatch
+) -> Page[Transaction]:
+    request.after.txid = batch.resume_txid
+    is_last = False
+    if isinstance(request, v1.HistoryRequest):
+        request.through.txid = batch.through_txid
+        is_last = batch.resume_txid >= batch.through_txid
+    return Page(
+        [decode_transaction(each) for each in batch.transactions], batch.resume_txid, is_last
+    )

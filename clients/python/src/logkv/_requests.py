@@ -1,0 +1,167 @@
+"""The retry loop of pipelined requests."""
+
+import asyncio
+import itertools
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from uuid import UUID
+
+from logkv._connection import BATCH_SIZE_BYTES, MAX_MESSAGE_BYTES, Connection
+from logkv._errors import (
+    NODE_FAILURES,
+    TRANSIENT_ERRORS,
+    LogkvError,
+    OutcomeUnknownError,
+    RequestIdExpiredError,
+    TooLargeError,
+    UnavailableError,
+    decode_error,
+)
+from logkv._routing import Router, get_retry_delay
+from logkv.v1 import logkv_pb2 as v1
+
+Outcome = v1.Response | LogkvError
+Write = v1.PutRequest | v1.TransactRequest
+
+_MAX_REQUEST_BYTES = MAX_MESSAGE_BYTES - 2 * BATCH_SIZE_BYTES
+"""A larger request could end the stream for all requests. The node checks the lower limits."""
+_GROUP_REQUEST_COUNT = 1000
+_GROUP_SIZE_BYTES = 1 << 20
+_CONCURRENT_GROUP_COUNT = 16
+
+
+class PendingRequest:
+    """One request across its attempts."""
+
+    __slots__ = ("is_id_generated", "may_be_applied", "message", "outcome", "size_bytes", "write")
+
+    outcome: Outcome
+    """The result of the last attempt."""
+
+    def __init__(self, message: v1.Request) -> None:
+        self.size_bytes = message.ByteSize()
+        if self.size_bytes > _MAX_REQUEST_BYTES:
+            raise TooLargeError(
+                f"request has {self.size_bytes} bytes; the limit is {_MAX_REQUEST_BYTES}"
+            )
+        self.message = message
+        operation = message.WhichOneof("operation")
+        is_write = operation in ("put", "transact")
+        self.write: Write | None = getattr(message, operation) if operation and is_write else None
+        self.is_id_generated = self.write is not None and not self.write.request_id
+        self.may_be_applied = False
+        """Whether an attempt had an unknown outcome. Invariant: it then keeps its request ID."""
+
+    def record_outcome(self, outcome: Outcome) -> None:
+        """Records an attempt that was sent: a response, or the reason why none arrived."""
+        if isinstance(outcome, LogkvError):
+            self.may_be_applied = True
+        elif outcome.HasField("error"):
+            outcome = decode_error(outcome.error)
+            self.may_be_applied |= isinstance(outcome, OutcomeUnknownError)
+        self.outcome = outcome
+
+    def prepare_retry(self) -> bool:
+        """Returns whether another attempt can succeed."""
+        is_id_replaceable = self.is_id_generated and not self.may_be_applied
+        if self.write and is_id_replaceable and isinstance(self.outcome, RequestIdExpiredError):
+            # Every attempt with this ID was refused, so a new ID cannot apply the write twice.
+            self.write.request_id = b""
+            return True
+        return isinstance(self.outcome, TRANSIENT_ERRORS)
+
+    def get_final_outcome(self) -> Outcome:
+        """Returns the last outcome, or `OutcomeUnknownError` if a write may have been applied."""
+        cause = self.outcome
+        if not (self.write and self.may_be_applied and isinstance(cause, LogkvError)):
+            return cause
+        request_id = UUID(bytes=self.write.request_id)
+        error = OutcomeUnknownError(
+            f"the write with request_id {request_id} may be applied: {cause}"
+        )
+        error.request_id, error.__cause__ = request_id, cause
+        return error
+
+
+async def execute_request(router: Router, tenant: str, message: v1.Request) -> v1.Response:
+    request = PendingRequest(message)
+    await _execute_group(router, tenant, [request])
+    return require_response(request.get_final_outcome())
+
+
+def require_response(outcome: Outcome) -> v1.Response:
+    if isinstance(outcome, LogkvError):
+        raise outcome
+    return outcome
+
+
+async def execute_requests(
+    router: Router, tenant: str, messages: Iterable[v1.Request]
+) -> list[Outcome]:
+    """Runs independent requests in concurrent groups. No group starts after a failure."""
+    requests = [PendingRequest(message) for message in messages]
+    groups = _split_into_groups(requests)
+    has_failed = False
+
+    async def execute_groups() -> None:
+        nonlocal has_failed
+        for group in groups:
+            if has_failed:
+                error = UnavailableError("not sent, because another request of the batch failed")
+                for request in group:
+                    request.outcome = error
+                continue
+            await _execute_group(router, tenant, group)
+            has_failed |= any(isinstance(request.outcome, LogkvError) for request in group)
+
+    await asyncio.gather(*(execute_groups() for _ in range(_CONCURRENT_GROUP_COUNT)))
+    return [request.get_final_outcome() for request in requests]
+
+
+def _split_into_groups(requests: Sequence[PendingRequest]) -> Iterator[list[PendingRequest]]:
+    group: list[PendingRequest] = []
+    size_bytes = 0
+    for request in requests:
+        group.append(request)
+        size_bytes += request.size_bytes
+        if len(group) == _GROUP_REQUEST_COUNT or size_bytes >= _GROUP_SIZE_BYTES:
+            yield group
+            group, size_bytes = [], 0
+    if group:
+        yield group
+
+
+async def _execute_group(router: Router, tenant: str, requests: list[PendingRequest]) -> None:
+    """Sets the outcome of each request, after retrying until the timeout."""
+    deadline = time.monotonic() + router.config.timeout
+    avoided_url = None
+    for retry_count in itertools.count():
+        url = router.select_url(tenant, avoided_url)
+        try:
+            connection = await router.open_connection(url, deadline, retry_count)
+        except LogkvError as error:
+            for request in requests:
+                request.outcome = error
+        else:
+            await _send_attempt(connection, requests, deadline, retry_count)
+        requests = [request for request in requests if request.prepare_retry()]
+        errors = [each.outcome for each in requests if isinstance(each.outcome, LogkvError)]
+        if not errors:
+            return
+        delay = max(get_retry_delay(retry_count, error) for error in errors)
+        if time.monotonic() + delay >= deadline:
+            return
+        avoided_url = url if any(isinstance(error, NODE_FAILURES) for error in errors) else None
+        await asyncio.sleep(delay)
+
+
+async def _send_attempt(
+    connection: Connection, requests: list[PendingRequest], deadline: float, retry_count: int
+) -> None:
+    for request in requests:
+        if request.write and not request.write.request_id:
+            request.write.request_id = connection.create_request_id()
+    messages = [request.message for request in requests]
+    outcomes = await connection.exchange_requests(messages, deadline, retry_count)
+    for request, outcome in zip(requests, outcomes, strict=True):
+        request.record_outcome(outcome)

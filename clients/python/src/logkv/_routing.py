@@ -1,0 +1,175 @@
+"""Selects the node for each attempt. Any node answers any request: routing affects only speed."""
+
+import asyncio
+import bisect
+import contextlib
+import itertools
+import math
+import random
+from collections.abc import Coroutine, Sequence
+from typing import Any
+
+import xxhash
+
+from logkv._config import Config, parse_endpoint
+from logkv._connection import Connection
+from logkv._errors import (
+    ClientClosedError,
+    LogkvError,
+    ThrottledError,
+    UnauthenticatedError,
+    UnavailableError,
+)
+from logkv.v1 import logkv_pb2 as v1
+
+_INITIAL_RETRY_DELAY_S = 0.01
+_MAX_RETRY_DELAY_S = 1.0
+_MIN_TOPOLOGY_INTERVAL_S = 0.2
+
+
+def get_retry_delay(retry_count: int, error: LogkvError) -> float:
+    """Returns the seconds before the attempt that follows `error` and `retry_count` retries."""
+    limit = min(_INITIAL_RETRY_DELAY_S * (1 << min(retry_count, 16)), _MAX_RETRY_DELAY_S)
+    requested_delay = error.retry_after_ms / 1000 if isinstance(error, ThrottledError) else 0
+    return requested_delay + random.uniform(limit / 2, limit)
+
+
+class RoutingTable:
+    """An immutable map from tenants to URLs."""
+
+    def __init__(self, seeds: list[str], topology: v1.Topology) -> None:
+        # The token is not sent in plain text if the configuration asks for TLS.
+        scheme = "https" if any(url.startswith("https") for url in seeds) else "http"
+        urls_by_index: dict[int, str] = {}
+        for index, url in enumerate(topology.node_urls):
+            with contextlib.suppress(ValueError):
+                if (url := parse_endpoint(url)).startswith(scheme):
+                    urls_by_index[index] = url
+        self.seeds = seeds
+        self.urls = list(dict.fromkeys([*seeds, *urls_by_index.values()]))
+        self._first_hashes = [route.first_hash for route in topology.routes]
+        self._replicas = [
+            [urls_by_index[index] for index in route.node_indexes if index in urls_by_index]
+            for route in topology.routes
+        ]
+
+    def select_url(self, tenant: str, unavailable_urls: set[str], avoided_url: str | None) -> str:
+        """Returns the first available URL among the tenant's replicas, the seeds and the rest.
+
+        Each group starts at an index that depends only on the tenant, which therefore stays in
+        one node's cache. `avoided_url` is returned only if no other URL is available.
+        """
+        tenant_hash = xxhash.xxh3_64_intdigest(tenant.encode())
+        route_count = bisect.bisect_right(self._first_hashes, tenant_hash)
+        replicas = self._replicas[route_count - 1] if route_count else []
+        fallback_url = None
+        for group in (replicas, self.seeds, self.urls):
+            for step in range(len(group)):
+                url = group[(tenant_hash + step) % len(group)]
+                if url not in unavailable_urls:
+                    if url != avoided_url:
+                        return url
+                    fallback_url = url
+        return fallback_url or random.choice(self.seeds)
+
+
+class Router:
+    """Owns the connections and background tasks of a client."""
+
+    def __init__(self, config: Config) -> None:
+        self.config = config
+        self._table = RoutingTable(config.endpoints, v1.Topology())
+        self._connections: dict[str, Connection] = {}
+        self._unavailable_urls: set[str] = set()
+        """Invariant: each has a task that probes it, and removes it at the first response."""
+        self._topology_version: int | None = None
+        self._is_fetching_topology = False
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._is_closed = False
+
+    def select_url(self, tenant: str, avoided_url: str | None) -> str:
+        return self._table.select_url(tenant, self._unavailable_urls, avoided_url)
+
+    async def open_connection(self, url: str, deadline: float, retry_count: int) -> Connection:
+        """Returns a connection to `url` on which the node has responded."""
+        self._check_usable()
+        connection = self._connections.get(url)
+        if connection is None or connection.error is not None:
+            connection = self._connections[url] = self._create_connection(url)
+        if not connection.is_open:
+            try:
+                await connection.probe_node(deadline, retry_count)
+            except UnauthenticatedError as error:
+                if url in self._table.seeds:
+                    raise
+                # From the client's network, an advertised URL may lead to another server.
+                raise UnavailableError(f"{url} refused the token: {error}") from None
+        return connection
+
+    async def close(self) -> None:
+        self._is_closed = True
+        for task in self._tasks:
+            task.cancel()
+        tasks: Sequence[asyncio.Task[None]] = [
+            *self._tasks,
+            *(connection.task for connection in self._connections.values()),
+        ]
+        for connection in self._connections.values():
+            connection.close_with(ClientClosedError("the client is closed"))
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    def _check_usable(self) -> None:
+        if self._is_closed:
+            raise ClientClosedError("the client is closed")
+        loop = asyncio.get_running_loop()
+        self._loop = self._loop or loop
+        if self._loop is not loop:
+            raise RuntimeError("the client belongs to another event loop or process; create one")
+
+    def _create_connection(self, url: str) -> Connection:
+        def handle_version(version: int) -> None:
+            is_current = self.config.is_direct or version == self._topology_version
+            if not is_current and not self._is_fetching_topology:
+                self._is_fetching_topology = True
+                self._spawn_task(self._fetch_topology(connection))
+
+        connection = Connection(url, self.config, handle_version)
+        connection.task.add_done_callback(lambda _: self._handle_disconnect(connection))
+        return connection
+
+    def _spawn_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    def _handle_disconnect(self, connection: Connection) -> None:
+        url = connection.url
+        is_expected = self._is_closed or connection.is_idle or connection.task.cancelling()
+        if not is_expected and url not in self._unavailable_urls:
+            self._unavailable_urls.add(url)
+            self._spawn_task(self._wait_for_recovery(url))
+
+    async def _wait_for_recovery(self, url: str) -> None:
+        for retry_count in itertools.count():
+            try:
+                await self.open_connection(url, math.inf, retry_count)
+                break
+            except LogkvError as error:
+                if isinstance(error, UnauthenticatedError) or url not in self._table.urls:
+                    break
+                await asyncio.sleep(get_retry_delay(retry_count, error))
+        self._unavailable_urls.discard(url)
+
+    async def _fetch_topology(self, connection: Connection) -> None:
+        """Replaces the table. After a failure, the next response starts another fetch."""
+        with contextlib.suppress(LogkvError):
+            call = connection.stream_responses(
+                "GetTopology", v1.GetTopologyRequest(), v1.Topology, retry_count=0
+            )
+            async with contextlib.aclosing(call):
+                topology = await anext(call)
+            self._table = RoutingTable(self.config.endpoints, topology)
+            self._topology_version = topology.version
+        await asyncio.sleep(_MIN_TOPOLOGY_INTERVAL_S)
+        self._is_fetching_topology = False

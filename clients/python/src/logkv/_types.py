@@ -1,0 +1,127 @@
+"""The public value types, and their conversion from and to gRPC messages."""
+
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+from typing import TypeAlias
+from uuid import UUID
+
+from logkv.v1 import logkv_pb2 as v1
+
+Point: TypeAlias = int | str | datetime | timedelta
+"""A txid, or a time: RFC 3339, `"-24h"`, an aware `datetime`, or a negative `timedelta`."""
+
+Value: TypeAlias = bytes | bytearray | memoryview | str
+"""A value to write. A `str` is stored as UTF-8."""
+
+_UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+
+
+@dataclass(slots=True)
+class Entry:
+    """One version of a key. `txid` is the transaction that wrote it."""
+
+    key: str
+    value: bytes
+    txid: int
+
+
+@dataclass(slots=True)
+class Commit:
+    """The result of a write."""
+
+    txid: int
+    commit_time: datetime
+
+
+@dataclass(slots=True)
+class Change:
+    """A put, or a delete if `value` is `None`."""
+
+    key: str
+    value: bytes | None
+
+
+@dataclass(slots=True)
+class Transaction:
+    """A committed transaction with its matching changes. `writer` identifies a token."""
+
+    txid: int
+    commit_time: datetime
+    request_id: UUID
+    writer: str
+    changes: list[Change]
+
+
+@dataclass(slots=True)
+class Difference:
+    """A key whose value differs between two points. A side is `None` where it has no value."""
+
+    key: str
+    old: Entry | None
+    new: Entry | None
+
+
+def encode_point(point: Point | None) -> v1.Point | None:
+    match point:
+        case None:
+            return None
+        case int() if not isinstance(point, bool):
+            return v1.Point(txid=point)
+        case str():
+            return v1.Point(time=point)
+        case datetime():
+            if point.utcoffset() is None:
+                raise ValueError(f"time {point} has no time zone; use datetime.now(UTC), say")
+            return v1.Point(time=point.astimezone(UTC).isoformat())
+        case timedelta():
+            if point > timedelta(0):
+                raise ValueError(f"relative time {point} is in the future; expected a negative one")
+            return v1.Point(time=f"-{-point // timedelta(microseconds=1)}us")
+    raise TypeError(f"point is {point!r}; expected an int, str, datetime or timedelta")
+
+
+def encode_value(value: Value) -> bytes:
+    if isinstance(value, str):
+        return value.encode()
+    if isinstance(value, bytes | bytearray | memoryview):
+        return bytes(value)
+    raise TypeError(f"value has type {type(value).__name__}; expected bytes or str")
+
+
+def encode_selector(prefix: str | None, key: str | None) -> v1.Selector:
+    if key is None:
+        return v1.Selector(prefix=prefix or "")
+    if prefix is not None:
+        raise ValueError(f"prefix {prefix!r} and key {key!r} are both set; expected at most one")
+    return v1.Selector(key=key)
+
+
+def decode_entry(key: str, response: v1.GetResponse) -> Entry | None:
+    return Entry(key, response.value, response.txid) if response.HasField("value") else None
+
+
+def decode_commit(response: v1.WriteResponse) -> Commit:
+    return Commit(response.txid, _decode_time(response.commit_time_us))
+
+
+def decode_transaction(message: v1.Transaction) -> Transaction:
+    changes = [
+        Change(change.key, change.value if change.HasField("value") else None)
+        for change in message.changes
+    ]
+    commit_time, request_id = _decode_time(message.commit_time_us), UUID(bytes=message.request_id)
+    return Transaction(message.txid, commit_time, request_id, message.writer, changes)
+
+
+def decode_difference(message: v1.Difference) -> Difference:
+    # `from` is a Python keyword, so the fields are read by name.
+    versions = {field.name: value for field, value in message.ListFields()}
+    old, new = (
+        None if version is None else Entry(message.key, version.value, version.txid)
+        for version in (versions.get("from"), versions.get("to"))
+    )
+    return Difference(message.key, old, new)
+
+
+def _decode_time(time_us: int) -> datetime:
+    return _UNIX_EPOCH + timedelta(microseconds=time_us)

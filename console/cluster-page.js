@@ -1,0 +1,149 @@
+// The cluster's status, charts, nodes, tenants and shards. It needs the admin token.
+
+import { fetchJson } from "./api.js";
+import { LineChart } from "./chart.js";
+import { createElement, getElement, showError, updateChildren } from "./dom.js";
+import { formatBytes, formatCompact, formatCount, formatDuration } from "./format.js";
+import { estimateQuantile, fetchLatencyBuckets } from "./metrics.js";
+import { createLink } from "./route.js";
+import { TaskSlot, sleepUnlessAborted } from "./tasks.js";
+
+const STATUS_INTERVAL_MS = 1000;
+const TENANT_INTERVAL_MS = 10_000;
+const TENANT_ROWS = 100;
+
+const slot = new TaskSlot();
+
+export function showClusterPage() {
+  const signal = slot.restartTask();
+  const sampler = new StatusSampler();
+  showError("cluster-error", null);
+  pollNode(() => sampler.loadStatus(signal), STATUS_INTERVAL_MS, signal);
+  pollNode(() => loadTenants(signal), TENANT_INTERVAL_MS, signal);
+}
+
+export function hideClusterPage() {
+  slot.abortTask();
+}
+
+async function pollNode(loadData, intervalMs, signal) {
+  do {
+    try {
+      await loadData();
+    } catch (error) {
+      const isDenied = error.code === "permission_denied";
+      showError("cluster-error", isDenied ? new Error("This page needs the admin token.") : error);
+      if (isDenied) return;
+    }
+  } while (await sleepUnlessAborted(intervalMs, signal));
+}
+
+/** Turns consecutive readings into the samples of the charts. */
+class StatusSampler {
+  #previous = null;
+  #rateChart = new LineChart("Cluster rates, per second", ["Requests", "Commits"], formatCompact);
+  #readChart = new LineChart("Get latency on this node", ["p50", "p99"], formatDuration);
+  #writeChart = new LineChart("Write latency on this node", ["p50", "p99"], formatDuration);
+  #tailChart = new LineChart("Unindexed tail", ["Size"], formatBytes, 1024);
+
+  async loadStatus(signal) {
+    const [status, buckets] = await Promise.all([
+      fetchJson("/v1/status", {}, signal),
+      fetchLatencyBuckets(signal),
+    ]);
+    const current = { time: performance.now() / 1000, status, buckets };
+    if (this.#previous) this.#addSamples(this.#previous, current);
+    this.#previous = current;
+    const charts = [this.#rateChart, this.#tailChart, this.#readChart, this.#writeChart];
+    updateChildren(
+      getElement("charts"),
+      charts.map((chart) => chart.renderChart()),
+    );
+    renderStatus(status);
+    showError("cluster-error", null);
+  }
+
+  #addSamples(previous, { time, status, buckets }) {
+    const requestRate = status.nodes.reduce((sum, node) => sum + node.requests_per_s, 0);
+    // Txids are not dense across a handoff.
+    const isSameEpoch = status.epoch === previous.status.epoch;
+    const txidRate =
+      (status.committed_txid - previous.status.committed_txid) / (time - previous.time);
+    const getQuantiles = (operation) =>
+      [0.5, 0.99].map((fraction) =>
+        estimateQuantile(previous.buckets, buckets, operation, fraction),
+      );
+    this.#rateChart.addSample(time, [requestRate, isSameEpoch ? txidRate : null]);
+    this.#tailChart.addSample(time, [status.tail_size_bytes]);
+    this.#readChart.addSample(time, getQuantiles("get"));
+    this.#writeChart.addSample(time, getQuantiles("write"));
+  }
+}
+
+function renderStatus(status) {
+  const problems = status.problems.map((text) => createElement("li", { class: "error" }, text));
+  updateChildren(getElement("problems"), problems);
+  renderSummary({
+    "Committed txid": formatCount(status.committed_txid),
+    [`Sequencer, epoch ${status.epoch}`]: status.sequencer_address,
+    Standbys: formatCount(status.standby_addresses.length),
+    "Tail records": formatCount(status.tail_record_count),
+    Retention: formatDuration(status.retention_ms / 1000),
+    "Retention floor txid": formatCount(status.retention_floor_txid),
+  });
+  renderTable("nodes", status.nodes, [
+    ["URL", (node) => node.url],
+    ["Shards", (node) => formatCount(node.shard_count), "number"],
+    ["Requests/s", (node) => formatCount(node.requests_per_s), "number"],
+    ["Watches", (node) => formatCount(node.watch_count), "number"],
+  ]);
+  const removeScheme = (url) => url.replace(/^https?:\/\//, "");
+  renderTable("shards", status.shards, [
+    ["Shard", (shard) => shard.shard_id],
+    ["First hash", (shard) => createElement("code", {}, shard.first_hash)],
+    ["Indexer", (shard) => removeScheme(shard.indexer_url)],
+    ["Replicas", (shard) => shard.replica_urls.map(removeScheme).join(", ")],
+    ["Indexed txid", (shard) => formatCount(shard.watermark_txid), "number"],
+    ["Tail records", (shard) => formatCount(shard.tail_record_count), "number"],
+    ["Live size", (shard) => formatBytes(shard.live_size_bytes), "number"],
+    ["Stored size", (shard) => formatBytes(shard.stored_size_bytes), "number"],
+  ]);
+}
+
+async function loadTenants(signal) {
+  const page = await fetchJson("/v1/tenants", { limit: TENANT_ROWS }, signal);
+  const getLink = (tenant) => createLink({ page: "data", tenant, prefix: "", key: "", asOf: "" });
+  getElement("tenants-note").textContent = page.next_cursor
+    ? `First ${page.tenants.length}; logkv tenant lists all`
+    : "Estimated from the index";
+  renderTable("tenants", page.tenants, [
+    ["Tenant", ({ tenant }) => createElement("a", { href: getLink(tenant) }, tenant)],
+    ["Keys", (summary) => formatCount(summary.key_count), "number"],
+    ["Size", (summary) => formatBytes(summary.size_bytes), "number"],
+    ["Last txid", (summary) => formatCount(summary.last_txid), "number"],
+  ]);
+}
+
+function renderSummary(valuesByLabel) {
+  const createTile = ([label, value]) =>
+    createElement(
+      "div",
+      { class: "card" },
+      createElement("dt", {}, label),
+      createElement("dd", {}, value),
+    );
+  updateChildren(getElement("summary"), Object.entries(valuesByLabel).map(createTile));
+}
+
+/** Each of `columns` is a title, a function from a row to its cell, and optionally a class. */
+function renderTable(id, rows, columns) {
+  const createRow = (tag, getContent) => {
+    const createCell = (column) =>
+      createElement(tag, { class: column[2] ?? "" }, getContent(column));
+    return createElement("tr", {}, ...columns.map(createCell));
+  };
+  updateChildren(getElement(id), [
+    createRow("th", ([title]) => title),
+    ...rows.map((row) => createRow("td", ([, getCell]) => getCell(row))),
+  ]);
+}

@@ -1,0 +1,56 @@
+"""Runs the programs in examples/."""
+
+import subprocess
+import sys
+
+from cluster import REPOSITORY, TIMEOUT_S, run_process
+
+
+def get_command(name, *arguments):
+    return [sys.executable, REPOSITORY / "examples" / name, *arguments]
+
+
+def run_example(cluster, tenant, *arguments):
+    options = {"env": cluster.get_environment(tenant), "text": True, "timeout": TIMEOUT_S}
+    return subprocess.run(get_command(*arguments), stdout=subprocess.PIPE, **options)
+
+
+def test_live_cache_follows_puts_and_deletes(cluster, client):
+    client.transact({"a/1": "12", "b/1": "ignored"})
+    options = {"env": cluster.get_environment(client.tenant), "text": True}
+    with run_process(
+        get_command("live_cache.py", "a/"), stdout=subprocess.PIPE, **options
+    ) as cache:
+        assert cache.stdout.readline().endswith(": 1 keys, 2 bytes\n")
+        txid = client.put("a/2", "345").txid
+        assert cache.stdout.readline() == f"txid {txid}: 2 keys, 5 bytes\n"
+        txid = client.delete("a/1").txid
+        assert cache.stdout.readline() == f"txid {txid}: 1 keys, 3 bytes\n"
+
+
+def test_dashboard_counts_the_changes_since_a_time(cluster, client):
+    old = client.transact({"a/1": "1", "a/2": "1", "a/3": "1", "b/1": "1"})
+    client.transact({"a/1": "2", "a/4": "1", "a/5": "1"}, ["b/1"])
+    for arguments, expected in (
+        ([old.commit_time.isoformat()], ["'a' 3 2 1 0 5", "'b' 1 0 0 1 0"]),
+        ([], ["'a' 0 5 0 0 5"]),
+    ):
+        result = run_example(cluster, client.tenant, "daily_dashboard.py", *arguments)
+        assert [" ".join(line.split()) for line in result.stdout.splitlines()[1:]] == expected
+
+
+def test_audit_accepts_an_export_and_detects_an_edited_one(cluster, client, tmp_path):
+    snapshot, recent, history = (tmp_path / name for name in ("snapshot", "recent", "history"))
+    first_txid = str(client.transact({"a": "original", "b": b"\xff", "c": ""}).txid)
+    last_txid = client.delete("c").txid
+    cluster.run_command(client.tenant, "export", "--as-of", first_txid, "--output", snapshot)
+    cluster.run_command(client.tenant, "export", "--after", first_txid, "--output", recent)
+    cluster.run_command(client.tenant, "export", "--history", "--output", history)
+    client.put("d", "later")
+    for paths in ([history], [snapshot, recent]):
+        result = run_example(cluster, client.tenant, "audit_export.py", *paths)
+        assert result.returncode == 0
+        assert result.stdout.startswith(f"txid {last_txid}: 2 keys, 0 mismatches\n1 later")
+    history.write_text(history.read_text().replace("original", "edited"))
+    result = run_example(cluster, client.tenant, "audit_export.py", history)
+    assert (result.returncode, result.stdout.count("mismatch: ")) == (1, 1)
