@@ -1,5 +1,8 @@
 //! The `logkv` binary. Each command builds the Tokio runtime that suits it.
 
+mod roles;
+mod up;
+
 use std::io::Write;
 use std::process::ExitCode;
 
@@ -18,6 +21,12 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a whole cluster on this machine
+    Up(up::UpArguments),
+    /// Run a sequencer, which orders and commits writes
+    Sequencer(roles::sequencer::SequencerArguments),
+    /// Run the S3 stand-in, for development and tests
+    Bucket(roles::bucket::BucketArguments),
     /// Print a shell's completion script
     Completions {
         /// The shell that loads the script
@@ -27,6 +36,9 @@ enum Command {
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Up(arguments) => up::run_up(arguments),
+        Command::Sequencer(arguments) => roles::sequencer::run_sequencer(arguments),
+        Command::Bucket(arguments) => roles::bucket::run_bucket(arguments),
         Command::Completions { shell } => print_completions(shell),
     }
 }

@@ -26,5 +26,5 @@ mod transfer;
 pub use faults::{Fault, FaultAction, Method};
 pub use profile::Profile;
 pub use server::{BucketConfig, BucketServer};
-pub use statistics::{Counters, MethodCounts, Statistics};
+pub use statistics::{Counters, Statistics};
 pub use store::lock_directory;

@@ -87,7 +87,7 @@ impl Operations {
                 return Ok(Err(s3_error!(InvalidRange, "{key} has only {size_bytes} bytes")));
             };
             let length = range.end - range.start;
-            store.statistics.lock().update_counters(&key, |counters| counters.sent_bytes += length);
+            store.statistics.lock().update_counters(&key, |counters| counters.read_bytes += length);
             let content_range = requested_range
                 .filter(|_| length > 0)
                 .map(|_| format!("bytes {}-{}/{size_bytes}", range.start, range.end - 1));

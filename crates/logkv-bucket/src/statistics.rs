@@ -22,8 +22,16 @@ pub struct Statistics {
 pub struct Counters {
     /// Authenticated S3 requests, whatever their outcome.
     pub request_count: u64,
-    /// The same, by kind.
-    pub methods: MethodCounts,
+    /// `PutObject` requests.
+    pub put_count: u64,
+    /// `GetObject` requests.
+    pub get_count: u64,
+    /// `HeadObject` requests.
+    pub head_count: u64,
+    /// `ListObjectsV2` requests.
+    pub list_count: u64,
+    /// `DeleteObject` and `DeleteObjects` requests.
+    pub delete_count: u64,
     /// Requests answered with 503 `SlowDown`.
     pub throttled_count: u64,
     /// Requests with an injected 500, 409 or lost response.
@@ -33,28 +41,13 @@ pub struct Counters {
     /// Bytes in the bodies of the PUTs that stored an object.
     pub written_bytes: u64,
     /// Bytes of objects that GETs returned.
-    pub sent_bytes: u64,
+    pub read_bytes: u64,
     /// Objects that existed when they were deleted.
     pub deleted_object_count: u64,
     /// The objects that exist now.
     pub object_count: u64,
     /// Their total size.
     pub stored_bytes: u64,
-}
-
-/// Request counts by kind, which determines a request's price on S3.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct MethodCounts {
-    /// `PutObject`.
-    pub put: u64,
-    /// `GetObject`.
-    pub get: u64,
-    /// `HeadObject`.
-    pub head: u64,
-    /// `ListObjectsV2`.
-    pub list: u64,
-    /// `DeleteObject` and `DeleteObjects`.
-    pub delete: u64,
 }
 
 impl Statistics {
@@ -70,11 +63,11 @@ impl Counters {
     pub(crate) fn count_request(&mut self, method: Method, outcome: Outcome) {
         self.request_count += 1;
         *match method {
-            Method::Put => &mut self.methods.put,
-            Method::Get => &mut self.methods.get,
-            Method::Head => &mut self.methods.head,
-            Method::List => &mut self.methods.list,
-            Method::Delete | Method::Post => &mut self.methods.delete,
+            Method::Put => &mut self.put_count,
+            Method::Get => &mut self.get_count,
+            Method::Head => &mut self.head_count,
+            Method::List => &mut self.list_count,
+            Method::Delete | Method::Post => &mut self.delete_count,
         } += 1;
         match outcome {
             Outcome::Answered => {}

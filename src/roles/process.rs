@@ -1,0 +1,153 @@
+//! What every server process does: logging, threads, signals and listening.
+
+use std::io::{IsTerminal, Write};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, ValueEnum};
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+use tracing_subscriber::EnvFilter;
+
+use super::machine;
+
+/// The settings that all roles share.
+#[derive(Args)]
+#[command(next_help_heading = "Process")]
+pub struct ProcessArguments {
+    /// Worker threads [default: one per core]
+    #[arg(long, env = "LOGKV_THREADS", value_name = "N")]
+    threads: Option<NonZeroUsize>,
+
+    /// Log filter, such as `debug` or `info,logkv_log=debug`
+    #[arg(long, env = "LOGKV_LOG", default_value = "info", value_name = "FILTER")]
+    log_level: String,
+
+    /// Format of the logs on stderr [default: text on a terminal, otherwise json]
+    #[arg(long, env = "LOGKV_LOG_FORMAT", value_enum, ignore_case = true)]
+    log_format: Option<LogFormat>,
+
+    /// Exit when the parent, which holds the other end of stdin, exits
+    #[arg(long, hide = true)]
+    exit_with_parent: bool,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+impl ProcessArguments {
+    /// Returns the number of worker threads.
+    pub fn get_thread_count(&self) -> usize {
+        self.threads.map_or_else(machine::get_core_count, usize::from)
+    }
+
+    /// Runs `role` with a token that SIGINT or SIGTERM cancels.
+    pub fn run_role(
+        &self,
+        role: impl AsyncFnOnce(CancellationToken) -> Result<()>,
+    ) -> Result<ExitCode> {
+        if self.exit_with_parent {
+            exit_with_parent()?;
+        }
+        self.initialize_logging()?;
+        abort_on_panic();
+        machine::raise_open_file_limit();
+        let runtime = build_runtime("worker", self.get_thread_count())?;
+        let result = runtime.block_on(async { role(watch_shutdown_signals()?).await });
+        runtime.shutdown_background();
+        result.map(|()| ExitCode::SUCCESS)
+    }
+
+    fn initialize_logging(&self) -> Result<()> {
+        // s3s logs every 404 as an error, and requests with their headers at lower levels.
+        let filter = EnvFilter::try_new(format!("{},s3s=off", self.log_level))
+            .with_context(|| format!("invalid --log-level {:?}", self.log_level))?;
+        let is_terminal = std::io::stderr().is_terminal();
+        let builder =
+            tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+        match (self.log_format, is_terminal) {
+            (Some(LogFormat::Text), _) | (None, true) => builder.with_ansi(is_terminal).init(),
+            _ => builder.json().flatten_event(true).init(),
+        }
+        Ok(())
+    }
+}
+
+/// Builds a runtime whose threads are called `name`.
+pub fn build_runtime(name: &str, thread_count: usize) -> Result<Runtime> {
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name(name)
+        .enable_all()
+        .build();
+    runtime.with_context(|| format!("cannot start {thread_count} threads"))
+}
+
+/// Returns a token that the first SIGINT or SIGTERM cancels. A second signal exits at once.
+pub fn watch_shutdown_signals() -> Result<CancellationToken> {
+    let shutdown = CancellationToken::new();
+    let mut interrupts = signal(SignalKind::interrupt())?;
+    let mut terminations = signal(SignalKind::terminate())?;
+    let token = shutdown.clone();
+    tokio::spawn(async move {
+        for _ in 0..2 {
+            tokio::select! {
+                _ = interrupts.recv() => token.cancel(),
+                _ = terminations.recv() => token.cancel(),
+            }
+            tracing::info!("received a shutdown signal");
+        }
+        std::process::exit(1);
+    });
+    Ok(shutdown)
+}
+
+/// Prints the only line of stdout, which a parent process waits for.
+pub fn announce_readiness(role: &str, address: &str) {
+    tracing::info!(role, address, version = env!("CARGO_PKG_VERSION"), "ready");
+    // Nothing may be reading.
+    drop(writeln!(std::io::stdout(), "logkv {role} is ready at {address}"));
+}
+
+/// Parses `HOST:PORT`.
+pub fn parse_socket_address(text: &str) -> Result<SocketAddr, String> {
+    let mut addresses =
+        text.to_socket_addrs().map_err(|error| format!("expected HOST:PORT: {error}"))?;
+    addresses.next().ok_or_else(|| format!("{text} resolves to no address"))
+}
+
+/// Refuses unencrypted traffic beyond loopback, unless the user asked for it.
+pub fn check_plaintext_listener(address: SocketAddr, is_allowed: bool) -> Result<()> {
+    ensure!(
+        is_allowed || address.ip().is_loopback(),
+        "--listen {address} is not a loopback address and would be unencrypted; \
+         pass --allow-plaintext on a trusted network"
+    );
+    Ok(())
+}
+
+/// A panic in one task would otherwise leave a process that runs without that task.
+fn abort_on_panic() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |information| {
+        print_panic(information);
+        std::process::abort();
+    }));
+}
+
+fn exit_with_parent() -> Result<()> {
+    // Unlike the thread below, the signal also ends a paused process.
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    std::thread::Builder::new().name("parent-monitor".into()).spawn(|| {
+        drop(std::io::copy(&mut std::io::stdin(), &mut std::io::sink()));
+        std::process::exit(1);
+    })?;
+    Ok(())
+}

@@ -1,0 +1,129 @@
+//! `logkv sequencer`.
+
+use std::net::SocketAddr;
+use std::num::{NonZeroU16, NonZeroU64};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use clap::Args;
+use logkv_log::sequencer::SequencerConfig;
+use logkv_runtime::Environment;
+
+use super::machine;
+use super::process::{
+    ProcessArguments, announce_readiness, check_plaintext_listener, parse_socket_address,
+};
+use super::storage::StorageArguments;
+
+const MIN_RETENTION: Duration = Duration::from_secs(1);
+
+/// The arguments of `logkv sequencer`.
+#[derive(Args)]
+pub struct SequencerArguments {
+    #[command(flatten)]
+    storage: StorageArguments,
+
+    /// Address to listen on; port 0 picks a free port
+    #[arg(long, env = "LOGKV_LISTEN", default_value = "127.0.0.1:7470", value_name = "HOST:PORT", value_parser = parse_socket_address)]
+    listen: SocketAddr,
+
+    /// Address at which other processes reach this one [default: --listen]
+    #[arg(long, env = "LOGKV_ADVERTISE", value_name = "HOST:PORT")]
+    advertise: Option<String>,
+
+    /// Allow --listen beyond loopback without TLS
+    #[arg(long, env = "LOGKV_ALLOW_PLAINTEXT")]
+    allow_plaintext: bool,
+
+    /// Memory for recent segments, which nodes catch up from [default: 2 GiB, or a quarter of the memory]
+    #[arg(long, env = "LOGKV_MEMORY_SIZE", value_name = "SIZE")]
+    memory_size: Option<ByteSize>,
+
+    #[command(flatten)]
+    store: StoreArguments,
+
+    #[command(flatten)]
+    process: ProcessArguments,
+}
+
+/// The settings of the store, which `logkv up` passes on to its sequencers.
+#[derive(Args)]
+#[command(next_help_heading = "Store")]
+pub struct StoreArguments {
+    /// How long a new store keeps history; an existing store keeps its own retention [default: 90d]
+    #[arg(long, env = "LOGKV_RETENTION", value_name = "DURATION", value_parser = parse_retention)]
+    retention: Option<Duration>,
+
+    /// Compute nodes that hold each shard [default: 2]
+    #[arg(long, env = "LOGKV_REPLICAS", value_name = "N")]
+    replicas: Option<NonZeroU16>,
+
+    /// Shards of a new store [default: 16]
+    #[arg(long, env = "LOGKV_SHARDS", value_name = "N")]
+    shards: Option<NonZeroU16>,
+
+    /// Unindexed records at which writes are refused [default: 1200000]
+    #[arg(long, env = "LOGKV_MAX_TAIL_RECORDS", value_name = "N")]
+    max_tail_records: Option<NonZeroU64>,
+}
+
+impl StoreArguments {
+    /// Returns the command-line arguments that parse to `self`.
+    pub fn format_arguments(&self) -> Vec<String> {
+        let arguments = [
+            self.retention.map(|retention| format!("--retention={}ms", retention.as_millis())),
+            self.replicas.map(|count| format!("--replicas={count}")),
+            self.shards.map(|count| format!("--shards={count}")),
+            self.max_tail_records.map(|count| format!("--max-tail-records={count}")),
+        ];
+        arguments.into_iter().flatten().collect()
+    }
+
+    fn update_config(&self, config: &mut SequencerConfig) {
+        config.retention = self.retention.unwrap_or(config.retention);
+        config.replica_count =
+            self.replicas.map_or(config.replica_count, |count| count.get().into());
+        config.shard_count = self.shards.map_or(config.shard_count, |count| count.get().into());
+        let record_count = &mut config.max_tail_size.record_count;
+        *record_count = self.max_tail_records.map_or(*record_count, u64::from);
+    }
+}
+
+fn parse_retention(text: &str) -> Result<Duration> {
+    let retention = humantime::parse_duration(text)?;
+    ensure!(retention >= MIN_RETENTION, "expected at least {MIN_RETENTION:?}");
+    Ok(retention)
+}
+
+/// Serves or stands by until SIGINT or SIGTERM, and then hands over.
+pub fn run_sequencer(arguments: SequencerArguments) -> Result<ExitCode> {
+    let listen = arguments.listen;
+    check_plaintext_listener(listen, arguments.allow_plaintext)?;
+    ensure!(
+        arguments.advertise.is_some() || !listen.ip().is_unspecified(),
+        "--listen {listen} is not an address that others can connect to; pass --advertise HOST:PORT"
+    );
+    arguments.process.run_role(async |shutdown| {
+        let environment = Environment::from_system();
+        let listener = environment.get_network().listen(&listen.to_string()).await;
+        let listener = listener.with_context(|| format!("cannot listen on {listen}"))?;
+        let config = create_config(&arguments, listener.get_address());
+        let bucket =
+            arguments.storage.open_bucket(environment, arguments.process.get_thread_count())?;
+        arguments.storage.check_access(&bucket).await?;
+        announce_readiness("sequencer", &config.address);
+        let sequencer = logkv_log::sequencer::run_sequencer(bucket, listener, config, shutdown);
+        tokio::spawn(sequencer).await?.context("cannot open the store")
+    })
+}
+
+fn create_config(arguments: &SequencerArguments, bound_address: String) -> SequencerConfig {
+    let mut config = SequencerConfig::new(arguments.advertise.clone().unwrap_or(bound_address));
+    let default_size_bytes = (machine::get_memory_size() / 4).min(config.cache_size_bytes as u64);
+    config.cache_size_bytes =
+        arguments.memory_size.map_or(default_size_bytes, |size| size.0) as usize;
+    arguments.store.update_config(&mut config);
+    config
+}

@@ -1,0 +1,52 @@
+//! Opens the bucket that a sequencer or a compute node works on.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use logkv_log::format::StoreDescriptor;
+use logkv_runtime::Environment;
+use logkv_storage::{BucketClient, BucketError, S3Bucket};
+
+use super::process::build_runtime;
+
+/// The location of a store.
+#[derive(Args)]
+pub struct StorageArguments {
+    /// The store's location, as s3://BUCKET or s3://BUCKET/ROOT
+    ///
+    /// The endpoint and the credentials come from the usual variables: AWS_ENDPOINT_URL,
+    /// AWS_ALLOW_HTTP, AWS_REGION, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or an IAM role.
+    #[arg(long, env = "LOGKV_BUCKET_URL", value_name = "URL")]
+    bucket_url: String,
+}
+
+impl StorageArguments {
+    /// Opens the bucket, with transfer threads in proportion to `worker_thread_count`.
+    pub fn open_bucket(
+        &self,
+        environment: Environment,
+        worker_thread_count: usize,
+    ) -> Result<BucketClient> {
+        // Leaked because it serves until the process exits, and async code may not drop a runtime.
+        let runtime =
+            Box::leak(Box::new(build_runtime("transfer", worker_thread_count.div_ceil(2))?));
+        let bucket = S3Bucket::from_environment(&self.bucket_url, runtime.handle().clone());
+        Ok(BucketClient::new(
+            environment,
+            Arc::new(bucket.with_context(|| self.describe_failure())?),
+        ))
+    }
+
+    /// Fails if the bucket does not exist, cannot be reached or refuses the credentials.
+    pub async fn check_access(&self, bucket: &BucketClient) -> Result<()> {
+        match StoreDescriptor::read(bucket).await {
+            Ok(_) | Err(BucketError::NotFound(_)) => Ok(()),
+            Err(error) => Err(error).context(self.describe_failure()),
+        }
+    }
+
+    fn describe_failure(&self) -> String {
+        format!("cannot use --bucket-url {}", self.bucket_url)
+    }
+}

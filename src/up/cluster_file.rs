@@ -1,0 +1,69 @@
+//! The two files with secrets in the data directory: `cluster.json` and `admin-token`.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde_json::{Value, json};
+
+use super::plan::{ClusterPlan, Role};
+
+pub const ADMIN_TOKEN_FILE_NAME: &str = "admin-token";
+const CLUSTER_FILE_NAME: &str = "cluster.json";
+
+/// Returns the directory's admin token, which is generated on first use.
+pub fn load_admin_token(directory: &Path) -> Result<String> {
+    let path = directory.join(ADMIN_TOKEN_FILE_NAME);
+    match std::fs::read_to_string(&path) {
+        Ok(text) if !text.trim().is_empty() => Ok(text.trim().to_owned()),
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+        _ => {
+            let token = format!("{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>());
+            replace_private_file(directory, ADMIN_TOKEN_FILE_NAME, &token).map(|()| token)
+        }
+    }
+    .with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// Removes an earlier run's file, so that the file's existence means that this run is ready.
+pub fn remove_cluster_file(directory: &Path) -> Result<()> {
+    match std::fs::remove_file(directory.join(CLUSTER_FILE_NAME)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot remove the old {CLUSTER_FILE_NAME}")),
+    }
+}
+
+/// Writes `cluster.json`, given the ID of each process by its name.
+pub fn write_cluster_file(plan: &ClusterPlan, process_ids: &BTreeMap<String, u32>) -> Result<()> {
+    let bucket = plan.get_processes(Role::Bucket).next();
+    let sequencers = plan
+        .get_processes(Role::Sequencer)
+        .map(|process| json!({"pid": process_ids[&process.name], "address": process.address}));
+    let compute_nodes = plan.get_processes(Role::Compute).map(|process| {
+        let cache_directory = plan.cache_directory.join(&process.name);
+        json!({"pid": process_ids[&process.name], "url": process.get_url(), "cache_dir": cache_directory.to_string_lossy()})
+    });
+    let cluster = json!({
+        "admin_token": plan.admin_token,
+        "bucket": {
+            "pid": bucket.map(|process| process_ids[&process.name]),
+            "url": bucket.map(|process| process.get_url()),
+            "store_url": plan.bucket_url,
+            "environment": Value::from_iter(plan.bucket_variables.iter().cloned()),
+        },
+        "sequencers": Value::from_iter(sequencers),
+        "compute_nodes": Value::from_iter(compute_nodes),
+    });
+    replace_private_file(&plan.directory, CLUSTER_FILE_NAME, &format!("{cluster:#}")).with_context(
+        || format!("cannot write {CLUSTER_FILE_NAME} in {}", plan.directory.display()),
+    )
+}
+
+/// Replaces a file atomically with one of mode 0600, the mode of a temporary file.
+fn replace_private_file(directory: &Path, name: &str, text: &str) -> io::Result<()> {
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    writeln!(file, "{text}")?;
+    file.persist(directory.join(name))?;
+    Ok(())
+}

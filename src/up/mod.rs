@@ -1,0 +1,157 @@
+//! `logkv up`: a whole cluster on this machine, as child processes of one supervisor.
+
+mod cluster_file;
+mod plan;
+mod supervisor;
+
+use std::fs::DirBuilder;
+use std::io::Write;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use clap::{Args, value_parser};
+use logkv_bucket::Profile;
+
+use self::plan::{ClusterPlan, Role};
+use self::supervisor::Supervisor;
+use crate::roles::machine;
+use crate::roles::process::watch_shutdown_signals;
+use crate::roles::sequencer::StoreArguments;
+
+const DEFAULT_DATA_DIRECTORY: &str = "logkv-data";
+
+/// The arguments of `logkv up`.
+#[derive(Args)]
+pub struct UpArguments {
+    /// Directory for the bucket, the logs and cluster.json; starting again on it keeps the data
+    #[arg(long, default_value = DEFAULT_DATA_DIRECTORY, value_name = "DIR")]
+    data_dir: PathBuf,
+
+    /// Port of the first compute node, with the others after it; 0 picks free ports
+    #[arg(long, default_value_t = 7480, value_name = "N")]
+    port: u16,
+
+    /// Number of compute nodes
+    #[arg(long, default_value_t = 3, value_name = "N", value_parser = value_parser!(u16).range(0..=1000))]
+    compute_nodes: u16,
+
+    /// Number of sequencers; one is active and the others stand by
+    #[arg(long, default_value_t = 2, value_name = "N", value_parser = value_parser!(u16).range(1..=16))]
+    sequencers: u16,
+
+    /// Latency and failures of the bucket: reference, single-prefix, degraded or instant
+    #[arg(long, default_value_t, value_name = "NAME")]
+    bucket_profile: Profile,
+
+    /// Use this S3 location, with the AWS_* variables, instead of starting a bucket
+    #[arg(long, value_name = "URL", conflicts_with = "bucket_profile")]
+    bucket_url: Option<String>,
+
+    /// Directory for the compute nodes' caches [default: DIR/cache]
+    #[arg(long, value_name = "DIR")]
+    cache_dir: Option<PathBuf>,
+
+    /// Disk cache of each compute node [default: its share of half of the free space]
+    #[arg(long, value_name = "SIZE")]
+    cache_size: Option<ByteSize>,
+
+    /// Memory cache of each compute node [default: its share of a quarter of the memory]
+    #[arg(long, value_name = "SIZE")]
+    memory_size: Option<ByteSize>,
+
+    /// Cores to divide among the processes [default: all]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    threads: Option<u16>,
+
+    #[command(flatten)]
+    store: StoreArguments,
+}
+
+/// Runs the cluster until SIGINT or SIGTERM.
+pub fn run_up(arguments: UpArguments) -> Result<ExitCode> {
+    machine::raise_open_file_limit();
+    let directory = std::path::absolute(&arguments.data_dir).context("invalid --data-dir")?;
+    let _lock = DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(directory.join("logs"))
+        .and_then(|()| logkv_bucket::lock_directory(&directory))
+        .with_context(|| format!("cannot use --data-dir {}", directory.display()))?;
+    cluster_file::remove_cluster_file(&directory)?;
+    // Linux kills a child when the thread that started it exits, so the main thread starts them all.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        let shutdown = watch_shutdown_signals()?;
+        let plan = ClusterPlan::new(&arguments, directory)?;
+        let mut supervisor = Supervisor::default();
+        let result = shutdown.run_until_cancelled(run_cluster(&plan, &mut supervisor)).await;
+        supervisor.stop_processes().await;
+        result.transpose().map(|_| ExitCode::SUCCESS)
+    })
+}
+
+/// Starts the processes, and keeps `cluster.json` current. Returns only on failure.
+async fn run_cluster(plan: &ClusterPlan, supervisor: &mut Supervisor) -> Result<()> {
+    let (buckets, others) = plan.processes.iter().partition(|process| process.role == Role::Bucket);
+    supervisor.start_processes(buckets).await?;
+    supervisor.start_processes(others).await?;
+    cluster_file::write_cluster_file(plan, &supervisor.take_process_ids())?;
+    // A closed stdout must not stop the cluster.
+    drop(std::io::stdout().write_all(describe_cluster(plan)?.as_bytes()));
+    loop {
+        supervisor.wait_for_restart().await;
+        if let Err(error) = cluster_file::write_cluster_file(plan, &supervisor.take_process_ids()) {
+            supervisor::print_warning(&format!("{error:#}"));
+        }
+    }
+}
+
+fn describe_cluster(plan: &ClusterPlan) -> Result<String> {
+    let directory = plan.directory.display();
+    let count_processes = |role| plan.get_processes(role).count();
+    let mut text = format!(
+        "logkv is ready: {} sequencers and {} compute nodes. Ctrl-C stops it.\n\n  \
+         Addresses and admin token  {directory}/cluster.json\n  \
+         Logs                       {directory}/logs\n",
+        count_processes(Role::Sequencer),
+        count_processes(Role::Compute),
+    );
+    let Some(url) = plan.get_processes(Role::Compute).next().map(|node| node.get_url()) else {
+        return Ok(text);
+    };
+    text += &format!("  Console, HTTP and gRPC     {url}\n\nTry it in another terminal:\n\n");
+    let token =
+        format!("$(cat {})", quote_path(&plan.directory.join(cluster_file::ADMIN_TOKEN_FILE_NAME)));
+    if plan.directory == std::path::absolute(DEFAULT_DATA_DIRECTORY)? {
+        text += &format!("  cd {}\n", quote_path(&std::env::current_dir()?));
+    } else {
+        text += &format!("  export LOGKV_ENDPOINT={url} LOGKV_TOKEN={token}\n");
+    }
+    // The path that started this process works even if `logkv` is not on the PATH.
+    let program = PathBuf::from(std::env::args_os().next().unwrap_or_default());
+    let program = quote_path(&if program.components().count() > 1 {
+        std::path::absolute(program)?
+    } else {
+        program
+    });
+    for command in [
+        "put greeting hello",
+        "get greeting",
+        "history --key greeting",
+        "watch --prefix greet",
+        "status",
+    ] {
+        text += &format!("  {program} {command}\n");
+    }
+    Ok(text
+        + &format!(
+            "  curl -H \"Authorization: Bearer {token}\" {url}/v1/tenants/default/keys/greeting\n"
+        ))
+}
+
+fn quote_path(path: &Path) -> String {
+    shlex::try_quote(&path.to_string_lossy()).unwrap_or_default().into_owned()
+}

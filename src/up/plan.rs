@@ -1,0 +1,202 @@
+//! Decides each process's address, arguments, environment and share of the machine.
+
+use std::ffi::OsString;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tokio::net::TcpSocket;
+
+use super::{UpArguments, cluster_file};
+use crate::roles::bucket::bind_socket;
+use crate::roles::machine;
+
+const STAND_IN_BUCKET_URL: &str = "s3://logkv";
+const MAX_SEQUENCER_MEMORY_BYTES: u64 = 2 << 30;
+
+/// In the order in which processes are stopped.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    Compute,
+    Sequencer,
+    Bucket,
+}
+
+impl Role {
+    fn get_command_name(self) -> &'static str {
+        match self {
+            Self::Compute => "compute",
+            Self::Sequencer => "sequencer",
+            Self::Bucket => "bucket",
+        }
+    }
+}
+
+/// How to start one process, and start it again.
+#[derive(Clone)]
+pub struct ProcessPlan {
+    pub role: Role,
+    /// Unique, such as `compute-0`.
+    pub name: String,
+    pub address: SocketAddr,
+    pub arguments: Vec<OsString>,
+    /// The whole environment. Secrets are here, because other users can read arguments.
+    pub variables: Arc<Vec<(OsString, OsString)>>,
+    pub log_path: PathBuf,
+}
+
+impl ProcessPlan {
+    pub fn get_url(&self) -> String {
+        format!("http://{}", self.address)
+    }
+}
+
+/// The processes of a cluster, and what they share.
+pub struct ClusterPlan {
+    pub directory: PathBuf,
+    pub cache_directory: PathBuf,
+    pub admin_token: String,
+    pub bucket_url: String,
+    /// The `AWS_*` variables that reach the stand-in; empty with `--bucket-url`.
+    pub bucket_variables: Vec<(&'static str, String)>,
+    pub processes: Vec<ProcessPlan>,
+    /// Bound sockets that do not listen. They keep a port from being taken while its process
+    /// restarts, and a connection to it is still refused.
+    reservations: Vec<TcpSocket>,
+}
+
+impl ClusterPlan {
+    pub fn new(arguments: &UpArguments, directory: PathBuf) -> Result<Self> {
+        let cache_directory = arguments.cache_dir.clone().unwrap_or(directory.join("cache"));
+        let mut plan = Self {
+            admin_token: cluster_file::load_admin_token(&directory)?,
+            cache_directory: std::path::absolute(cache_directory).context("invalid --cache-dir")?,
+            directory,
+            bucket_url: arguments.bucket_url.clone().unwrap_or(STAND_IN_BUCKET_URL.into()),
+            bucket_variables: Vec::new(),
+            processes: Vec::new(),
+            reservations: Vec::new(),
+        };
+        let core_count = arguments.threads.map_or_else(machine::get_core_count, usize::from);
+        // The fixed ports come first, so that no free port is picked among them.
+        plan.add_compute_nodes(arguments, core_count * 3 / 4)?;
+        plan.add_sequencers(arguments, core_count / 8)?;
+        if arguments.bucket_url.is_none() {
+            plan.add_bucket(arguments, core_count / 8)?;
+        }
+        let variables = Arc::new(plan.create_environment());
+        plan.processes.iter_mut().for_each(|process| process.variables = variables.clone());
+        if !cfg!(target_os = "linux") {
+            // Elsewhere, a reservation would keep the child from binding too.
+            plan.reservations.clear();
+        }
+        Ok(plan)
+    }
+
+    pub fn get_processes(&self, role: Role) -> impl Iterator<Item = &ProcessPlan> {
+        self.processes.iter().filter(move |process| process.role == role)
+    }
+
+    fn add_compute_nodes(&mut self, arguments: &UpArguments, core_count: usize) -> Result<()> {
+        let node_count = u64::from(arguments.compute_nodes.max(1));
+        let cache_size_bytes = match arguments.cache_size {
+            Some(size) => size.0,
+            None => machine::get_default_cache_size(&self.cache_directory)? / node_count,
+        };
+        let memory_size_bytes = arguments
+            .memory_size
+            .map_or(machine::get_memory_size() / 4 / node_count, |size| size.0);
+        for index in 0..arguments.compute_nodes {
+            let port =
+                if arguments.port == 0 { Some(0) } else { arguments.port.checked_add(index) };
+            let port = port.with_context(|| {
+                format!("--port {} leaves no room for {node_count} nodes", arguments.port)
+            })?;
+            let options = vec![
+                format!("--bucket-url={}", self.bucket_url),
+                format!("--cache-size={cache_size_bytes}"),
+                format!("--memory-size={memory_size_bytes}"),
+            ];
+            let cache_directory = self.cache_directory.clone();
+            let process =
+                self.add_process(Role::Compute, port, core_count / node_count as usize, options);
+            let process = process.context("pass another --port, or --port 0 for free ports")?;
+            process
+                .arguments
+                .extend(["--cache-dir".into(), cache_directory.join(&process.name).into()]);
+        }
+        Ok(())
+    }
+
+    /// Each gets all of `core_count`, because a standby is nearly idle.
+    fn add_sequencers(&mut self, arguments: &UpArguments, core_count: usize) -> Result<()> {
+        let memory_size_bytes = (machine::get_memory_size() / 16).min(MAX_SEQUENCER_MEMORY_BYTES);
+        let mut options = arguments.store.format_arguments();
+        options.push(format!("--bucket-url={}", self.bucket_url));
+        options.push(format!("--memory-size={memory_size_bytes}"));
+        for _ in 0..arguments.sequencers {
+            self.add_process(Role::Sequencer, 0, core_count.max(2), options.clone())?;
+        }
+        Ok(())
+    }
+
+    fn add_bucket(&mut self, arguments: &UpArguments, core_count: usize) -> Result<()> {
+        let options =
+            vec!["--name=logkv".into(), format!("--profile={}", arguments.bucket_profile)];
+        let directory = self.directory.join("bucket");
+        let process = self.add_process(Role::Bucket, 0, core_count, options)?;
+        process.arguments.extend(["--data-dir".into(), directory.into()]);
+        self.bucket_variables = vec![
+            ("AWS_ENDPOINT_URL", process.get_url()),
+            ("AWS_ALLOW_HTTP", "true".into()),
+            ("AWS_REGION", "us-east-1".into()),
+            ("AWS_ACCESS_KEY_ID", "logkv".into()),
+            ("AWS_SECRET_ACCESS_KEY", self.admin_token.clone()),
+        ];
+        Ok(())
+    }
+
+    /// Reserves `port`, and plans a process with the arguments that every role takes.
+    fn add_process(
+        &mut self,
+        role: Role,
+        port: u16,
+        thread_count: usize,
+        options: Vec<String>,
+    ) -> Result<&mut ProcessPlan> {
+        let reservation = bind_socket((Ipv4Addr::LOCALHOST, port).into())?;
+        let address = reservation.local_addr()?;
+        self.reservations.push(reservation);
+        let name = format!("{}-{}", role.get_command_name(), self.get_processes(role).count());
+        let common_arguments = [
+            role.get_command_name().to_owned(),
+            format!("--listen={address}"),
+            format!("--threads={}", thread_count.max(1)),
+            "--exit-with-parent".to_owned(),
+        ];
+        let arguments = common_arguments.into_iter().chain(options).map(OsString::from).collect();
+        let log_path = self.directory.join(format!("logs/{name}.log"));
+        let process =
+            ProcessPlan { role, name, address, arguments, variables: Arc::default(), log_path };
+        Ok(self.processes.push_mut(process))
+    }
+
+    /// Returns this process's environment, without what would send the children elsewhere.
+    fn create_environment(&self) -> Vec<(OsString, OsString)> {
+        let uses_stand_in = !self.bucket_variables.is_empty();
+        let inherited = std::env::vars_os().filter(|(name, _)| {
+            let name = name.to_string_lossy().to_uppercase();
+            let redirects_bucket = name.starts_with("AWS_") || name.ends_with("_PROXY");
+            !(uses_stand_in && redirects_bucket
+                || name.starts_with("LOGKV_ADVERTISE")
+                || name.starts_with("LOGKV_TLS"))
+        });
+        let own = self
+            .bucket_variables
+            .iter()
+            .cloned()
+            .chain([("LOGKV_ADMIN_TOKEN", self.admin_token.clone())]);
+        inherited.chain(own.map(|(name, value)| (name.into(), value.into()))).collect()
+    }
+}
