@@ -1,5 +1,6 @@
 //! The vocabulary that clients and servers share: identifiers, limits, errors and gRPC messages.
 
+mod codec;
 mod error;
 mod identifiers;
 pub mod json;

@@ -22,6 +22,9 @@ pub const MAX_PAGE_ROWS: u32 = 10_000;
 pub const PAGE_SIZE_BYTES: usize = 1 << 20;
 /// The largest gRPC message. A sender ends a batch at [`BATCH_SIZE_BYTES`].
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
+/// The most fields and list items in a gRPC message, including those of the transactions in a
+/// batch. A batch that ends at [`BATCH_SIZE_BYTES`] has fewer.
+pub const MAX_MESSAGE_FIELDS: usize = 200_000;
 /// A batch of requests, responses or updates ends at the first item that takes it past this size.
 pub const BATCH_SIZE_BYTES: usize = 256 << 10;
 /// The credit with which a multiplexed watch opens.

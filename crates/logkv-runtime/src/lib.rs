@@ -13,11 +13,15 @@ mod network;
 mod system;
 mod task;
 mod time;
+mod tls;
 
 pub use backoff::Backoff;
 pub use environment::{Environment, Platform, TimeoutError};
 pub use hash::{HashMap, HashSet};
+pub use hyper_support::HyperTimer;
 pub use network::{Connection, Listener, Network, Transport};
 pub use system::{SystemPlatform, TcpNetwork};
 pub use task::Task;
 pub use time::Instant;
+pub use tls::{TlsError, TlsNetwork, create_tls_connector, start_tls};
+pub use tokio_rustls::TlsConnector;

@@ -21,6 +21,11 @@ pub trait Network: Send + Sync {
 
     /// Binds `address`. Port 0 selects a free port.
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
+
+    /// Returns whether every connection already has TLS, so that a caller must not add its own.
+    fn has_tls(&self) -> bool {
+        false
+    }
 }
 
 /// A bound address.

@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime};
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -21,6 +22,9 @@ const MONOTONIC_CLOCK: ClockId = ClockId::Monotonic;
 
 /// Holds the connection attempts of every client and node after a restart.
 const LISTEN_BACKLOG: u32 = 8192;
+/// The kernel closes a connection whose peer acknowledges or accepts no byte for this long. This
+/// releases peers that vanish under a protocol without pings, such as HTTP/1.
+const PEER_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The operating system and a Tokio runtime.
 pub struct SystemPlatform {
@@ -132,5 +136,9 @@ impl Listener for BoundListener {
 
 fn configure_stream(stream: TcpStream) -> io::Result<Connection> {
     stream.set_nodelay(true)?;
+    let socket = SockRef::from(&stream);
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(PEER_TIMEOUT / 2))?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(PEER_TIMEOUT))?;
     Ok(Box::new(stream))
 }

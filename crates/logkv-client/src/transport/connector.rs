@@ -6,17 +6,14 @@ use std::time::Duration;
 
 use http::HeaderValue;
 use logkv_protocol::{Error, Result};
-use logkv_runtime::{Connection, Environment};
-use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
-use tokio_rustls::rustls::{self, RootCertStore};
+use logkv_runtime::{Connection, Environment, TlsConnector, create_tls_connector, start_tls};
 
 use super::clock::ServerClock;
 use super::{Channel, Endpoint};
 use crate::ClientConfig;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const APPLICATION_PROTOCOL: Option<&str> = Some("h2");
 
 /// What all connections of one client share.
 pub(crate) struct Connector {
@@ -33,7 +30,9 @@ impl Connector {
             .map_err(|_| Error::invalid_argument("token contains a control character"))?;
         authorization.set_sensitive(true);
         let tls = match &config.ca_certificate_pem {
-            Some(pem) => create_tls_connector(parse_authorities(pem)?).into(),
+            Some(pem) => create_tls_connector(Some(pem), APPLICATION_PROTOCOL)
+                .map_err(|error| Error::invalid_argument(error.to_string()))?
+                .into(),
             None => OnceLock::new(),
         };
         Ok(Self { clock: ServerClock::new(environment.clone()), environment, authorization, tls })
@@ -55,45 +54,14 @@ impl Connector {
     }
 
     async fn open_connection(&self, endpoint: &Endpoint) -> io::Result<Connection> {
-        let connection = self.environment.get_network().connect(&endpoint.address).await?;
-        if !endpoint.uses_tls() {
+        let network = self.environment.get_network();
+        let connection = network.connect(&endpoint.address).await?;
+        if !endpoint.uses_tls() || network.has_tls() {
             return Ok(connection);
         }
-        let host = endpoint.authority.host().trim_matches(['[', ']']).to_owned();
-        let server_name = ServerName::try_from(host).map_err(io::Error::other)?;
-        let tls = self.tls.get_or_init(|| create_tls_connector(load_system_authorities()));
-        Ok(Box::new(tls.connect(server_name, connection).await?))
+        let tls = self.tls.get_or_init(|| {
+            create_tls_connector(None, APPLICATION_PROTOCOL).expect("there is no PEM to parse")
+        });
+        start_tls(tls, &endpoint.address, connection).await
     }
-}
-
-fn parse_authorities(pem: &[u8]) -> Result<RootCertStore> {
-    let create_error = |cause: &dyn std::fmt::Display| {
-        Error::invalid_argument(format!("ca_certificate_pem is invalid: {cause}"))
-    };
-    let mut authorities = RootCertStore::empty();
-    for certificate in CertificateDer::pem_slice_iter(pem) {
-        let certificate = certificate.map_err(|error| create_error(&error))?;
-        authorities.add(certificate).map_err(|error| create_error(&error))?;
-    }
-    if authorities.is_empty() {
-        return Err(create_error(&"it has no CERTIFICATE section"));
-    }
-    Ok(authorities)
-}
-
-fn load_system_authorities() -> RootCertStore {
-    let mut authorities = RootCertStore::empty();
-    authorities.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    authorities
-}
-
-fn create_tls_connector(authorities: RootCertStore) -> TlsConnector {
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let mut config = rustls::ClientConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()
-        .expect("the default provider supports the default protocol versions")
-        .with_root_certificates(authorities)
-        .with_no_client_auth();
-    config.alpn_protocols = vec![b"h2".to_vec()];
-    Arc::new(config).into()
 }

@@ -1,0 +1,82 @@
+//! The protobuf codec of the generated services.
+//!
+//! An empty list item is 2 bytes on the wire and over 100 once decoded, so the limit on a
+//! message's length does not bound its memory. This codec counts the fields before it decodes.
+
+use std::any::TypeId;
+use std::marker::PhantomData;
+
+use bytes::Buf;
+use prost::encoding::{DecodeContext, WireType, decode_key, decode_length_delimiter, skip_field};
+use prost::{DecodeError, Message};
+use tonic::Status;
+use tonic::codec::{BufferSettings, Codec, DecodeBuf, Decoder};
+use tonic_prost::ProstEncoder;
+
+use crate::limits::MAX_MESSAGE_FIELDS;
+use crate::{Error, v1};
+
+/// The field numbers of `RequestBatch.requests` and `Request.transact`, the only list in a list
+/// that a node receives.
+const PIPELINED_TRANSACTION_PATH: [u32; 2] = [1, 5];
+const MIN_FIELD_BYTES: usize = 2;
+
+#[derive(Default)]
+pub(crate) struct BoundedCodec<T, U>(PhantomData<(T, U)>);
+
+impl<T: Message + 'static, U: Message + Default + 'static> Codec for BoundedCodec<T, U> {
+    type Encode = T;
+    type Decode = U;
+    type Encoder = ProstEncoder<T>;
+    type Decoder = Self;
+
+    fn encoder(&mut self) -> Self::Encoder {
+        ProstEncoder::new(BufferSettings::default())
+    }
+
+    fn decoder(&mut self) -> Self {
+        Self(PhantomData)
+    }
+}
+
+impl<T, U: Message + Default + 'static> Decoder for BoundedCodec<T, U> {
+    type Item = U;
+    type Error = Status;
+
+    fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<U>, Status> {
+        // The buffer is contiguous, so its chunk is the whole message.
+        let encoded = buffer.chunk();
+        if encoded.len() > MAX_MESSAGE_FIELDS * MIN_FIELD_BYTES {
+            let is_batch = TypeId::of::<U>() == TypeId::of::<v1::RequestBatch>();
+            let path: &[u32] = if is_batch { &PIPELINED_TRANSACTION_PATH } else { &[] };
+            let field_count = count_fields(encoded, path).map_err(convert_decode_error)?;
+            if field_count > MAX_MESSAGE_FIELDS {
+                return Err(Status::from(Error::too_large(format!(
+                    "message has {field_count} fields and list items; the limit is {MAX_MESSAGE_FIELDS}"
+                ))));
+            }
+        }
+        U::decode(buffer).map(Some).map_err(convert_decode_error)
+    }
+}
+
+/// The status has no [`Error`]: for a client, an undecodable response leaves the outcome unknown.
+fn convert_decode_error(error: DecodeError) -> Status {
+    Status::internal(error.to_string())
+}
+
+/// Counts the fields of a message, and those of the messages along the field numbers in `path`.
+fn count_fields(mut encoded: &[u8], path: &[u32]) -> Result<usize, DecodeError> {
+    let mut field_count = 0;
+    while !encoded.is_empty() {
+        let (number, wire_type) = decode_key(&mut encoded)?;
+        let mut field = encoded;
+        skip_field(wire_type, number, &mut encoded, DecodeContext::default())?;
+        field_count += 1;
+        if wire_type == WireType::LengthDelimited && path.first() == Some(&number) {
+            let length = decode_length_delimiter(&mut field)?;
+            field_count += count_fields(&field[..length], &path[1..])?;
+        }
+    }
+    Ok(field_count)
+}

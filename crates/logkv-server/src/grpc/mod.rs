@@ -1,0 +1,146 @@
+//! The gRPC interface: dispatches each call to its service.
+
+mod health;
+mod services;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use http::Response;
+use http_body_util::BodyExt;
+use logkv_protocol::limits::MAX_MESSAGE_BYTES;
+use logkv_protocol::v1::admin_server::{self, AdminServer};
+use logkv_protocol::v1::key_value_server::{self, KeyValueServer};
+use logkv_protocol::{Error, Result, v1};
+use tonic::body::Body;
+use tonic::{Code, Status};
+use tonic_health::pb::health_server::{self, HealthServer};
+use tower::ServiceExt;
+use tower::util::BoxCloneSyncService;
+
+use self::health::HealthService;
+use self::services::SessionService;
+use crate::connections::Request;
+use crate::context::Context;
+use crate::telemetry::measure_call;
+
+/// The largest message to a service that needs no token.
+const MAX_PUBLIC_MESSAGE_BYTES: usize = 4 << 10;
+
+/// The methods of `logkv.v1`, and their names in metrics.
+const OPERATIONS: [(&str, &str); 18] = [
+    ("Get", "get"),
+    ("Put", "put"),
+    ("Delete", "delete"),
+    ("Transact", "transact"),
+    ("Scan", "scan"),
+    ("Diff", "diff"),
+    ("History", "history"),
+    ("Watch", "watch"),
+    ("Pipeline", "pipeline"),
+    ("MultiplexWatches", "multiplex_watches"),
+    ("GetTopology", "get_topology"),
+    ("GetStatus", "get_status"),
+    ("ListTenants", "list_tenants"),
+    ("SetTenantLimits", "set_tenant_limits"),
+    ("CreateToken", "create_token"),
+    ("RevokeToken", "revoke_token"),
+    ("SetRetention", "set_retention"),
+    ("Handoff", "handoff"),
+];
+
+type PublicService = BoxCloneSyncService<http::Request<Body>, Response<Body>, Infallible>;
+
+pub(crate) struct Services {
+    context: Arc<Context>,
+    /// The services that need no token, by name.
+    public_services: [(&'static str, PublicService); 3],
+}
+
+impl Services {
+    pub fn new(context: Arc<Context>) -> Self {
+        let configure_reflection = || {
+            tonic_reflection::server::Builder::configure()
+                .register_encoded_file_descriptor_set(v1::FILE_DESCRIPTOR_SET)
+                .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+        };
+        let limit = MAX_PUBLIC_MESSAGE_BYTES;
+        let health = HealthServer::new(HealthService(context.clone()));
+        let current = configure_reflection().build_v1().expect("the descriptors are valid");
+        // Many tools know only this version.
+        let alpha = configure_reflection().build_v1alpha().expect("the descriptors are valid");
+        let public_services = [
+            (
+                health_server::SERVICE_NAME,
+                PublicService::new(health.max_decoding_message_size(limit)),
+            ),
+            (
+                tonic_reflection::pb::v1::server_reflection_server::SERVICE_NAME,
+                PublicService::new(current.max_decoding_message_size(limit)),
+            ),
+            (
+                tonic_reflection::pb::v1alpha::server_reflection_server::SERVICE_NAME,
+                PublicService::new(alpha.max_decoding_message_size(limit)),
+            ),
+        ];
+        Self { context, public_services }
+    }
+
+    pub fn get_context(&self) -> &Context {
+        &self.context
+    }
+
+    pub async fn handle_call(&self, request: Request) -> Response<Body> {
+        let path = request.uri().path();
+        let (service, method) = path.trim_start_matches('/').split_once('/').unwrap_or_default();
+        if let Some((_, service)) = self.public_services.iter().find(|(name, _)| *name == service) {
+            let Ok(response) =
+                service.clone().oneshot(request.map(|body| body.into_stream())).await;
+            return response;
+        }
+        let is_admin = service == admin_server::SERVICE_NAME;
+        let operation = OPERATIONS.iter().find(|(name, _)| *name == method);
+        let Some((_, operation)) =
+            operation.filter(|_| is_admin || service == key_value_server::SERVICE_NAME)
+        else {
+            return Status::unimplemented(format!("there is no method {path:.200}")).into_http();
+        };
+        let call = self.call_service(is_admin, operation, request);
+        let result = measure_call(self.context.get_environment(), "grpc", operation, call).await;
+        result.unwrap_or_else(|error| Status::from(error).into_http())
+    }
+
+    async fn call_service(
+        &self,
+        is_admin: bool,
+        operation: &str,
+        request: Request,
+    ) -> Result<Response<Body>> {
+        let session = self.context.open_session(request.headers(), request.extensions())?;
+        let request = request.map(|body| match operation {
+            "pipeline" | "multiplex_watches" => body.into_stream(),
+            _ => Body::new(body.map_err(Status::from)),
+        });
+        let (service, limit) = (SessionService(session), MAX_MESSAGE_BYTES);
+        let Ok(response) = if is_admin {
+            AdminServer::new(service).max_decoding_message_size(limit).oneshot(request).await
+        } else {
+            KeyValueServer::new(service).max_decoding_message_size(limit).oneshot(request).await
+        };
+        match Status::from_header_map(response.headers()) {
+            // Clients expect this code for an unknown method or compression.
+            Some(status) if status.code() != Code::Unimplemented => Err(convert_status(status)),
+            _ => Ok(response),
+        }
+    }
+}
+
+/// Converts the status of a failed call or request stream. A status without an [`Error`] comes
+/// from tonic, which failed to receive a message, so that message was not applied.
+fn convert_status(status: Status) -> Error {
+    Error::from_status(&status).unwrap_or_else(|| match status.code() {
+        Code::OutOfRange | Code::ResourceExhausted => Error::too_large(status.message()),
+        Code::Internal => Error::invalid_argument(status.message()),
+        _ => Error::unavailable(format!("cannot receive the request: {}", status.message())),
+    })
+}

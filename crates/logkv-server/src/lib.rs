@@ -1,0 +1,88 @@
+//! The gRPC and HTTP interfaces of a compute node, on one port.
+//!
+//! This crate translates between the wire and [`logkv_compute::Session`], which validates,
+//! authorizes and executes every operation. It also bounds what a connection may cost before a
+//! request is complete: see [`ServerConfig`].
+
+mod body;
+mod config;
+mod connections;
+mod context;
+mod grpc;
+mod rest;
+mod telemetry;
+
+use std::sync::Arc;
+
+use http::header::CONTENT_TYPE;
+use logkv_compute::Node;
+use logkv_protocol::{SERVER_TIME_HEADER, Timestamp};
+use logkv_runtime::{Environment, Listener};
+use tokio_util::sync::CancellationToken;
+use tower::ServiceExt;
+
+pub use self::config::{AllowedOrigin, ServerConfig};
+use self::connections::{Request, serve_connections};
+use self::context::Context;
+pub use self::telemetry::install_metrics_recorder;
+
+/// Serves `node` until `shutdown` is cancelled. It then drains the node, stops accepting, and
+/// returns once the requests in flight are answered. Dropping the future closes every connection.
+pub async fn serve(
+    node: Node,
+    listener: Box<dyn Listener>,
+    config: ServerConfig,
+    shutdown: CancellationToken,
+) {
+    let environment = node.get_environment().clone();
+    let context = Arc::new(Context::new(node, shutdown));
+    let grpc = grpc::Services::new(context.clone());
+    let services = Arc::new((grpc, rest::create_router(context.clone(), &config)));
+    let handle_request = move |request| handle_request(services.clone(), request);
+    let drain = async {
+        context.shutdown.cancelled().await;
+        if environment.timeout(config.shutdown_timeout, context.node.drain()).await.is_err() {
+            tracing::warn!(?config.shutdown_timeout, "the node did not drain within the timeout");
+        }
+    };
+    let _upkeep = environment.spawn_task(telemetry::run_upkeep(environment.clone()));
+    serve_connections(&environment, listener, &config, handle_request, drain).await;
+}
+
+/// Serves `/livez` and `/metrics` for a process without a node, such as a sequencer.
+pub async fn serve_metrics(
+    environment: Environment,
+    listener: Box<dyn Listener>,
+    shutdown: CancellationToken,
+) {
+    let router = rest::create_metrics_router();
+    let handle_request = move |request| {
+        let router = router.clone();
+        async move {
+            let Ok(response) = router.oneshot(request).await;
+            response
+        }
+    };
+    let config = ServerConfig { max_connection_count: 64, ..ServerConfig::default() };
+    let _upkeep = environment.spawn_task(telemetry::run_upkeep(environment.clone()));
+    serve_connections(&environment, listener, &config, handle_request, shutdown.cancelled()).await;
+}
+
+async fn handle_request(
+    services: Arc<(grpc::Services, axum::Router)>,
+    request: Request,
+) -> axum::response::Response {
+    let (grpc, router) = &*services;
+    let content_type = request.headers().get(CONTENT_TYPE);
+    let is_grpc = request.version() == http::Version::HTTP_2
+        && content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"));
+    let mut response = if is_grpc {
+        grpc.handle_call(request).await.map(axum::body::Body::new)
+    } else {
+        let Ok(response) = router.clone().oneshot(request).await;
+        response
+    };
+    let time = Timestamp::from(grpc.get_context().get_environment().get_wall_time());
+    response.headers_mut().insert(SERVER_TIME_HEADER, time.0.into());
+    response
+}

@@ -1,0 +1,117 @@
+//! Operator calls and the topology.
+
+use axum::response::Response;
+use logkv_protocol::{Result, Timestamp, v1};
+use serde::Deserialize;
+use serde_json::json;
+
+use super::call::Call;
+use super::response::create_json_response;
+
+const MAX_BODY_BYTES: usize = 16 << 10;
+
+/// Unlike [`v1::TenantLimits`], it rejects a misspelled limit, which would mean "unlimited".
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct LimitsBody {
+    writes_per_s: Option<u64>,
+    reads_per_s: Option<u64>,
+    watch_count: Option<u64>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Scope {
+    Read,
+    Write,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TokenBody {
+    tenant: String,
+    scope: Scope,
+    #[serde(default)]
+    prefix: String,
+    ttl_ms: Option<u64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RevocationBody {
+    token: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RetentionBody {
+    retention_ms: u64,
+}
+
+pub(super) async fn get_status(call: Call) -> Result<Response> {
+    call.query.reject_unknown()?;
+    Ok(create_json_response(&call.session.get_status(v1::GetStatusRequest {}).await?))
+}
+
+pub(super) async fn get_topology(call: Call) -> Result<Response> {
+    call.query.reject_unknown()?;
+    let v1::Topology { version, node_urls, routes } = call.session.get_topology()?;
+    // A JSON number does not hold 64 bits exactly.
+    let convert_route = |v1::Route { first_hash, node_indexes }| json!({"first_hash": format!("{first_hash:016x}"), "node_indexes": node_indexes});
+    let routes: Vec<_> = routes.into_iter().map(convert_route).collect();
+    let version = version.to_string();
+    Ok(create_json_response(&json!({"version": version, "node_urls": node_urls, "routes": routes})))
+}
+
+pub(super) async fn list_tenants(Call { session, mut query, .. }: Call) -> Result<Response> {
+    let (limit, cursor) = (query.take_integer("limit")?, query.take_text("cursor"));
+    query.reject_unknown()?;
+    Ok(create_json_response(&session.list_tenants(v1::ListTenantsRequest { limit, cursor }).await?))
+}
+
+pub(super) async fn set_limits(call: Call) -> Result<Response> {
+    call.query.reject_unknown()?;
+    let LimitsBody { writes_per_s, reads_per_s, watch_count } =
+        call.payload.read_json(MAX_BODY_BYTES).await?;
+    let limits = Some(v1::TenantLimits { writes_per_s, reads_per_s, watch_count });
+    let request = v1::SetTenantLimitsRequest { tenant: call.tenant, limits };
+    call.session.set_tenant_limits(request).await.map(acknowledge_call)
+}
+
+pub(super) async fn create_token(call: Call) -> Result<Response> {
+    call.query.reject_unknown()?;
+    let TokenBody { tenant, scope, prefix, ttl_ms } =
+        call.payload.read_json(MAX_BODY_BYTES).await?;
+    let scope = match scope {
+        Scope::Read => v1::Scope::Read,
+        Scope::Write => v1::Scope::Write,
+    };
+    let request = v1::CreateTokenRequest { tenant, scope: scope.into(), prefix, ttl_ms };
+    let created = call.session.create_token(request).await?;
+    Ok(create_json_response(&json!({
+        "token": created.token,
+        "token_id": created.token_id,
+        "expiry_time": Timestamp(created.expiry_time_us).to_string(),
+    })))
+}
+
+pub(super) async fn revoke_token(call: Call) -> Result<Response> {
+    call.query.reject_unknown()?;
+    let RevocationBody { token } = call.payload.read_json(MAX_BODY_BYTES).await?;
+    call.session.revoke_token(v1::RevokeTokenRequest { token }).await.map(acknowledge_call)
+}
+
+pub(super) async fn set_retention(call: Call) -> Result<Response> {
+    call.query.reject_unknown()?;
+    let RetentionBody { retention_ms } = call.payload.read_json(MAX_BODY_BYTES).await?;
+    call.session.set_retention(v1::SetRetentionRequest { retention_ms }).await.map(acknowledge_call)
+}
+
+pub(super) async fn request_handoff(call: Call) -> Result<Response> {
+    call.query.reject_unknown()?;
+    Ok(create_json_response(&call.session.request_handoff(v1::HandoffRequest {}).await?))
+}
+
+fn acknowledge_call(_: v1::Acknowledgement) -> Response {
+    create_json_response(&json!({}))
+}

@@ -1,0 +1,152 @@
+//! The steps that every `/v1` request shares.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{FromRequestParts, RawPathParams, Request};
+use axum::handler::Handler;
+use axum::response::Response;
+use bytes::{Bytes, BytesMut};
+use futures::future::BoxFuture;
+use http::header::{CACHE_CONTROL, CONTENT_ENCODING, X_CONTENT_TYPE_OPTIONS};
+use http::{HeaderMap, HeaderName, HeaderValue};
+use http_body_util::BodyExt;
+use hyper::body::Body as _;
+use logkv_compute::Session;
+use logkv_protocol::{Error, Result};
+use logkv_runtime::Environment;
+use serde::de::DeserializeOwned;
+
+use super::query::Query;
+use super::response::create_error_response;
+use crate::context::Context;
+use crate::telemetry::measure_call;
+
+const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+
+/// An authenticated request.
+pub(super) struct Call {
+    pub environment: Environment,
+    pub session: Session,
+    /// Empty if the route has no such parameter.
+    pub tenant: String,
+    /// Empty if the route has no such parameter.
+    pub key: String,
+    pub query: Query,
+    pub headers: Headers,
+    pub payload: Payload,
+}
+
+/// The name of an operation in metrics, and its handler.
+#[derive(Clone)]
+pub(super) struct Operation<H>(pub &'static str, pub H);
+
+impl<H, F> Handler<Call, Arc<Context>> for Operation<H>
+where
+    H: Fn(Call) -> F + Clone + Send + Sync + 'static,
+    F: Future<Output = Result<Response>> + Send,
+{
+    type Future = BoxFuture<'static, Response>;
+
+    fn call(self, request: Request, context: Arc<Context>) -> Self::Future {
+        let Self(name, handle_call) = self;
+        Box::pin(async move {
+            let call = async { handle_call(parse_call(&context, request).await?).await };
+            let result = measure_call(context.get_environment(), "http", name, call).await;
+            let mut response = result.unwrap_or_else(|error| create_error_response(&error));
+            let headers = response.headers_mut();
+            headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+            headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+            response
+        })
+    }
+}
+
+async fn parse_call(context: &Context, request: Request) -> Result<Call> {
+    let (mut parts, body) = request.into_parts();
+    let session = context.open_session(&parts.headers, &parts.extensions)?;
+    let path = RawPathParams::from_request_parts(&mut parts, &())
+        .await
+        .map_err(|rejection| Error::invalid_argument(rejection.body_text()))?;
+    let mut path_values = path.iter().map(|(_, value)| value.to_owned());
+    let headers = Headers(parts.headers);
+    if let Some(encoding) = headers.get_text(&CONTENT_ENCODING)?.filter(|name| *name != "identity")
+    {
+        return Err(Error::invalid_argument(format!(
+            "Content-Encoding {encoding:.40} is not supported; send the body without the header"
+        )));
+    }
+    Ok(Call {
+        environment: context.get_environment().clone(),
+        session,
+        tenant: path_values.next().unwrap_or_default(),
+        key: path_values.next().unwrap_or_default(),
+        query: Query::parse(parts.uri.query().unwrap_or_default())?,
+        headers,
+        payload: Payload(body),
+    })
+}
+
+pub(super) struct Headers(HeaderMap);
+
+impl Headers {
+    /// Returns the value of a header that may occur once.
+    pub fn get_text(&self, name: &HeaderName) -> Result<Option<&str>> {
+        let mut values = self.0.get_all(name).iter();
+        let text = values.next().map(HeaderValue::to_str).transpose();
+        match (text, values.next()) {
+            (Ok(text), None) => Ok(text.map(str::trim)),
+            (Ok(_), Some(_)) => Err(Error::invalid_argument(format!("header {name} is repeated"))),
+            (Err(_), _) => Err(Error::invalid_argument(format!("header {name} is not ASCII"))),
+        }
+    }
+}
+
+/// A body that is not read yet.
+pub(super) struct Payload(Body);
+
+impl Payload {
+    /// Reads the body, which errors call `name`. Memory grows with the bytes that arrive, not with
+    /// the declared length.
+    pub async fn read_bytes(mut self, name: &str, limit_bytes: usize) -> Result<Bytes> {
+        let mut bytes = BytesMut::new();
+        loop {
+            let size_bytes = self.0.size_hint().lower().saturating_add(bytes.len() as u64);
+            if size_bytes > limit_bytes as u64 {
+                return Err(Error::too_large(format!(
+                    "{name} has at least {size_bytes} bytes; the limit is {limit_bytes}"
+                )));
+            }
+            let Some(frame) = self.0.frame().await else { return Ok(bytes.freeze()) };
+            if let Some(data) = frame.map_err(recover_error)?.data_ref() {
+                bytes.extend_from_slice(data);
+            }
+        }
+    }
+
+    /// Reads a JSON body, whatever its `Content-Type`: `curl -d` sends that of a form.
+    pub async fn read_json<T: DeserializeOwned>(self, limit_bytes: usize) -> Result<T> {
+        let bytes = self.read_bytes("JSON body", limit_bytes).await?;
+        let create_error = |cause: &dyn std::fmt::Display| {
+            Error::invalid_argument(format!("JSON body is invalid: {:.400}", cause.to_string()))
+        };
+        let text = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&bytes);
+        // Serde would read an array as the fields of a struct, in order.
+        if !text.trim_ascii_start().starts_with(b"{") {
+            return Err(create_error(&"expected an object"));
+        }
+        let mut deserializer = serde_json::Deserializer::from_slice(text);
+        let value = serde_path_to_error::deserialize(&mut deserializer);
+        let value = value.map_err(|error| create_error(&error))?;
+        deserializer.end().map_err(|error| create_error(&error))?;
+        Ok(value)
+    }
+}
+
+/// Returns the error of the [`RequestBody`](crate::body::RequestBody) that axum has wrapped.
+fn recover_error(error: axum::Error) -> Error {
+    match error.into_inner().downcast::<Error>() {
+        Ok(error) => *error,
+        Err(error) => Error::invalid_argument(format!("request body is incomplete: {error}")),
+    }
+}

@@ -1,0 +1,140 @@
+//! Reads, writes, scans and diffs.
+
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use http::header::{ETAG, IF_MATCH, IF_NONE_MATCH};
+use http::{HeaderName, HeaderValue};
+use logkv_compute::{Session, expand_scan_cursor};
+use logkv_protocol::limits::{MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES};
+use logkv_protocol::{Error, ErrorCode, RequestId, Result, json, v1};
+
+use super::call::{Call, Headers};
+use super::query::parse_integer;
+use super::response::{create_error_response, create_json_response};
+
+pub(super) const TXID_HEADER: HeaderName = HeaderName::from_static("logkv-txid");
+pub(super) const READ_TXID_HEADER: HeaderName = HeaderName::from_static("logkv-read-txid");
+pub(super) const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+
+/// The largest transaction with every byte escaped as `\u0000`, plus field names and indentation.
+const MAX_TRANSACTION_BODY_BYTES: usize = 6 * MAX_TRANSACTION_BYTES + (1 << 20);
+
+pub(super) async fn get_key(
+    Call { session, tenant, key, mut query, .. }: Call,
+) -> Result<Response> {
+    let as_of = query.take_point("as_of")?;
+    query.reject_unknown()?;
+    let v1::GetResponse { value, txid, read_txid } =
+        session.get(v1::GetRequest { tenant, key: key.clone(), as_of }).await?;
+    let mut response = match value {
+        Some(value) => {
+            let etag = HeaderValue::try_from(format!("\"{txid}\"")).expect("it is ASCII");
+            ([(TXID_HEADER, txid.into()), (ETAG, etag)], value).into_response()
+        }
+        None => {
+            let message = format!("key {key:?} has no value at txid {read_txid}");
+            create_error_response(&Error::new(ErrorCode::NotFound, message))
+        }
+    };
+    response.headers_mut().insert(READ_TXID_HEADER, read_txid.into());
+    Ok(response)
+}
+
+pub(super) async fn put_key(call: Call) -> Result<Response> {
+    let mut request = create_key_request(call.tenant, &call.key, &call.headers)?;
+    call.query.reject_unknown()?;
+    let value = call.payload.read_bytes("value", MAX_VALUE_BYTES).await?;
+    request.mutations = vec![v1::Mutation::put(call.key, value)];
+    commit_transaction(&call.session, request).await
+}
+
+pub(super) async fn delete_key(call: Call) -> Result<Response> {
+    let mut request = create_key_request(call.tenant, &call.key, &call.headers)?;
+    call.query.reject_unknown()?;
+    request.mutations = vec![v1::Mutation::delete(call.key)];
+    commit_transaction(&call.session, request).await
+}
+
+pub(super) async fn transact(call: Call) -> Result<Response> {
+    call.query.reject_unknown()?;
+    if parse_precondition(&call.headers)?.is_some() {
+        return Err(Error::invalid_argument(
+            "If-Match and If-None-Match name no key in a transaction; use conditions",
+        ));
+    }
+    let request_id = parse_request_id(&call.headers)?;
+    let body: json::TransactionRequest = call.payload.read_json(MAX_TRANSACTION_BODY_BYTES).await?;
+    let request = v1::TransactRequest { request_id, ..body.into_message(call.tenant)? };
+    commit_transaction(&call.session, request).await
+}
+
+pub(super) async fn scan_keys(Call { session, tenant, mut query, .. }: Call) -> Result<Response> {
+    let mut request = v1::ScanRequest {
+        tenant,
+        prefix: query.take_text("prefix"),
+        as_of: query.take_point("as_of")?,
+        limit: query.take_integer("limit")?,
+        start_after: query.take_text("start_after"),
+        cursor: query.take_text("cursor"),
+        delimiter: query.take_text("delimiter"),
+        keys_only: query.take_flag("keys_only")?,
+    };
+    query.reject_unknown()?;
+    expand_scan_cursor(&mut request)?;
+    let (keys_only, has_delimiter) = (request.keys_only, !request.delimiter.is_empty());
+    let response = session.scan(request).await?;
+    Ok(create_json_response(&json::ScanPage::new(response, keys_only, has_delimiter)))
+}
+
+pub(super) async fn diff_keys(Call { session, tenant, mut query, .. }: Call) -> Result<Response> {
+    let request = v1::DiffRequest {
+        tenant,
+        prefix: query.take_text("prefix"),
+        from: query.take_point("from")?,
+        to: query.take_point("to")?,
+        limit: query.take_integer("limit")?,
+        cursor: query.take_text("cursor"),
+    };
+    query.reject_unknown()?;
+    Ok(create_json_response(&json::DiffPage::from(session.diff(request).await?)))
+}
+
+async fn commit_transaction(session: &Session, request: v1::TransactRequest) -> Result<Response> {
+    Ok(create_json_response(&json::Commit::from(session.transact(request).await?)))
+}
+
+/// Returns a transaction without mutations, with the condition and the request ID of `headers`.
+fn create_key_request(tenant: String, key: &str, headers: &Headers) -> Result<v1::TransactRequest> {
+    let condition =
+        parse_precondition(headers)?.map(|txid| v1::Condition { key: key.into(), txid });
+    Ok(v1::TransactRequest {
+        tenant,
+        conditions: condition.into_iter().collect(),
+        mutations: Vec::new(),
+        request_id: parse_request_id(headers)?,
+    })
+}
+
+/// Returns the version that the key must have, or 0 if it must be absent.
+fn parse_precondition(headers: &Headers) -> Result<Option<u64>> {
+    match (headers.get_text(&IF_MATCH)?, headers.get_text(&IF_NONE_MATCH)?) {
+        (None, None) => Ok(None),
+        (Some(etag), None) => parse_integer("If-Match", remove_quotes(etag)).map(Some),
+        (None, Some("*")) => Ok(Some(0)),
+        (None, Some(text)) => {
+            Err(Error::invalid_argument(format!("If-None-Match is {text:.80}; expected *")))
+        }
+        (Some(_), Some(_)) => Err(Error::invalid_argument(
+            "request has both If-Match and If-None-Match; expected one",
+        )),
+    }
+}
+
+fn parse_request_id(headers: &Headers) -> Result<Bytes> {
+    let Some(text) = headers.get_text(&IDEMPOTENCY_KEY)? else { return Ok(Bytes::new()) };
+    Ok(remove_quotes(text).parse::<RequestId>()?.to_bytes())
+}
+
+fn remove_quotes(text: &str) -> &str {
+    text.strip_prefix('"').and_then(|text| text.strip_suffix('"')).unwrap_or(text)
+}

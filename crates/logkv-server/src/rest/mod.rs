@@ -1,0 +1,122 @@
+//! The HTTP interface: its routes, probes and CORS policy.
+
+mod admin;
+mod call;
+mod changes;
+mod console;
+mod keys;
+mod query;
+mod response;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post, put};
+use http::header::{
+    AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, ETAG, IF_MATCH, IF_NONE_MATCH, RETRY_AFTER,
+};
+use http::{HeaderName, Method, StatusCode, Uri};
+use logkv_protocol::{Error, SERVER_TIME_HEADER};
+use tower_http::cors::{AllowOrigin, CorsLayer};
+
+use self::call::Operation;
+use self::response::create_error_response;
+use crate::context::Context;
+use crate::telemetry::render_metrics;
+use crate::{AllowedOrigin, ServerConfig};
+
+const OPENAPI_DOCUMENT: &str = include_str!("../../openapi.json");
+const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(3600);
+
+pub(crate) fn create_router(context: Arc<Context>, config: &ServerConfig) -> Router {
+    let key_routes = get(Operation("get", keys::get_key))
+        .put(Operation("put", keys::put_key))
+        .delete(Operation("delete", keys::delete_key));
+    let router = Router::new()
+        .route("/v1/tenants/{tenant}/keys/{*key}", key_routes.clone())
+        // The wildcard does not match the empty key, which needs an error of its own.
+        .route("/v1/tenants/{tenant}/keys/", key_routes)
+        .route("/v1/tenants/{tenant}/keys", get(Operation("scan", keys::scan_keys)))
+        .route("/v1/tenants/{tenant}/diff", get(Operation("diff", keys::diff_keys)))
+        .route("/v1/tenants/{tenant}/transactions", post(Operation("transact", keys::transact)))
+        .route("/v1/tenants/{tenant}/history", get(Operation("history", changes::replay_history)))
+        .route("/v1/tenants/{tenant}/watch", get(Operation("watch", changes::watch_changes)))
+        .route(
+            "/v1/tenants/{tenant}/limits",
+            put(Operation("set_tenant_limits", admin::set_limits)),
+        )
+        .route("/v1/tenants", get(Operation("list_tenants", admin::list_tenants)))
+        .route("/v1/status", get(Operation("get_status", admin::get_status)))
+        .route("/v1/topology", get(Operation("get_topology", admin::get_topology)))
+        .route("/v1/tokens", post(Operation("create_token", admin::create_token)))
+        .route("/v1/tokens/revoke", post(Operation("revoke_token", admin::revoke_token)))
+        .route("/v1/retention", put(Operation("set_retention", admin::set_retention)))
+        .route("/v1/handoff", post(Operation("handoff", admin::request_handoff)))
+        .route("/livez", get("ok\n"))
+        .route("/readyz", get(get_readiness))
+        .route("/metrics", get(get_node_metrics))
+        .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], OPENAPI_DOCUMENT)))
+        .method_not_allowed_fallback(refuse_method)
+        .fallback(console::get_file)
+        .with_state(context);
+    match config.allowed_origins.as_slice() {
+        [] => router,
+        origins => router.layer(create_cors_layer(origins.to_vec())),
+    }
+}
+
+pub(crate) fn create_metrics_router() -> Router {
+    Router::new().route("/livez", get("ok\n")).route("/metrics", get(get_metrics))
+}
+
+/// Cookies are never allowed: a page proves its access with a token.
+fn create_cors_layer(origins: Vec<AllowedOrigin>) -> CorsLayer {
+    CorsLayer::new()
+        .allow_origin(AllowOrigin::predicate(move |origin, _| {
+            origins.iter().any(|allowed| allowed.matches(origin))
+        }))
+        .vary([http::header::ORIGIN])
+        .allow_methods([Method::GET, Method::PUT, Method::POST, Method::DELETE])
+        .allow_headers([
+            AUTHORIZATION,
+            CACHE_CONTROL,
+            CONTENT_TYPE,
+            IF_MATCH,
+            IF_NONE_MATCH,
+            keys::IDEMPOTENCY_KEY,
+            changes::LAST_EVENT_ID,
+        ])
+        .expose_headers([
+            ETAG,
+            RETRY_AFTER,
+            keys::TXID_HEADER,
+            keys::READ_TXID_HEADER,
+            HeaderName::from_static(SERVER_TIME_HEADER),
+        ])
+        .max_age(PREFLIGHT_MAX_AGE)
+}
+
+async fn get_readiness(State(context): State<Arc<Context>>) -> Response {
+    if context.is_ready() {
+        return "ok\n".into_response();
+    }
+    let message = "the node has no connection to a sequencer, is loading or is shutting down";
+    create_error_response(&Error::unavailable(message))
+}
+
+async fn get_node_metrics(State(context): State<Arc<Context>>) -> impl IntoResponse {
+    context.node.update_metrics();
+    get_metrics().await
+}
+
+async fn get_metrics() -> impl IntoResponse {
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], render_metrics())
+}
+
+async fn refuse_method(method: Method, uri: Uri) -> impl IntoResponse {
+    let message = format!("path {:.200} does not accept method {method}", uri.path());
+    (StatusCode::METHOD_NOT_ALLOWED, create_error_response(&Error::invalid_argument(message)))
+}

@@ -1,0 +1,38 @@
+//! JSON responses and errors.
+
+use axum::response::{IntoResponse, Response};
+use http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use http::{HeaderValue, StatusCode};
+use logkv_protocol::json::ErrorBody;
+use logkv_protocol::{Error, ErrorCode};
+use serde::Serialize;
+
+/// Appends `value` and a line feed. JSON escapes line breaks, so it is one line.
+pub(super) fn append_json_line(output: &mut Vec<u8>, value: &impl Serialize) {
+    serde_json::to_writer(&mut *output, value).expect("the JSON shapes have only string keys");
+    output.push(b'\n');
+}
+
+pub(super) fn create_json_response(value: &impl Serialize) -> Response {
+    let mut body = Vec::with_capacity(128);
+    append_json_line(&mut body, value);
+    ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], body).into_response()
+}
+
+pub(super) fn create_error_response(error: &Error) -> Response {
+    let mut response = create_json_response(&ErrorBody::from(error));
+    let code = error.get_code();
+    *response.status_mut() =
+        StatusCode::from_u16(code.get_http_status()).expect("every code has a valid status");
+    let headers = response.headers_mut();
+    match code {
+        ErrorCode::Throttled | ErrorCode::Unavailable => {
+            headers.insert(RETRY_AFTER, error.retry_after_ms().div_ceil(1000).max(1).into());
+        }
+        ErrorCode::Unauthenticated => {
+            headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        _ => {}
+    }
+    response
+}

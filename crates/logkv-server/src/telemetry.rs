@@ -1,0 +1,58 @@
+//! Prometheus metrics. Every label value is a static string, so the cardinality is bounded.
+
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use logkv_protocol::Result;
+use logkv_runtime::Environment;
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+
+const DURATION_BUCKETS_S: [f64; 16] = [
+    0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.175, 0.25, 0.5, 1.0,
+    2.5, 10.0,
+];
+/// Samples accumulate in memory between two upkeeps.
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
+
+static RECORDER: OnceLock<PrometheusHandle> = OnceLock::new();
+
+/// Makes `/metrics` report this process's metrics. Call it before anything records one.
+///
+/// # Panics
+/// Panics if the process has a `metrics` recorder from elsewhere.
+pub fn install_metrics_recorder() {
+    RECORDER.get_or_init(|| {
+        PrometheusBuilder::new()
+            .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &DURATION_BUCKETS_S)
+            .and_then(PrometheusBuilder::install_recorder)
+            .expect("the process has no other metrics recorder")
+    });
+}
+
+pub(crate) fn render_metrics() -> String {
+    RECORDER.get().map(PrometheusHandle::render).unwrap_or_default()
+}
+
+pub(crate) async fn run_upkeep(environment: Environment) {
+    while let Some(recorder) = RECORDER.get() {
+        environment.sleep(UPKEEP_INTERVAL).await;
+        recorder.run_upkeep();
+    }
+}
+
+/// Runs `call`, and records its outcome and duration. For a stream, `call` is its start.
+pub(crate) async fn measure_call<T>(
+    environment: &Environment,
+    interface: &'static str,
+    operation: &'static str,
+    call: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let start = environment.get_instant();
+    let result = call.await;
+    let code = result.as_ref().map_or_else(|error| error.get_code().get_name(), |_| "ok");
+    let labels = [("interface", interface), ("operation", operation), ("code", code)];
+    metrics::counter!("logkv_server_requests_total", &labels).increment(1);
+    metrics::histogram!("logkv_server_request_duration_seconds", &labels[..2])
+        .record(environment.get_instant() - start);
+    result
+}
