@@ -12,6 +12,8 @@ mod hyper_support;
 mod network;
 mod system;
 mod task;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod time;
 mod tls;
 

@@ -8,6 +8,8 @@ pub mod envelope;
 mod limiter;
 mod memory;
 mod s3;
+#[cfg(feature = "testing")]
+pub mod testing;
 
 pub use bucket::{Bucket, BucketError, ObjectInfo};
 pub use cache::{CacheConfig, CacheStatistics, CachedObject, ObjectCache};

@@ -40,7 +40,8 @@ async fn receive_shard(
             .await?;
     loop {
         match receiver.receive().await? {
-            (ShardMessage::Reset(state), _) => {
+            (ShardMessage::Reset(state, floor_txid), _) => {
+                shared.record_head(Head { committed_txid: state.watermark, floor_txid });
                 sink.reset(&state);
                 *applied.lock() = Some(state.watermark);
             }

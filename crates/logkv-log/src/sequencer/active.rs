@@ -223,7 +223,7 @@ impl ActiveSequencer {
 fn send_replies(mut appender: MutexGuard<'_, Appender<Waiter>>) {
     let replies = std::mem::take(&mut appender.replies);
     drop(appender);
-    let mut messages: Vec<(Arc<Sender<Vec<WriteReply>>>, Vec<WriteReply>)> = Vec::new();
+    let mut messages: Vec<(Arc<Sender<_>>, Vec<WriteReply>)> = Vec::new();
     let mut indexes = logkv_runtime::HashMap::default();
     for ((sender, id), outcome) in replies {
         let index = *indexes.entry(Arc::as_ptr(&sender)).or_insert_with(|| {

@@ -209,9 +209,9 @@ pub(super) async fn run_placement(active: &Arc<ActiveSequencer>) {
                 } else if let Some(node) =
                     cluster.choose_indexer(shard, tail.get_oldest_time(), now, &loads)
                 {
-                    shard.indexer.iter().for_each(|previous| {
-                        drop(loads.entry(*previous).and_modify(|load| *load -= 1))
-                    });
+                    if let Some(previous) = shard.indexer {
+                        loads.entry(previous).and_modify(|load| *load -= 1);
+                    }
                     *loads.entry(node).or_default() += 1;
                     records.push(ControlRecord::AssignIndexer(shard.id, node));
                 }

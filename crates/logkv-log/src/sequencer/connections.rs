@@ -256,7 +256,7 @@ async fn send_shard(
             (state.clone(), headers, appender.get_cut_head().last_txid, active.head.borrow().head)
         };
         if sent_txid.is_none_or(|txid| txid < state.watermark) {
-            sender.send(&ShardMessage::Reset(state.clone()));
+            sender.send(&ShardMessage::Reset(state.clone(), head.floor_txid));
             (sent_txid, marked_txid) = (Some(state.watermark), state.watermark);
         }
         let mut send_mark = |complete_txid: Txid| {

@@ -179,7 +179,8 @@ pub enum WriteOutcome {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ShardMessage {
-    Reset(ShardState),
+    /// The floor is at least as new as the state.
+    Reset(ShardState, Txid),
     /// The slice is the payload.
     Slice,
     Commit(Txid),

@@ -1,0 +1,135 @@
+//! Takeovers, handoffs, fencing and read leases.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use logkv_protocol::ErrorCode;
+use logkv_storage::testing::Fault;
+
+use crate::support::{Node, Replica, Sequencer, Store, sleep_ms, wait_until};
+
+/// Writes for 6 s, injects a fault after 1 s, and checks the log and a replica at the end.
+async fn check_fault_under_load(inject_fault: impl AsyncFn(&Store, &Sequencer, &Sequencer, &Node)) {
+    for seed in 0..8 {
+        let store = Store::new(seed);
+        let (active, standby, node) = store.start_cluster().await;
+        let replica = Replica::start(&node, node.client.get_view().shards[0].id);
+        let (acknowledged, ()) = futures::join!(node.put_keys("k", 600), async {
+            sleep_ms(1000).await;
+            inject_fault(&store, &active, &standby, &node).await;
+        });
+        sleep_ms(3000).await;
+        store.assert_log(acknowledged).await;
+        assert_eq!(replica.get_committed_rows(), store.read_log().await, "seed {seed}");
+        assert!(store.get_newest_epoch().await.0 >= 2, "seed {seed}");
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_replaces_a_killed_sequencer() {
+    check_fault_under_load(async |_, active, _, _| active.host.kill_process()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_sequencer_is_fenced_although_its_uploads_land() {
+    check_fault_under_load(async |_, active, _, _| {
+        let mut delays = [2500, 0, 0].map(Duration::from_millis).into_iter().cycle();
+        active.bucket.set_faults(move |_| delays.next().map(Fault::Delay));
+        sleep_ms(100).await;
+        active.host.pause_process();
+        sleep_ms(4000).await;
+        active.host.resume_process(Duration::from_secs(4));
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn live_sequencer_is_sealed_by_a_standby_that_cannot_reach_it() {
+    check_fault_under_load(async |store, active, _, _| {
+        // Without its probes, only the seal stops it.
+        active
+            .bucket
+            .set_faults(|request| request.matches("GET", "epochs/").then_some(Fault::Fail));
+        store.network.partition_hosts("a", "b");
+        sleep_ms(2500).await;
+        active.host.kill_process();
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn sequencer_without_the_bucket_gives_up_its_epoch() {
+    check_fault_under_load(async |_, active, _, _| active.bucket.set_faults(|_| Some(Fault::Fail)))
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn shutdown_hands_over() {
+    check_fault_under_load(async |_, active, _, _| active.shutdown.cancel()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn handoff_returns_when_the_standby_is_active() {
+    check_fault_under_load(async |_, _, _, node| {
+        node.client.request_handoff().await.unwrap();
+        assert_eq!(node.client.get_status().await.unwrap().sequencer_address, "b");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn chain_of_failed_takeovers_loses_nothing() {
+    check_fault_under_load(async |store, active, standby, _| {
+        active.host.kill_process();
+        let mut claimant = standby.host.clone();
+        for lifetime_ms in [300, 700, 1000] {
+            sleep_ms(lifetime_ms).await;
+            claimant.kill_process();
+            claimant = store.start_sequencer("b").host;
+        }
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_of_several_simultaneous_claimants_wins() {
+    let store = Store::new(1);
+    let sequencers = ["a", "b", "c", "d"].map(|name| store.start_sequencer(name));
+    let node = store.start_node("node").await;
+    let mut acknowledged = node.put_keys("first", 100).await;
+    wait_until(5, || node.client.get_view().sequencer_addresses.len() == 4).await;
+    let address = node.client.get_status().await.unwrap().sequencer_address;
+    sequencers[usize::from(address.as_bytes()[0] - b'a')].host.kill_process();
+    acknowledged.extend(node.put_keys("second", 300).await);
+    store.assert_log(acknowledged).await;
+    assert_eq!(store.get_newest_epoch().await.0, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn handoff_without_a_standby_is_refused() {
+    let store = Store::new(1);
+    let _active = store.start_sequencer("a");
+    let error = store.start_node("node").await.client.request_handoff().await.unwrap_err();
+    assert_eq!(error.get_code(), ErrorCode::InvalidArgument);
+}
+
+/// The old sequencer still believes in its lease, and the node is still connected to it.
+#[tokio::test(start_paused = true)]
+async fn frozen_clock_does_not_cause_a_stale_barrier() {
+    let store = Store::new(1);
+    let (active, _standby, node) = store.start_cluster().await;
+    let writer = store.start_node("writer").await;
+    writer.put_key("old").await;
+    sleep_ms(1000).await;
+    node.host.pause_process();
+    sleep_ms(5).await;
+    active.host.pause_process();
+    let start = tokio::time::Instant::now();
+    let txid = writer.put_key("new").await;
+    active.bucket.set_faults(|_| Some(Fault::Delay(Duration::from_secs(1))));
+    active.host.resume_process(start.elapsed());
+    let barriers = [(); 3].map(|()| node.client.request_barrier());
+    node.host.resume_process(Duration::ZERO);
+    assert_eq!(join_all(barriers).await, [txid; 3]);
+}

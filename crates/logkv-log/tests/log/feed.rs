@@ -1,0 +1,98 @@
+//! Shard subscriptions and manifest commits.
+
+use logkv_log::shard::{Generation, IndexSummary, ManifestCommit};
+use logkv_protocol::{ErrorCode, TenantHash, Txid};
+
+use crate::support::{Replica, Store, sleep_ms, start_indexer, wait_until};
+
+#[tokio::test(start_paused = true)]
+async fn live_and_late_replicas_get_exactly_their_shards_rows() {
+    let mut store = Store::new(1);
+    store.config.shard_count = 4;
+    let (active, standby, node) = store.start_cluster().await;
+    let routes = node.client.get_view().shards.clone();
+    let start_replicas = || routes.iter().map(|route| Replica::start(&node, route.id));
+    let mut replicas: Vec<_> = start_replicas().collect();
+    node.put_keys("k", 300).await;
+    // The late replicas catch up from a sequencer that has only the bucket.
+    [active.host, standby.host].iter().for_each(|host| host.kill_process());
+    let _restarted = store.start_sequencer("a");
+    replicas.extend(start_replicas());
+    let txid = node.put_key("last").await;
+    let log = store.read_log().await;
+    for (replica, route) in replicas.iter().zip(routes.iter().cycle()) {
+        wait_until(5, || replica.get_committed_txid() == txid).await;
+        let rows = log.iter().filter(|row| route.range.contains(row.tenant_hash));
+        assert_eq!(replica.get_committed_rows(), rows.cloned().collect::<Vec<_>>());
+        assert_eq!(replica.inspect(|contents| contents.reset_count), 1);
+    }
+    assert_eq!(node.bucket.count_requests("GET", "log/"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_behind_the_watermark_is_reset() {
+    let store = Store::new(2);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let shard_id = node.client.get_view().shards[0].id;
+    let (_indexer, lagging) = (start_indexer(&node, shard_id), store.start_node("lagging").await);
+    let replica = Replica::start(&lagging, shard_id);
+    node.put_keys("before", 50).await;
+    lagging.host.pause_process();
+    sleep_ms(5000).await;
+    node.put_keys("during", 100).await;
+    sleep_ms(2000).await;
+    lagging.host.resume_process(Default::default());
+    wait_until(5, || replica.get_committed_txid() == Txid(150)).await;
+    assert_eq!(replica.inspect(|contents| (contents.reset_count, contents.rows.len())), (2, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn manifest_commit_is_validated_and_may_be_repeated() {
+    let store = Store::new(3);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let replica = Replica::start(&node, node.client.get_view().shards[0].id);
+    node.put_keys("k", 150).await;
+    sleep_ms(100).await;
+    let commit = replica.prepare_flush().unwrap();
+    for invalid in [
+        ManifestCommit { generation: Generation(1), ..commit.clone() },
+        ManifestCommit { flushed_checksum: 1, ..commit.clone() },
+        ManifestCommit { watermark: Txid(151), ..commit.clone() },
+        ManifestCommit { previous_manifest_name: Some("other".into()), ..commit.clone() },
+    ] {
+        let error = node.client.commit_manifest(invalid).await.unwrap_err();
+        assert_eq!(error.get_code(), ErrorCode::InvalidArgument);
+    }
+    assert_eq!(node.client.get_status().await.unwrap().tail_record_count, 150);
+    for _ in 0..2 {
+        node.client.commit_manifest(commit.clone()).await.unwrap();
+    }
+    assert_eq!(node.client.get_status().await.unwrap().tail_record_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn split_under_load_divides_the_tail_and_survives_a_restart() {
+    let store = Store::new(4);
+    let (active, standby, node) = store.start_cluster().await;
+    let parent = Replica::start(&node, node.client.get_view().shards[0].id);
+    let split = async {
+        sleep_ms(1500).await;
+        let median_hash = Some(TenantHash(1 << 63));
+        let summary = IndexSummary { live_size_bytes: 1 << 40, median_hash, ..<_>::default() };
+        let commit = ManifestCommit { summary, ..parent.prepare_flush().unwrap() };
+        node.client.commit_manifest(commit.clone()).await.unwrap();
+        commit.watermark
+    };
+    let (_, watermark) = futures::join!(node.put_keys("k", 400), split);
+    [active.host, standby.host].iter().for_each(|host| host.kill_process());
+    let _restarted = store.start_sequencer("a");
+    let (routes, mut rows) = (node.client.get_view().shards.clone(), Vec::new());
+    assert_eq!(routes.len(), 2);
+    for route in routes {
+        let child = Replica::start(&node, route.id);
+        wait_until(10, || child.get_committed_txid() == Txid(400)).await;
+        rows.extend(child.get_committed_rows());
+    }
+    rows.sort_by_key(|row| row.txid);
+    assert_eq!(rows, store.read_log().await[watermark.0 as usize..]);
+}

@@ -1,0 +1,9 @@
+//! Real sequencers and log clients on virtual time, with S3's latencies.
+#![allow(clippy::disallowed_methods, reason = "tests run on Tokio's paused clock")]
+
+mod failover;
+mod feed;
+mod placement;
+mod retention;
+mod support;
+mod writes;

@@ -1,0 +1,84 @@
+//! The assignment of shards and indexers to nodes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use logkv_log::feed::{ClusterView, NodeReport, ShardReport};
+use logkv_log::shard::NodeId;
+
+use crate::support::{Node, Store, sleep_ms, wait_until};
+
+/// Starts nodes that report their assigned shards as warm. The first shard has `hot_rate` in total.
+async fn start_nodes(store: &Store, node_count: usize, hot_rate: &Arc<AtomicU64>) -> Vec<Node> {
+    let mut nodes = Vec::new();
+    for index in 0..node_count {
+        let node = store.start_node(&format!("node{index}")).await;
+        let (client, hot_rate) = (node.client.clone(), hot_rate.clone());
+        node.host.get_environment().spawn(async move {
+            loop {
+                let view = client.get_view().clone();
+                let routes = view.shards.iter();
+                let held = routes.filter(|route| route.assigned.contains(&client.get_node_id()));
+                let shards = held.map(|route| {
+                    let rate = hot_rate.load(Relaxed) * u64::from(route.range.first.0 == 0);
+                    let requests_per_s = rate / route.assigned.len() as u64;
+                    (route.id, ShardReport { is_warm: true, requests_per_s })
+                });
+                client.report_status(NodeReport { shards: shards.collect(), watch_count: 0 });
+                sleep_ms(1000).await;
+            }
+        });
+        nodes.push(node);
+    }
+    nodes
+}
+
+fn count_replicas(view: &ClusterView) -> BTreeMap<NodeId, usize> {
+    let mut counts = BTreeMap::new();
+    let replicas = view.shards.iter().flat_map(|route| &route.assigned);
+    replicas.for_each(|node| *counts.entry(*node).or_default() += 1);
+    counts
+}
+
+/// Returns whether `node_count` nodes share two replicas of each shard evenly, and index them.
+fn is_balanced(view: &ClusterView, node_count: usize) -> bool {
+    let counts = count_replicas(view);
+    let is_placed = |route: &logkv_log::feed::ShardRoute| {
+        route.assigned.len() == 2
+            && route.serving.len() == 2
+            && route.indexer.is_some_and(|(node, _)| route.assigned.contains(&node))
+    };
+    counts.len() == node_count
+        && counts.values().all(|count| count.abs_diff(2 * view.shards.len() / node_count) <= 1)
+        && view.shards.iter().all(is_placed)
+}
+
+fn create_store() -> Store {
+    let mut store = Store::new(1);
+    store.config.shard_count = 16;
+    store
+}
+
+#[tokio::test(start_paused = true)]
+async fn shards_of_a_killed_node_move_to_the_others() {
+    let store = create_store();
+    let _active = store.start_sequencer("a");
+    let nodes = start_nodes(&store, 4, &Arc::default()).await;
+    wait_until(20, || is_balanced(&nodes[0].client.get_view(), 4)).await;
+    nodes[3].host.kill_process();
+    wait_until(10, || is_balanced(&nodes[0].client.get_view(), 3)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn hot_shard_gains_and_loses_replicas() {
+    let (store, hot_rate) = (create_store(), Arc::new(AtomicU64::new(0)));
+    let _active = store.start_sequencer("a");
+    let nodes = start_nodes(&store, 8, &hot_rate).await;
+    let get_view = || nodes[0].client.get_view();
+    wait_until(20, || is_balanced(&get_view(), 8)).await;
+    hot_rate.store(1_200_000, Relaxed);
+    wait_until(5, || get_view().shards[0].serving.len() >= 5).await;
+    hot_rate.store(0, Relaxed);
+    wait_until(30, || is_balanced(&get_view(), 8)).await;
+}

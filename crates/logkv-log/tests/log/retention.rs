@@ -1,0 +1,123 @@
+//! The retention floor, the deletion of segments, and commit times.
+
+use std::time::Duration;
+
+use logkv_log::feed::WriteOutcome;
+use logkv_log::state::SettingsChange;
+use logkv_protocol::{ErrorCode, Txid};
+
+use crate::support::{Replica, Store, sleep_ms, start_indexer, wait_until};
+
+fn create_store(retention_s: u64) -> Store {
+    let mut store = Store::new(retention_s);
+    store.config.retention = Duration::from_secs(retention_s);
+    store
+}
+
+#[tokio::test(start_paused = true)]
+async fn segments_are_deleted_only_when_expired_and_covered_by_snapshots() {
+    let store = create_store(10);
+    let (active, standby, node) = store.start_cluster().await;
+    node.put_keys("k", 200).await;
+    let names = store.list_names("log/").await;
+    sleep_ms(7000).await;
+    assert_eq!(node.client.get_floor_txid(), Txid::ZERO);
+    wait_until(10, || node.client.get_floor_txid() == Txid(200)).await;
+    sleep_ms(60_000).await;
+    assert!(store.list_names("log/").await.contains(names.last().unwrap()));
+    let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+    sleep_ms(30_000).await;
+    assert!(store.list_names("log/").await.iter().all(|name| !names.contains(name)));
+    // Neither the head nor the floor decreases, although no record remains.
+    [active.host, standby.host].iter().for_each(|host| host.kill_process());
+    logkv_storage::Bucket::delete(&*store.objects, &store.list_names("checkpoints/").await)
+        .await
+        .unwrap();
+    let _restarted = store.start_sequencer("a");
+    assert_eq!(node.put_key("later").await, Txid(201));
+    assert_eq!(node.client.get_status().await.unwrap().retention_floor_txid, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sequencer_that_is_paused_for_longer_than_the_retention_stays_fenced() {
+    let store = create_store(5);
+    let (active, _standby, node) = store.start_cluster().await;
+    let shard_id = node.client.get_view().shards[0].id;
+    let (_indexer, isolated) = (start_indexer(&node, shard_id), store.start_node("isolated").await);
+    isolated.put_key("first").await;
+    store.network.partition_hosts("isolated", "b");
+    active.host.pause_process();
+    let stale = isolated.submit_write(&isolated.create_write("acme", "stale"));
+    sleep_ms(5).await;
+    isolated.host.pause_process();
+    node.put_keys("k", 100).await;
+    sleep_ms(60_000).await;
+    let first_epoch_names = store.list_names("log/0000000001/").await;
+    assert!(!first_epoch_names.is_empty() && !first_epoch_names[0].ends_with("000000"));
+    [active.host, isolated.host]
+        .iter()
+        .for_each(|host| host.resume_process(Duration::from_secs(60)));
+    assert!(matches!(stale.await, WriteOutcome::Failed(_)));
+    assert_eq!(node.put_key("last").await, Txid(102));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_an_explicit_change_shortens_the_retention() {
+    let mut store = create_store(3600);
+    let (active, standby, node) = store.start_cluster().await;
+    let txid = node.put_key("k").await;
+    [active.host, standby.host].iter().for_each(|host| host.kill_process());
+    store.config.retention = Duration::from_secs(5);
+    let _restarted = store.start_sequencer("a");
+    sleep_ms(30_000).await;
+    let status = node.client.get_status().await.unwrap();
+    assert_eq!((status.retention_ms, status.retention_floor_txid), (3_600_000, 0));
+    node.client
+        .change_settings(SettingsChange::SetRetention(store.config.retention))
+        .await
+        .unwrap();
+    wait_until(5, || node.client.get_floor_txid() == txid).await;
+    // A new subscriber knows the floor before it can read.
+    let late_node = store.start_node("late").await;
+    let replica = Replica::start(&late_node, node.client.get_view().shards[0].id);
+    wait_until(5, || replica.inspect(|contents| contents.state.is_some())).await;
+    assert_eq!(late_node.client.get_floor_txid(), txid);
+}
+
+#[tokio::test(start_paused = true)]
+async fn wall_clock_jumps_destroy_no_history_and_refuse_no_write() {
+    let store = create_store(3600);
+    let (active, _standby, node) = store.start_cluster().await;
+    for offset_s in [86_400, -86_400, 0] {
+        active.host.set_wall_offset(offset_s);
+        node.put_keys("k", 500).await;
+    }
+    assert_eq!(node.client.get_status().await.unwrap().retention_floor_txid, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn times_resolve_alike_from_memory_and_from_archived_chunks() {
+    let mut store = create_store(3600);
+    store.config.time_chunk_entry_count = 8;
+    let (active, _standby, node) = store.start_cluster().await;
+    let mut expected = Vec::new();
+    for _ in 0..30 {
+        let outcome = node.submit_write(&node.create_write("acme", "k")).await;
+        let WriteOutcome::Committed(commit) = outcome else { panic!("{outcome:?}") };
+        expected.push((commit.time - Duration::from_micros(1), Txid(commit.txid.0 - 1)));
+        expected.push((commit.time, commit.txid));
+    }
+    let check_times = async || {
+        for (time, txid) in &expected {
+            assert_eq!(node.client.resolve_time(*time).await, Ok(*txid));
+        }
+    };
+    check_times().await;
+    sleep_ms(70_000).await;
+    node.put_keys("later", 1200).await;
+    assert!(store.list_names("checkpoints/times/").await.len() >= 3);
+    active.host.kill_process();
+    check_times().await;
+    let future = node.client.resolve_time(node.get_time() + Duration::from_secs(5)).await;
+    assert_eq!(future.unwrap_err().get_code(), ErrorCode::InvalidArgument);
+}

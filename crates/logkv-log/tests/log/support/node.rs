@@ -1,0 +1,97 @@
+//! A log client, with the calls that tests repeat.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use logkv_log::feed::{LogClient, ReadSet, WriteBatch, WriteOutcome, WriteSink};
+use logkv_log::format::StoreDescriptor;
+use logkv_protocol::v1::Mutation;
+use logkv_protocol::{ErrorCode, RequestId, Tenant, Timestamp, Txid};
+use logkv_runtime::testing::TestHost;
+use logkv_storage::BucketClient;
+use logkv_storage::testing::TestBucket;
+use tokio::sync::mpsc;
+
+use super::sleep_ms;
+
+/// A put of one key.
+#[derive(Clone)]
+pub struct Write {
+    pub tenant: String,
+    pub key: String,
+    pub request_id: RequestId,
+    pub read_set: Option<ReadSet>,
+}
+
+struct OutcomeSender(mpsc::UnboundedSender<WriteOutcome>);
+
+impl WriteSink for OutcomeSender {
+    fn complete_writes(&self, outcomes: &mut dyn Iterator<Item = (u64, WriteOutcome)>) {
+        outcomes.for_each(|(_, outcome)| drop(self.0.send(outcome)));
+    }
+}
+
+#[track_caller]
+pub fn get_txid(outcome: WriteOutcome) -> Txid {
+    let WriteOutcome::Committed(commit) = outcome else { panic!("{outcome:?} is not a commit") };
+    commit.txid
+}
+
+pub fn get_error_code(outcome: &WriteOutcome) -> Option<ErrorCode> {
+    if let WriteOutcome::Failed(error) = outcome { Some(error.get_code()) } else { None }
+}
+
+#[derive(Clone)]
+pub struct Node {
+    pub host: TestHost,
+    pub bucket: Arc<TestBucket>,
+    pub client: Arc<LogClient>,
+}
+
+impl Node {
+    pub(super) fn start(
+        name: &str,
+        host: TestHost,
+        bucket: Arc<TestBucket>,
+        client: BucketClient,
+        descriptor: &StoreDescriptor,
+    ) -> Self {
+        Self { host, bucket, client: Arc::new(LogClient::start(client, descriptor, name.into())) }
+    }
+
+    pub fn get_time(&self) -> Timestamp {
+        self.host.get_environment().get_wall_time().into()
+    }
+
+    pub fn create_write(&self, tenant: &str, key: &str) -> Write {
+        let random_bits = self.host.get_environment().get_random_u128();
+        let request_id = RequestId::new(self.get_time(), random_bits);
+        Write { tenant: tenant.into(), key: key.into(), request_id, read_set: None }
+    }
+
+    /// Sends `write` at once, and returns a future of its outcome.
+    pub fn submit_write(&self, write: &Write) -> impl Future<Output = WriteOutcome> + use<> {
+        let identity = (write.request_id, xxhash_rust::xxh3::xxh3_64(write.key.as_bytes()));
+        let (tenant, mutations) =
+            (Tenant::parse(&write.tenant).unwrap(), [Mutation::put(&write.key, "value")]);
+        let mut batch = WriteBatch::default();
+        batch.add_write(0, tenant, identity, "test", &mutations, write.read_set.clone());
+        let (sender, mut outcomes) = mpsc::unbounded_channel();
+        self.client.submit_writes(batch, Arc::new(OutcomeSender(sender)));
+        async move { outcomes.recv().await.unwrap() }
+    }
+
+    pub async fn put_key(&self, key: &str) -> Txid {
+        get_txid(self.submit_write(&self.create_write("acme", key)).await)
+    }
+
+    /// Starts a write every 10 ms, over many tenants, and returns each one's txid and key.
+    pub async fn put_keys(&self, prefix: &str, key_count: usize) -> Vec<(Txid, String)> {
+        join_all((0..key_count).map(async |index| {
+            sleep_ms(10 * index as u64).await;
+            let write = self.create_write(&format!("t{}", index % 50), &format!("{prefix}{index}"));
+            (get_txid(self.submit_write(&write).await), write.key)
+        }))
+        .await
+    }
+}

@@ -1,0 +1,133 @@
+//! Acknowledgements, deduplication and conditional writes, with a faulty bucket.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use logkv_log::feed::{ReadSet, WriteOutcome};
+use logkv_protocol::{ErrorCode, RequestId, Txid};
+use logkv_storage::testing::Fault;
+
+use crate::support::{Store, Write, get_error_code, get_txid, sleep_ms};
+
+#[tokio::test(start_paused = true)]
+async fn acknowledged_writes_are_in_the_log_and_below_the_next_barrier() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    assert_eq!(node.client.request_barrier().await, Txid::ZERO);
+    let acknowledged = node.put_keys("k", 200).await;
+    let other_node = store.start_node("other").await;
+    assert_eq!(other_node.client.request_barrier().await, Txid(200));
+    store.assert_log(acknowledged).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_responses_conflicts_and_errors_neither_lose_nor_duplicate_a_batch() {
+    let store = Store::new(2);
+    let (active, _standby, node) = store.start_cluster().await;
+    let delay = Fault::Delay(Duration::from_secs(3));
+    let faults = [Fault::DropResponse, Fault::Conflict, Fault::Fail, delay].map(Some);
+    let mut faults = faults.into_iter().chain([None; 7]).cycle();
+    active
+        .bucket
+        .set_faults(move |request| request.matches("PUT", "log/").then(|| faults.next()?)?);
+    let acknowledged = node.put_keys("k", 500).await;
+    store.assert_log(acknowledged).await;
+    assert_eq!(store.get_newest_epoch().await.0, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_acknowledged_or_read_beyond_a_missing_segment() {
+    let store = Store::new(3);
+    let (active, _standby, node) = store.start_cluster().await;
+    sleep_ms(2000).await;
+    let mut blocked_name = None;
+    active.bucket.set_faults(move |request| {
+        let is_blocked = request.matches("PUT", "log/")
+            && *blocked_name.get_or_insert(request.name.clone()) == request.name;
+        is_blocked.then_some(Fault::Fail)
+    });
+    let first = node.submit_write(&node.create_write("acme", "first"));
+    sleep_ms(50).await;
+    let mut second = node.submit_write(&node.create_write("acme", "second")).boxed();
+    sleep_ms(2000).await;
+    assert_eq!((&mut second).now_or_never(), None);
+    assert_eq!(node.client.request_barrier().await, Txid::ZERO);
+    active.host.kill_process();
+    let txids = [first.await, second.await].map(get_txid);
+    store.assert_log(txids.into_iter().zip(["first".into(), "second".into()])).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn retries_get_the_original_txid_across_nodes_takeovers_and_restarts() {
+    let store = Store::new(4);
+    let (active, standby, node) = store.start_cluster().await;
+    let (other_node, write) = (store.start_node("other").await, node.create_write("acme", "k"));
+    let (original, duplicate) =
+        futures::join!(node.submit_write(&write), other_node.submit_write(&write));
+    assert_eq!(duplicate, original);
+    let _indexer = crate::support::start_indexer(&node, node.client.get_view().shards[0].id);
+    active.host.kill_process();
+    assert_eq!(other_node.submit_write(&write).await, original);
+    sleep_ms(10_000).await;
+    standby.host.kill_process();
+    let _restarted = store.start_sequencer("c");
+    assert_eq!(node.submit_write(&write).await, original);
+    store.assert_log([(get_txid(original), write.key)]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reused_expired_and_future_request_ids_are_refused() {
+    let store = Store::new(5);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let write = node.create_write("acme", "k");
+    let txid = get_txid(node.submit_write(&write).await);
+    let get_code = async |write: &Write| get_error_code(&node.submit_write(write).await);
+    let reused = Write { key: "other".into(), ..write.clone() };
+    assert_eq!(get_code(&reused).await, Some(ErrorCode::InvalidArgument));
+    let request_id = RequestId::new(node.get_time() + Duration::from_secs(6), 1);
+    let future = Write { request_id, ..write.clone() };
+    assert_eq!(get_code(&future).await, Some(ErrorCode::InvalidArgument));
+    let other_tenant = Write { tenant: "other".into(), ..write.clone() };
+    let other_txid = get_txid(node.submit_write(&other_tenant).await);
+    sleep_ms(61_000).await;
+    assert_eq!(get_code(&write).await, Some(ErrorCode::RequestIdExpired));
+    store.assert_log([(txid, "k".into()), (other_txid, "k".into())]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_writes_with_one_read_set_the_second_conflicts() {
+    let store = Store::new(6);
+    let (active, _standby, node) = store.start_cluster().await;
+    let submit_conditional = |snapshot_txid, key: &str| {
+        let read_set = Some(ReadSet { snapshot_txid, keys: vec![key.into()] });
+        node.submit_write(&Write { read_set, ..node.create_write("acme", key) })
+    };
+    let snapshot_txid = node.put_key("k").await;
+    let first = submit_conditional(snapshot_txid, "k");
+    sleep_ms(20).await;
+    assert_eq!(submit_conditional(snapshot_txid, "k").await, WriteOutcome::Conflict);
+    let txid = get_txid(first.await);
+    get_txid(submit_conditional(snapshot_txid, "unchanged").await);
+    // The successor does not know what changed before its takeover.
+    active.host.kill_process();
+    let latest_txid = node.put_key("other").await;
+    assert_eq!(submit_conditional(txid, "k").await, WriteOutcome::Conflict);
+    get_txid(submit_conditional(latest_txid, "k").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_without_a_sequencer_is_unknown_only_if_it_was_sent() {
+    let store = Store::new(7);
+    let (active, standby, node) = store.start_cluster().await;
+    standby.host.kill_process();
+    let sent = node.submit_write(&node.create_write("acme", "sent"));
+    sleep_ms(20).await;
+    active.host.kill_process();
+    sleep_ms(20).await;
+    let unsent = node.submit_write(&node.create_write("acme", "unsent"));
+    assert_eq!(get_error_code(&sent.await), Some(ErrorCode::OutcomeUnknown));
+    assert_eq!(get_error_code(&unsent.await), Some(ErrorCode::Unavailable));
+    let _restarted = store.start_sequencer("a");
+    node.put_key("later").await;
+    assert!(store.read_log().await.iter().all(|row| row.key != "unsent"));
+}

@@ -1,0 +1,156 @@
+//! A bucket with latency and scripted faults, for the tests of single crates.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use logkv_runtime::Environment;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::{Bucket, BucketError, MemoryBucket, ObjectInfo};
+
+/// One request, as a [`TestBucket`] records it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Request {
+    /// `PUT`, `GET`, `HEAD`, `LIST` or `DELETE`.
+    pub method: &'static str,
+    /// The object, or the prefix of a listing.
+    pub name: String,
+}
+
+impl Request {
+    /// Returns whether the request has `method` and a name under `prefix`.
+    pub fn matches(&self, method: &str, prefix: &str) -> bool {
+        self.method == method && self.name.starts_with(prefix)
+    }
+}
+
+/// What happens to one request.
+#[derive(Clone, Copy, Debug)]
+pub enum Fault {
+    /// A server error, without effect.
+    Fail,
+    /// A 409, without effect.
+    Conflict,
+    /// The request takes effect, and its response is lost.
+    DropResponse,
+    /// The request takes effect this much later.
+    Delay(Duration),
+}
+
+type FaultRule = Box<dyn FnMut(&Request) -> Option<Fault> + Send>;
+
+/// One process's access to a [`MemoryBucket`]. A request takes effect even if its caller is gone.
+pub struct TestBucket {
+    environment: Environment,
+    objects: Arc<MemoryBucket>,
+    has_latency: bool,
+    rule: Mutex<FaultRule>,
+    requests: Mutex<Vec<Request>>,
+}
+
+impl TestBucket {
+    /// Runs requests on `environment`. With `has_latency`, a PUT takes 100 to 200 ms and any other
+    /// request 20 to 200 ms.
+    pub fn new(environment: Environment, objects: Arc<MemoryBucket>, has_latency: bool) -> Self {
+        let (rule, requests) = (Mutex::new(Box::new(|_: &_| None) as _), Mutex::default());
+        Self { environment, objects, has_latency, rule, requests }
+    }
+
+    /// Replaces the rule that chooses each request's fault.
+    pub fn set_faults(&self, rule: impl FnMut(&Request) -> Option<Fault> + Send + 'static) {
+        *self.rule.lock() = Box::new(rule);
+    }
+
+    /// Returns the number of requests so far with `method` and a name under `prefix`.
+    pub fn count_requests(&self, method: &str, prefix: &str) -> usize {
+        self.requests.lock().iter().filter(|request| request.matches(method, prefix)).count()
+    }
+
+    fn draw_latency(&self, method: &str) -> Duration {
+        let fraction = self.environment.get_random_fraction();
+        Duration::from_secs_f64(match method {
+            _ if !self.has_latency => 0.0,
+            "PUT" => 0.1 + 0.1 * fraction,
+            _ => 0.02 * 10f64.powf(fraction),
+        })
+    }
+
+    async fn run_request<T: Send + 'static>(
+        &self,
+        method: &'static str,
+        name: &str,
+        apply: impl FnOnce(Arc<MemoryBucket>, String) -> BoxFuture<'static, Result<T, BucketError>>,
+    ) -> Result<T, BucketError> {
+        let request = Request { method, name: name.to_owned() };
+        let (fault, latency) = (self.rule.lock()(&request), self.draw_latency(method));
+        self.requests.lock().push(request);
+        let effect = apply(self.objects.clone(), name.to_owned());
+        let (environment, name) = (self.environment.clone(), name.to_owned());
+        let (sender, response) = oneshot::channel();
+        self.environment.spawn(async move {
+            let latency_before = latency.mul_f64(environment.get_random_fraction());
+            let delay = if let Some(Fault::Delay(delay)) = fault { delay } else { Duration::ZERO };
+            environment.sleep(latency_before + delay).await;
+            let error = BucketError::Transient("injected fault".into());
+            let outcome = match fault {
+                Some(Fault::Fail) => Err(error),
+                Some(Fault::Conflict) => Err(BucketError::Conflict(name)),
+                Some(Fault::DropResponse) => effect.await.and(Err(error)),
+                Some(Fault::Delay(_)) | None => effect.await,
+            };
+            environment.sleep(latency - latency_before).await;
+            drop(sender.send(outcome));
+        });
+        response.await.expect("the bucket's process must outlive its clients")
+    }
+}
+
+#[async_trait]
+impl Bucket for TestBucket {
+    async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError> {
+        self.run_request("PUT", name, |objects, name| {
+            Box::pin(async move { objects.create(&name, payload).await })
+        })
+        .await
+    }
+
+    async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        self.run_request("GET", name, |objects, name| {
+            Box::pin(async move { objects.get(&name, range).await })
+        })
+        .await
+    }
+
+    async fn head(&self, name: &str) -> Result<ObjectInfo, BucketError> {
+        self.run_request("HEAD", name, |objects, name| {
+            Box::pin(async move { objects.head(&name).await })
+        })
+        .await
+    }
+
+    async fn list(
+        &self,
+        prefix: &str,
+        start_after: &str,
+        limit: usize,
+    ) -> Result<Vec<ObjectInfo>, BucketError> {
+        let start_after = start_after.to_owned();
+        self.run_request("LIST", prefix, |objects, prefix| {
+            Box::pin(async move { objects.list(&prefix, &start_after, limit).await })
+        })
+        .await
+    }
+
+    async fn delete(&self, names: &[String]) -> Result<(), BucketError> {
+        let names = names.to_vec();
+        self.run_request("DELETE", &names.first().cloned().unwrap_or_default(), |objects, _| {
+            Box::pin(async move { objects.delete(&names).await })
+        })
+        .await
+    }
+}
