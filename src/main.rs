@@ -1,9 +1,9 @@
 //! The `logkv` binary. Each command builds the Tokio runtime that suits it.
 
+mod commands;
 mod roles;
 mod up;
 
-use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
@@ -20,6 +20,7 @@ struct Arguments {
 }
 
 #[derive(Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "a process has one value")]
 enum Command {
     /// Start a whole cluster on this machine
     Up(up::UpArguments),
@@ -27,7 +28,10 @@ enum Command {
     Sequencer(roles::sequencer::SequencerArguments),
     /// Run the S3 stand-in, for development and tests
     Bucket(roles::bucket::BucketArguments),
+    #[command(flatten)]
+    Client(commands::ClientCommand),
     /// Print a shell's completion script
+    #[command(after_help = "Example:\n  source <(logkv completions bash)")]
     Completions {
         /// The shell that loads the script
         shell: clap_complete::Shell,
@@ -39,6 +43,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Up(arguments) => up::run_up(arguments),
         Command::Sequencer(arguments) => roles::sequencer::run_sequencer(arguments),
         Command::Bucket(arguments) => roles::bucket::run_bucket(arguments),
+        Command::Client(command) => Ok(commands::run_client_command(command)),
         Command::Completions { shell } => print_completions(shell),
     }
 }
@@ -46,13 +51,21 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Arguments::command(), "logkv", &mut script);
-    std::io::stdout().write_all(&script)?;
+    commands::print_bytes(&script)?;
     Ok(ExitCode::SUCCESS)
 }
 
 fn main() -> ExitCode {
-    run_command(Arguments::parse().command).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::FAILURE
-    })
+    run_command(Arguments::parse().command)
+        .unwrap_or_else(|error| commands::report_error(&error, false))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn argument_definitions_are_consistent() {
+        Arguments::command().debug_assert();
+    }
 }

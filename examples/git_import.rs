@@ -1,0 +1,229 @@
+//! Imports the first-parent history of a git repository, one transaction per commit.
+//!
+//! ```sh
+//! export LOGKV_ENDPOINT=http://127.0.0.1:PORT
+//! export LOGKV_TOKEN=$(logkv token create --tenant repository --scope write)
+//! cargo run --example git_import -- . --tenant repository     # prints "COMMIT TXID" per commit
+//! logkv scan --tenant repository --prefix files/ --as-of TXID
+//! ```
+//!
+//! | Key | Value |
+//! |---|---|
+//! | `files/PATH` | The content of a file, or the target of a symbolic link |
+//! | `objects/PATH` | The object ID of a submodule, or of a file above the value limit |
+//! | `commit` | The commit's ID |
+//!
+//! A commit above the transaction limits takes several transactions, and the last one writes
+//! `commit`. A new run continues after the commit that this key names.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Child, ChildStdout, Command, Stdio};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Parser;
+use logkv_client::{Client, ClientConfig, Environment, v1};
+use logkv_protocol::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS, MAX_VALUE_BYTES};
+
+const COMMIT_KEY: &str = "commit";
+const ABSENT_MODE: &str = "000000";
+const SUBMODULE_MODE: &str = "160000";
+
+/// Imports the first-parent history of a git repository, one transaction per commit.
+#[derive(Parser)]
+struct Arguments {
+    /// The repository's directory
+    repository: PathBuf,
+    /// The last commit to import
+    #[arg(long, default_value = "HEAD")]
+    revision: String,
+    #[arg(long, env = "LOGKV_ENDPOINT")]
+    endpoint: String,
+    #[arg(long, env = "LOGKV_TOKEN", hide_env_values = true)]
+    token: String,
+    #[arg(long, env = "LOGKV_TENANT")]
+    tenant: String,
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let Arguments { repository, revision, endpoint, token, tenant } = Arguments::parse();
+    let config = ClientConfig::new(vec![endpoint], token);
+    let client = Client::connect(Environment::from_system(), config)?;
+    let print_commit = |commit: &str, txid| println!("{commit} {txid}");
+    import_repository(&client, &tenant, &repository, &revision, print_commit).await
+}
+
+/// Imports the commits up to `revision` that `tenant` lacks, and reports each with its txid.
+pub async fn import_repository(
+    client: &Client,
+    tenant: &str,
+    directory: &Path,
+    revision: &str,
+    mut report_commit: impl FnMut(&str, u64),
+) -> Result<()> {
+    let mut repository = Repository::open(directory)?;
+    let commits = repository.list_commits(revision)?;
+    let request = v1::GetRequest { tenant: tenant.into(), key: COMMIT_KEY.into(), as_of: None };
+    let imported_count = match client.get(request).await?.value {
+        None => 0,
+        Some(last) => {
+            let index = commits.iter().position(|commit| last == *commit);
+            1 + index.with_context(|| format!("{tenant} is at {last:?}, outside {revision}"))?
+        }
+    };
+    for (index, commit) in commits.iter().enumerate().skip(imported_count) {
+        let parent = commits[..index].last().map(String::as_str);
+        let mut writer = CommitWriter { client, tenant, mutations: Vec::new(), size_bytes: 0 };
+        for change in repository.list_changes(parent, commit)? {
+            for mutation in convert_change(&mut repository, change)? {
+                writer.add_mutation(mutation).await?;
+            }
+        }
+        writer.add_mutation(v1::Mutation::put(COMMIT_KEY, commit.clone())).await?;
+        report_commit(commit, writer.commit_mutations().await?);
+    }
+    Ok(())
+}
+
+/// Writes the path's new key, and deletes its old key if that is another.
+fn convert_change(repository: &mut Repository, change: Change) -> Result<Vec<v1::Mutation>> {
+    let mut get_key = |object: &Object| {
+        let is_stored = !object.is_submodule && repository.get_size(&object.id)? <= MAX_VALUE_BYTES;
+        anyhow::Ok(format!("{}/{}", if is_stored { "files" } else { "objects" }, change.path))
+    };
+    let old_key = change.old.as_ref().map(&mut get_key).transpose()?;
+    let new_key = change.new.as_ref().map(&mut get_key).transpose()?;
+    let deleted_key = old_key.filter(|key| Some(key) != new_key.as_ref());
+    let mut mutations = Vec::from_iter(deleted_key.map(v1::Mutation::delete));
+    if let Some((key, Object { id, .. })) = new_key.zip(change.new) {
+        let value = if key.starts_with("files/") { repository.read_blob(&id)? } else { id.into() };
+        mutations.push(v1::Mutation::put(key, value));
+    }
+    Ok(mutations)
+}
+
+/// Collects one commit's mutations, and commits them whenever a transaction is full.
+struct CommitWriter<'a> {
+    client: &'a Client,
+    tenant: &'a str,
+    mutations: Vec<v1::Mutation>,
+    size_bytes: usize,
+}
+
+impl CommitWriter<'_> {
+    async fn add_mutation(&mut self, mutation: v1::Mutation) -> Result<()> {
+        let size_bytes =
+            mutation.key.len() + mutation.value.as_ref().map_or(0, |value| value.len());
+        if self.mutations.len() == MAX_TRANSACTION_OPERATIONS
+            || self.size_bytes + size_bytes > MAX_TRANSACTION_BYTES
+        {
+            self.commit_mutations().await?;
+        }
+        self.size_bytes += size_bytes;
+        self.mutations.push(mutation);
+        Ok(())
+    }
+
+    /// Waits for the commit, because concurrent transactions have no defined order.
+    async fn commit_mutations(&mut self) -> Result<u64> {
+        let (tenant, mutations) = (self.tenant.to_owned(), std::mem::take(&mut self.mutations));
+        self.size_bytes = 0;
+        let request = v1::TransactRequest { tenant, mutations, ..Default::default() };
+        Ok(self.client.transact(request).await?.txid)
+    }
+}
+
+/// A path that differs between two trees. A side is `None` where the path does not exist.
+struct Change {
+    path: String,
+    old: Option<Object>,
+    new: Option<Object>,
+}
+
+struct Object {
+    id: String,
+    is_submodule: bool,
+}
+
+/// Parses `:OLD_MODE NEW_MODE OLD_ID NEW_ID STATUS` and the path that follows it.
+fn parse_change([summary, path]: &[&str; 2]) -> Result<Change> {
+    let fields: Vec<&str> = summary.trim_start_matches(':').split(' ').collect();
+    let [old_mode, new_mode, old_id, new_id, _status] = fields[..] else {
+        bail!("git diff-tree printed {summary:?}; expected 5 fields");
+    };
+    let parse_object = |mode, id: &str| {
+        (mode != ABSENT_MODE)
+            .then(|| Object { id: id.into(), is_submodule: mode == SUBMODULE_MODE })
+    };
+    let (old, new) = (parse_object(old_mode, old_id), parse_object(new_mode, new_id));
+    Ok(Change { path: (*path).to_owned(), old, new })
+}
+
+/// Reads a repository through git's plumbing commands.
+struct Repository {
+    directory: PathBuf,
+    /// `git cat-file --batch-command`, which ends when its standard input is dropped.
+    object_server: Child,
+    responses: BufReader<ChildStdout>,
+}
+
+impl Repository {
+    fn open(directory: &Path) -> Result<Self> {
+        let mut command = Command::new("git");
+        command.arg("-C").arg(directory).args(["cat-file", "--batch-command"]);
+        let spawned = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
+        let mut object_server = spawned.context("cannot run git")?;
+        let responses = BufReader::new(object_server.stdout.take().expect("stdout is piped"));
+        Ok(Self { directory: directory.to_owned(), object_server, responses })
+    }
+
+    fn run_git(&self, arguments: &[&str]) -> Result<String> {
+        let output = Command::new("git").arg("-C").arg(&self.directory).args(arguments).output()?;
+        let message = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "git {arguments:?} failed: {}", message.trim());
+        String::from_utf8(output.stdout)
+            .with_context(|| format!("git {arguments:?} printed a path that is not UTF-8"))
+    }
+
+    /// Returns the first-parent ancestors of `revision`, the oldest first.
+    fn list_commits(&self, revision: &str) -> Result<Vec<String>> {
+        let arguments =
+            ["rev-list", "--first-parent", "--reverse", "--end-of-options", revision, "--"];
+        Ok(self.run_git(&arguments)?.lines().map(String::from).collect())
+    }
+
+    fn list_changes(&self, parent: Option<&str>, commit: &str) -> Result<Vec<Change>> {
+        let options = ["-r", "-z", "--no-renames", "--no-commit-id", "--ignore-submodules=none"];
+        let trees = [parent.unwrap_or("--root"), commit, "--"];
+        let output = self.run_git(&[&["diff-tree"][..], &options, &trees].concat())?;
+        let fields: Vec<&str> = output.split_terminator('\0').collect();
+        fields.as_chunks().0.iter().map(parse_change).collect()
+    }
+
+    /// Sends `command` for the object `id`, and returns the size in the response's first line.
+    fn request_object(&mut self, command: &str, id: &str) -> Result<usize> {
+        writeln!(self.object_server.stdin.as_mut().expect("stdin is piped"), "{command} {id}")?;
+        let mut header = String::new();
+        self.responses.read_line(&mut header)?;
+        let size_bytes = header.split_whitespace().nth(2).and_then(|size| size.parse().ok());
+        size_bytes.with_context(|| format!("git cat-file answered {header:?} for object {id}"))
+    }
+
+    fn get_size(&mut self, id: &str) -> Result<usize> {
+        self.request_object("info", id)
+    }
+
+    fn read_blob(&mut self, id: &str) -> Result<Vec<u8>> {
+        let mut content = vec![0; self.request_object("contents", id)?];
+        self.responses.read_exact(&mut content)?;
+        self.responses.skip_until(b'\n')?;
+        Ok(content)
+    }
+}
+
+impl Drop for Repository {
+    fn drop(&mut self) {
+        self.object_server.wait().ok();
+    }
+}

@@ -1,0 +1,274 @@
+//! `token`, `tenant`, `retention` and `handoff`, which need an admin token.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::{Args, Subcommand, ValueEnum};
+use indicatif::HumanBytes;
+use logkv_protocol::limits::MAX_PAGE_ROWS;
+use logkv_protocol::{Error, Timestamp, v1};
+use serde_json::json;
+
+use super::connection::Connection;
+use super::input::Input;
+use super::output::{print_json, print_table};
+
+const MAX_TOKEN_BYTES: usize = 16 << 10;
+
+pub const TOKEN_EXAMPLES: &str = "Examples:
+  logkv token create --tenant acme --scope write > acme.token
+  logkv token create --tenant acme --scope read --prefix public/ --ttl 12h
+  logkv token revoke < acme.token";
+
+pub const TENANT_EXAMPLES: &str = "Examples:
+  logkv tenant list
+  logkv tenant limits --tenant acme
+  logkv tenant limits --tenant acme --writes-per-s 500 --watch-count unlimited";
+
+pub const RETENTION_EXAMPLES: &str = "Examples:
+  logkv retention
+  logkv retention 180d
+  logkv retention 7d --destroy-history";
+
+#[derive(Args)]
+pub struct TokenArguments {
+    #[command(subcommand)]
+    command: TokenCommand,
+}
+
+#[derive(Subcommand)]
+enum TokenCommand {
+    /// Create a token for the tenant, and print only the token
+    #[command(after_help = TOKEN_EXAMPLES)]
+    Create {
+        /// What the token allows; write includes read
+        #[arg(long, ignore_case = true)]
+        scope: Scope,
+        /// Allow only the keys that start with this text
+        #[arg(long)]
+        prefix: Option<String>,
+        /// How long the token is valid, such as 12h or 30d
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        ttl: Option<Duration>,
+    },
+    /// Revoke a token on every node
+    Revoke {
+        /// The token, or its ID, which history shows as `writer` [default: standard input]
+        #[arg(value_name = "TOKEN_OR_ID")]
+        revoked_token: Option<String>,
+    },
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Scope {
+    Read,
+    Write,
+}
+
+pub async fn manage_tokens(connection: &Connection, arguments: TokenArguments) -> Result<()> {
+    match arguments.command {
+        TokenCommand::Create { scope, prefix, ttl } => {
+            create_token(connection, scope, prefix.unwrap_or_default(), ttl).await
+        }
+        TokenCommand::Revoke { revoked_token } => revoke_token(connection, revoked_token).await,
+    }
+}
+
+async fn create_token(
+    connection: &Connection,
+    scope: Scope,
+    prefix: String,
+    ttl: Option<Duration>,
+) -> Result<()> {
+    let scope = match scope {
+        Scope::Read => v1::Scope::Read,
+        Scope::Write => v1::Scope::Write,
+    };
+    let (tenant, ttl_ms) = (connection.tenant.clone(), ttl.map(convert_to_milliseconds));
+    let request = v1::CreateTokenRequest { tenant, scope: scope.into(), prefix, ttl_ms };
+    let response = connection.client.create_token(request).await?;
+    let result = json!({
+        "token": response.token,
+        "token_id": response.token_id,
+        "expiry_time": Timestamp(response.expiry_time_us).to_string(),
+    });
+    connection.print_result(&result, &response.token)
+}
+
+async fn revoke_token(connection: &Connection, token: Option<String>) -> Result<()> {
+    let token = match token {
+        Some(token) if token != "-" => token,
+        _ => {
+            let input = Input::open(token.as_ref().map(AsRef::as_ref), "TOKEN_OR_ID")?;
+            String::from_utf8_lossy(&input.decode_text().read_all(MAX_TOKEN_BYTES)?).into_owned()
+        }
+    };
+    connection.client.revoke_token(v1::RevokeTokenRequest { token: token.trim().into() }).await?;
+    connection.print_result(&json!({"revoked": true}), "revoked")
+}
+
+fn convert_to_milliseconds(duration: Duration) -> u64 {
+    duration.as_millis().try_into().unwrap_or(u64::MAX)
+}
+
+#[derive(Args)]
+pub struct TenantArguments {
+    #[command(subcommand)]
+    command: Option<TenantCommand>,
+}
+
+#[derive(Subcommand)]
+enum TenantCommand {
+    /// List the tenants with their estimated usage and their limits (the default)
+    List,
+    /// Show a tenant's limits, or change those that are given
+    #[command(after_help = TENANT_EXAMPLES)]
+    Limits(LimitArguments),
+}
+
+#[derive(Args)]
+struct LimitArguments {
+    /// The same as --tenant
+    name: Option<String>,
+    /// Writes per second, or `unlimited`
+    #[arg(long, value_name = "LIMIT", value_parser = parse_limit)]
+    writes_per_s: Option<Limit>,
+    /// Reads per second, or `unlimited`
+    #[arg(long, value_name = "LIMIT", value_parser = parse_limit)]
+    reads_per_s: Option<Limit>,
+    /// Open watches, or `unlimited`
+    #[arg(long, value_name = "LIMIT", value_parser = parse_limit)]
+    watch_count: Option<Limit>,
+}
+
+/// `None` is unlimited.
+#[derive(Clone, Copy)]
+struct Limit(Option<u64>);
+
+fn parse_limit(text: &str) -> Result<Limit, &'static str> {
+    if text.eq_ignore_ascii_case("unlimited") {
+        return Ok(Limit(None));
+    }
+    text.parse().map(|limit| Limit(Some(limit))).map_err(|_| "expected an integer or `unlimited`")
+}
+
+pub async fn manage_tenants(connection: &Connection, arguments: TenantArguments) -> Result<()> {
+    match arguments.command {
+        None | Some(TenantCommand::List) => print_tenants(connection).await,
+        Some(TenantCommand::Limits(limits)) => update_limits(connection, limits).await,
+    }
+}
+
+/// Returns all tenants in name order.
+async fn read_tenants(connection: &Connection) -> Result<Vec<v1::TenantSummary>> {
+    let (mut tenants, mut next_cursor) = (Vec::new(), Some(String::new()));
+    while let Some(cursor) = next_cursor {
+        let request = v1::ListTenantsRequest { limit: Some(MAX_PAGE_ROWS), cursor };
+        let page = connection.client.list_tenants(request).await?;
+        tenants.extend(page.tenants);
+        next_cursor = page.next_cursor;
+    }
+    tenants.sort_unstable_by(|left, right| left.tenant.cmp(&right.tenant));
+    Ok(tenants)
+}
+
+const LIMIT_HEADINGS: [&str; 3] = ["WRITES/S", "READS/S", "WATCHES"];
+
+fn format_limits(limits: v1::TenantLimits) -> [String; 3] {
+    [limits.writes_per_s, limits.reads_per_s, limits.watch_count]
+        .map(|limit| limit.map_or("unlimited".to_owned(), |limit| limit.to_string()))
+}
+
+async fn print_tenants(connection: &Connection) -> Result<()> {
+    let tenants = read_tenants(connection).await?;
+    if connection.is_json {
+        return print_json(&v1::ListTenantsResponse { tenants, next_cursor: None });
+    }
+    let headings = ["TENANT", "KEYS", "SIZE", "LAST TXID"].into_iter().chain(LIMIT_HEADINGS);
+    let format_row = |summary: v1::TenantSummary| {
+        let usage = [
+            summary.tenant,
+            summary.key_count.to_string(),
+            HumanBytes(summary.size_bytes).to_string(),
+            summary.last_txid.to_string(),
+        ];
+        usage.into_iter().chain(format_limits(summary.limits.unwrap_or_default())).collect()
+    };
+    let rows = tenants.into_iter().map(format_row);
+    print_table([headings.map(String::from).collect()].into_iter().chain(rows))
+}
+
+/// The call replaces all three limits, so those that are not given are read first.
+async fn update_limits(connection: &Connection, arguments: LimitArguments) -> Result<()> {
+    let explicit_tenant = connection.has_explicit_tenant.then(|| connection.tenant.clone());
+    let tenant = arguments.name.or(explicit_tenant).ok_or_else(|| {
+        Error::invalid_argument("the tenant is missing; give NAME or --tenant NAME")
+    })?;
+    logkv_protocol::Tenant::parse(&tenant)?;
+    let summary = read_tenants(connection).await?.into_iter().find(|row| row.tenant == tenant);
+    let current = summary.and_then(|summary| summary.limits).unwrap_or_default();
+    let changes = [arguments.writes_per_s, arguments.reads_per_s, arguments.watch_count];
+    let limits = v1::TenantLimits {
+        writes_per_s: arguments.writes_per_s.map_or(current.writes_per_s, |limit| limit.0),
+        reads_per_s: arguments.reads_per_s.map_or(current.reads_per_s, |limit| limit.0),
+        watch_count: arguments.watch_count.map_or(current.watch_count, |limit| limit.0),
+    };
+    if changes.iter().any(Option::is_some) {
+        let request = v1::SetTenantLimitsRequest { tenant, limits: Some(limits) };
+        connection.client.set_tenant_limits(request).await?;
+    }
+    if connection.is_json {
+        return print_json(&limits);
+    }
+    print_table([LIMIT_HEADINGS.map(String::from).into(), format_limits(limits).into()])
+}
+
+#[derive(Args)]
+pub struct RetentionArguments {
+    /// The new retention, such as 90d [default: show the current one]
+    #[arg(value_parser = humantime::parse_duration)]
+    duration: Option<Duration>,
+    /// Allow a shorter retention, which permanently deletes all tenants' older history
+    #[arg(long, requires = "duration")]
+    destroy_history: bool,
+}
+
+pub async fn manage_retention(
+    connection: &Connection,
+    arguments: RetentionArguments,
+) -> Result<()> {
+    let current_ms = connection.client.get_status().await?.retention_ms;
+    let retention_ms = arguments.duration.map_or(current_ms, convert_to_milliseconds);
+    let text = format_retention(retention_ms);
+    if retention_ms < current_ms && !arguments.destroy_history {
+        return Err(Error::invalid_argument(format!(
+            "retention {text} is shorter than the current {}, and would permanently delete all \
+             tenants' older history; add --destroy-history to confirm",
+            format_retention(current_ms)
+        ))
+        .into());
+    }
+    if arguments.duration.is_some() {
+        connection.client.set_retention(v1::SetRetentionRequest { retention_ms }).await?;
+    }
+    connection.print_result(&json!({"retention_ms": retention_ms}), &text)
+}
+
+/// Prefers whole days, because months and years have no fixed length.
+pub fn format_retention(retention_ms: u64) -> String {
+    const DAY_MS: u64 = 24 * 3600 * 1000;
+    if retention_ms > 0 && retention_ms.is_multiple_of(DAY_MS) {
+        return format!("{}d", retention_ms / DAY_MS);
+    }
+    humantime::format_duration(Duration::from_millis(retention_ms)).to_string()
+}
+
+#[derive(Args)]
+pub struct HandoffArguments {}
+
+pub async fn request_handoff(connection: &Connection, _: HandoffArguments) -> Result<()> {
+    let status = connection.client.request_handoff().await?;
+    let text =
+        format!("sequencer {} is active in epoch {}", status.sequencer_address, status.epoch);
+    connection.print_result(&status, &text)
+}

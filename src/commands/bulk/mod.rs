@@ -1,0 +1,48 @@
+//! The commands that move many keys. Each may be killed at any instant and run again.
+
+mod batch;
+pub mod export;
+mod export_file;
+pub mod import;
+mod journal;
+pub mod restore;
+mod rows;
+mod writer;
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use tokio_stream::wrappers::ReceiverStream;
+
+/// Creates a progress display on standard error, which is hidden unless that is a terminal. It is a
+/// bar if `length` is known, and it shows the fields of `template`.
+fn create_progress(length: Option<u64>, template: &str) -> ProgressBar {
+    let progress = length.map_or_else(ProgressBar::no_length, ProgressBar::new);
+    set_progress_style(&progress, template);
+    if !progress.is_hidden() {
+        progress.enable_steady_tick(Duration::from_millis(100));
+    }
+    progress.with_finish(ProgressFinish::AndClear)
+}
+
+fn set_progress_style(progress: &ProgressBar, template: &str) {
+    let template = match progress.length() {
+        Some(_) => format!("[{{bar:30}}] {{percent}}% {template}, {{eta}} left"),
+        None => format!("{{spinner}} {template}, {{elapsed}}"),
+    };
+    let style = ProgressStyle::with_template(&template).expect("the templates are constants");
+    progress.set_style(style.progress_chars("=> "));
+}
+
+/// Reads `stream` on another thread, a few items ahead of the caller.
+fn prefetch_items<T: Send + 'static>(mut stream: BoxStream<'static, T>) -> BoxStream<'static, T> {
+    let (sender, receiver) = tokio::sync::mpsc::channel(4);
+    tokio::spawn(async move {
+        while let Some(item) = stream.next().await
+            && sender.send(item).await.is_ok()
+        {}
+    });
+    ReceiverStream::new(receiver).boxed()
+}

@@ -1,0 +1,159 @@
+//! `restore` and `delete --prefix`.
+//!
+//! Both list what remains to be done at one snapshot and write it as ordinary transactions. They
+//! keep no state: what an interrupted run has committed is not in the next run's list.
+
+use anyhow::{Context, Result};
+use clap::Args;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use logkv_protocol::limits::MAX_PAGE_ROWS;
+use logkv_protocol::{json, v1};
+use serde::Serialize;
+
+use super::batch::split_batches;
+use super::writer::{BulkWriter, WriteSummary};
+use super::{create_progress, prefetch_items};
+use crate::commands::changes::append_mutation;
+use crate::commands::connection::Connection;
+use crate::commands::output::{encode_json_lines, print_bytes, print_json_text};
+use crate::commands::parameters::Point;
+
+pub const EXAMPLES: &str = "Examples:
+  logkv restore --prefix config/ --as-of -15m --dry-run
+  logkv restore --prefix config/ --as-of 42
+
+It writes ordinary transactions, so the history is kept and another restore undoes it.
+If it is interrupted, run it again with the txid that it printed.";
+
+#[derive(Args)]
+pub struct RestoreArguments {
+    /// Restore the keys that start with this text; '' is the whole tenant
+    #[arg(long)]
+    prefix: String,
+    /// The state to return to: a txid, an RFC 3339 time or a relative time such as -15m
+    #[arg(long, value_name = "POINT", allow_hyphen_values = true)]
+    as_of: Point,
+    /// List the changes and write nothing
+    #[arg(long)]
+    dry_run: bool,
+}
+
+/// The points between which a command moves the keys.
+#[derive(Clone, Copy, Default, Serialize)]
+struct Snapshots {
+    /// The state before the command. Restoring it undoes the command.
+    read_txid: u64,
+    /// The state that `restore` returns to.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    as_of_txid: Option<u64>,
+}
+
+type ChangePages = BoxStream<'static, logkv_client::Result<(Snapshots, Vec<v1::Mutation>)>>;
+
+#[derive(Serialize)]
+struct ChangeResult {
+    #[serde(flatten)]
+    snapshots: Snapshots,
+    #[serde(flatten)]
+    written: WriteSummary,
+    dry_run: bool,
+}
+
+pub async fn restore_prefix(connection: &Connection, arguments: RestoreArguments) -> Result<()> {
+    let pages = connection.client.diff_all(v1::DiffRequest {
+        tenant: connection.tenant.clone(),
+        prefix: arguments.prefix,
+        from: Some(arguments.as_of.into()),
+        limit: Some(MAX_PAGE_ROWS),
+        ..Default::default()
+    });
+    let revert_difference = |v1::Difference { key, from, .. }| v1::Mutation {
+        key,
+        value: from.map(|version| version.value),
+    };
+    let convert_page = move |page: v1::DiffResponse| {
+        let snapshots = Snapshots { read_txid: page.to_txid, as_of_txid: Some(page.from_txid) };
+        (snapshots, page.items.into_iter().map(revert_difference).collect())
+    };
+    apply_changes(connection, pages.map_ok(convert_page).boxed(), arguments.dry_run).await
+}
+
+pub async fn delete_prefix(connection: &Connection, prefix: String, dry_run: bool) -> Result<()> {
+    let pages = connection.client.scan_all(v1::ScanRequest {
+        tenant: connection.tenant.clone(),
+        prefix,
+        keys_only: true,
+        limit: Some(MAX_PAGE_ROWS),
+        ..Default::default()
+    });
+    let convert_page = |page: v1::ScanResponse| {
+        let snapshots = Snapshots { read_txid: page.read_txid, as_of_txid: None };
+        (snapshots, page.items.into_iter().map(|entry| v1::Mutation::delete(entry.key)).collect())
+    };
+    apply_changes(connection, pages.map_ok(convert_page).boxed(), dry_run).await
+}
+
+async fn apply_changes(connection: &Connection, pages: ChangePages, dry_run: bool) -> Result<()> {
+    let pages = prefetch_items(pages);
+    let (snapshots, written) = match dry_run {
+        true => list_changes(connection, pages).await?,
+        false => write_changes(connection, pages).await?,
+    };
+    let WriteSummary { put_count, delete_count, .. } = written;
+    let counts = match snapshots.as_of_txid {
+        Some(txid) => {
+            format!("{put_count} put(s) and {delete_count} delete(s) to restore txid {txid}")
+        }
+        None => format!("{delete_count} delete(s)"),
+    };
+    let text = match dry_run {
+        true => format!("dry run: would write {counts}"),
+        false => format!("wrote {counts} in {}", written.format_transactions()),
+    };
+    connection.print_result(&ChangeResult { snapshots, written, dry_run }, &text)
+}
+
+async fn list_changes(
+    connection: &Connection,
+    mut pages: ChangePages,
+) -> Result<(Snapshots, WriteSummary)> {
+    let (mut snapshots, mut summary) = Default::default();
+    while let Some((page_snapshots, mutations)) = pages.try_next().await? {
+        snapshots = page_snapshots;
+        WriteSummary::count_mutations(&mut summary, &mutations);
+        if connection.is_json {
+            print_json_text(&encode_json_lines(mutations.into_iter().map(json::Mutation::from))?)?;
+        } else {
+            let mut text = String::new();
+            mutations.iter().for_each(|mutation| append_mutation(&mut text, mutation));
+            print_bytes(text.as_bytes())?;
+        }
+    }
+    Ok((snapshots, summary))
+}
+
+async fn write_changes(
+    connection: &Connection,
+    mut pages: ChangePages,
+) -> Result<(Snapshots, WriteSummary)> {
+    let (snapshots, mut mutations) = pages.try_next().await?.unwrap_or_default();
+    let target = snapshots.as_of_txid.map(|txid| format!("restoring --as-of {txid}; "));
+    let (target, read_txid) = (target.unwrap_or_default(), snapshots.read_txid);
+    connection.print_notice(&format!("{target}to undo, restore the prefix --as-of {read_txid}"));
+    let progress = create_progress(None, "{msg}").with_message("0 keys");
+    let mut writer = BulkWriter::new(connection, progress, None);
+    let write_pages = async {
+        loop {
+            for batch in split_batches(mutations) {
+                writer.write_batch(batch).await?;
+            }
+            match pages.try_next().await? {
+                Some((_, next_mutations)) => mutations = next_mutations,
+                None => return writer.flush_batches().await,
+            }
+        }
+    };
+    let summary = write_pages.await.context("the change is incomplete; a new run continues it")?;
+    Ok((snapshots, summary))
+}

@@ -1,0 +1,197 @@
+//! Commits batches concurrently, and those that share a key in order.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use foldhash::HashSet;
+use indicatif::{HumanCount, ProgressBar};
+use logkv_client::{Client, ErrorCode, RequestId, v1};
+use serde::Serialize;
+use tokio::task::JoinSet;
+
+use super::batch::{Batch, hash_key};
+use super::journal::Journal;
+use crate::commands::connection::Connection;
+
+/// At a commit latency of 0.2 s, these bounds allow 640,000 keys/s and 160 MiB/s.
+const MAX_IN_FLIGHT_COUNT: usize = 128;
+const MAX_IN_FLIGHT_BYTES: usize = 32 << 20;
+/// The requests, each with the client's own retries, before an unavailable cluster is an error.
+const MAX_FAILED_REQUEST_COUNT: u32 = 3;
+const MIN_THROTTLE_DELAY: Duration = Duration::from_millis(100);
+
+/// What has been committed.
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct WriteSummary {
+    pub put_count: u64,
+    pub delete_count: u64,
+    pub transaction_count: u64,
+    /// The highest txid. A read at it sees every write.
+    pub last_txid: Option<u64>,
+}
+
+impl WriteSummary {
+    pub fn count_mutations(&mut self, mutations: &[v1::Mutation]) {
+        let put_count = mutations.iter().filter(|mutation| mutation.value.is_some()).count();
+        self.put_count += put_count as u64;
+        self.delete_count += (mutations.len() - put_count) as u64;
+    }
+
+    fn count_transaction(&mut self, batch: &Batch, txid: u64) {
+        self.count_mutations(&batch.mutations);
+        self.transaction_count += 1;
+        self.last_txid = self.last_txid.max(Some(txid));
+    }
+
+    pub fn format_transactions(&self) -> String {
+        match self.last_txid {
+            Some(txid) => format!("{} transaction(s); last txid {txid}", self.transaction_count),
+            None => "0 transactions".to_owned(),
+        }
+    }
+}
+
+struct PendingBatch {
+    /// The position among this writer's batches.
+    index: usize,
+    batch: Batch,
+    key_hashes: Vec<u64>,
+}
+
+pub struct BulkWriter<'a> {
+    connection: &'a Connection,
+    progress: ProgressBar,
+    /// Records each request ID before it is sent.
+    journal: Option<&'a mut Journal>,
+    in_flight: JoinSet<(PendingBatch, logkv_client::Result<v1::WriteResponse>)>,
+    in_flight_bytes: usize,
+    /// Invariant: no two batches in flight share a key hash.
+    in_flight_key_hashes: HashSet<u64>,
+    batch_count: usize,
+    summary: WriteSummary,
+}
+
+impl<'a> BulkWriter<'a> {
+    pub fn new(
+        connection: &'a Connection,
+        progress: ProgressBar,
+        journal: Option<&'a mut Journal>,
+    ) -> Self {
+        Self {
+            connection,
+            progress,
+            journal,
+            in_flight: JoinSet::new(),
+            in_flight_bytes: 0,
+            in_flight_key_hashes: HashSet::default(),
+            batch_count: 0,
+            summary: WriteSummary::default(),
+        }
+    }
+
+    /// Starts the transaction once there is capacity and every earlier one with a common key has
+    /// committed. It is skipped if the journal shows that an earlier run committed it.
+    pub async fn write_batch(&mut self, batch: Batch) -> Result<()> {
+        let index = self.batch_count;
+        self.batch_count += 1;
+        let attempt = match &mut self.journal {
+            Some(journal) => journal.find_attempt(index, &batch)?,
+            None => None,
+        };
+        if let Some(txid) = attempt.and_then(|attempt| attempt.txid) {
+            self.count_commit(&batch, txid);
+            return Ok(());
+        }
+        let key_hashes: Vec<u64> = batch.mutations.iter().map(hash_key).collect();
+        while self.in_flight.len() >= MAX_IN_FLIGHT_COUNT
+            || self.in_flight_bytes >= MAX_IN_FLIGHT_BYTES
+            || key_hashes.iter().any(|hash| self.in_flight_key_hashes.contains(hash))
+        {
+            self.wait_for_response().await?;
+        }
+        self.in_flight_bytes += batch.size_bytes;
+        self.in_flight_key_hashes.extend(&key_hashes);
+        let pending = PendingBatch { index, batch, key_hashes };
+        self.send_batch(pending, attempt.map(|attempt| attempt.request_id))
+    }
+
+    /// Waits until every batch has committed.
+    pub async fn flush_batches(&mut self) -> Result<WriteSummary> {
+        while !self.in_flight.is_empty() {
+            self.wait_for_response().await?;
+        }
+        Ok(self.summary)
+    }
+
+    fn send_batch(&mut self, pending: PendingBatch, request_id: Option<RequestId>) -> Result<()> {
+        let client = self.connection.client.clone();
+        let request_id = request_id.unwrap_or_else(|| client.create_request_id());
+        if let Some(journal) = &mut self.journal {
+            journal.record_attempt(pending.index, &pending.batch, request_id)?;
+        }
+        let tenant = self.connection.tenant.clone();
+        self.in_flight.spawn(async move {
+            let result = commit_batch(&client, &tenant, &pending.batch, request_id).await;
+            (pending, result)
+        });
+        Ok(())
+    }
+
+    async fn wait_for_response(&mut self) -> Result<()> {
+        let (pending, result) = self.in_flight.join_next().await.expect("a batch is in flight")?;
+        let txid = match result {
+            // No attempt with the old ID can commit any more, and later versions of these keys are
+            // still waiting, so a new ID at worst writes the same values twice in a row.
+            Err(error) if error.get_code() == ErrorCode::RequestIdExpired => {
+                return self.send_batch(pending, None);
+            }
+            result => result?.txid,
+        };
+        self.in_flight_bytes -= pending.batch.size_bytes;
+        for hash in &pending.key_hashes {
+            self.in_flight_key_hashes.remove(hash);
+        }
+        self.count_commit(&pending.batch, txid);
+        Ok(())
+    }
+
+    fn count_commit(&mut self, batch: &Batch, txid: u64) {
+        self.summary.count_transaction(batch, txid);
+        let key_count = self.summary.put_count + self.summary.delete_count;
+        self.progress.set_message(format!("{} keys", HumanCount(key_count)));
+    }
+}
+
+/// Waits for as long as the cluster answers `throttled`.
+async fn commit_batch(
+    client: &Client,
+    tenant: &str,
+    batch: &Batch,
+    request_id: RequestId,
+) -> logkv_client::Result<v1::WriteResponse> {
+    let mut failure_count = 0;
+    loop {
+        let request = v1::TransactRequest {
+            tenant: tenant.to_owned(),
+            conditions: Vec::new(),
+            mutations: batch.mutations.clone(),
+            request_id: request_id.to_bytes(),
+        };
+        let error = match client.transact(request).await {
+            Ok(response) => return Ok(response),
+            Err(error) => error,
+        };
+        match error.get_code() {
+            ErrorCode::Throttled => {
+                let delay = Duration::from_millis(error.retry_after_ms.unwrap_or(0));
+                tokio::time::sleep(delay.max(MIN_THROTTLE_DELAY)).await;
+                failure_count = 0;
+            }
+            ErrorCode::Unavailable | ErrorCode::OutcomeUnknown => failure_count += 1,
+            _ => return Err(error),
+        }
+        if failure_count == MAX_FAILED_REQUEST_COUNT {
+            return Err(error);
+        }
+    }
+}

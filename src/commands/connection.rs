@@ -1,0 +1,140 @@
+//! The options of every client command, and the defaults that `logkv up` provides for them.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use logkv_client::{Client, ClientConfig, Environment, Error};
+use logkv_protocol::Tenant;
+use serde::{Deserialize, Serialize};
+
+use super::output::{print_json, print_line, print_notice};
+
+const DEFAULT_CLUSTER_PATH: &str = "logkv-data/cluster.json";
+const DEFAULT_TENANT: &str = "default";
+
+#[derive(Args)]
+#[command(next_help_heading = "Common options")]
+pub struct ConnectionArguments {
+    /// A compute node or a load balancer; separate several with commas
+    #[arg(long, global = true, env = "LOGKV_ENDPOINT", value_name = "URL", value_delimiter = ',')]
+    endpoint: Vec<String>,
+    /// The bearer token; prefer the variable, since other users can read a process's arguments
+    #[arg(long, global = true, env = "LOGKV_TOKEN", hide_env_values = true)]
+    #[arg(allow_hyphen_values = true)]
+    token: Option<String>,
+    /// The tenant whose keys are read and written [default: default]
+    #[arg(long, global = true, env = "LOGKV_TENANT", value_name = "NAME")]
+    tenant: Option<String>,
+    /// The file of `logkv up` that supplies the endpoint and the token
+    #[arg(long, global = true, env = "LOGKV_CLUSTER", value_name = "FILE")]
+    #[arg(default_value = DEFAULT_CLUSTER_PATH)]
+    cluster: PathBuf,
+    /// The PEM certificates that an https endpoint is verified with, instead of the system's
+    #[arg(long, global = true, env = "LOGKV_CA_CERTIFICATE", value_name = "FILE")]
+    ca_certificate: Option<PathBuf>,
+    /// The limit on one request with its retries
+    #[arg(long, global = true, env = "LOGKV_TIMEOUT", value_name = "DURATION")]
+    #[arg(default_value = "15s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    /// Contact only the endpoints, not the other nodes that they name
+    #[arg(long, global = true)]
+    direct: bool,
+    /// Print results and errors as JSON
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+/// The fields of `cluster.json` that a client needs.
+#[derive(Deserialize)]
+struct ClusterFile {
+    admin_token: String,
+    compute_nodes: Vec<ComputeNode>,
+}
+
+#[derive(Deserialize)]
+struct ComputeNode {
+    url: String,
+}
+
+/// A client with the tenant and the output format of one command.
+pub struct Connection {
+    pub client: Client,
+    /// Invariant: a valid tenant name.
+    pub tenant: String,
+    /// Whether `tenant` was given, as opposed to being the default.
+    pub has_explicit_tenant: bool,
+    pub is_json: bool,
+}
+
+impl Connection {
+    /// Prints `json` with `--json`, and otherwise `text`, which is already escaped.
+    pub fn print_result(&self, json: &impl Serialize, text: &str) -> Result<()> {
+        if self.is_json { print_json(json) } else { print_line(text) }
+    }
+
+    /// Prints `text` to standard error, except with `--json`, where it carries only JSON errors.
+    pub fn print_notice(&self, text: &str) {
+        if !self.is_json {
+            print_notice(text);
+        }
+    }
+}
+
+impl ConnectionArguments {
+    pub fn connect(self) -> Result<Connection> {
+        let (endpoints, token) = resolve_credentials(self.endpoint, self.token, &self.cluster)?;
+        let mut config = ClientConfig::new(endpoints, token);
+        (config.timeout, config.is_direct) = (self.timeout, self.direct);
+        if let Some(path) = &self.ca_certificate {
+            let context = || format!("cannot read --ca-certificate {}", path.display());
+            config.ca_certificate_pem = Some(std::fs::read(path).with_context(context)?);
+        }
+        let has_explicit_tenant = self.tenant.is_some();
+        let tenant = self.tenant.unwrap_or_else(|| DEFAULT_TENANT.to_owned());
+        Tenant::parse(&tenant)?;
+        let client = Client::connect(Environment::from_system(), config)?;
+        Ok(Connection { client, tenant, has_explicit_tenant, is_json: self.json })
+    }
+}
+
+/// Completes the endpoints and the token from the cluster file. Its admin token is used only for
+/// its own nodes, so that it is never sent to another server.
+fn resolve_credentials(
+    endpoints: Vec<String>,
+    token: Option<String>,
+    cluster_path: &Path,
+) -> Result<(Vec<String>, String), Error> {
+    let token = token.map(|token| token.trim().to_owned());
+    if let (false, Some(token)) = (endpoints.is_empty(), &token) {
+        return Ok((endpoints, token.clone()));
+    }
+    let missing = match endpoints.is_empty() {
+        true => "--endpoint (LOGKV_ENDPOINT)",
+        false => "--token (LOGKV_TOKEN)",
+    };
+    let path_text = cluster_path.display();
+    let cluster = read_cluster_file(cluster_path).map_err(|error| {
+        Error::invalid_argument(format!(
+            "{missing} is not set, and {path_text} cannot supply it: {error}; \
+             set it, or run `logkv up` in this directory"
+        ))
+    })?;
+    let node_urls: Vec<String> = cluster.compute_nodes.into_iter().map(|node| node.url).collect();
+    if endpoints.is_empty() {
+        return Ok((node_urls, token.unwrap_or(cluster.admin_token)));
+    }
+    let is_node =
+        |endpoint: &str| node_urls.iter().any(|url| url == endpoint.trim_end_matches('/'));
+    match endpoints.iter().find(|endpoint| !is_node(endpoint)) {
+        Some(endpoint) => Err(Error::invalid_argument(format!(
+            "{missing} is not set, and endpoint {endpoint:?} is not a node in {path_text}"
+        ))),
+        None => Ok((endpoints, cluster.admin_token)),
+    }
+}
+
+fn read_cluster_file(path: &Path) -> Result<ClusterFile> {
+    Ok(serde_json::from_slice(&std::fs::read(path)?)?)
+}

@@ -1,0 +1,219 @@
+//! `put`, `get`, `delete` and `txn`: one request each.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use clap::Args;
+use logkv_protocol::limits::{MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES};
+use logkv_protocol::{Error, ErrorCode, RequestId, json, v1};
+use serde::Serialize;
+
+use super::bulk::restore::delete_prefix;
+use super::connection::Connection;
+use super::input::{Input, get_max_json_bytes};
+use super::output::{print_json, print_value};
+use super::parameters::SnapshotArguments;
+
+pub const PUT_EXAMPLES: &str = "Examples:
+  logkv put config/color blue
+  logkv put images/logo < logo.png
+  logkv put locks/deploy job-17 --if-absent
+  logkv put config/color green --if-txid 42";
+
+pub const GET_EXAMPLES: &str = "Examples:
+  logkv get config/color
+  logkv get config/color --as-of -24h
+  logkv get images/logo > logo.png";
+
+pub const DELETE_EXAMPLES: &str = "Examples:
+  logkv delete config/color
+  logkv delete --prefix cache/ --dry-run
+  logkv delete --prefix cache/
+
+--prefix writes ordinary transactions. If it is interrupted, run it again.";
+
+pub const TRANSACTION_EXAMPLES: &str = r#"Examples:
+  logkv txn --if accounts/a 42 --put accounts/a 90 --put accounts/b 110 --delete holds/a
+  echo '{"conditions": [{"key": "a", "txid": 0}],
+         "mutations": [{"op": "put", "key": "a", "value": "1"}]}' | logkv txn"#;
+
+#[derive(Args)]
+pub struct PutArguments {
+    /// 1 to 1,024 bytes of UTF-8
+    key: String,
+    /// Up to 1 MiB; read exactly from standard input if it is omitted or `-`
+    #[arg(allow_negative_numbers = true)]
+    value: Option<OsString>,
+    /// Read the value from this file
+    #[arg(long, conflicts_with = "value")]
+    file: Option<PathBuf>,
+    /// Write only if the key has no value
+    #[arg(long, conflicts_with = "if_txid")]
+    if_absent: bool,
+    #[command(flatten)]
+    write: KeyWriteArguments,
+}
+
+#[derive(Args)]
+struct KeyWriteArguments {
+    /// Write only if this transaction wrote the key's current value
+    #[arg(long, value_name = "TXID")]
+    if_txid: Option<u64>,
+    #[command(flatten)]
+    retry: RetryArguments,
+}
+
+#[derive(Args)]
+struct RetryArguments {
+    /// Repeat a write whose outcome is unknown; it is applied at most once
+    #[arg(long, value_name = "UUID")]
+    request_id: Option<RequestId>,
+}
+
+#[derive(Args)]
+pub struct GetArguments {
+    /// The key to read
+    key: String,
+    #[command(flatten)]
+    snapshot: SnapshotArguments,
+}
+
+#[derive(Args)]
+pub struct DeleteArguments {
+    /// The key to delete
+    #[arg(required_unless_present = "prefix")]
+    key: Option<String>,
+    /// Delete every key that starts with this text
+    #[arg(long, conflicts_with_all = ["key", "if_txid", "request_id"])]
+    prefix: Option<String>,
+    /// With --prefix: list the keys and delete nothing
+    #[arg(long, conflicts_with = "key")]
+    dry_run: bool,
+    #[command(flatten)]
+    write: KeyWriteArguments,
+}
+
+#[derive(Args)]
+pub struct TransactionArguments {
+    /// A JSON object with `conditions` and `mutations` [default: standard input]
+    #[arg(conflicts_with_all = ["put", "delete", "conditions"])]
+    file: Option<PathBuf>,
+    /// Write a key
+    #[arg(long, num_args = 2, value_names = ["KEY", "VALUE"], allow_negative_numbers = true)]
+    put: Vec<String>,
+    /// Delete a key
+    #[arg(long, value_name = "KEY")]
+    delete: Vec<String>,
+    /// Require that TXID wrote the key's current value, or with 0 that it has none
+    #[arg(long = "if", num_args = 2, value_names = ["KEY", "TXID"])]
+    conditions: Vec<String>,
+    #[command(flatten)]
+    retry: RetryArguments,
+}
+
+pub async fn put_key(connection: &Connection, arguments: PutArguments) -> Result<()> {
+    let PutArguments { key, value, file, if_absent, mut write } = arguments;
+    let value = match value {
+        Some(value) if value != "-" => value.into_encoded_bytes(),
+        _ => {
+            let path = value.as_deref().map(Path::new).or(file.as_deref());
+            Input::open(path, "VALUE")?.read_all(MAX_VALUE_BYTES)?
+        }
+    };
+    write.if_txid = write.if_txid.or(if_absent.then_some(0));
+    write_key(connection, v1::Mutation::put(key, value), write).await
+}
+
+pub async fn delete_keys(connection: &Connection, arguments: DeleteArguments) -> Result<()> {
+    match (arguments.key, arguments.prefix) {
+        (Some(key), _) => write_key(connection, v1::Mutation::delete(key), arguments.write).await,
+        (None, Some(prefix)) => delete_prefix(connection, prefix, arguments.dry_run).await,
+        (None, None) => unreachable!("the parser requires KEY or --prefix"),
+    }
+}
+
+async fn write_key(
+    connection: &Connection,
+    mutation: v1::Mutation,
+    arguments: KeyWriteArguments,
+) -> Result<()> {
+    let condition = arguments.if_txid.map(|txid| v1::Condition { key: mutation.key.clone(), txid });
+    let request = v1::TransactRequest {
+        tenant: connection.tenant.clone(),
+        conditions: condition.into_iter().collect(),
+        mutations: vec![mutation],
+        ..Default::default()
+    };
+    commit_transaction(connection, request, arguments.retry).await
+}
+
+pub async fn run_transaction(
+    connection: &Connection,
+    arguments: TransactionArguments,
+) -> Result<()> {
+    let TransactionArguments { file, put, delete, conditions, retry } = arguments;
+    let tenant = connection.tenant.clone();
+    if put.is_empty() && delete.is_empty() && conditions.is_empty() {
+        let request = read_transaction(file.as_deref())?.into_message(tenant)?;
+        return commit_transaction(connection, request, retry).await;
+    }
+    let puts = put.as_chunks().0.iter().map(|[key, value]| v1::Mutation::put(key, value.clone()));
+    let request = v1::TransactRequest {
+        tenant,
+        conditions: conditions.as_chunks().0.iter().map(parse_condition).collect::<Result<_>>()?,
+        mutations: puts.chain(delete.into_iter().map(v1::Mutation::delete)).collect(),
+        ..Default::default()
+    };
+    commit_transaction(connection, request, retry).await
+}
+
+fn parse_condition([key, txid]: &[String; 2]) -> Result<v1::Condition> {
+    let txid = txid.parse().map_err(|_| {
+        Error::invalid_argument(format!("--if {key:?} has TXID {txid:?}; expected an integer"))
+    })?;
+    Ok(v1::Condition { key: key.clone(), txid })
+}
+
+fn read_transaction(path: Option<&Path>) -> Result<json::TransactionRequest> {
+    let input = Input::open(path, "FILE, --put or --delete")?.decode_text();
+    let name = input.name.clone();
+    let text = input.read_all(get_max_json_bytes(MAX_TRANSACTION_BYTES))?;
+    serde_json::from_slice(&text)
+        .map_err(|error| Error::invalid_argument(format!("{name}: {error}")).into())
+}
+
+async fn commit_transaction(
+    connection: &Connection,
+    mut request: v1::TransactRequest,
+    retry: RetryArguments,
+) -> Result<()> {
+    request.request_id = retry.request_id.map(RequestId::to_bytes).unwrap_or_default();
+    let commit = json::Commit::from(connection.client.transact(request).await?);
+    connection.print_result(&commit, &format!("txid {}", commit.txid))
+}
+
+#[derive(Serialize)]
+struct GetResult {
+    #[serde(flatten)]
+    entry: json::Entry,
+    read_txid: u64,
+}
+
+pub async fn get_key(connection: &Connection, arguments: GetArguments) -> Result<()> {
+    let (tenant, key) = (&connection.tenant, arguments.key);
+    let as_of = arguments.snapshot.into_point();
+    let request = v1::GetRequest { tenant: tenant.clone(), key: key.clone(), as_of };
+    let v1::GetResponse { value, txid, read_txid } = connection.client.get(request).await?;
+    let Some(value) = value else {
+        let message = format!("key {key:?} of tenant {tenant:?} has no value at txid {read_txid}");
+        return Err(Error::new(ErrorCode::NotFound, message).into());
+    };
+    if !connection.is_json {
+        return print_value(&value);
+    }
+    print_json(&GetResult {
+        entry: json::Entry { key, value: Some(value.into()), txid },
+        read_txid,
+    })
+}

@@ -1,0 +1,123 @@
+//! The commands that are clients of a running cluster.
+
+mod admin;
+mod bulk;
+mod changes;
+mod connection;
+mod failure;
+mod input;
+mod keys;
+mod output;
+mod pages;
+mod parameters;
+mod status;
+
+use std::process::ExitCode;
+
+use clap::{Args, Subcommand};
+use connection::{Connection, ConnectionArguments};
+pub use failure::report_error;
+pub use output::print_bytes;
+
+/// The threads that run the client's connections. The command itself runs on the main thread, so
+/// it may block on its input and output without stalling them.
+const WORKER_THREAD_COUNT: usize = 2;
+
+#[derive(Subcommand)]
+pub enum ClientCommand {
+    /// Write one key
+    #[command(after_help = keys::PUT_EXAMPLES)]
+    Put(Invocation<keys::PutArguments>),
+    /// Read one key, now or in the past
+    #[command(after_help = keys::GET_EXAMPLES)]
+    Get(Invocation<keys::GetArguments>),
+    /// Delete one key, or every key under a prefix
+    #[command(after_help = keys::DELETE_EXAMPLES)]
+    Delete(Invocation<keys::DeleteArguments>),
+    /// Write several keys atomically, if every condition holds
+    #[command(after_help = keys::TRANSACTION_EXAMPLES)]
+    Txn(Invocation<keys::TransactionArguments>),
+    /// List the keys under a prefix, now or in the past
+    #[command(after_help = pages::SCAN_EXAMPLES)]
+    Scan(Invocation<pages::ScanArguments>),
+    /// List the keys whose values differ between two points
+    #[command(after_help = pages::DIFF_EXAMPLES)]
+    Diff(Invocation<pages::DiffArguments>),
+    /// Follow the changes of a key or a prefix
+    #[command(after_help = changes::WATCH_EXAMPLES)]
+    Watch(Invocation<changes::WatchArguments>),
+    /// List the past changes of a key or a prefix
+    #[command(after_help = changes::HISTORY_EXAMPLES)]
+    History(Invocation<changes::HistoryArguments>),
+    /// Write the keys and values of a JSON Lines file
+    #[command(after_help = bulk::import::EXAMPLES)]
+    Import(Invocation<bulk::import::ImportArguments>),
+    /// Save a snapshot or the history as JSON Lines
+    #[command(after_help = bulk::export::EXAMPLES)]
+    Export(Invocation<bulk::export::ExportArguments>),
+    /// Return the keys under a prefix to an earlier state
+    #[command(after_help = bulk::restore::EXAMPLES)]
+    Restore(Invocation<bulk::restore::RestoreArguments>),
+    /// Create or revoke a tenant's tokens
+    #[command(after_help = admin::TOKEN_EXAMPLES)]
+    Token(Invocation<admin::TokenArguments>),
+    /// List the tenants, or show and set a tenant's limits
+    #[command(after_help = admin::TENANT_EXAMPLES)]
+    Tenant(Invocation<admin::TenantArguments>),
+    /// Describe the cluster and name what is wrong
+    #[command(after_help = status::EXAMPLES)]
+    Status(Invocation<status::StatusArguments>),
+    /// Make a standby the active sequencer
+    Handoff(Invocation<admin::HandoffArguments>),
+    /// Show or change how long history is kept
+    #[command(after_help = admin::RETENTION_EXAMPLES)]
+    Retention(Invocation<admin::RetentionArguments>),
+}
+
+/// A command's own arguments, and those that all client commands share.
+#[derive(Args)]
+pub struct Invocation<T: Args> {
+    #[command(flatten)]
+    arguments: T,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+impl<T: Args> Invocation<T> {
+    fn run_with(self, command: impl AsyncFnOnce(&Connection, T) -> anyhow::Result<()>) -> ExitCode {
+        let is_json = self.connection.json;
+        let run_command = || {
+            let runtime = tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(WORKER_THREAD_COUNT)
+                .enable_all()
+                .build()?;
+            let result = runtime
+                .block_on(async { command(&self.connection.connect()?, self.arguments).await });
+            runtime.shutdown_background();
+            result
+        };
+        run_command().map_or_else(|error| report_error(&error, is_json), |()| ExitCode::SUCCESS)
+    }
+}
+
+/// Runs `command`, and reports its error if it fails.
+pub fn run_client_command(command: ClientCommand) -> ExitCode {
+    match command {
+        ClientCommand::Put(invocation) => invocation.run_with(keys::put_key),
+        ClientCommand::Get(invocation) => invocation.run_with(keys::get_key),
+        ClientCommand::Delete(invocation) => invocation.run_with(keys::delete_keys),
+        ClientCommand::Txn(invocation) => invocation.run_with(keys::run_transaction),
+        ClientCommand::Scan(invocation) => invocation.run_with(pages::scan_keys),
+        ClientCommand::Diff(invocation) => invocation.run_with(pages::diff_keys),
+        ClientCommand::Watch(invocation) => invocation.run_with(changes::watch_changes),
+        ClientCommand::History(invocation) => invocation.run_with(changes::print_history),
+        ClientCommand::Import(invocation) => invocation.run_with(bulk::import::import_rows),
+        ClientCommand::Export(invocation) => invocation.run_with(bulk::export::export_rows),
+        ClientCommand::Restore(invocation) => invocation.run_with(bulk::restore::restore_prefix),
+        ClientCommand::Token(invocation) => invocation.run_with(admin::manage_tokens),
+        ClientCommand::Tenant(invocation) => invocation.run_with(admin::manage_tenants),
+        ClientCommand::Status(invocation) => invocation.run_with(status::print_status),
+        ClientCommand::Handoff(invocation) => invocation.run_with(admin::request_handoff),
+        ClientCommand::Retention(invocation) => invocation.run_with(admin::manage_retention),
+    }
+}

@@ -1,0 +1,109 @@
+//! `status`.
+
+use anyhow::{Context, Result};
+use clap::Args;
+use indicatif::HumanBytes;
+use logkv_protocol::v1;
+
+use super::admin::format_retention;
+use super::connection::Connection;
+use super::failure::Unhealthy;
+use super::output::{escape_field, escape_text, print_json, print_line, print_table};
+
+pub const EXAMPLES: &str = "Examples:
+  logkv status
+  logkv status --shards
+  logkv status --check > /dev/null || echo unhealthy";
+
+#[derive(Args)]
+pub struct StatusArguments {
+    /// Also list every shard
+    #[arg(long)]
+    shards: bool,
+    /// Exit with 9 if the cluster reports a problem
+    #[arg(long)]
+    check: bool,
+}
+
+pub async fn print_status(connection: &Connection, arguments: StatusArguments) -> Result<()> {
+    let status = connection.client.get_status().await.context("cannot get the status")?;
+    if connection.is_json {
+        print_json(&status)?;
+    } else {
+        print_problems(&status.problems)?;
+        print_summary(&status)?;
+        print_nodes(&status.nodes)?;
+        if arguments.shards {
+            print_shards(&status.shards)?;
+        }
+    }
+    if arguments.check && !status.problems.is_empty() {
+        return Err(Unhealthy(status.problems.len()).into());
+    }
+    Ok(())
+}
+
+fn print_problems(problems: &[String]) -> Result<()> {
+    if problems.is_empty() {
+        return print_line("healthy");
+    }
+    problems.iter().try_for_each(|text| print_line(&format!("problem: {}", escape_text(text))))
+}
+
+/// Prints an empty line and a table.
+fn print_section<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> Result<()> {
+    let escape_row = |row: [String; N]| row.map(|cell| escape_field(&cell).to_string()).into();
+    print_line("")?;
+    print_table(rows.into_iter().map(escape_row))
+}
+
+fn format_list(items: &[String]) -> String {
+    if items.is_empty() { "none".to_owned() } else { items.join(", ") }
+}
+
+fn format_tail(record_count: u64, size_bytes: u64) -> String {
+    format!("{record_count} records, {}", HumanBytes(size_bytes))
+}
+
+fn print_summary(status: &v1::Status) -> Result<()> {
+    let live_size = HumanBytes(status.shards.iter().map(|shard| shard.live_size_bytes).sum());
+    let stored_size = HumanBytes(status.shards.iter().map(|shard| shard.stored_size_bytes).sum());
+    let (retention, floor) = (format_retention(status.retention_ms), status.retention_floor_txid);
+    let rows = [
+        ("store", status.store_id.clone()),
+        ("committed txid", status.committed_txid.to_string()),
+        ("retention", format!("{retention}, from txid {floor}")),
+        ("sequencer", format!("{}, epoch {}", status.sequencer_address, status.epoch)),
+        ("standbys", format_list(&status.standby_addresses)),
+        ("shards", status.shards.len().to_string()),
+        ("index", format!("{live_size} live, {stored_size} stored")),
+        ("unindexed tail", format_tail(status.tail_record_count, status.tail_size_bytes)),
+    ];
+    print_section(rows.map(|(name, value)| [name.to_owned(), value]))
+}
+
+fn print_nodes(nodes: &[v1::NodeStatus]) -> Result<()> {
+    let headings = ["NODE", "SHARDS", "REQUESTS/S", "WATCHES"].map(String::from);
+    let rows = nodes.iter().map(|node| {
+        let [shard_count, request_rate, watch_count] =
+            [node.shard_count, node.requests_per_s, node.watch_count].map(|n| n.to_string());
+        [node.url.clone(), shard_count, request_rate, watch_count]
+    });
+    print_section([headings].into_iter().chain(rows))
+}
+
+fn print_shards(shards: &[v1::ShardStatus]) -> Result<()> {
+    let headings = ["SHARD", "WATERMARK", "TAIL", "DELTAS", "LIVE", "INDEXER", "REPLICAS"];
+    let rows = shards.iter().map(|shard| {
+        [
+            shard.shard_id.to_string(),
+            shard.watermark_txid.to_string(),
+            format_tail(shard.tail_record_count, shard.tail_size_bytes),
+            shard.unmerged_delta_count.to_string(),
+            HumanBytes(shard.live_size_bytes).to_string(),
+            shard.indexer_url.clone(),
+            format_list(&shard.replica_urls),
+        ]
+    });
+    print_section([headings.map(String::from)].into_iter().chain(rows))
+}
