@@ -24,6 +24,8 @@ struct Arguments {
 enum Command {
     /// Start a whole cluster on this machine
     Up(up::UpArguments),
+    /// Run a compute node, which serves clients
+    Compute(roles::compute::ComputeArguments),
     /// Run a sequencer, which orders and commits writes
     Sequencer(roles::sequencer::SequencerArguments),
     /// Run the S3 stand-in, for development and tests
@@ -41,6 +43,7 @@ enum Command {
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Up(arguments) => up::run_up(arguments),
+        Command::Compute(arguments) => roles::compute::run_compute(arguments),
         Command::Sequencer(arguments) => roles::sequencer::run_sequencer(arguments),
         Command::Bucket(arguments) => roles::bucket::run_bucket(arguments),
         Command::Client(command) => Ok(commands::run_client_command(command)),

@@ -1,6 +1,7 @@
 //! The commands that run one process of a cluster.
 
 pub mod bucket;
+pub mod compute;
 pub mod machine;
 pub mod process;
 pub mod sequencer;

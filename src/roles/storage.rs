@@ -46,7 +46,8 @@ impl StorageArguments {
         }
     }
 
-    fn describe_failure(&self) -> String {
+    /// Returns the context of an error that concerns the bucket.
+    pub fn describe_failure(&self) -> String {
         format!("cannot use --bucket-url {}", self.bucket_url)
     }
 }
