@@ -47,7 +47,7 @@ enum TokenCommand {
         /// Allow only the keys that start with this text
         #[arg(long)]
         prefix: Option<String>,
-        /// How long the token is valid, such as 12h or 30d
+        /// How long the token is valid, such as 12h [default: 90d]
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
         ttl: Option<Duration>,
     },
@@ -204,9 +204,8 @@ async fn update_limits(connection: &Connection, arguments: LimitArguments) -> Re
     let tenant = arguments.name.or(explicit_tenant).ok_or_else(|| {
         Error::invalid_argument("the tenant is missing; give NAME or --tenant NAME")
     })?;
-    logkv_protocol::Tenant::parse(&tenant)?;
-    let summary = read_tenants(connection).await?.into_iter().find(|row| row.tenant == tenant);
-    let current = summary.and_then(|summary| summary.limits).unwrap_or_default();
+    let request = v1::GetTenantLimitsRequest { tenant: tenant.clone() };
+    let current = connection.client.get_tenant_limits(request).await?;
     let changes = [arguments.writes_per_s, arguments.reads_per_s, arguments.watch_count];
     let limits = v1::TenantLimits {
         writes_per_s: arguments.writes_per_s.map_or(current.writes_per_s, |limit| limit.0),

@@ -37,6 +37,17 @@ impl Client {
         .await
     }
 
+    /// Reads a tenant's limits, also before its first write.
+    pub async fn get_tenant_limits(
+        &self,
+        request: v1::GetTenantLimitsRequest,
+    ) -> Result<v1::TenantLimits> {
+        self.call_admin(Effect::None, request, |mut admin, request| async move {
+            admin.get_tenant_limits(request).await
+        })
+        .await
+    }
+
     /// Replaces a tenant's limits.
     pub async fn set_tenant_limits(&self, request: v1::SetTenantLimitsRequest) -> Result<()> {
         self.call_admin(Effect::Idempotent, request, |mut admin, request| async move {

@@ -54,6 +54,17 @@ impl Session {
         self.get_status(v1::GetStatusRequest {}).await
     }
 
+    /// Reads a tenant's limits from the sequencer, because this node's view may lag a change.
+    pub async fn get_tenant_limits(
+        &self,
+        request: v1::GetTenantLimitsRequest,
+    ) -> Result<v1::TenantLimits> {
+        self.authorize_admin()?;
+        Tenant::parse(&request.tenant)?;
+        let settings = self.get_state().log.get_control_state().await?.settings;
+        Ok(settings.tenant_limits.get(&request.tenant).copied().unwrap_or_default())
+    }
+
     /// Replaces a tenant's limits.
     pub async fn set_tenant_limits(
         &self,

@@ -28,7 +28,7 @@ use crate::telemetry::measure_call;
 const MAX_PUBLIC_MESSAGE_BYTES: usize = 4 << 10;
 
 /// The methods of `logkv.v1`, and their names in metrics.
-const OPERATIONS: [(&str, &str); 18] = [
+const OPERATIONS: [(&str, &str); 19] = [
     ("Get", "get"),
     ("Put", "put"),
     ("Delete", "delete"),
@@ -42,6 +42,7 @@ const OPERATIONS: [(&str, &str); 18] = [
     ("GetTopology", "get_topology"),
     ("GetStatus", "get_status"),
     ("ListTenants", "list_tenants"),
+    ("GetTenantLimits", "get_tenant_limits"),
     ("SetTenantLimits", "set_tenant_limits"),
     ("CreateToken", "create_token"),
     ("RevokeToken", "revoke_token"),

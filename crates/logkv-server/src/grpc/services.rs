@@ -96,6 +96,13 @@ impl Admin for SessionService {
         Ok(self.0.list_tenants(request.into_inner()).await?.into())
     }
 
+    async fn get_tenant_limits(
+        &self,
+        request: Request<v1::GetTenantLimitsRequest>,
+    ) -> Reply<v1::TenantLimits> {
+        Ok(self.0.get_tenant_limits(request.into_inner()).await?.into())
+    }
+
     async fn set_tenant_limits(
         &self,
         request: Request<v1::SetTenantLimitsRequest>,
