@@ -40,6 +40,8 @@ pub struct IndexConfig {
     pub deletion_delay: Duration,
     /// The entries that one page of a scan, diff or replay may examine.
     pub page_work_limit: usize,
+    /// Whether a shard downloads its current state. Only a node that serves few reads turns it off.
+    pub prefetches_current_state: bool,
 }
 
 impl Default for IndexConfig {
@@ -58,6 +60,7 @@ impl Default for IndexConfig {
             min_snapshot_interval: Duration::from_secs(24),
             deletion_delay: Duration::from_secs(5),
             page_work_limit: 50_000,
+            prefetches_current_state: true,
         }
     }
 }

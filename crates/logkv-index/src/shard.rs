@@ -191,6 +191,9 @@ impl ShardIndex {
     }
 
     async fn prefetch_files(&self, view: &View) -> Result<(), BucketError> {
+        if !self.context.config.prefetches_current_state {
+            return Ok(());
+        }
         let objects: Vec<_> = view
             .open_window
             .iterate_objects(self.range)

@@ -10,6 +10,13 @@ use logkv_runtime::Environment;
 use logkv_storage::{Bucket, BucketError, ObjectInfo};
 use parking_lot::Mutex;
 
+const TRANSFER_BYTES_PER_S: f64 = 90e6;
+
+/// Returns the total size of the objects under `prefix`.
+pub async fn get_stored_size(objects: &dyn Bucket, prefix: &str) -> u64 {
+    objects.list(prefix, "", usize::MAX).await.unwrap().iter().map(|object| object.size_bytes).sum()
+}
+
 /// Requests and bytes since the last [`CountingBucket::take_counts`].
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RequestCounts {
@@ -64,6 +71,10 @@ impl Bucket for CountingBucket {
         self.wait_for_latency().await;
         let bytes = self.objects.get(name, range).await?;
         self.counts.lock().read_bytes += bytes.len() as u64;
+        if !self.latency.lock().end.is_zero() {
+            let transfer_time = Duration::from_secs_f64(bytes.len() as f64 / TRANSFER_BYTES_PER_S);
+            self.environment.sleep(transfer_time).await;
+        }
         Ok(bytes)
     }
 

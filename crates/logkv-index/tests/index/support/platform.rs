@@ -1,5 +1,6 @@
 //! A platform on Tokio's paused clock with a seeded random generator.
 
+use std::cell::Cell;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -13,6 +14,17 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::Notify;
 
 const WALL_TIME_ORIGIN: Duration = Duration::from_secs(1_700_000_000);
+
+thread_local! {
+    /// The CPU time of this thread's background tasks, which are the compactions.
+    pub static BACKGROUND_CPU_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// Returns the CPU time of this thread, in the kernel too.
+pub fn get_cpu_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
 
 struct VirtualPlatform {
     origin: tokio::time::Instant,
@@ -50,8 +62,12 @@ impl Platform for VirtualPlatform {
         });
     }
 
-    fn spawn_background(&self, task: BoxFuture<'static, ()>) {
-        self.spawn(task);
+    fn spawn_background(&self, mut task: BoxFuture<'static, ()>) {
+        self.spawn(Box::pin(std::future::poll_fn(move |context| {
+            let (start, outcome) = (get_cpu_time(), task.poll_unpin(context));
+            BACKGROUND_CPU_TIME.set(BACKGROUND_CPU_TIME.get() + get_cpu_time() - start);
+            outcome
+        })));
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
