@@ -28,3 +28,6 @@ pub use profile::Profile;
 pub use server::{BucketConfig, BucketServer};
 pub use statistics::{Counters, Statistics};
 pub use store::lock_directory;
+
+#[cfg(test)]
+mod profile_tests;
