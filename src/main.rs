@@ -32,6 +32,10 @@ enum Command {
     Bucket(roles::bucket::BucketArguments),
     #[command(flatten)]
     Client(commands::ClientCommand),
+    /// Measure a cluster under a workload, and check every answer
+    Bench(logkv_bench::BenchArguments),
+    /// Check a recorded client history against the guarantees
+    Check(logkv_bench::CheckArguments),
     /// Print a shell's completion script
     #[command(after_help = "Example:\n  source <(logkv completions bash)")]
     Completions {
@@ -47,6 +51,11 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Sequencer(arguments) => roles::sequencer::run_sequencer(arguments),
         Command::Bucket(arguments) => roles::bucket::run_bucket(arguments),
         Command::Client(command) => Ok(commands::run_client_command(command)),
+        Command::Bench(arguments) => {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(logkv_bench::run_bench(arguments))
+        }
+        Command::Check(arguments) => logkv_bench::run_check(&arguments),
         Command::Completions { shell } => print_completions(shell),
     }
 }

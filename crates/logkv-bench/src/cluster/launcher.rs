@@ -1,0 +1,82 @@
+//! Starts and stops the benchmark's own cluster.
+
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+use crate::workload::ClusterSettings;
+
+const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
+const START_TIMEOUT: Duration = Duration::from_secs(300);
+const POLL_PERIOD: Duration = Duration::from_millis(20);
+
+/// A child `logkv up`. Dropping it stops the cluster and removes its temporary directory.
+pub struct LocalCluster {
+    child: Child,
+    pub directory: PathBuf,
+    _temporary_directory: Option<TempDir>,
+}
+
+impl LocalCluster {
+    pub async fn start(settings: &ClusterSettings, directory: Option<&Path>) -> Result<Self> {
+        let (directory, temporary_directory) = match directory {
+            Some(directory) => (directory.to_owned(), None),
+            None => create_temporary_directory().map(|new| (new.path().into(), Some(new)))?,
+        };
+        let file_path = directory.join("cluster.json");
+        let old_content = std::fs::read(&file_path).ok();
+        let mut command = Command::new(std::env::current_exe()?);
+        command
+            .args(["up", "--port", "0", "--data-dir"])
+            .arg(&directory)
+            .args(list_options(settings));
+        let child = command.stdin(Stdio::null()).stdout(Stdio::null()).spawn();
+        let child = child.context("cannot start logkv up")?;
+        let mut cluster = Self { child, directory, _temporary_directory: temporary_directory };
+        let deadline = Instant::now() + START_TIMEOUT;
+        while std::fs::read(&file_path).ok().is_none_or(|content| Some(content) == old_content) {
+            if let Some(status) = cluster.child.try_wait()? {
+                bail!("logkv up ended with {status}");
+            }
+            ensure!(Instant::now() < deadline, "logkv up is not ready after {START_TIMEOUT:?}");
+            tokio::time::sleep(POLL_PERIOD).await;
+        }
+        Ok(cluster)
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        // The ID of a child that has been waited for may belong to another process.
+        if matches!(self.child.try_wait(), Ok(None)) {
+            kill_process(Pid::from_child(&self.child), Signal::TERM).ok();
+            self.child.wait().ok();
+        }
+    }
+}
+
+fn create_temporary_directory() -> Result<TempDir> {
+    let parent = Some(PathBuf::from(SHARED_MEMORY_DIRECTORY)).filter(|path| path.is_dir());
+    let parent = parent.unwrap_or_else(std::env::temp_dir);
+    let directory = tempfile::Builder::new().prefix("logkv-bench-").tempdir_in(&parent);
+    directory.with_context(|| format!("cannot create a directory in {}", parent.display()))
+}
+
+fn list_options(settings: &ClusterSettings) -> impl Iterator<Item = String> {
+    let retention = settings.retention.map(|retention| format!("{}ms", retention.as_millis()));
+    let options = [
+        ("--compute-nodes", settings.compute_nodes.map(|count| count.to_string())),
+        ("--sequencers", settings.sequencers.map(|count| count.to_string())),
+        ("--bucket-profile", settings.bucket_profile.clone()),
+        ("--retention", retention),
+    ];
+    // `logkv up` refuses an option that is given twice.
+    let is_replaced = |name: &str| settings.up_options.iter().any(|other| other.starts_with(name));
+    (options.into_iter().filter(move |(name, _)| !is_replaced(name)))
+        .filter_map(|(name, value)| Some(format!("{name}={}", value?)))
+        .chain(settings.up_options.iter().cloned())
+}

@@ -1,0 +1,143 @@
+//! Samples the cluster once a second.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::OptionFuture;
+use logkv_client::v1;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::processes::{ProcessTable, RoleUsage};
+use super::{BucketCounters, BucketStatistics, Cluster, Role};
+use crate::clock::{Clock, SECOND_US};
+use crate::store::connect_to_node;
+
+const SAMPLE_TIMEOUT: Duration = Duration::from_millis(800);
+const CONCURRENT_STATUS_COUNT: usize = 64;
+
+/// The state at the end of one second of the run. What did not answer in time is absent.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sample {
+    pub second: u64,
+    pub tail_record_count: Option<u64>,
+    pub tail_size_bytes: Option<u64>,
+    pub unmerged_delta_count: Option<u64>,
+    /// Counted from the start of the run.
+    pub bucket: Option<BucketCounters>,
+    pub roles: BTreeMap<Role, RoleUsage>,
+}
+
+impl Sample {
+    /// Returns `None` if no process is on this machine.
+    pub fn sum_memory_bytes(&self) -> Option<u64> {
+        self.roles.values().map(|usage| usage.memory_bytes).reduce(u64::saturating_add)
+    }
+}
+
+/// The sum over the compute nodes that answered. The counts are those of the run.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CacheUsage {
+    pub memory_size_bytes: u64,
+    pub disk_size_bytes: u64,
+    pub hit_count: u64,
+    pub miss_count: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ClusterMeasurement {
+    /// The directory of the benchmark's own cluster.
+    pub data_directory: Option<String>,
+    pub compute_node_count: usize,
+    pub samples: Vec<Sample>,
+    /// Counted during the run.
+    pub bucket: Option<BucketStatistics>,
+    pub cache: CacheUsage,
+}
+
+pub struct Monitor {
+    cluster: Cluster,
+    processes: ProcessTable,
+    last_statistics: Option<BucketStatistics>,
+    first_caches: Vec<Option<v1::CacheStatus>>,
+    measurement: ClusterMeasurement,
+}
+
+impl Monitor {
+    pub fn new(cluster: Cluster) -> anyhow::Result<Self> {
+        let compute_node_count = cluster.config.endpoints.len();
+        Ok(Self {
+            cluster,
+            processes: ProcessTable::new()?,
+            last_statistics: None,
+            first_caches: Vec::new(),
+            measurement: ClusterMeasurement { compute_node_count, ..Default::default() },
+        })
+    }
+
+    /// Samples the run that starts at `start_us`. It may be cancelled.
+    pub async fn sample_run(&mut self, clock: Clock, start_us: u64, second_count: u64) {
+        self.first_caches = self.read_caches().await;
+        clock.sleep_until(start_us).await;
+        self.take_sample(0).await;
+        for second in 0..second_count {
+            clock.sleep_until(start_us + (second + 1) * SECOND_US).await;
+            let sample = self.take_sample(second).await;
+            self.measurement.samples.push(sample);
+        }
+    }
+
+    pub async fn finish(mut self) -> ClusterMeasurement {
+        let last_caches = self.read_caches().await;
+        let usage = &mut self.measurement.cache;
+        for (first, last) in self.first_caches.iter().zip(last_caches) {
+            let Some(last) = last else { continue };
+            // A restarted node counts from zero.
+            let first = first.filter(|first| first.hit_count <= last.hit_count).unwrap_or_default();
+            usage.memory_size_bytes += last.memory_size_bytes;
+            usage.disk_size_bytes += last.disk_size_bytes;
+            usage.hit_count += last.hit_count - first.hit_count;
+            usage.miss_count += last.miss_count.saturating_sub(first.miss_count);
+        }
+        self.measurement
+    }
+
+    async fn take_sample(&mut self, second: u64) -> Sample {
+        let file = self.cluster.read_file();
+        let roles = file.map(|file| self.processes.measure_usage(&file)).unwrap_or_default();
+        let bucket = self.cluster.bucket.as_ref();
+        let (status, statistics) = tokio::join!(
+            timeout(SAMPLE_TIMEOUT, self.cluster.admin.get_status()),
+            OptionFuture::from(
+                bucket.map(|bucket| timeout(SAMPLE_TIMEOUT, bucket.get_statistics()))
+            ),
+        );
+        let status = status.ok().and_then(Result::ok);
+        Sample {
+            second,
+            tail_record_count: status.as_ref().map(|status| status.tail_record_count),
+            tail_size_bytes: status.as_ref().map(|status| status.tail_size_bytes),
+            unmerged_delta_count: status.as_ref().map(|status| status.unmerged_delta_count),
+            bucket: statistics.and_then(|result| self.add_statistics(result.ok()?.ok()?)),
+            roles,
+        }
+    }
+
+    fn add_statistics(&mut self, current: BucketStatistics) -> Option<BucketCounters> {
+        let previous = self.last_statistics.replace(current.clone())?;
+        let statistics = self.measurement.bucket.get_or_insert_default();
+        statistics.add_difference(&previous, &current);
+        Some(statistics.total)
+    }
+
+    async fn read_caches(&self) -> Vec<Option<v1::CacheStatus>> {
+        let config = &self.cluster.config;
+        let read_cache = async |url: &String| {
+            let client = connect_to_node(config, url).ok()?;
+            timeout(SAMPLE_TIMEOUT, client.get_status()).await.ok()?.ok()?.cache
+        };
+        let caches = futures::stream::iter(&config.endpoints).map(read_cache);
+        caches.buffered(CONCURRENT_STATUS_COUNT).collect().await
+    }
+}

@@ -1,0 +1,178 @@
+//! The cluster's processes on this machine, and the machine's memory and disk.
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System, UpdateKind};
+
+use super::{ClusterFile, ProcessEntry};
+
+/// The run stops when less than this fraction of the memory or the file system is free.
+const RESERVE_DIVISOR: u64 = 16;
+const MAX_DISK_RESERVE_BYTES: u64 = 4 << 30;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Bucket,
+    Sequencer,
+    Compute,
+}
+
+impl Role {
+    /// Returns the subcommand that runs it.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Bucket => "bucket",
+            Self::Sequencer => "sequencer",
+            Self::Compute => "compute",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct RoleUsage {
+    pub process_count: u32,
+    /// Since the previous sample.
+    pub cpu_time_ms: u64,
+    /// Resident.
+    pub memory_bytes: u64,
+}
+
+pub struct ProcessTable {
+    system: System,
+    cpu_times_ms: HashMap<Pid, u64>,
+}
+
+impl ProcessTable {
+    pub fn new() -> Result<Self> {
+        Ok(Self { system: System::new()?, cpu_times_ms: HashMap::new() })
+    }
+
+    /// Returns the process of `entry` if it runs on this machine. The ID in a file from another
+    /// machine or from an earlier start may belong to an unrelated process here, so the entry must
+    /// have a loopback address, and the process must have the role's subcommand and that address.
+    pub(super) fn find_process(&mut self, role: Role, entry: &ProcessEntry) -> Option<&Process> {
+        let pid = Pid::from_u32(entry.pid.filter(|_| is_loopback(&entry.url))?);
+        let details = ProcessRefreshKind::nothing().without_tasks().with_cpu().with_memory();
+        let details = details.with_cmd(UpdateKind::OnlyIfNotSet);
+        self.system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), true, details);
+        let address = get_address(&entry.url);
+        self.system.process(pid).filter(|process| {
+            let mut arguments = process.cmd().iter().map(|argument| argument.to_string_lossy());
+            arguments.nth(1).is_some_and(|subcommand| subcommand == role.get_name())
+                && arguments.any(|argument| argument.ends_with(address))
+        })
+    }
+
+    /// Omits the processes that are not on this machine.
+    pub(super) fn measure_usage(&mut self, file: &ClusterFile) -> BTreeMap<Role, RoleUsage> {
+        let mut usages = BTreeMap::<Role, RoleUsage>::new();
+        for (role, entry) in file.list_processes() {
+            let Some(process) = self.find_process(role, entry) else { continue };
+            let (pid, time_ms) = (process.pid(), process.accumulated_cpu_time());
+            let usage = usages.entry(role).or_default();
+            usage.process_count += 1;
+            usage.memory_bytes += process.memory();
+            usage.cpu_time_ms +=
+                time_ms.saturating_sub(self.cpu_times_ms.insert(pid, time_ms).unwrap_or(0));
+        }
+        usages
+    }
+}
+
+/// Returns `host:port`.
+fn get_address(url: &str) -> &str {
+    let address = url.split_once("://").map_or(url, |(_, rest)| rest);
+    address.split('/').next().unwrap_or(address)
+}
+
+fn is_loopback(url: &str) -> bool {
+    let host =
+        get_address(url).rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
+    host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback())
+}
+
+/// Detects that memory or disk space is about to run out.
+pub struct ResourceGuard {
+    system: System,
+    directories: Vec<PathBuf>,
+}
+
+impl ResourceGuard {
+    /// `directories` are on the file systems that the run writes to.
+    pub fn new(directories: Vec<PathBuf>) -> Result<Self> {
+        Ok(Self { system: System::new()?, directories })
+    }
+
+    pub fn check_resources(&mut self) -> Result<()> {
+        self.system.refresh_memory();
+        let (available_bytes, total_bytes) =
+            (self.system.available_memory(), self.system.total_memory());
+        check_reserve("memory", available_bytes, total_bytes / RESERVE_DIVISOR)?;
+        if let Some(limits) =
+            self.system.cgroup_limits().filter(|limits| limits.total_memory < total_bytes)
+        {
+            // The group's own figure of free memory counts the page cache as used.
+            let used_bytes = limits.rss
+                + measure_space(Path::new("/dev/shm")).map_or(0, |(free, all)| all - free);
+            let available_bytes = limits.total_memory.saturating_sub(used_bytes);
+            check_reserve(
+                "the control group's memory",
+                available_bytes,
+                limits.total_memory / RESERVE_DIVISOR,
+            )?;
+        }
+        for directory in &self.directories {
+            if let Some((free_bytes, total_bytes)) = measure_space(directory) {
+                let reserve_bytes = MAX_DISK_RESERVE_BYTES.min(total_bytes / RESERVE_DIVISOR);
+                check_reserve(
+                    &format!("the file system of {}", directory.display()),
+                    free_bytes,
+                    reserve_bytes,
+                )?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the free and the total bytes of the file system of `path`.
+fn measure_space(path: &Path) -> Option<(u64, u64)> {
+    let space = rustix::fs::statvfs(path).ok().filter(|space| space.f_blocks > 0)?;
+    Some((space.f_bavail * space.f_frsize, space.f_blocks * space.f_frsize))
+}
+
+fn check_reserve(name: &str, free_bytes: u64, reserve_bytes: u64) -> Result<()> {
+    let (free, reserve) = (ByteSize(free_bytes), ByteSize(reserve_bytes));
+    ensure!(free >= reserve, "{name} has {free} free, below the reserve of {reserve}");
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_loopback_addresses_are_local() {
+        assert!(
+            ["127.0.0.1:1", "http://localhost:2/store", "http://[::1]:3"].map(is_loopback)
+                == [true; 3]
+        );
+        assert!(["node0:1", "http://10.0.0.1:2", ""].map(is_loopback) == [false; 3]);
+    }
+
+    #[test]
+    fn unrelated_process_is_not_found() {
+        let entry = ProcessEntry {
+            pid: Some(std::process::id()),
+            url: "127.0.0.1:1".into(),
+            cache_dir: None,
+        };
+        assert!(ProcessTable::new().unwrap().find_process(Role::Compute, &entry).is_none());
+    }
+}

@@ -1,0 +1,119 @@
+//! The mapping between a tenant's keys and their indexes.
+
+use logkv_client::KeySelector;
+
+use super::{Selection, mix_bits};
+
+pub const DIRECTORY_KEY_COUNT: u32 = 128;
+/// The size of `0000001/7f-`.
+pub const MIN_KEY_SIZE_BYTES: usize = 11;
+const DIRECTORY_SIZE_BYTES: usize = 8;
+
+pub enum KeySpace {
+    /// Key 255 is the shared prefix, `0000001/7f-`, and random hexadecimal digits.
+    Generated { shared_prefix_bytes: usize, size_bytes: usize },
+    /// The keys of a trace, sorted and distinct.
+    Listed(Vec<String>),
+}
+
+impl KeySpace {
+    pub fn get_key(&self, index: u32) -> String {
+        let (shared_prefix_bytes, size_bytes) = match *self {
+            Self::Generated { shared_prefix_bytes, size_bytes } => {
+                (shared_prefix_bytes, size_bytes)
+            }
+            Self::Listed(ref keys) => return keys[index as usize].clone(),
+        };
+        let mut key = Vec::with_capacity(size_bytes + 16);
+        key.resize(shared_prefix_bytes, b'p');
+        key.extend_from_slice(&encode_hex(index / DIRECTORY_KEY_COUNT)[1..]);
+        key.push(b'/');
+        key.extend_from_slice(&encode_hex(index % DIRECTORY_KEY_COUNT)[6..]);
+        key.push(b'-');
+        let mut bits = !u64::from(index);
+        while key.len() < size_bytes {
+            bits = mix_bits(bits);
+            key.extend_from_slice(&encode_hex(bits as u32));
+            key.extend_from_slice(&encode_hex((bits >> 32) as u32));
+        }
+        key.truncate(size_bytes);
+        String::from_utf8(key).expect("a generated key is ASCII")
+    }
+
+    /// Returns `None` unless `key` is exactly the key of an index.
+    pub fn find_index(&self, key: &str) -> Option<u32> {
+        match self {
+            Self::Generated { shared_prefix_bytes, .. } => {
+                let path = key.get(*shared_prefix_bytes..)?;
+                let directory = u32::from_str_radix(path.get(..7)?, 16).ok()?;
+                let offset = u32::from_str_radix(path.get(8..10)?, 16).ok()?;
+                let index = directory.checked_mul(DIRECTORY_KEY_COUNT)?.checked_add(offset)?;
+                (self.get_key(index) == key).then_some(index)
+            }
+            Self::Listed(keys) => {
+                keys.binary_search_by(|other| other.as_str().cmp(key)).ok().map(|i| i as u32)
+            }
+        }
+    }
+
+    pub fn select_key(&self, index: u32) -> Selection {
+        Selection { selector: KeySelector::Key(self.get_key(index)), keys: index..index + 1 }
+    }
+
+    /// Selects the directory of the generated key `index`.
+    pub fn select_directory(&self, index: u32) -> Selection {
+        let Self::Generated { shared_prefix_bytes, .. } = self else {
+            return Selection::ALL;
+        };
+        let mut prefix = self.get_key(index);
+        prefix.truncate(shared_prefix_bytes + DIRECTORY_SIZE_BYTES);
+        let first = index - index % DIRECTORY_KEY_COUNT;
+        Selection {
+            selector: KeySelector::Prefix(prefix),
+            keys: first..first + DIRECTORY_KEY_COUNT,
+        }
+    }
+}
+
+/// Returns the eight digits of `bits`, computed in one register.
+fn encode_hex(bits: u32) -> [u8; 8] {
+    const ONES: u64 = 0x0101_0101_0101_0101;
+    let mut digits = u64::from(bits);
+    digits = (digits | digits << 16) & 0x0000_ffff_0000_ffff;
+    digits = (digits | digits << 8) & 0x00ff_00ff_00ff_00ff;
+    digits = (digits | digits << 4) & (ONES * 0x0f);
+    let letters = (digits + ONES * 6) >> 4 & ONES;
+    (digits + ONES * u64::from(b'0') + letters * u64::from(b'a' - b'0' - 10)).to_be_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEYS: KeySpace = KeySpace::Generated { shared_prefix_bytes: 3, size_bytes: 48 };
+
+    #[test]
+    fn keys_sort_by_index_and_parse_back() {
+        let indexes = [0, 9, 10, 127, 128, 255, 0xab_cdef, 2_000_000_000];
+        let keys = indexes.map(|index| KEYS.get_key(index));
+        assert!(keys.is_sorted() && keys.iter().all(|key| key.len() == 48));
+        assert!(keys[5].starts_with("ppp0000001/7f-"));
+        assert_eq!(keys.map(|key| KEYS.find_index(&key)), indexes.map(Some));
+    }
+
+    #[test]
+    fn altered_key_has_no_index() {
+        let key = KEYS.get_key(300);
+        for altered in [&key[..47], &format!("{}g", &key[..47]), "", "pppé000001/7f"] {
+            assert_eq!(KEYS.find_index(altered), None);
+        }
+    }
+
+    #[test]
+    fn directory_matches_exactly_its_range() {
+        let Selection { selector, keys } = KEYS.select_directory(200);
+        for index in 0..400 {
+            assert_eq!(selector.matches(KEYS.get_key(index).as_bytes()), keys.contains(&index));
+        }
+    }
+}

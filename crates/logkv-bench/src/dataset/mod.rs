@@ -1,0 +1,38 @@
+//! Tenants, keys and values. A key is known by its index in its tenant's bytewise order.
+
+mod keys;
+mod values;
+
+use std::ops::Range;
+
+pub use keys::{DIRECTORY_KEY_COUNT, KeySpace, MIN_KEY_SIZE_BYTES};
+use logkv_client::KeySelector;
+pub use values::{ValueCodec, ValueId, ValueSizes};
+
+pub struct Tenant {
+    pub name: String,
+    pub keys: KeySpace,
+    /// Makes the values of this tenant and run differ from all others.
+    pub salt: u64,
+    pub is_least_active: bool,
+    /// Whether its history is recorded.
+    pub is_sampled: bool,
+}
+
+/// A selector and the keys that it matches.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Selection {
+    pub selector: KeySelector,
+    pub keys: Range<u32>,
+}
+
+impl Selection {
+    pub const ALL: Self = Self { selector: KeySelector::Prefix(String::new()), keys: 0..u32::MAX };
+}
+
+/// The finalizer of SplitMix64.
+pub fn mix_bits(mut bits: u64) -> u64 {
+    bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    bits ^ bits >> 31
+}

@@ -1,0 +1,92 @@
+//! The generator threads. Each owns its tenants, a single-threaded runtime and a client.
+
+mod frontier;
+mod phases;
+mod recorder;
+mod requests;
+mod responses;
+mod scans;
+mod state;
+mod subscription;
+mod ticker;
+
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+pub use recorder::Recorder;
+
+use crate::clock::Clock;
+use crate::dataset::ValueSizes;
+use crate::history::HistorySender;
+use crate::measurement::{Findings, Timeline};
+use crate::plan::ThreadPlan;
+use crate::store::Connector;
+
+/// What does not change during a run.
+pub struct Settings {
+    pub clock: Clock,
+    pub connector: Connector,
+    pub seed: u64,
+    pub thread_count: usize,
+    pub tick: Duration,
+    pub duration_us: u64,
+    pub value_sizes: ValueSizes,
+    pub max_age_us: u64,
+    /// A txid that was committed before the first request.
+    pub initial_txid: u64,
+    /// The period at which the sampled tenants' logs are collected, before they expire.
+    pub replay_period: Duration,
+}
+
+/// What the threads and the coordinator exchange. A thread touches it at most once per tick.
+#[derive(Default)]
+pub struct Shared {
+    /// The highest txid that any thread has seen acknowledged, read or delivered.
+    visible_txid: AtomicU64,
+    pub loaded_key_count: AtomicU64,
+    pub loaded_thread_count: AtomicUsize,
+    /// The threads that have loaded their data and opened their watches.
+    pub ready_thread_count: AtomicUsize,
+    pub violation_count: AtomicU64,
+    /// When the run starts. It is set once every thread is ready.
+    pub start_us: OnceLock<u64>,
+    /// Makes every thread return at its next tick.
+    pub stop_reason: OnceLock<String>,
+    pub timeline: Mutex<Timeline>,
+}
+
+impl Shared {
+    pub fn stop_run(&self, reason: impl Into<String>) {
+        self.stop_reason.get_or_init(|| reason.into());
+    }
+}
+
+#[derive(Default)]
+pub struct ThreadResult {
+    pub findings: Findings,
+    pub load_request_count: u64,
+    /// Between the start and the end of the run.
+    pub cpu_time: Duration,
+}
+
+/// Starts the thread that runs `plan`. An error of the thread stops the run.
+pub fn spawn_thread(
+    plan: ThreadPlan,
+    settings: Arc<Settings>,
+    shared: Arc<Shared>,
+    history: HistorySender,
+) -> Result<JoinHandle<ThreadResult>> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let run_thread = move || {
+        let result = runtime.block_on(phases::run_phases(plan, settings, shared.clone(), history));
+        result.unwrap_or_else(|error| {
+            shared.stop_run(format!("{error:#}"));
+            ThreadResult::default()
+        })
+    };
+    Ok(std::thread::Builder::new().name("generator".into()).spawn(run_thread)?)
+}

@@ -1,0 +1,270 @@
+//! The life of one thread: load, open the watches, run, drain, and collect the sampled logs.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use logkv_client::{ErrorCode, ResponseSink};
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::task::JoinSet;
+
+use super::state::{ThreadHandle, ThreadState};
+use super::subscription::StreamRunner;
+use super::ticker::Ticker;
+use super::{Settings, Shared, ThreadResult};
+use crate::clock::SECOND_US;
+use crate::dataset::Tenant;
+use crate::history::{HistorySender, LogCollector};
+use crate::measurement::Metric;
+use crate::plan::{ReplayLoop, Schedule, Steps, StreamPlan, ThreadPlan};
+
+/// What all threads together have in flight during the load phase.
+const LOAD_WINDOW_KEY_COUNT: usize = 200_000;
+const LOAD_WINDOW_BYTES: usize = 128 << 20;
+const MAX_LOAD_BATCH_COUNT: usize = 256;
+/// The load phase fails after its writes have done so for this long.
+const LOAD_TIMEOUT_US: u64 = 60 * SECOND_US;
+/// A thread that is behind sends at most this much of its schedule per tick, and so still reads.
+const MAX_TICK_SPAN_US: u64 = 4000;
+/// How long streams get to open before the run, and to deliver the last changes after it.
+const STREAM_TIMEOUT_US: u64 = 20 * SECOND_US;
+/// The watches that a thread opens at a time before the run.
+const MAX_OPENING_COUNT: usize = 1000;
+const DELIVERY_CHECK_PERIOD_US: u64 = SECOND_US / 10;
+const PUBLISH_PERIOD_US: u64 = SECOND_US / 2;
+
+struct Driver {
+    settings: Arc<Settings>,
+    runner: StreamRunner,
+    sink: Arc<dyn ResponseSink>,
+    history: HistorySender,
+    ticker: Ticker,
+    streams: JoinSet<()>,
+    next_publish_us: u64,
+    cpu_time: Duration,
+}
+
+pub async fn run_phases(
+    plan: ThreadPlan,
+    settings: Arc<Settings>,
+    shared: Arc<Shared>,
+    history: HistorySender,
+) -> Result<ThreadResult> {
+    let ThreadPlan { tenants, load_stages, schedule, streams, replay_loops } = plan;
+    let (tenants, store): (Arc<[Tenant]>, _) = (tenants.into(), (settings.connector)()?);
+    let mut state = ThreadState::new(tenants.clone(), &settings, store.has_txids());
+    for stream in replay_loops.iter().flat_map(|replays| &replays.replays).chain(&streams) {
+        state.verifier.models[stream.tenant as usize].is_followed = true;
+    }
+    let thread = Arc::new(ThreadHandle(Mutex::new(state)));
+    let collector = LogCollector::start(&tenants, store.clone(), &settings, history.clone());
+    let mut driver = Driver {
+        runner: StreamRunner { thread: thread.clone(), store, shared, clock: settings.clock },
+        sink: thread,
+        history,
+        ticker: Ticker::start(settings.tick)?,
+        streams: JoinSet::new(),
+        next_publish_us: 0,
+        cpu_time: Duration::ZERO,
+        settings,
+    };
+    let run = async {
+        for stage in load_stages {
+            driver.load_data(stage).await?;
+        }
+        let (early_streams, streams) =
+            streams.into_iter().partition(|plan| plan.start_us.is_none());
+        let start_us = driver.prepare_run(early_streams).await?;
+        driver.start_streams(streams, replay_loops, start_us);
+        driver.run_schedule(schedule, start_us).await?;
+        driver.drain_requests().await
+    };
+    let result = run.await;
+    let thread_result = driver.finish_run().await;
+    match result {
+        Ok(()) => collector.finish().await,
+        Err(error) => driver.runner.shared.stop_run(format!("{error:#}")),
+    }
+    Ok(thread_result)
+}
+
+impl Driver {
+    /// Calls `is_complete` with the time at every tick, and submits the requests that it queues.
+    async fn tick_until(
+        &mut self,
+        mut is_complete: impl FnMut(&mut ThreadState, u64) -> Result<bool>,
+    ) -> Result<()> {
+        let StreamRunner { thread, store, shared, clock } = &self.runner;
+        loop {
+            self.ticker.wait_for_tick().await?;
+            if let Some(reason) = shared.stop_reason.get() {
+                bail!("{reason}");
+            }
+            let now_us = clock.get_time_us();
+            let (is_complete, requests) = {
+                let state = &mut *thread.0.lock();
+                state.frontier.synchronize_txid(&shared.visible_txid, now_us);
+                let is_complete = is_complete(state, now_us)?;
+                let next_outbox = Vec::with_capacity(state.outbox.len() * 5 / 4);
+                (is_complete, std::mem::replace(&mut state.outbox, next_outbox))
+            };
+            store.submit(requests, &self.sink);
+            // The client sends before the verification takes the thread.
+            tokio::task::yield_now().await;
+            let state = &mut *thread.0.lock();
+            state.verifier.verify_rounds(&mut state.recorder);
+            if now_us >= self.next_publish_us {
+                self.next_publish_us = now_us + PUBLISH_PERIOD_US;
+                state.publish_results(shared, &self.history, false);
+            }
+            if is_complete {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Sends `steps` as fast as a bounded window allows, and repeats the writes that fail.
+    async fn load_data(&mut self, steps: Steps) -> Result<()> {
+        let mut steps = steps.peekable();
+        let (start_us, thread_count) =
+            (self.runner.clock.get_time_us(), self.settings.thread_count);
+        self.tick_until(|state, now_us| {
+            if let Some((error, since_us)) = &state.load.failure {
+                let is_transient =
+                    [ErrorCode::Throttled, ErrorCode::Unavailable, ErrorCode::OutcomeUnknown]
+                        .contains(&error.get_code());
+                if !is_transient || now_us > since_us + LOAD_TIMEOUT_US {
+                    bail!("the load phase failed: {error}");
+                }
+            }
+            while state.load.pending_key_count < LOAD_WINDOW_KEY_COUNT / thread_count
+                && state.load.pending_size_bytes < LOAD_WINDOW_BYTES / thread_count
+                && state.outbox.len() < MAX_LOAD_BATCH_COUNT
+                && let Some(step) = (state.load.retries.pop())
+                    .or_else(|| steps.next_if(|step| start_us + step.scheduled_us <= now_us))
+            {
+                state.begin_load_step(step, now_us);
+            }
+            Ok(state.pending.is_empty() && steps.peek().is_none())
+        })
+        .await
+    }
+
+    /// Opens `streams` once every thread has loaded its data, and returns when the run starts.
+    async fn prepare_run(&mut self, streams: Vec<StreamPlan>) -> Result<u64> {
+        let (shared, thread_count) = (self.runner.shared.clone(), self.settings.thread_count);
+        shared.loaded_thread_count.fetch_add(1, Ordering::AcqRel);
+        self.tick_until(|_, _| {
+            Ok(shared.loaded_thread_count.load(Ordering::Acquire) == thread_count)
+        })
+        .await?;
+        for streams in streams.chunks(MAX_OPENING_COUNT) {
+            let open_us = self.runner.clock.get_time_us();
+            streams.iter().for_each(|plan| self.spawn_stream(plan.clone(), open_us));
+            let last_count = self.runner.thread.0.lock().started_stream_count + streams.len();
+            self.tick_until(|state, now_us| {
+                let is_open =
+                    state.started_stream_count == last_count && state.awaited_stream_count == 0;
+                Ok(is_open || now_us > open_us + STREAM_TIMEOUT_US)
+            })
+            .await?;
+        }
+        shared.ready_thread_count.fetch_add(1, Ordering::AcqRel);
+        self.tick_until(|_, _| Ok(shared.start_us.get().is_some())).await?;
+        let start_us = *shared.start_us.wait();
+        self.runner.thread.0.lock().recorder.start_us = start_us;
+        Ok(start_us)
+    }
+
+    fn spawn_stream(&mut self, plan: StreamPlan, scheduled_us: u64) {
+        let runner = self.runner.clone();
+        self.streams.spawn(async move { _ = runner.run_stream(plan, scheduled_us).await });
+    }
+
+    fn start_streams(
+        &mut self,
+        streams: Vec<StreamPlan>,
+        replay_loops: Vec<ReplayLoop>,
+        start_us: u64,
+    ) {
+        let duration_us = self.settings.duration_us;
+        for plan in streams {
+            if let Some(offset_us) = plan.start_us.filter(|&offset_us| offset_us < duration_us) {
+                self.spawn_stream(plan, start_us + offset_us);
+            }
+        }
+        for replays in replay_loops {
+            let runner = self.runner.clone();
+            self.streams.spawn(async move {
+                runner.clock.sleep_until(start_us).await;
+                runner.run_replay_loop(replays, start_us + duration_us).await;
+            });
+        }
+    }
+
+    async fn run_schedule(&mut self, mut schedule: Box<dyn Schedule>, start_us: u64) -> Result<()> {
+        self.tick_until(|_, now_us| Ok(now_us + MAX_TICK_SPAN_US >= start_us)).await?;
+        let (duration_us, first_cpu_time) = (self.settings.duration_us, get_thread_cpu_time());
+        let (mut steps, mut sent_us) = (Vec::new(), 0);
+        let result = self.tick_until(|state, now_us| {
+            let Some(elapsed_us) = now_us.checked_sub(start_us) else { return Ok(false) };
+            sent_us = elapsed_us.min(sent_us + MAX_TICK_SPAN_US).min(duration_us);
+            schedule.take_steps(sent_us, &mut steps);
+            steps.drain(..).for_each(|step| state.begin_run_step(step, now_us));
+            Ok(sent_us == duration_us)
+        });
+        let result = result.await;
+        self.cpu_time = get_thread_cpu_time() - first_cpu_time;
+        result
+    }
+
+    /// Waits for every response, then for the live watches to deliver every acknowledged change.
+    async fn drain_requests(&mut self) -> Result<()> {
+        self.tick_until(|state, _| Ok(state.pending.is_empty())).await?;
+        let mut next_check_us = self.runner.clock.get_time_us();
+        let deadline_us = next_check_us + STREAM_TIMEOUT_US;
+        self.tick_until(|state, now_us| {
+            if now_us < next_check_us || !state.verifier.has_verified_closed_rounds() {
+                return Ok(false);
+            }
+            next_check_us = now_us + DELIVERY_CHECK_PERIOD_US;
+            let is_delivered = state.awaited_stream_count == 0
+                && state.verifier.list_undelivered().next().is_none();
+            if !is_delivered && now_us > deadline_us {
+                for (tenant, change) in state.verifier.list_undelivered() {
+                    let origin = state.recorder.create_origin(
+                        Metric::WATCH_DELIVERY,
+                        tenant,
+                        change.scheduled_us,
+                    );
+                    state.recorder.timeline.record_failure(origin, "timeout");
+                }
+            }
+            Ok(is_delivered || now_us > deadline_us)
+        })
+        .await
+    }
+
+    /// Closes the streams. Requests are still pending only if the run was stopped.
+    async fn finish_run(&mut self) -> ThreadResult {
+        self.streams.shutdown().await;
+        let state = &mut *self.runner.thread.0.lock();
+        let records = state.pending.iter_mut().filter_map(|(_, request)| request.record.take());
+        state.recorder.history.extend(records.map(|record| *record));
+        while state.pending.is_empty() && !state.verifier.is_idle() {
+            state.verifier.verify_rounds(&mut state.recorder);
+        }
+        state.publish_results(&self.runner.shared, &self.history, true);
+        ThreadResult {
+            findings: std::mem::take(&mut state.recorder.findings),
+            load_request_count: state.load.request_count,
+            cpu_time: self.cpu_time,
+        }
+    }
+}
+
+fn get_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}

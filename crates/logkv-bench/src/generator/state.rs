@@ -1,0 +1,185 @@
+//! The state of one thread, which its tasks share.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use logkv_check::{Record, Rule};
+use logkv_client::v1::request::Operation;
+use logkv_client::v1::response::Outcome;
+use logkv_client::{Error, ResponseSink, Result};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use slab::Slab;
+use smallvec::SmallVec;
+
+use super::frontier::Frontier;
+use super::scans::ScanProgress;
+use super::{Recorder, Settings, Shared};
+use crate::clock::Clock;
+use crate::dataset::{Tenant, ValueCodec, ValueId, ValueSizes};
+use crate::history::HistorySender;
+use crate::measurement::Metric;
+use crate::plan::{Step, Write};
+use crate::verifier::{Verifier, Version};
+
+/// An operation, which may take several requests.
+#[derive(Clone, Copy)]
+pub struct Call {
+    pub scheduled_us: u64,
+    pub tenant: u32,
+    pub metric: Metric,
+}
+
+/// Which txid a read must name.
+#[derive(Clone, Copy)]
+pub enum Snapshot {
+    Latest { min_txid: u64 },
+    AsOf(u64),
+}
+
+pub struct PendingWrite {
+    pub write: Write,
+    pub values: SmallVec<[ValueId; 4]>,
+    pub size_bytes: usize,
+    /// The version that the key must have immediately before the write.
+    pub condition: Option<Version>,
+    /// Its txid must be above this one.
+    pub visible_txid: u64,
+    pub round: u64,
+}
+
+pub enum Work {
+    Write(PendingWrite),
+    Get { key: u32, snapshot: Snapshot },
+    GetAbsent { key: u32, snapshot: Snapshot },
+    Update { key: u32, snapshot: Snapshot, is_conditional: bool },
+    Scan(Box<ScanProgress>),
+}
+
+pub struct PendingRequest {
+    pub call: Call,
+    pub work: Work,
+    /// `Some` for a sampled tenant.
+    pub record: Option<Box<Record>>,
+}
+
+/// The progress of the load phase.
+#[derive(Default)]
+pub struct LoadState {
+    pub request_count: u64,
+    pub pending_key_count: usize,
+    pub pending_size_bytes: usize,
+    /// Since the last tick.
+    pub written_key_count: u64,
+    /// Failed writes, which are sent again.
+    pub retries: Vec<Step>,
+    /// The first error since the last success, and its time.
+    pub failure: Option<(Error, u64)>,
+}
+
+pub struct ThreadState {
+    pub clock: Clock,
+    pub tenants: Arc<[Tenant]>,
+    pub has_txids: bool,
+    pub codec: ValueCodec,
+    pub value_sizes: ValueSizes,
+    pub random: SmallRng,
+    pub frontier: Frontier,
+    pub verifier: Verifier,
+    pub recorder: Recorder,
+    /// By tag.
+    pub pending: Slab<PendingRequest>,
+    /// The requests that the next tick submits.
+    pub outbox: Vec<(u64, Operation)>,
+    pub load: LoadState,
+    pub started_stream_count: usize,
+    /// Watches that are not live yet and replays in progress, except for slow subscribers.
+    pub awaited_stream_count: usize,
+    published_violation_count: u64,
+}
+
+/// Only its own thread locks it. The lock exists because a sink must be `Sync`.
+pub struct ThreadHandle(pub Mutex<ThreadState>);
+
+impl ResponseSink for ThreadHandle {
+    fn complete(&self, tag: u64, result: Result<Outcome>) {
+        self.0.lock().complete_request(tag, result);
+    }
+}
+
+impl ThreadState {
+    pub fn new(tenants: Arc<[Tenant]>, settings: &Settings, has_txids: bool) -> Self {
+        Self {
+            clock: settings.clock,
+            has_txids,
+            codec: ValueCodec::new(),
+            value_sizes: settings.value_sizes,
+            random: SmallRng::seed_from_u64(settings.seed ^ tenants[0].salt),
+            frontier: Frontier::new(settings.initial_txid, settings.max_age_us),
+            verifier: Verifier::new(tenants.clone()),
+            recorder: Recorder::new(tenants.clone(), settings.duration_us),
+            tenants,
+            pending: Slab::new(),
+            outbox: Vec::new(),
+            load: LoadState::default(),
+            started_stream_count: 0,
+            awaited_stream_count: 0,
+            published_violation_count: 0,
+        }
+    }
+
+    /// Hands the results over to the coordinator, without waiting for it unless `is_final`.
+    pub fn publish_results(&mut self, shared: &Shared, history: &HistorySender, is_final: bool) {
+        let key_count = std::mem::take(&mut self.load.written_key_count);
+        shared.loaded_key_count.fetch_add(key_count, Ordering::Relaxed);
+        let count = self.recorder.findings.count_violations();
+        let new_count = count - std::mem::replace(&mut self.published_violation_count, count);
+        shared.violation_count.fetch_add(new_count, Ordering::Relaxed);
+        history.send_records(std::mem::take(&mut self.recorder.history));
+        let timeline =
+            if is_final { Some(shared.timeline.lock()) } else { shared.timeline.try_lock() };
+        if let Some(mut timeline) = timeline {
+            timeline.merge(&std::mem::take(&mut self.recorder.timeline));
+        }
+    }
+
+    /// Returns the ID of `value`, or `None` after reporting that no write produced it.
+    pub fn identify_value(
+        &mut self,
+        tenant: u32,
+        key: u32,
+        value: Option<&[u8]>,
+        rule: Rule,
+    ) -> Option<ValueId> {
+        let Some(value) = value else { return Some(ValueId::ABSENT) };
+        let Tenant { salt, keys, .. } = &self.tenants[tenant as usize];
+        let id = self.codec.decode(*salt, key, value);
+        if id.is_none() {
+            let (key, size_bytes) = (keys.get_key(key), value.len());
+            let message =
+                format!("key {key:?} has a value of {size_bytes} bytes that was not written to it");
+            self.recorder.add_violation(rule, tenant, &message);
+        }
+        id
+    }
+
+    pub fn check_snapshot(&mut self, tenant: u32, snapshot: Snapshot, read_txid: u64) {
+        match snapshot {
+            _ if !self.has_txids => {}
+            Snapshot::Latest { min_txid } if read_txid < min_txid => {
+                let message = format!(
+                    "a latest read was answered at txid {read_txid}, but txid {min_txid} had been \
+                     seen before it began"
+                );
+                self.recorder.add_violation(Rule::StaleRead, tenant, &message);
+            }
+            Snapshot::Latest { .. } => self.frontier.observe_txid(read_txid),
+            Snapshot::AsOf(txid) if txid != read_txid => {
+                let message = format!("a read as of txid {txid} was answered at txid {read_txid}");
+                self.recorder.add_violation(Rule::WrongSnapshot, tenant, &message);
+            }
+            Snapshot::AsOf(_) => {}
+        }
+    }
+}

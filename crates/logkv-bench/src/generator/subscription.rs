@@ -1,0 +1,335 @@
+//! Runs watches and replays, and checks the order of what they deliver.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use logkv_check::{Record, Rule};
+use logkv_client::{Error, Result, Txid, v1};
+use smallvec::SmallVec;
+
+use super::Shared;
+use super::state::{Snapshot, ThreadHandle, ThreadState};
+use crate::clock::Clock;
+use crate::history;
+use crate::measurement::Metric;
+use crate::plan::{ReplayLoop, StreamPlan};
+use crate::store::Store;
+use crate::verifier::{Cursor, Observation, Version};
+
+/// The delay after a replay that failed, so that a refusal is not counted in a busy loop.
+const REPLAY_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// What a thread's stream tasks need.
+#[derive(Clone)]
+pub struct StreamRunner {
+    pub thread: Arc<ThreadHandle>,
+    pub store: Arc<dyn Store>,
+    pub shared: Arc<Shared>,
+    pub clock: Clock,
+}
+
+impl StreamRunner {
+    /// Runs the replays in turn until `end_us`.
+    pub async fn run_replay_loop(self, replays: ReplayLoop, end_us: u64) {
+        for plan in replays.replays.iter().cycle() {
+            let permit = replays.permits.acquire().await;
+            let now_us = self.clock.get_time_us();
+            if now_us >= end_us {
+                return;
+            }
+            if !self.run_stream(plan.clone(), now_us).await {
+                tokio::time::sleep(REPLAY_RETRY_DELAY).await;
+            }
+            drop(permit);
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Runs a watch or a replay from `scheduled_us` until it ends. Returns whether it succeeded.
+    pub async fn run_stream(&self, plan: StreamPlan, scheduled_us: u64) -> bool {
+        if scheduled_us > self.clock.get_time_us() {
+            self.clock.sleep_until(scheduled_us).await;
+        }
+        let resume_us = plan.resume_us;
+        let mut subscription = Subscription::new(self.thread.clone(), plan, scheduled_us);
+        let mut result = None;
+        if let Some(resume_us) = resume_us {
+            let batches = subscription.open_stream(&*self.store);
+            tokio::select! {
+                end = subscription.receive_batches(batches) => result = Some(end),
+                time_us = Box::pin(self.wait_for_offset(resume_us)) => subscription.prepare_resume(time_us),
+            }
+        }
+        let result = match result {
+            Some(result) => result,
+            None => subscription.receive_batches(subscription.open_stream(&*self.store)).await,
+        };
+        subscription.finish_stream(result.as_ref().err());
+        result.is_ok()
+    }
+
+    /// Waits until `offset_us` into the run, which may not have started, and returns that time.
+    async fn wait_for_offset(&self, offset_us: u64) -> u64 {
+        loop {
+            if let Some(start_us) = self.shared.start_us.get() {
+                self.clock.sleep_until(start_us + offset_us).await;
+                return start_us + offset_us;
+            }
+            tokio::time::sleep(Duration::from_micros(offset_us.max(1000))).await;
+        }
+    }
+}
+
+/// One watch or replay. Dropping it completes its history record.
+struct Subscription {
+    thread: Arc<ThreadHandle>,
+    plan: StreamPlan,
+    cursor: u32,
+    scheduled_us: u64,
+    /// Where the request starts, or `None` for the latest txid.
+    after_txid: Option<u64>,
+    /// What had been seen when the stream was scheduled.
+    visible_txid: u64,
+    /// Everything through this txid has been delivered. `None` until the first batch.
+    position_txid: Option<u64>,
+    /// The position at which a watch becomes live, until it is.
+    catch_up_txid: Option<u64>,
+    /// Whether it is counted in `awaited_stream_count`.
+    is_awaited: bool,
+    size_bytes: usize,
+    record: Option<Box<Record>>,
+}
+
+impl Subscription {
+    fn new(thread: Arc<ThreadHandle>, plan: StreamPlan, scheduled_us: u64) -> Self {
+        let mut state = thread.0.lock();
+        let is_watch = plan.replay_metric.is_none();
+        let cursor = Cursor::new(plan.tenant, plan.selection.keys.clone(), is_watch);
+        let cursor = state.verifier.cursors.insert(cursor) as u32;
+        // A replay without an age starts where the model does.
+        let age_us = plan.age_us.or((!is_watch).then_some(u64::MAX));
+        let after_txid = age_us.map(|age_us| state.frontier.find_txid(scheduled_us, age_us));
+        let tenant = &state.tenants[plan.tenant as usize];
+        let record = tenant.is_sampled.then(|| {
+            let now_us = state.clock.get_time_us();
+            let name = format!("{cursor}-{now_us}");
+            Box::new(history::begin_stream(tenant, &plan, name, after_txid, now_us))
+        });
+        let catch_up_txid = is_watch.then(|| find_catch_up_txid(&state, &plan, after_txid));
+        let visible_txid = state.frontier.visible_txid;
+        let is_awaited = plan.consume_per_s.is_none();
+        state.started_stream_count += 1;
+        state.awaited_stream_count += usize::from(is_awaited);
+        drop(state);
+        Self {
+            thread,
+            plan,
+            cursor,
+            scheduled_us,
+            after_txid,
+            visible_txid,
+            position_txid: None,
+            catch_up_txid,
+            is_awaited,
+            size_bytes: 0,
+            record,
+        }
+    }
+
+    /// Makes the next connection continue where this one is, and catch up again.
+    fn prepare_resume(&mut self, now_us: u64) {
+        self.after_txid = self.position_txid.or(self.after_txid);
+        self.scheduled_us = now_us;
+        let state = self.thread.0.lock();
+        self.catch_up_txid = Some(find_catch_up_txid(&state, &self.plan, self.after_txid));
+    }
+
+    fn open_stream(&self, store: &dyn Store) -> BoxStream<'static, Result<v1::ChangeBatch>> {
+        let tenant = self.thread.0.lock().tenants[self.plan.tenant as usize].name.clone();
+        let selector = Some(self.plan.selection.selector.clone().into());
+        let after = self.after_txid.map(|txid| Txid(txid).into());
+        match self.plan.replay_metric {
+            Some(_) => store.history(v1::HistoryRequest { tenant, selector, after, through: None }),
+            None => store.watch(v1::WatchRequest { tenant, selector, after }),
+        }
+    }
+
+    async fn receive_batches(
+        &mut self,
+        mut batches: BoxStream<'static, Result<v1::ChangeBatch>>,
+    ) -> Result<()> {
+        let thread = self.thread.clone();
+        while let Some(batch) = batches.next().await.transpose()? {
+            self.check_batch(&mut thread.0.lock(), &batch);
+            let transaction_count = batch.transactions.len();
+            drop(batch);
+            if let Some(rate) = self.plan.consume_per_s {
+                let delay = Duration::from_secs_f64(transaction_count as f64 / rate);
+                Box::pin(tokio::time::sleep(delay)).await;
+            } else if transaction_count > 16 {
+                // A long backlog must not delay the thread's requests.
+                tokio::task::yield_now().await;
+            }
+        }
+        match self.plan.replay_metric {
+            Some(_) => Ok(()),
+            None => Err(Error::unavailable("the watch ended without an error")),
+        }
+    }
+
+    fn check_batch(&mut self, state: &mut ThreadState, batch: &v1::ChangeBatch) {
+        let (now_us, tenant) = (state.clock.get_time_us(), self.plan.tenant);
+        if let Some(record) = &mut self.record {
+            history::append_batch(record, batch, now_us);
+        }
+        let mut position_txid = match self.position_txid {
+            Some(txid) => txid,
+            None => self.start_stream(state, batch, now_us),
+        };
+        for transaction in &batch.transactions {
+            if transaction.txid <= position_txid {
+                let message =
+                    format!("txid {} was delivered after txid {position_txid}", transaction.txid);
+                state.recorder.add_violation(Rule::StreamOrder, tenant, &message);
+                continue;
+            }
+            position_txid = transaction.txid;
+            self.check_changes(state, transaction, now_us);
+        }
+        let txid = batch.resume_txid;
+        if txid < position_txid {
+            let message = format!("resume_txid {txid} came after txid {position_txid}");
+            state.recorder.add_violation(Rule::StreamOrder, tenant, &message);
+        } else if txid > position_txid || batch.through_txid.is_some() {
+            state.verifier.add_observation(Observation::Progress { cursor: self.cursor, txid });
+        }
+        self.position_txid = Some(position_txid.max(txid));
+        if self.plan.replay_metric.is_none() {
+            state.frontier.observe_txid(txid);
+        }
+        if self.catch_up_txid.take_if(|catch_up_txid| *catch_up_txid <= txid).is_some() {
+            self.finish_catch_up(state, now_us);
+        }
+    }
+
+    /// Handles the first batch, and returns the txid after which the stream starts.
+    fn start_stream(
+        &mut self,
+        state: &mut ThreadState,
+        batch: &v1::ChangeBatch,
+        now_us: u64,
+    ) -> u64 {
+        let txid = self.after_txid.unwrap_or(batch.resume_txid);
+        state.verifier.add_observation(Observation::Start { cursor: self.cursor, txid });
+        // A replay ends at the latest txid, and a watch without `after_txid` starts there.
+        let latest_txid = batch.through_txid.or(self.after_txid.is_none().then_some(txid));
+        if let Some(latest_txid) = latest_txid {
+            let snapshot = Snapshot::Latest { min_txid: self.visible_txid };
+            state.check_snapshot(self.plan.tenant, snapshot, latest_txid);
+        }
+        if self.plan.replay_metric.is_none() {
+            self.record_success(state, Metric::WATCH_OPEN, now_us);
+        }
+        txid
+    }
+
+    fn finish_catch_up(&mut self, state: &mut ThreadState, now_us: u64) {
+        self.stop_awaiting(state);
+        if self.plan.consume_per_s.is_some() {
+            return;
+        }
+        let cursor = &mut state.verifier.cursors[self.cursor as usize];
+        cursor.live_since_us = cursor.live_since_us.min(now_us);
+        if self.after_txid.is_some() {
+            self.record_success(state, Metric::WATCH_CATCH_UP, now_us);
+        }
+    }
+
+    fn check_changes(
+        &mut self,
+        state: &mut ThreadState,
+        transaction: &v1::Transaction,
+        received_us: u64,
+    ) {
+        let tenant = self.plan.tenant;
+        let mut changes = SmallVec::<[_; 4]>::new();
+        for v1::Mutation { key, value } in &transaction.changes {
+            self.size_bytes += key.len() + value.as_ref().map_or(0, |value| value.len());
+            let index = state.tenants[tenant as usize].keys.find_index(key);
+            let Some(index) = index.filter(|index| self.plan.selection.keys.contains(index)) else {
+                let message =
+                    format!("a stream of {:?} delivered key {key:?}", self.plan.selection.selector);
+                state.recorder.add_violation(Rule::WrongEvent, tenant, &message);
+                continue;
+            };
+            let value = state.identify_value(tenant, index, value.as_deref(), Rule::WrongEvent);
+            changes.extend(value.map(|value| (index, value)));
+        }
+        changes.sort_unstable_by_key(|&(key, _)| key);
+        for (key, value) in changes {
+            let (cursor, version) = (self.cursor, Version { txid: transaction.txid, value });
+            state.verifier.add_observation(Observation::Event {
+                cursor,
+                key,
+                version,
+                received_us,
+            });
+        }
+    }
+
+    fn finish_stream(&mut self, error: Option<&Error>) {
+        let thread = self.thread.clone();
+        let state = &mut *thread.0.lock();
+        let metric = self.plan.replay_metric.unwrap_or(Metric::WATCH_OPEN);
+        match error {
+            None => self.record_success(state, metric, state.clock.get_time_us()),
+            Some(error) => {
+                let origin =
+                    state.recorder.create_origin(metric, self.plan.tenant, self.scheduled_us);
+                state.recorder.record_error(origin, error);
+            }
+        }
+        self.stop_awaiting(state);
+        if let Some(record) = &mut self.record {
+            history::end_stream(record, error);
+        }
+    }
+
+    fn record_success(&self, state: &mut ThreadState, metric: Metric, now_us: u64) {
+        let origin = state.recorder.create_origin(metric, self.plan.tenant, self.scheduled_us);
+        let latency_us = now_us.saturating_sub(self.scheduled_us);
+        state.recorder.timeline.record_success(origin, latency_us, self.size_bytes);
+    }
+
+    fn stop_awaiting(&mut self, state: &mut ThreadState) {
+        state.awaited_stream_count -= usize::from(std::mem::take(&mut self.is_awaited));
+    }
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        let thread = self.thread.clone();
+        let state = &mut *thread.0.lock();
+        if self.is_awaited {
+            let metric = self.plan.replay_metric.unwrap_or(Metric::WATCH_CATCH_UP);
+            let origin = state.recorder.create_origin(metric, self.plan.tenant, self.scheduled_us);
+            state.recorder.timeline.record_failure(origin, "timeout");
+        }
+        self.stop_awaiting(state);
+        state.verifier.add_observation(Observation::End { cursor: self.cursor });
+        if let Some(mut record) = self.record.take() {
+            record.complete_us = Some(state.clock.get_time_us());
+            state.recorder.history.push(*record);
+        }
+    }
+}
+
+/// Returns the txid of the last acknowledged change above `after_txid` that `plan` selects, or 0.
+fn find_catch_up_txid(state: &ThreadState, plan: &StreamPlan, after_txid: Option<u64>) -> u64 {
+    (state.verifier.models[plan.tenant as usize].changes.iter().rev())
+        .take_while(|change| after_txid.is_some_and(|after_txid| change.txid > after_txid))
+        .find(|change| plan.selection.keys.contains(&change.key))
+        .map_or(0, |change| change.txid)
+}

@@ -1,0 +1,32 @@
+//! An open-loop load generator that checks every answer.
+//!
+//! A run has these parts:
+//!
+//! - `workload` is the TOML file, and `plan` turns it, or a trace, into each thread's schedule.
+//! - `generator` runs one thread per disjoint set of tenants. A thread has its own runtime, client
+//!   and model, so the path of a request takes no lock that another thread uses.
+//! - `verifier` compares every read and event with the acknowledged writes.
+//! - `cluster` starts the processes, samples them and injects faults.
+//! - `report` applies the workload's limits to the `measurement`.
+
+mod arguments;
+mod check;
+mod clock;
+mod cluster;
+mod dataset;
+mod generator;
+mod history;
+mod measurement;
+mod plan;
+mod progress;
+mod report;
+mod run;
+mod store;
+mod verifier;
+mod workload;
+
+pub use arguments::{BenchArguments, LoadArguments};
+pub use check::{CheckArguments, run_check};
+pub use report::Report;
+pub use run::{measure_store, run_bench};
+pub use store::{Connector, Store};

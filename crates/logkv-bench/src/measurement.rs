@@ -1,0 +1,365 @@
+//! The raw results of a run, which merge across threads and machines without loss.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
+
+use crate::clock::SECOND_US;
+use crate::cluster::{ClusterMeasurement, FaultEvent};
+use crate::workload::{TenantGroup, Workload};
+
+/// The resolution of the time until recovery.
+const SLOT_US: u64 = 10_000;
+const SLOT_COUNT: usize = (SECOND_US / SLOT_US) as usize;
+/// The number of violations that are described. All are counted.
+const MAX_DESCRIPTION_COUNT: usize = 20;
+
+/// An index into [`MetricNames`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Metric(pub u16);
+
+impl Metric {
+    /// From a request's scheduled time until it is given to the client.
+    pub const GENERATOR_LAG: Self = Self(0);
+    /// From a write's scheduled time until a live watch receives it.
+    pub const WATCH_DELIVERY: Self = Self(1);
+    /// From a write's acknowledgement until a live watch receives it; 0 if the event is first.
+    pub const WATCH_AFTER_ACK: Self = Self(2);
+    /// Like `WATCH_DELIVERY`, for slow watches and those that are catching up.
+    pub const WATCH_BACKLOG: Self = Self(3);
+    /// Until a watch's first batch. A watch that ends with an error is a failure.
+    pub const WATCH_OPEN: Self = Self(4);
+    /// Until a watch that started in the past has every change acknowledged before it opened.
+    pub const WATCH_CATCH_UP: Self = Self(5);
+    /// A request of the load phase, which is counted but not timed.
+    pub const LOAD: Self = Self(u16::MAX);
+
+    /// Returns whether the workload named it.
+    pub fn is_request(self) -> bool {
+        self.0 > Self::WATCH_CATCH_UP.0
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MetricNames(pub Vec<String>);
+
+impl Default for MetricNames {
+    fn default() -> Self {
+        let names = [
+            "generator_lag",
+            "watch_delivery",
+            "watch_after_ack",
+            "watch_backlog",
+            "watch_open",
+            "watch_catch_up",
+        ];
+        Self(names.map(String::from).into())
+    }
+}
+
+impl MetricNames {
+    pub fn find_metric(&self, name: &str) -> Option<Metric> {
+        self.0.iter().position(|other| other == name).map(|index| Metric(index as u16))
+    }
+
+    pub fn register_name(&mut self, name: &str) -> Metric {
+        self.find_metric(name).unwrap_or_else(|| {
+            self.0.push(name.into());
+            Metric(self.0.len() as u16 - 1)
+        })
+    }
+
+    /// Returns the metrics of the system under test, requests first.
+    pub fn list_operations(&self) -> impl Iterator<Item = (Metric, &str)> {
+        let fixed_count = usize::from(Metric::WATCH_CATCH_UP.0) + 1;
+        let indexes = (fixed_count..self.0.len()).chain(1..fixed_count);
+        indexes.map(|index| (Metric(index as u16), self.0[index].as_str()))
+    }
+}
+
+/// Microseconds, to within 1%. A percentile is rounded up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Vec<(u64, u32)>", into = "Vec<(u64, u32)>")]
+pub struct Latencies(pub Histogram<u32>);
+
+impl Default for Latencies {
+    fn default() -> Self {
+        Self(Histogram::new(2).expect("2 is a valid number of significant digits"))
+    }
+}
+
+impl From<Vec<(u64, u32)>> for Latencies {
+    fn from(counts: Vec<(u64, u32)>) -> Self {
+        let mut latencies = Self::default();
+        counts.into_iter().for_each(|(latency_us, count)| latencies.record(latency_us, count));
+        latencies
+    }
+}
+
+impl From<Latencies> for Vec<(u64, u32)> {
+    fn from(latencies: Latencies) -> Self {
+        let bins = latencies.0.iter_recorded();
+        bins.map(|bin| (bin.value_iterated_to(), bin.count_at_value())).collect()
+    }
+}
+
+impl Latencies {
+    fn record(&mut self, latency_us: u64, count: u32) {
+        self.0.record_n(latency_us.min(1 << 40), count).expect("the histogram resizes itself");
+    }
+
+    pub fn get_quantile_ms(&self, quantile: f64) -> f64 {
+        self.0.value_at_quantile(quantile) as f64 / 1e3
+    }
+}
+
+/// The results of some operations.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Totals {
+    /// Of the successes.
+    pub latencies: Latencies,
+    /// By error code.
+    pub failure_counts: BTreeMap<Cow<'static, str>, u64>,
+    /// Of the values written or received.
+    pub size_bytes: u64,
+}
+
+impl Totals {
+    fn merge(&mut self, other: &Self) {
+        self.latencies.0.add(&other.latencies.0).expect("the histogram resizes itself");
+        self.size_bytes += other.size_bytes;
+        for (code, count) in &other.failure_counts {
+            *self.failure_counts.entry(code.clone()).or_default() += count;
+        }
+    }
+
+    pub fn count_successes(&self) -> u64 {
+        self.latencies.0.len()
+    }
+
+    pub fn count_failures(&self) -> u64 {
+        self.failure_counts.values().sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count_successes() == 0 && self.failure_counts.is_empty()
+    }
+
+    pub fn get_success_ratio(&self) -> f64 {
+        let success_count = self.count_successes();
+        success_count as f64 / (success_count + self.count_failures()).max(1) as f64
+    }
+}
+
+/// The operations of one metric that were scheduled in one second.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Interval {
+    /// Of the more active half of the tenants, then of the least active half.
+    totals: [Totals; 2],
+    /// By the slot of the scheduled time, the earliest success, in milliseconds of the run.
+    first_success_ms: Vec<u32>,
+}
+
+impl Default for Interval {
+    fn default() -> Self {
+        Self { totals: Default::default(), first_success_ms: vec![u32::MAX; SLOT_COUNT] }
+    }
+}
+
+/// Which operation a result belongs to.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    pub metric: Metric,
+    pub is_least_active: bool,
+    /// The offset from the start of the run.
+    pub scheduled_us: u64,
+}
+
+/// Results by the second of their scheduled time, then by metric.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Timeline(Vec<Vec<Option<Box<Interval>>>>);
+
+impl Timeline {
+    fn get_interval(&mut self, second: usize, metric: usize) -> &mut Interval {
+        if self.0.len() <= second {
+            self.0.resize(second + 1, Vec::new());
+        }
+        let intervals = &mut self.0[second];
+        if intervals.len() <= metric {
+            intervals.resize(metric + 1, None);
+        }
+        intervals[metric].get_or_insert_default()
+    }
+
+    pub fn record_success(&mut self, origin: Origin, latency_us: u64, size_bytes: usize) {
+        let Origin { metric, is_least_active, scheduled_us } = origin;
+        let interval = self.get_interval((scheduled_us / SECOND_US) as usize, metric.0.into());
+        let totals = &mut interval.totals[usize::from(is_least_active)];
+        totals.latencies.record(latency_us, 1);
+        totals.size_bytes += size_bytes as u64;
+        let first_ms =
+            &mut interval.first_success_ms[(scheduled_us % SECOND_US / SLOT_US) as usize];
+        *first_ms = (*first_ms).min(((scheduled_us + latency_us) / 1000) as u32);
+    }
+
+    pub fn record_failure(&mut self, origin: Origin, code: &'static str) {
+        let Origin { metric, is_least_active, scheduled_us } = origin;
+        let interval = self.get_interval((scheduled_us / SECOND_US) as usize, metric.0.into());
+        let totals = &mut interval.totals[usize::from(is_least_active)];
+        *totals.failure_counts.entry(code.into()).or_default() += 1;
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        for (second, intervals) in other.0.iter().enumerate() {
+            for (metric, other) in intervals.iter().enumerate() {
+                let Some(other) = other else { continue };
+                let interval = self.get_interval(second, metric);
+                interval.totals.iter_mut().zip(&other.totals).for_each(|(a, b)| a.merge(b));
+                let times = interval.first_success_ms.iter_mut().zip(&other.first_success_ms);
+                times.for_each(|(time_ms, &other_ms)| *time_ms = other_ms.min(*time_ms));
+            }
+        }
+    }
+
+    fn find_interval(&self, second: usize, metric: Metric) -> Option<&Interval> {
+        self.0.get(second)?.get(usize::from(metric.0))?.as_deref()
+    }
+
+    /// Sums the operations that were scheduled in `seconds`.
+    pub fn sum_totals(
+        &self,
+        metric: Metric,
+        tenants: TenantGroup,
+        seconds: std::ops::Range<usize>,
+    ) -> Totals {
+        let mut sum = Totals::default();
+        let first_group = usize::from(tenants == TenantGroup::LeastActiveHalf);
+        (seconds.start..seconds.end.min(self.0.len()))
+            .filter_map(|second| self.find_interval(second, metric))
+            .flat_map(|interval| &interval.totals[first_group..])
+            .for_each(|totals| sum.merge(totals));
+        sum
+    }
+
+    /// Returns the time from `fault_us` until the first success of an operation scheduled later.
+    pub fn find_recovery_ms(&self, metric: Metric, fault_us: u64) -> Option<u64> {
+        let first_slot = fault_us.div_ceil(SLOT_US) as usize;
+        let first_ms = (first_slot..self.0.len() * SLOT_COUNT)
+            .filter_map(|slot| {
+                let interval = self.find_interval(slot / SLOT_COUNT, metric)?;
+                interval.first_success_ms.get(slot % SLOT_COUNT).copied()
+            })
+            .min()
+            .filter(|&time_ms| time_ms != u32::MAX)?;
+        Some(u64::from(first_ms).saturating_sub(fault_us / 1000))
+    }
+}
+
+/// The outcome of checking the answers.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Findings {
+    /// Reads, rows, events and progress marks that were compared with the acknowledged writes.
+    pub verified_count: u64,
+    /// Those of which only the value was checked, because they are older than the model's window.
+    pub unverified_count: u64,
+    pub violation_counts: BTreeMap<String, u64>,
+    pub violations: Vec<String>,
+    /// The first message of each error code.
+    pub error_messages: BTreeMap<Cow<'static, str>, String>,
+}
+
+impl Findings {
+    pub fn add_violation(&mut self, rule: impl ToString, tenant: &str, message: &str) {
+        let rule = rule.to_string();
+        if self.violations.len() < MAX_DESCRIPTION_COUNT {
+            self.violations.push(format!("{rule}: tenant {tenant}: {message}"));
+        }
+        *self.violation_counts.entry(rule).or_default() += 1;
+    }
+
+    pub fn count_violations(&self) -> u64 {
+        self.violation_counts.values().sum()
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.verified_count += other.verified_count;
+        self.unverified_count += other.unverified_count;
+        for (rule, count) in other.violation_counts {
+            *self.violation_counts.entry(rule).or_default() += count;
+        }
+        self.violations.extend(other.violations);
+        self.violations.truncate(MAX_DESCRIPTION_COUNT);
+        for (code, message) in other.error_messages {
+            self.error_messages.entry(code).or_insert(message);
+        }
+    }
+}
+
+/// What `logkv-check` covered.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HistoryCoverage {
+    pub tenant_count: u64,
+    pub record_count: u64,
+    /// Keys for which `porcupine-rs` finished its search.
+    pub linearized_key_count: u64,
+}
+
+/// One generator process.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GeneratorUsage {
+    pub index: u16,
+    pub seed: u64,
+    pub thread_count: usize,
+    pub load_duration_s: f64,
+    pub load_request_count: u64,
+    /// During the run, the client library's included.
+    pub cpu_time_s: f64,
+    pub busiest_thread_cpu_time_s: f64,
+}
+
+/// Everything that a report is computed from.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Measurement {
+    pub workload: Workload,
+    pub multiple: f64,
+    /// Less than the workload's duration if the run was stopped.
+    pub duration_s: f64,
+    pub generator_count: u16,
+    pub generators: Vec<GeneratorUsage>,
+    pub metric_names: MetricNames,
+    pub timeline: Timeline,
+    pub findings: Findings,
+    pub history: HistoryCoverage,
+    /// Why the run cannot pass, whatever its figures.
+    pub problems: Vec<String>,
+    pub cluster: Option<ClusterMeasurement>,
+    pub faults: Vec<FaultEvent>,
+}
+
+impl Measurement {
+    /// Adds the measurement of another generator of the same run.
+    pub fn merge(&mut self, other: Self) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            (&self.workload, self.multiple, self.generator_count, &self.metric_names)
+                == (&other.workload, other.multiple, other.generator_count, &other.metric_names),
+            "its workload, --multiple or --generator-count differs from the first file's"
+        );
+        for usage in other.generators {
+            let is_new = self.generators.iter().all(|known| known.index != usage.index);
+            anyhow::ensure!(is_new, "generator {} is in two files", usage.index);
+            self.generators.push(usage);
+        }
+        self.duration_s = self.duration_s.max(other.duration_s);
+        self.timeline.merge(&other.timeline);
+        self.findings.merge(other.findings);
+        self.history.tenant_count += other.history.tenant_count;
+        self.history.record_count += other.history.record_count;
+        self.history.linearized_key_count += other.history.linearized_key_count;
+        self.problems.extend(other.problems);
+        self.cluster = self.cluster.take().or(other.cluster);
+        self.faults.extend(other.faults);
+        Ok(())
+    }
+}

@@ -1,0 +1,310 @@
+//! Plans a workload file.
+
+use std::sync::Arc;
+
+use logkv_client::KeySelector;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::Distribution;
+use rand_distr::weighted::WeightedAliasIndex;
+use tokio::sync::Semaphore;
+
+use super::arrivals::{Arrivals, KeyPopulation};
+use super::{Action, Plan, ReplayLoop, Step, Steps, StreamPlan, ThreadPlan, Value, Write};
+use crate::LoadArguments;
+use crate::clock::convert_to_us;
+use crate::dataset::{KeySpace, Selection, Tenant, ValueSizes, mix_bits};
+use crate::measurement::{Metric, MetricNames};
+use crate::workload::{Data, OperationKind, SelectorKind, TenantChoice, Workload};
+
+/// The load phase writes transactions of about this size, except for sampled tenants.
+const LOAD_TRANSACTION_BYTES: u32 = 64 << 10;
+const MAX_LOAD_TRANSACTION_KEYS: u32 = 256;
+/// The replays that each thread draws in advance and then repeats.
+const REPLAY_CYCLE_LENGTH: usize = 1024;
+
+/// The properties of all tenants, by rank, and what the threads share.
+struct Planner<'a> {
+    workload: &'a Workload,
+    multiple: f64,
+    seed: u64,
+    /// Their sum is 1.
+    weights: Vec<f64>,
+    key_counts: Vec<u32>,
+    is_sampled: Vec<bool>,
+    /// By watch group, then by rank.
+    watch_counts: Vec<Vec<u32>>,
+    /// By replay group: the permits, and their number.
+    replay_permits: Vec<(Arc<Semaphore>, usize)>,
+    metric_names: MetricNames,
+}
+
+pub fn plan_workload(workload: &Workload, arguments: &LoadArguments, seed: u64) -> Plan {
+    let mut planner = Planner::new(workload, arguments, seed);
+    let assignment = super::assign_tenants(&planner.weights, planner.estimate_rate(), arguments);
+    let data = &workload.data;
+    let load_key_count = (assignment.iter().flatten())
+        .map(|&rank| planner.key_counts[rank])
+        .map(|count| {
+            u64::from(count) * u64::from(data.version_count) + u64::from(count_deleted(data, count))
+        })
+        .sum();
+    let ages = (workload.operations.iter().map(|group| group.max_age.or(group.age)))
+        .chain(workload.watches.iter().map(|group| group.age))
+        .chain(workload.replays.iter().map(|group| Some(group.age)));
+    Plan {
+        threads: assignment.iter().map(|ranks| planner.plan_thread(ranks)).collect(),
+        metric_names: planner.metric_names,
+        value_sizes: ValueSizes::new(data.value_size_bytes, data.value_size_sigma),
+        load_key_count,
+        max_age_us: ages.flatten().map(convert_to_us).max().unwrap_or(0),
+    }
+}
+
+impl<'a> Planner<'a> {
+    fn new(workload: &'a Workload, arguments: &LoadArguments, seed: u64) -> Self {
+        let weights = compute_weights(&workload.data);
+        let mut metric_names = MetricNames::default();
+        (workload.operations.iter().map(|group| group.get_name()))
+            .chain(workload.replays.iter().map(|group| group.get_name()))
+            .for_each(|name| _ = metric_names.register_name(name));
+        let replay_permits = workload.replays.iter().map(|group| {
+            let slots = arguments.generator_index..group.concurrency;
+            let count = slots.step_by(arguments.generator_count.into()).count();
+            (Arc::new(Semaphore::new(count)), count)
+        });
+        let mut planner = Self {
+            workload,
+            multiple: arguments.multiple,
+            seed,
+            key_counts: divide_total(workload.data.key_count, &weights),
+            is_sampled: super::sample_tenants(weights.len(), workload.history_tenant_count),
+            weights,
+            watch_counts: Vec::new(),
+            replay_permits: replay_permits.collect(),
+            metric_names,
+        };
+        planner.key_counts.iter_mut().for_each(|count| *count = (*count).max(1));
+        planner.watch_counts = (workload.watches.iter())
+            .map(|group| {
+                let ranks = 0..planner.weights.len();
+                divide_total(group.count.into(), &planner.list_shares(group.tenants, ranks))
+            })
+            .collect();
+        planner
+    }
+
+    /// Returns the fraction of a group's traffic that each of `ranks` gets.
+    fn list_shares(&self, choice: TenantChoice, ranks: impl Iterator<Item = usize>) -> Vec<f64> {
+        let tenant_count = self.weights.len();
+        let get_share = |rank: usize| match choice {
+            TenantChoice::Weighted => self.weights[rank],
+            TenantChoice::LeastActiveHalf if tenant_count > 1 => {
+                f64::from(super::is_least_active(rank, tenant_count)) / (tenant_count / 2) as f64
+            }
+            TenantChoice::Uniform => 1.0 / tenant_count as f64,
+            TenantChoice::Largest | TenantChoice::LeastActiveHalf => f64::from(rank == 0),
+        };
+        ranks.map(get_share).collect()
+    }
+
+    /// Counts each write twice if there are watches, and a scan by its rows.
+    fn estimate_rate(&self) -> f64 {
+        let costs = self.workload.operations.iter().map(|group| {
+            let cost = match group.kind {
+                OperationKind::Get => 1.0,
+                OperationKind::Scan => 1.0 + f64::from(group.key_count) / 8.0,
+                _ if self.workload.watches.is_empty() => 1.5,
+                _ => 2.5,
+            };
+            group.rate_per_s * cost
+        });
+        costs.sum::<f64>() * self.multiple
+    }
+
+    fn plan_thread(&mut self, ranks: &[usize]) -> ThreadPlan {
+        let mut random = SmallRng::seed_from_u64(mix_bits(self.seed) ^ ranks[0] as u64);
+        let data = &self.workload.data;
+        let tenants: Vec<_> = ranks.iter().map(|&rank| self.create_tenant(rank)).collect();
+        let populations = ranks.iter().map(|&rank| {
+            let key_count = self.key_counts[rank];
+            KeyPopulation::new(
+                key_count,
+                count_deleted(data, key_count),
+                data.key_skew,
+                &mut random,
+            )
+        });
+        let mut arrivals = Arrivals::new(populations.collect(), data, random.random());
+        for group in &self.workload.operations {
+            let shares = self.list_shares(group.tenants, ranks.iter().copied());
+            let metric = self.metric_names.register_name(group.get_name());
+            arrivals.add_group(group, metric, self.multiple, shares);
+        }
+        ThreadPlan {
+            load_stages: self.plan_load(ranks),
+            schedule: Box::new(arrivals),
+            streams: self.plan_watches(ranks, &tenants, &mut random),
+            replay_loops: self.plan_replays(ranks, &tenants, &mut random),
+            tenants,
+        }
+    }
+
+    fn create_tenant(&self, rank: usize) -> Tenant {
+        let salt = mix_bits(mix_bits(self.seed) ^ rank as u64);
+        Tenant {
+            name: format!("t{:08x}-{rank}", mix_bits(self.seed) as u32),
+            keys: create_key_space(&self.workload.data),
+            salt,
+            is_least_active: super::is_least_active(rank, self.weights.len()),
+            is_sampled: self.is_sampled[rank],
+        }
+    }
+
+    fn plan_load(&self, ranks: &[usize]) -> Vec<Steps> {
+        let data = &self.workload.data;
+        let row_size_bytes = data.value_size_bytes + data.key_size_bytes as u32;
+        let batch_size =
+            (LOAD_TRANSACTION_BYTES / row_size_bytes).clamp(1, MAX_LOAD_TRANSACTION_KEYS);
+        let plan_stage = |value: Value, pass_count: u32| {
+            let tenants = ranks.iter().map(|&rank| {
+                let key_count = self.key_counts[rank];
+                let key_count = if value == Value::Deleted {
+                    count_deleted(data, key_count)
+                } else {
+                    key_count
+                };
+                (key_count, if self.is_sampled[rank] { 1 } else { batch_size })
+            });
+            create_load_steps(tenants.collect(), value, pass_count)
+        };
+        vec![plan_stage(Value::Sampled, data.version_count), plan_stage(Value::Deleted, 1)]
+    }
+
+    fn plan_watches(
+        &self,
+        ranks: &[usize],
+        tenants: &[Tenant],
+        random: &mut SmallRng,
+    ) -> Vec<StreamPlan> {
+        let mut watches = Vec::new();
+        for (group, counts) in self.workload.watches.iter().zip(&self.watch_counts) {
+            for (index, &rank) in ranks.iter().enumerate() {
+                watches.extend((0..counts[rank]).map(|_| StreamPlan {
+                    tenant: index as u32,
+                    selection: self.select_keys(group.selector, rank, &tenants[index], random),
+                    replay_metric: None,
+                    start_us: group.from.map(convert_to_us),
+                    age_us: group.age.map(convert_to_us),
+                    consume_per_s: group.consume_per_s,
+                    resume_us: group.resume_at.map(convert_to_us),
+                }));
+            }
+        }
+        watches
+    }
+
+    fn plan_replays(
+        &self,
+        ranks: &[usize],
+        tenants: &[Tenant],
+        random: &mut SmallRng,
+    ) -> Vec<ReplayLoop> {
+        let mut loops = Vec::new();
+        for (group, (permits, count)) in self.workload.replays.iter().zip(&self.replay_permits) {
+            let shares = self.list_shares(group.tenants, ranks.iter().copied());
+            let Ok(indexes) = WeightedAliasIndex::new(shares) else { continue };
+            let mut plan_replay = |_| {
+                let index = indexes.sample(random);
+                StreamPlan {
+                    tenant: index as u32,
+                    selection: self.select_keys(
+                        group.selector,
+                        ranks[index],
+                        &tenants[index],
+                        random,
+                    ),
+                    replay_metric: self.metric_names.find_metric(group.get_name()),
+                    start_us: None,
+                    age_us: Some(convert_to_us(group.age)),
+                    consume_per_s: None,
+                    resume_us: None,
+                }
+            };
+            loops.extend((0..*count).map(|_| ReplayLoop {
+                permits: permits.clone(),
+                replays: (0..REPLAY_CYCLE_LENGTH).map(&mut plan_replay).collect(),
+            }));
+        }
+        loops
+    }
+
+    fn select_keys(
+        &self,
+        kind: SelectorKind,
+        rank: usize,
+        tenant: &Tenant,
+        random: &mut SmallRng,
+    ) -> Selection {
+        let key = random.random_range(0..self.key_counts[rank]);
+        match kind {
+            SelectorKind::Tenant => Selection::ALL,
+            SelectorKind::Directory => tenant.keys.select_directory(key),
+            SelectorKind::Key => tenant.keys.select_key(key),
+            SelectorKind::Idle => {
+                Selection { selector: KeySelector::Prefix(format!("idle/{key}/")), keys: 0..0 }
+            }
+        }
+    }
+}
+
+pub fn create_key_space(data: &Data) -> KeySpace {
+    let Data { shared_prefix_bytes, key_size_bytes, .. } = *data;
+    KeySpace::Generated { shared_prefix_bytes, size_bytes: key_size_bytes }
+}
+
+fn compute_weights(data: &Data) -> Vec<f64> {
+    let mut weights: Vec<f64> =
+        (1..=data.tenant_count).map(|rank| f64::from(rank).powf(-data.tenant_skew)).collect();
+    if let Some(share) = data.largest_tenant_share.filter(|_| weights.len() > 1) {
+        weights[0] = weights[1..].iter().sum::<f64>() * share / (1.0 - share);
+    }
+    let total: f64 = weights.iter().sum();
+    weights.into_iter().map(|weight| weight / total).collect()
+}
+
+/// Rounds the cumulative `shares`, so that the parts add up to `total`.
+fn divide_total(total: u64, shares: &[f64]) -> Vec<u32> {
+    let (mut cumulative_share, mut assigned) = (0.0, 0);
+    let divide = |share: &f64| {
+        cumulative_share += share;
+        let end = (cumulative_share * total as f64).round() as u64;
+        (end - std::mem::replace(&mut assigned, end)) as u32
+    };
+    shares.iter().map(divide).collect()
+}
+
+fn count_deleted(data: &Data, key_count: u32) -> u32 {
+    (f64::from(key_count) * data.deleted_fraction) as u32
+}
+
+/// `tenants` has each tenant's key count and transaction size. The tenants advance in proportion
+/// to their sizes, so that the load is spread over the shards from start to end.
+fn create_load_steps(tenants: Vec<(u32, u32)>, value: Value, pass_count: u32) -> Steps {
+    const ROUND_COUNT: u64 = 64;
+    let list_round = move |(round, tenant): (u64, usize), tenants: &[(u32, u32)]| {
+        let (key_count, batch_size) = tenants[tenant];
+        let batch_count = u64::from(key_count.div_ceil(batch_size));
+        let total = batch_count * u64::from(pass_count);
+        (total * round / ROUND_COUNT..total * (round + 1) / ROUND_COUNT).map(move |index| {
+            let first_key = (index % batch_count) as u32 * batch_size;
+            let write =
+                Write { first_key, key_count: batch_size.min(key_count - first_key), value };
+            let action = Action::Write(write);
+            Step { scheduled_us: 0, tenant: tenant as u32, metric: Metric::LOAD, action }
+        })
+    };
+    let tenant_count = tenants.len();
+    let turns = (0..ROUND_COUNT).flat_map(move |round| (0..tenant_count).map(move |i| (round, i)));
+    Box::new(turns.flat_map(move |turn| list_round(turn, &tenants)))
+}

@@ -1,0 +1,177 @@
+//! The report of a run.
+
+mod limits;
+mod resources;
+mod summary;
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use limits::LimitResult;
+use resources::{ClusterReport, GeneratorReport};
+use serde::Serialize;
+
+use crate::cluster::FaultEvent;
+use crate::measurement::{Findings, HistoryCoverage, Measurement, Metric, Totals};
+use crate::workload::{TenantGroup, Workload};
+
+/// The report of a run. It serializes to the JSON report and displays as the summary.
+#[derive(Serialize)]
+pub struct Report {
+    /// Whether there is no violation and no problem, and every limit is met.
+    pub passed: bool,
+    /// The answers that broke a guarantee. One in a sampled tenant may be counted twice.
+    pub violation_count: u64,
+    multiple: f64,
+    duration_s: f64,
+    /// Why the run cannot pass, whatever its figures.
+    problems: Vec<String>,
+    /// Of requests, without watch events.
+    total_rate_per_s: f64,
+    operations: BTreeMap<String, OperationReport>,
+    limits: Vec<LimitResult>,
+    checks: Findings,
+    history: HistoryCoverage,
+    faults: Vec<FaultReport>,
+    generator: GeneratorReport,
+    cluster: Option<ClusterReport>,
+    /// By operation, one element for each second of the scheduled times.
+    series: BTreeMap<String, Series>,
+    /// With the command line's replacements.
+    workload: Workload,
+}
+
+#[derive(Serialize)]
+struct Figures {
+    /// Of the successes, as the latencies are.
+    rate_per_s: f64,
+    success_count: u64,
+    success_ratio: f64,
+    failure_counts: BTreeMap<Cow<'static, str>, u64>,
+    bytes_per_s: f64,
+    p50_ms: f64,
+    p90_ms: f64,
+    p99_ms: f64,
+    p999_ms: f64,
+    max_ms: f64,
+}
+
+impl Figures {
+    fn compute(totals: Totals, duration_s: f64) -> Self {
+        Self {
+            rate_per_s: totals.count_successes() as f64 / duration_s,
+            success_count: totals.count_successes(),
+            success_ratio: totals.get_success_ratio(),
+            bytes_per_s: totals.size_bytes as f64 / duration_s,
+            p50_ms: totals.latencies.get_quantile_ms(0.5),
+            p90_ms: totals.latencies.get_quantile_ms(0.9),
+            p99_ms: totals.latencies.get_quantile_ms(0.99),
+            p999_ms: totals.latencies.get_quantile_ms(0.999),
+            max_ms: totals.latencies.get_quantile_ms(1.0),
+            failure_counts: totals.failure_counts,
+        }
+    }
+}
+
+#[derive(Serialize)]
+struct OperationReport {
+    #[serde(flatten)]
+    all: Figures,
+    least_active_half: Option<Figures>,
+}
+
+#[derive(Default, Serialize)]
+struct Series {
+    success_count: Vec<u64>,
+    failure_count: Vec<u64>,
+    p50_ms: Vec<f64>,
+    p99_ms: Vec<f64>,
+    p999_ms: Vec<f64>,
+}
+
+#[derive(Serialize)]
+struct FaultReport {
+    #[serde(flatten)]
+    event: FaultEvent,
+    /// By operation, the time until the first success of a request scheduled after the fault.
+    recovery_ms: BTreeMap<String, Option<u64>>,
+}
+
+impl Measurement {
+    fn compute_figures(&self, metric: Metric, tenants: TenantGroup) -> Option<Figures> {
+        let totals = self.timeline.sum_totals(metric, tenants, 0..usize::MAX);
+        (!totals.is_empty()).then(|| Figures::compute(totals, self.duration_s))
+    }
+
+    fn compute_series(&self, metric: Metric) -> Series {
+        let mut series = Series::default();
+        for second in 0..self.duration_s.ceil() as usize {
+            let totals = self.timeline.sum_totals(metric, TenantGroup::All, second..second + 1);
+            series.success_count.push(totals.count_successes());
+            series.failure_count.push(totals.count_failures());
+            series.p50_ms.push(totals.latencies.get_quantile_ms(0.5));
+            series.p99_ms.push(totals.latencies.get_quantile_ms(0.99));
+            series.p999_ms.push(totals.latencies.get_quantile_ms(0.999));
+        }
+        series
+    }
+
+    fn report_fault(
+        &self,
+        event: &FaultEvent,
+        operations: &BTreeMap<String, OperationReport>,
+    ) -> FaultReport {
+        let recovery_ms = (self.metric_names.list_operations())
+            .filter(|&(metric, name)| metric.is_request() && operations.contains_key(name))
+            .map(|(metric, name)| {
+                (name.into(), self.timeline.find_recovery_ms(metric, event.offset_us))
+            });
+        FaultReport { event: event.clone(), recovery_ms: recovery_ms.collect() }
+    }
+}
+
+impl Report {
+    pub(crate) fn build(measurement: &Measurement) -> Self {
+        let (mut operations, mut series) = (BTreeMap::new(), BTreeMap::new());
+        let mut total_rate_per_s = 0.0;
+        for (metric, name) in measurement.metric_names.list_operations() {
+            let Some(all) = measurement.compute_figures(metric, TenantGroup::All) else { continue };
+            let least_active_half =
+                measurement.compute_figures(metric, TenantGroup::LeastActiveHalf);
+            total_rate_per_s += if metric.is_request() { all.rate_per_s } else { 0.0 };
+            operations.insert(name.to_owned(), OperationReport { all, least_active_half });
+            series.insert(name.to_owned(), measurement.compute_series(metric));
+        }
+        series.insert("generator_lag".into(), measurement.compute_series(Metric::GENERATOR_LAG));
+        let limits = limits::evaluate_limits(measurement);
+        let violation_count = measurement.findings.count_violations();
+        let mut problems = measurement.problems.clone();
+        if operations.is_empty() {
+            problems.push("the run had no operation".into());
+        }
+        Self {
+            passed: violation_count == 0
+                && problems.is_empty()
+                && !limits.iter().any(LimitResult::is_missed),
+            violation_count,
+            multiple: measurement.multiple,
+            duration_s: measurement.duration_s,
+            problems,
+            total_rate_per_s,
+            faults: measurement
+                .faults
+                .iter()
+                .map(|event| measurement.report_fault(event, &operations))
+                .collect(),
+            operations,
+            limits,
+            checks: measurement.findings.clone(),
+            history: measurement.history.clone(),
+            generator: GeneratorReport::compute(measurement),
+            cluster: (measurement.cluster.as_ref())
+                .map(|cluster| ClusterReport::compute(cluster, total_rate_per_s)),
+            series,
+            workload: measurement.workload.clone(),
+        }
+    }
+}

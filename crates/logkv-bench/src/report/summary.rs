@@ -1,0 +1,213 @@
+//! The readable form of a report.
+
+use std::fmt::{Display, Formatter, Result};
+
+use bytesize::ByteSize;
+use indicatif::HumanCount;
+
+use super::limits::{Bound, LimitResult, Verdict};
+use super::resources::ClusterReport;
+use super::{FaultReport, Report};
+
+impl Display for Report {
+    fn fmt(&self, output: &mut Formatter<'_>) -> Result {
+        self.write_heading(output)?;
+        self.write_operations(output)?;
+        self.faults.iter().try_for_each(|fault| write_fault(output, fault))?;
+        self.cluster.iter().try_for_each(|cluster| write_cluster(output, cluster))?;
+        self.write_generator(output)?;
+        self.write_checks(output)?;
+        let unmet = self.limits.iter().filter(|limit| limit.verdict != Verdict::Met);
+        unmet.into_iter().try_for_each(|limit| write_limit(output, limit))?;
+        self.problems.iter().try_for_each(|problem| writeln!(output, "PROBLEM    {problem}"))?;
+        let count_limits =
+            |verdict| self.limits.iter().filter(|limit| limit.verdict == verdict).count();
+        write!(
+            output,
+            "\n{}: {} violations; {} limits met, {} missed, {} not evaluated",
+            if self.passed { "PASSED" } else { "FAILED" },
+            self.violation_count,
+            count_limits(Verdict::Met),
+            count_limits(Verdict::Missed),
+            count_limits(Verdict::NotEvaluated),
+        )
+    }
+}
+
+impl Report {
+    fn write_heading(&self, output: &mut Formatter<'_>) -> Result {
+        let (workload, data) = (&self.workload, &self.workload.data);
+        write!(
+            output,
+            "{} at multiple {} for {:.0} s: ",
+            workload.name, self.multiple, self.duration_s
+        )?;
+        write!(output, "{} requests/s, ", HumanCount(self.total_rate_per_s as u64))?;
+        write!(output, "{} tenants", HumanCount(data.tenant_count.into()))?;
+        for (count, name) in
+            [(data.key_count, "keys"), (workload.count_watches().into(), "watches")]
+        {
+            if count > 0 {
+                write!(output, ", {} {name}", HumanCount(count))?;
+            }
+        }
+        writeln!(output, "\n")
+    }
+
+    fn write_operations(&self, output: &mut Formatter<'_>) -> Result {
+        writeln!(
+            output,
+            "{:<20}{:>11}{:>10}{:>9}{:>9}{:>9}{:>9}  p99 of the least active half",
+            "operation", "rate/s", "success", "p50 ms", "p99", "p99.9", "max"
+        )?;
+        for (name, operation) in &self.operations {
+            let all = &operation.all;
+            write!(
+                output,
+                "{name:<20}{:>11.1}{:>9.3}%",
+                all.rate_per_s,
+                all.success_ratio * 100.0
+            )?;
+            let half_p99_ms = operation.least_active_half.as_ref().map(|half| half.p99_ms);
+            for latency_ms in
+                [all.p50_ms, all.p99_ms, all.p999_ms, all.max_ms].into_iter().chain(half_p99_ms)
+            {
+                write!(output, "{latency_ms:>9.*}", if latency_ms < 100.0 { 2 } else { 0 })?;
+            }
+            writeln!(output)?;
+        }
+        writeln!(output)?;
+        for (name, operation) in &self.operations {
+            for (code, count) in &operation.all.failure_counts {
+                let message =
+                    self.checks.error_messages.get(code).map(|text| format!(", such as {text:?}"));
+                writeln!(
+                    output,
+                    "failures   {name}: {count} {code}{}",
+                    message.unwrap_or_default()
+                )?;
+            }
+        }
+        let replay =
+            self.operations.get("replay").map(|replay| ByteSize(replay.all.bytes_per_s as u64));
+        replay.into_iter().try_for_each(|size| writeln!(output, "replay     {size}/s"))
+    }
+
+    fn write_generator(&self, output: &mut Formatter<'_>) -> Result {
+        let generator = &self.generator;
+        let lag_ms = generator.lag.as_ref().map_or(0.0, |lag| lag.p99_ms);
+        let thread_count: usize = generator.processes.iter().map(|usage| usage.thread_count).sum();
+        writeln!(
+            output,
+            "generator  {:.2} cores with its clients, {thread_count} threads, the busiest at {:.0}%; lag p99 {lag_ms:.2} ms",
+            generator.cpu_cores,
+            generator.busiest_thread_utilization * 100.0,
+        )?;
+        for usage in &generator.processes {
+            writeln!(
+                output,
+                "           seed {}, loaded in {:.1} s",
+                usage.seed, usage.load_duration_s
+            )?;
+        }
+        if generator.is_behind {
+            writeln!(
+                output,
+                "WARNING    the generator fell behind, and the latencies include its lag; it needs more --threads or idle cores"
+            )?;
+        }
+        Ok(())
+    }
+
+    fn write_checks(&self, output: &mut Formatter<'_>) -> Result {
+        writeln!(
+            output,
+            "checked    {} values and versions, {} by value only; {} history records of {} tenants",
+            HumanCount(self.checks.verified_count),
+            HumanCount(self.checks.unverified_count),
+            HumanCount(self.history.record_count),
+            HumanCount(self.history.tenant_count),
+        )?;
+        self.checks.violations.iter().try_for_each(|text| writeln!(output, "VIOLATION  {text}"))
+    }
+}
+
+fn write_fault(
+    output: &mut Formatter<'_>,
+    FaultReport { event, recovery_ms }: &FaultReport,
+) -> Result {
+    write!(output, "fault      {:.1} s: {:?}", event.offset_us as f64 / 1e6, event.action)?;
+    event.target.iter().try_for_each(|target| write!(output, " {target:?}"))?;
+    let describe = |(name, time_ms): (&String, &Option<u64>)| match time_ms {
+        Some(time_ms) => format!("{name} {time_ms} ms"),
+        None => format!("{name} never"),
+    };
+    let times: Vec<_> = recovery_ms.iter().map(describe).collect();
+    writeln!(output, "; first success: {}", times.join(", "))
+}
+
+fn write_cluster(output: &mut Formatter<'_>, cluster: &ClusterReport) -> Result {
+    for (role, usage) in &cluster.roles {
+        writeln!(
+            output,
+            "{:<11}{:.2} cores in {} processes, {:.2} µs per request; memory up to {}",
+            role.get_name(),
+            usage.cpu_cores,
+            usage.process_count,
+            usage.cpu_us_per_request,
+            ByteSize(usage.max_memory_bytes),
+        )?;
+    }
+    let format_ratio =
+        |ratio: Option<f64>| ratio.map_or("unknown".into(), |ratio| format!("{ratio:.2}"));
+    writeln!(
+        output,
+        "cache      {} in memory, {} on disk; {}% hits",
+        ByteSize(cluster.cache.memory_size_bytes),
+        ByteSize(cluster.cache.disk_size_bytes),
+        format_ratio(cluster.cache_hit_ratio.map(|ratio| ratio * 100.0)),
+    )?;
+    let tail_count = cluster.samples.iter().filter_map(|sample| sample.tail_record_count).max();
+    tail_count
+        .into_iter()
+        .try_for_each(|count| writeln!(output, "tail       up to {} records", HumanCount(count)))?;
+    if let Some(bucket) = &cluster.bucket {
+        writeln!(
+            output,
+            "S3         {:.0} PUTs/s and {:.0} reads/s, ${:.0} a month; {} throttled\n           \
+             per byte of log: {} written, {} stored; {} in all",
+            bucket.puts_per_s,
+            bucket.reads_per_s,
+            bucket.monthly_request_price_usd,
+            bucket.counts.total.throttled_count,
+            format_ratio(bucket.written_per_log_byte),
+            format_ratio(bucket.stored_per_log_byte),
+            ByteSize(bucket.counts.total.stored_bytes),
+        )?;
+    }
+    cluster.data_directory.iter().try_for_each(|path| writeln!(output, "data       {path}"))
+}
+
+fn write_limit(output: &mut Formatter<'_>, limit: &LimitResult) -> Result {
+    let Some(measured) = limit.measured else {
+        return writeln!(
+            output,
+            "skipped    {}: the run is too short or cannot observe it",
+            limit.name
+        );
+    };
+    let (relation, bound) = match limit.bound {
+        Bound::Min(min) => ("at least", min),
+        Bound::Max(max) => ("at most", max),
+    };
+    let round = |value: f64| {
+        if value < 1.0 { (value * 1e5).round() / 1e5 } else { (value * 1e2).round() / 1e2 }
+    };
+    writeln!(
+        output,
+        "MISSED     {} is {}; expected {relation} {}",
+        limit.name,
+        round(measured),
+        round(bound)
+    )
+}

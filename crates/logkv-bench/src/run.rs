@@ -1,0 +1,338 @@
+//! Coordinates a run: the cluster, the generator threads, the samples and the faults.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::thread::JoinHandle;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, anyhow, bail};
+use logkv_client::ClientConfig;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::check::print_report;
+use crate::clock::{Clock, SECOND_US, convert_to_us};
+use crate::cluster::{Cluster, FaultInjector, LocalCluster, Monitor, ResourceGuard};
+use crate::generator::{Settings, Shared, ThreadResult, spawn_thread};
+use crate::history::HistoryThread;
+use crate::measurement::{Findings, GeneratorUsage, HistoryCoverage, Measurement};
+use crate::plan::Plan;
+use crate::progress::Progress;
+use crate::store::{ClientStore, Connector};
+use crate::workload::Workload;
+use crate::{BenchArguments, LoadArguments, Report};
+
+const POLL_PERIOD: Duration = Duration::from_millis(100);
+/// The least time between the decision to start and the start, in which every thread learns of it.
+const START_DELAY: Duration = Duration::from_millis(100);
+const MAX_REPLAY_PERIOD: Duration = Duration::from_secs(20);
+/// The memory of incomplete requests, in all threads' clients.
+const MAX_PENDING_BYTES: usize = 4 << 30;
+
+/// Runs `logkv bench`.
+pub async fn run_bench(arguments: BenchArguments) -> Result<ExitCode> {
+    let measurement = match arguments.merge.as_slice() {
+        [] => measure_cluster(&arguments).await?,
+        [first, others @ ..] => merge_measurements(first, others)?,
+    };
+    let report = Report::build(&measurement);
+    let exit_code = print_report(&report, arguments.json, report.passed)?;
+    if let Some(path) = &arguments.measurement {
+        let result = std::fs::write(path, serde_json::to_vec(&measurement)?);
+        result.with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok(exit_code)
+}
+
+/// Runs a workload against any store, without samples or faults. `initial_txid` is committed.
+pub async fn measure_store(
+    arguments: &LoadArguments,
+    connector: Connector,
+    initial_txid: u64,
+) -> Result<Report> {
+    let run = Run::prepare(arguments)?;
+    let target = Target {
+        connector,
+        initial_txid,
+        replay_period: MAX_REPLAY_PERIOD,
+        cluster: None,
+        directories: Vec::new(),
+    };
+    Ok(Report::build(&run.execute(target).await?))
+}
+
+fn merge_measurements(first: &Path, others: &[PathBuf]) -> Result<Measurement> {
+    let read_file =
+        |path: &Path| -> Result<Measurement> { Ok(serde_json::from_slice(&std::fs::read(path)?)?) };
+    let describe = |path: &Path| format!("cannot merge {}", path.display());
+    let mut measurement = read_file(first).with_context(|| describe(first))?;
+    for path in others {
+        read_file(path)
+            .and_then(|other| measurement.merge(other))
+            .with_context(|| describe(path))?;
+    }
+    let (count, expected_count) = (measurement.generators.len(), measurement.generator_count);
+    if count != usize::from(expected_count) {
+        bail!("the files are of {count} generators; the run had {expected_count}");
+    }
+    Ok(measurement)
+}
+
+async fn measure_cluster(arguments: &BenchArguments) -> Result<Measurement> {
+    let mut run = Run::prepare(&arguments.load)?;
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).ok();
+    let settings = &mut run.workload.cluster;
+    settings.compute_nodes = arguments.compute_nodes.or(settings.compute_nodes);
+    settings.bucket_profile = arguments.bucket_profile.clone().or(settings.bucket_profile.take());
+    settings.retention = arguments.retention.or(settings.retention);
+    settings.up_options.extend(arguments.up_options.iter().cloned());
+    let (local_cluster, file_path) = match &arguments.cluster {
+        Some(path) => (None, path.clone()),
+        None => {
+            let cluster = tokio::select! {
+                cluster = LocalCluster::start(settings, arguments.data_dir.as_deref()) => cluster?,
+                name = wait_for_signal() => bail!("received {}", name?),
+            };
+            let path = cluster.directory.join("cluster.json");
+            (Some(cluster), path)
+        }
+    };
+    let read_certificate = |path: &PathBuf| {
+        std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+    };
+    let cluster = Cluster::open(
+        &file_path,
+        arguments.ca_certificate.as_ref().map(read_certificate).transpose()?,
+    )?;
+    let status = cluster.admin.get_status().await.context("the cluster does not answer")?;
+    let config = ClientConfig {
+        use_unary: arguments.unary,
+        max_pending_bytes: cluster
+            .config
+            .max_pending_bytes
+            .min(MAX_PENDING_BYTES / run.plan.threads.len().max(1)),
+        ..cluster.config.clone()
+    };
+    let target = Target {
+        connector: ClientStore::create_connector(config, run.workload.uses_random_nodes),
+        initial_txid: status.committed_txid,
+        replay_period: MAX_REPLAY_PERIOD.min(Duration::from_millis(status.retention_ms / 4)),
+        cluster: Some(cluster).filter(|_| arguments.load.generator_index == 0),
+        directories: vec![file_path],
+    };
+    let mut measurement = run.execute(target).await?;
+    if let Some(cluster) = &mut measurement.cluster {
+        cluster.data_directory = local_cluster.map(|local| local.directory.display().to_string());
+    }
+    Ok(measurement)
+}
+
+async fn wait_for_signal() -> Result<&'static str> {
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    tokio::select! {
+        _ = interrupt.recv() => Ok("SIGINT"),
+        _ = terminate.recv() => Ok("SIGTERM"),
+    }
+}
+
+/// The system under test.
+struct Target {
+    connector: Connector,
+    initial_txid: u64,
+    replay_period: Duration,
+    /// `Some` if this generator samples it and injects the faults.
+    cluster: Option<Cluster>,
+    /// Paths on the file systems that must not fill up.
+    directories: Vec<PathBuf>,
+}
+
+struct Run<'a> {
+    arguments: &'a LoadArguments,
+    workload: Workload,
+    plan: Plan,
+    seed: u64,
+    clock: Clock,
+    shared: Arc<Shared>,
+}
+
+impl<'a> Run<'a> {
+    fn prepare(arguments: &'a LoadArguments) -> Result<Self> {
+        let mut workload = Workload::load(arguments)?;
+        // A JSON number holds 53 bits exactly.
+        let seed = arguments.seed.unwrap_or_else(|| rand::random::<u64>() >> 11);
+        let plan = Plan::build(&mut workload, arguments, seed)?;
+        Ok(Self { arguments, workload, plan, seed, clock: Clock::start(), shared: Arc::default() })
+    }
+
+    async fn execute(mut self, mut target: Target) -> Result<Measurement> {
+        let create_injector =
+            |cluster| FaultInjector::new(cluster, &self.workload, self.clock, self.seed);
+        let injector = target.cluster.clone().map(create_injector).transpose()?;
+        let mut monitor = target.cluster.take().map(Monitor::new).transpose()?;
+        target.directories.extend(self.arguments.history.clone());
+        let guard = ResourceGuard::new(std::mem::take(&mut target.directories))?;
+        let (history, sender) = HistoryThread::start(self.arguments.history.as_deref())?;
+        let settings = self.create_settings(&target);
+        let threads = (std::mem::take(&mut self.plan.threads).into_iter())
+            .map(|plan| spawn_thread(plan, settings.clone(), self.shared.clone(), sender.clone()))
+            .collect::<Result<Vec<_>>>();
+        let threads = threads.inspect_err(|_| self.shared.stop_run("a thread did not start"))?;
+        drop(sender);
+        let mut usage = GeneratorUsage {
+            index: self.arguments.generator_index,
+            seed: self.seed,
+            thread_count: threads.len(),
+            ..Default::default()
+        };
+        let control = self.control_run(&mut usage, monitor.as_mut(), injector.as_ref());
+        self.supervise_threads(&threads, guard, control).await;
+        let mut measurement = self.collect_results(threads, usage)?;
+        if let (Some(monitor), Some(injector)) = (monitor, injector) {
+            measurement.cluster = Some(monitor.finish().await);
+            measurement.faults = injector.finish().await;
+        }
+        add_history(&mut measurement, tokio::task::spawn_blocking(|| history.finish()).await??);
+        Ok(measurement)
+    }
+
+    fn create_settings(&self, target: &Target) -> Arc<Settings> {
+        Arc::new(Settings {
+            clock: self.clock,
+            connector: target.connector.clone(),
+            seed: self.seed,
+            thread_count: self.plan.threads.len(),
+            tick: self.arguments.tick,
+            duration_us: convert_to_us(self.workload.duration),
+            value_sizes: self.plan.value_sizes,
+            max_age_us: self.plan.max_age_us,
+            initial_txid: target.initial_txid,
+            replay_period: target.replay_period,
+        })
+    }
+
+    fn count_seconds(&self) -> u64 {
+        convert_to_us(self.workload.duration).div_ceil(SECOND_US)
+    }
+
+    /// Starts the run once the threads are ready, then samples it and injects its faults.
+    async fn control_run(
+        &self,
+        usage: &mut GeneratorUsage,
+        monitor: Option<&mut Monitor>,
+        injector: Option<&FaultInjector>,
+    ) -> Result<()> {
+        let load_start_us = self.clock.get_time_us();
+        while self.shared.ready_thread_count.load(Ordering::Acquire) < usage.thread_count {
+            tokio::time::sleep(POLL_PERIOD).await;
+        }
+        let now_us = self.clock.get_time_us();
+        usage.load_duration_s = (now_us - load_start_us) as f64 / 1e6;
+        let delay = match self.arguments.start_time {
+            Some(time) => (time.duration_since(SystemTime::now())).map_err(|late| {
+                anyhow!("the load phase ended {:.1?} after --start-time", late.duration())
+            })?,
+            None => self.workload.settle_time.max(START_DELAY),
+        };
+        let start_us = *self.shared.start_us.get_or_init(|| now_us + convert_to_us(delay));
+        let (Some(monitor), Some(injector)) = (monitor, injector) else { return Ok(()) };
+        let sample = async {
+            monitor.sample_run(self.clock, start_us, self.count_seconds()).await;
+            Ok(())
+        };
+        tokio::try_join!(sample, injector.run_schedule(&self.workload, start_us)).map(drop)
+    }
+
+    /// Returns when the threads have ended. It stops them after a signal, a shortage or an error.
+    async fn supervise_threads(
+        &self,
+        threads: &[JoinHandle<ThreadResult>],
+        mut guard: ResourceGuard,
+        control: impl Future<Output = Result<()>>,
+    ) {
+        let mut progress = Progress::new(
+            self.plan.load_key_count,
+            self.count_seconds(),
+            self.plan.metric_names.clone(),
+        );
+        let is_running = || threads.iter().any(|thread| !thread.is_finished());
+        let watch_threads = async {
+            while is_running() {
+                progress.update_display(&self.shared, self.clock.get_time_us());
+                guard.check_resources()?;
+                tokio::time::sleep(POLL_PERIOD).await;
+            }
+            self.shared.stop_reason.get().map_or(Ok(()), |reason| Err(anyhow!("{reason}")))
+        };
+        let result = tokio::select! {
+            result = async { tokio::try_join!(watch_threads, control) } => result.map(drop),
+            name = wait_for_signal() => name.and_then(|name| bail!("received {name}")),
+        };
+        if let Err(error) = result {
+            self.shared.stop_run(format!("{error:#}"));
+        }
+        while is_running() {
+            tokio::time::sleep(POLL_PERIOD).await;
+        }
+    }
+
+    fn collect_results(
+        self,
+        threads: Vec<JoinHandle<ThreadResult>>,
+        mut usage: GeneratorUsage,
+    ) -> Result<Measurement> {
+        let stop_reason =
+            self.shared.stop_reason.get().map(|reason| format!("the run was stopped: {reason}"));
+        let start_us = self.shared.start_us.get().copied().unwrap_or(u64::MAX);
+        let Some(elapsed_us) = self.clock.get_time_us().checked_sub(start_us) else {
+            bail!(stop_reason.unwrap_or_default());
+        };
+        let mut measurement = Measurement {
+            multiple: self.arguments.multiple,
+            duration_s: self.workload.duration.as_secs_f64().min(elapsed_us as f64 / 1e6),
+            workload: self.workload,
+            generator_count: self.arguments.generator_count,
+            metric_names: self.plan.metric_names,
+            timeline: std::mem::take(&mut self.shared.timeline.lock()),
+            problems: stop_reason.into_iter().collect(),
+            ..Default::default()
+        };
+        for thread in threads {
+            let result = thread.join().map_err(|_| anyhow!("a generator thread panicked"))?;
+            measurement.findings.merge(result.findings);
+            usage.load_request_count += result.load_request_count;
+            usage.cpu_time_s += result.cpu_time.as_secs_f64();
+            usage.busiest_thread_cpu_time_s =
+                usage.busiest_thread_cpu_time_s.max(result.cpu_time.as_secs_f64());
+        }
+        measurement.generators.push(usage);
+        Ok(measurement)
+    }
+}
+
+fn add_history(measurement: &mut Measurement, report: logkv_check::Report) {
+    measurement.history = HistoryCoverage {
+        tenant_count: report.tenant_count,
+        record_count: report.record_count,
+        linearized_key_count: report.registers.decided_key_count,
+    };
+    let counts = report.violation_counts.iter().map(|(rule, count)| (rule.to_string(), *count));
+    measurement.findings.merge(Findings {
+        violation_counts: counts.collect(),
+        violations: report
+            .violations
+            .iter()
+            .map(|violation| format!("history {violation}"))
+            .collect(),
+        ..Default::default()
+    });
+    if let Some(reason) = report.incomplete.first().filter(|_| report.incomplete_tenant_count > 0) {
+        let count = report.incomplete_tenant_count;
+        measurement
+            .problems
+            .push(format!("the history of {count} tenants is incomplete: {reason}"));
+    }
+}

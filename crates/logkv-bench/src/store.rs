@@ -1,0 +1,80 @@
+//! What the generator needs from the system under test.
+
+use std::sync::Arc;
+
+use futures::stream::BoxStream;
+use logkv_client::v1::request::Operation;
+use logkv_client::{Client, ClientConfig, Environment, ResponseSink, Result, v1};
+use rand::seq::IndexedRandom;
+
+/// One thread's connection to the system under test. The methods have the contracts of the
+/// [`Client`] methods with the same names.
+pub trait Store: Send + Sync {
+    /// Queues `requests`, and later calls `sink` once for each. A write that changed nothing and
+    /// is not logged may be acknowledged with txid 0.
+    fn submit(&self, requests: Vec<(u64, Operation)>, sink: &Arc<dyn ResponseSink>);
+
+    /// Follows the transactions after a point.
+    fn watch(&self, request: v1::WatchRequest) -> BoxStream<'static, Result<v1::ChangeBatch>>;
+
+    /// Replays the transactions of a txid range.
+    fn history(&self, request: v1::HistoryRequest) -> BoxStream<'static, Result<v1::ChangeBatch>>;
+
+    /// Whether reads name their snapshot and version. If not, only the values are checked.
+    fn has_txids(&self) -> bool {
+        true
+    }
+}
+
+/// Opens a [`Store`]. It is called once on each thread, inside that thread's runtime.
+pub type Connector = Arc<dyn Fn() -> Result<Arc<dyn Store>> + Send + Sync>;
+
+/// The public Rust client.
+pub struct ClientStore {
+    client: Client,
+    /// One client per node if reads and watches go to random nodes, otherwise empty.
+    node_clients: Vec<Client>,
+}
+
+impl ClientStore {
+    pub fn create_connector(config: ClientConfig, uses_random_nodes: bool) -> Connector {
+        Arc::new(move || {
+            let endpoints = config.endpoints.iter().filter(|_| uses_random_nodes);
+            let node_clients = endpoints.map(|url| connect_to_node(&config, url));
+            let node_clients = node_clients.collect::<Result<_>>()?;
+            let client = Client::connect(Environment::from_system(), config.clone())?;
+            Ok(Arc::new(Self { client, node_clients }))
+        })
+    }
+
+    fn select_reader(&self) -> &Client {
+        self.node_clients.choose(&mut rand::rng()).unwrap_or(&self.client)
+    }
+}
+
+/// Returns a client that contacts only the node at `url`.
+pub fn connect_to_node(config: &ClientConfig, url: &str) -> Result<Client> {
+    let config = ClientConfig { endpoints: vec![url.into()], is_direct: true, ..config.clone() };
+    Client::connect(Environment::from_system(), config)
+}
+
+impl Store for ClientStore {
+    fn submit(&self, requests: Vec<(u64, Operation)>, sink: &Arc<dyn ResponseSink>) {
+        if self.node_clients.is_empty() {
+            return self.client.submit(requests, sink);
+        }
+        for request in requests {
+            let is_read = matches!(request.1, Operation::Get(_) | Operation::Scan(_));
+            let client = if is_read { self.select_reader() } else { &self.client };
+            client.submit([request], sink);
+        }
+    }
+
+    fn watch(&self, request: v1::WatchRequest) -> BoxStream<'static, Result<v1::ChangeBatch>> {
+        self.select_reader().watch(request)
+    }
+
+    fn history(&self, request: v1::HistoryRequest) -> BoxStream<'static, Result<v1::ChangeBatch>> {
+        self.client.history(request)
+    }
+}

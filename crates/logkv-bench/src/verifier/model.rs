@@ -1,0 +1,109 @@
+//! One tenant's acknowledged writes, by key and in log order.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+use smallvec::SmallVec;
+
+use crate::dataset::ValueId;
+
+/// A tenant keeps this many changes whatever their age, for its watches that are rarely sent one.
+const MIN_CHANGE_COUNT: usize = 128;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Version {
+    pub txid: u64,
+    pub value: ValueId,
+}
+
+impl Version {
+    pub const INITIAL: Self = Self { txid: 0, value: ValueId::ABSENT };
+}
+
+#[derive(Clone, Copy)]
+pub struct Change {
+    pub txid: u64,
+    pub key: u32,
+    pub value: ValueId,
+    pub scheduled_us: u64,
+    pub acknowledged_us: u64,
+}
+
+#[derive(Default)]
+pub struct TenantModel {
+    /// By key, each in txid order.
+    versions: Vec<SmallVec<[Version; 1]>>,
+    /// A key's versions below this txid may have been dropped, except for the last of them.
+    dropped_version_txid: u64,
+    /// Sorted by txid and key. Empty unless a watch or a replay follows the tenant.
+    pub changes: VecDeque<Change>,
+    /// The position of `changes[0]` among all changes.
+    pub dropped_change_count: u64,
+    /// The txid of the last change that was dropped.
+    pub dropped_change_txid: u64,
+    pub is_followed: bool,
+    /// By key, the writes that may have been applied, under any txid.
+    unknown_writes: HashMap<u32, Vec<ValueId>>,
+}
+
+impl TenantModel {
+    /// Adds `change`, and may drop what no answer at or above `oldest_txid` depends on.
+    pub fn add_change(&mut self, change: Change, oldest_txid: u64) {
+        self.add_version(change, oldest_txid);
+        if !self.is_followed {
+            return;
+        }
+        let is_later = |other: &&Change| (other.txid, other.key) > (change.txid, change.key);
+        let later_count = self.changes.iter().rev().take_while(is_later).count();
+        self.changes.insert(self.changes.len() - later_count, change);
+        while self.changes.len() > MIN_CHANGE_COUNT
+            && let Some(dropped) = self.changes.pop_front_if(|first| first.txid < oldest_txid)
+        {
+            self.dropped_change_count += 1;
+            self.dropped_change_txid = dropped.txid;
+        }
+    }
+
+    fn add_version(&mut self, Change { txid, key, value, .. }: Change, oldest_txid: u64) {
+        if self.versions.len() <= key as usize {
+            self.versions.resize(key as usize + 1, SmallVec::new());
+        }
+        let versions = &mut self.versions[key as usize];
+        if versions.len() == versions.capacity() {
+            let old_count = versions.partition_point(|version| version.txid <= oldest_txid);
+            // Dropping a third or more at a time keeps the cost per write constant.
+            if old_count > 1 + versions.len() / 3 {
+                versions.drain(..old_count - 1);
+                self.dropped_version_txid = oldest_txid;
+            }
+        }
+        let later_count = versions.iter().rev().take_while(|other| other.txid > txid).count();
+        versions.insert(versions.len() - later_count, Version { txid, value });
+    }
+
+    pub fn add_unknown_write(&mut self, key: u32, value: ValueId) {
+        self.unknown_writes.entry(key).or_default().push(value);
+    }
+
+    pub fn has_unknown_write(&self, key: u32, value: ValueId) -> bool {
+        self.unknown_writes.get(&key).is_some_and(|values| values.contains(&value))
+    }
+
+    /// Returns one more than the highest key that has an acknowledged write.
+    pub fn count_keys(&self) -> u32 {
+        self.versions.len() as u32
+    }
+
+    /// Returns the last acknowledged version at or below `txid`, or `None` if it may be dropped.
+    pub fn find_version(&self, key: u32, txid: u64) -> Option<Version> {
+        let versions = self.versions.get(key as usize).map_or(&[][..], SmallVec::as_slice);
+        match versions.last() {
+            None => Some(Version::INITIAL),
+            Some(&last) if last.txid <= txid => Some(last),
+            Some(_) => match versions.partition_point(|version| version.txid <= txid) {
+                0 => (txid >= self.dropped_version_txid).then_some(Version::INITIAL),
+                count => Some(versions[count - 1]),
+            },
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! The fault schedule of a workload.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    /// The offset from the start of the run.
+    #[serde(with = "humantime_serde")]
+    pub at: Duration,
+    /// Repeats the fault at this period, as long as a whole period of the run remains.
+    #[serde(default, with = "humantime_serde")]
+    pub every: Option<Duration>,
+    pub action: FaultAction,
+    pub target: Option<ProcessTarget>,
+    /// The length of a pause or of bucket faults, or the gap between the steps of a rolling restart.
+    #[serde(default, with = "humantime_serde")]
+    pub duration: Duration,
+    /// The body of the bucket's `PUT /_control/faults`.
+    #[serde(default)]
+    pub bucket_faults: Vec<serde_json::Value>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultAction {
+    /// SIGKILL. `logkv up` restarts the process.
+    Kill,
+    /// SIGSTOP, then SIGCONT.
+    Pause,
+    /// SIGTERM.
+    Restart,
+    /// SIGKILL, and the cache directory is emptied.
+    ColdRestart,
+    /// SIGTERM to one process at a time, each after the previous one is ready again.
+    RollingRestart,
+    Handoff,
+    Bucket,
+    /// Injects nothing, and reports the recovery from a fault that another tool injects.
+    External,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ProcessTarget {
+    ActiveSequencer,
+    StandbySequencer,
+    AllSequencers,
+    /// One, at random.
+    ComputeNode,
+    ThirdOfComputeNodes,
+    AllComputeNodes,
+    /// The sequencers and the compute nodes.
+    AllNodes,
+    Bucket,
+}
+
+impl Fault {
+    pub fn needs_target(&self) -> bool {
+        !matches!(self.action, FaultAction::Handoff | FaultAction::Bucket | FaultAction::External)
+    }
+
+    /// Returns the offsets at which the fault occurs in a run of `run_duration`.
+    pub fn list_offsets(&self, run_duration: Duration) -> Vec<Duration> {
+        let get_next = |&offset: &Duration| {
+            let period = self.every?;
+            Some(offset + period).filter(|&next| next + period <= run_duration)
+        };
+        std::iter::successors(Some(self.at).filter(|&at| at < run_duration), get_next).collect()
+    }
+}

@@ -1,0 +1,55 @@
+//! What a run must meet in order to pass, besides having no violation.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Limits on the operations with one name that were scheduled from `from` until `until`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limit {
+    /// A name in the report, or `*` for each.
+    pub operation: String,
+    /// By default the limits apply to both groups.
+    pub tenants: Option<TenantGroup>,
+    #[serde(with = "humantime_serde")]
+    pub from: Duration,
+    #[serde(with = "humantime_serde")]
+    pub until: Option<Duration>,
+    #[serde(with = "humantime_serde")]
+    pub p50: Option<Duration>,
+    #[serde(with = "humantime_serde")]
+    pub p99: Option<Duration>,
+    #[serde(with = "humantime_serde")]
+    pub max: Option<Duration>,
+    pub min_success_ratio: Option<f64>,
+    /// Successes of all tenants, at multiple 1.
+    pub min_rate_per_s: Option<f64>,
+    /// The time from a fault until the first success of an operation scheduled after it.
+    #[serde(with = "humantime_serde")]
+    pub median_recovery: Option<Duration>,
+    #[serde(with = "humantime_serde")]
+    pub max_recovery: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TenantGroup {
+    All,
+    LeastActiveHalf,
+}
+
+/// Limits on the samples of the cluster.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClusterLimits {
+    /// The tail, the unmerged deltas, memory and the bucket's size must not grow in the second
+    /// half of a run of at least this duration. A shorter run ends before the first deletions.
+    #[serde(with = "humantime_serde")]
+    pub level_after: Option<Duration>,
+    pub max_tail_record_count: Option<u64>,
+    /// GET, HEAD and LIST requests, from the first fault if there is one.
+    pub max_bucket_read_count: Option<u64>,
+    /// Of the bucket requests in the same period.
+    pub max_throttled_ratio: Option<f64>,
+}
