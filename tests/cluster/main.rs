@@ -1,0 +1,10 @@
+//! Checks the promises on real processes, through the public interfaces.
+//!
+//! The modules under `stand_in` use the bucket stand-in's faults and counters. The others also run
+//! on another S3 server: see `scripts/test-minio`.
+
+mod handoff;
+mod nodes;
+mod restart;
+#[path = "../support/mod.rs"]
+mod support;

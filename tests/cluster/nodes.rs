@@ -1,0 +1,122 @@
+//! Compute nodes fail, and return with old, foreign, corrupt or unusable disks.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use rustix::process::Signal;
+
+use crate::support::{Cluster, Ledger, Workload, send_signal, wait_until};
+
+#[tokio::test]
+async fn client_hides_a_killed_a_terminated_and_a_paused_node() {
+    let cluster = Cluster::start(&[]).await;
+    let mut workload = Workload::start(&cluster).await;
+    for (index, signal) in [Signal::KILL, Signal::TERM].into_iter().enumerate() {
+        cluster.restart_process(cluster.get_node(index).pid, signal).await;
+        workload.wait_for_progress().await;
+    }
+    let paused = cluster.get_node(2);
+    send_signal(paused.pid, Signal::STOP);
+    cluster
+        .wait_for_status("the node is removed", |status| {
+            status.nodes.iter().all(|node| node.url != paused.url)
+        })
+        .await;
+    // The index moves on, so the node cannot continue from its old tail.
+    let txid = cluster.get_status().await.committed_txid;
+    cluster
+        .wait_for_status("the index is ahead", |status| {
+            status
+                .shards
+                .iter()
+                .all(|shard| shard.watermark_txid > txid || shard.tail_record_count == 0)
+        })
+        .await;
+    send_signal(paused.pid, Signal::CONT);
+    assert_eq!(workload.finish_and_verify(&cluster).await.list_write_errors(), []);
+}
+
+#[tokio::test]
+async fn watches_resume_after_all_nodes_are_killed_at_once() {
+    let cluster = Cluster::start(&[]).await;
+    let mut workload = Workload::start(&cluster).await;
+    for _ in 0..3 {
+        let nodes = cluster.read_description().compute_nodes;
+        futures::future::join_all(
+            nodes.iter().map(|node| cluster.restart_process(node.pid, Signal::KILL)),
+        )
+        .await;
+        workload.wait_for_progress().await;
+    }
+    workload.finish_and_verify(&cluster).await;
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
+}
+
+/// Returns a stopped cluster whose nodes have the index in their disk caches.
+async fn fill_caches() -> (Cluster, Ledger) {
+    let mut cluster = Cluster::start(&[]).await;
+    let mut workload = Workload::start(&cluster).await;
+    for _ in 0..10 {
+        workload.wait_for_progress().await;
+    }
+    let ledger = workload.finish_traffic(&cluster).await;
+    cluster.wait_until_indexed().await;
+    wait_until("the caches have files", async || list_files(&cluster.get_path("cache")).len() >= 6)
+        .await;
+    ledger.verify_nodes(&cluster).await;
+    cluster.stop_processes().await;
+    (cluster, ledger)
+}
+
+#[tokio::test]
+async fn corrupt_cache_files_are_fetched_again() {
+    let (mut cluster, ledger) = fill_caches().await;
+    let corruptions: [fn(&mut Vec<u8>); 4] = [
+        |bytes| bytes.iter_mut().step_by(97).for_each(|byte| *byte ^= 1),
+        |bytes| bytes.iter_mut().rev().take(40).for_each(|byte| *byte ^= 1),
+        |bytes| bytes.fill(0),
+        |bytes| bytes.truncate(bytes.len() / 2),
+    ];
+    for corrupt in corruptions {
+        for path in list_files(&cluster.get_path("cache")) {
+            let mut bytes = fs::read(&path).unwrap();
+            corrupt(&mut bytes);
+            fs::write(path, bytes).unwrap();
+        }
+        cluster.restart_processes().await;
+        ledger.verify_nodes(&cluster).await;
+        cluster.stop_processes().await;
+    }
+}
+
+#[tokio::test]
+async fn old_and_foreign_caches_change_no_answer() {
+    let ((mut cluster, ledger), (other_cluster, _)) = tokio::join!(fill_caches(), fill_caches());
+    let (cache_path, old_cache_path) = (cluster.get_path("cache"), cluster.get_path("old-cache"));
+    fs::rename(&cache_path, &old_cache_path).unwrap();
+    fs::rename(other_cluster.get_path("cache"), &cache_path).unwrap();
+    cluster.restart_processes().await;
+    let ledger = Workload::resume(&cluster, ledger).await.finish_and_verify(&cluster).await;
+    cluster.wait_until_indexed().await;
+    cluster.stop_processes().await;
+    fs::remove_dir_all(&cache_path).unwrap();
+    fs::rename(old_cache_path, cache_path).unwrap();
+    cluster.restart_processes().await;
+    ledger.verify_nodes(&cluster).await;
+}
+
+#[tokio::test]
+async fn tiny_and_unwritable_caches_change_no_answer() {
+    let (mut cluster, ledger) = fill_caches().await;
+    // A file in the directory's position makes every write fail, as a full disk does.
+    let cache_directory = cluster.get_node(0).cache_dir;
+    fs::remove_dir_all(&cache_directory).unwrap();
+    fs::write(cache_directory, "").unwrap();
+    cluster.options.extend(["--cache-size=1KiB".into(), "--memory-size=1KiB".into()]);
+    cluster.restart_processes().await;
+    Workload::resume(&cluster, ledger).await.finish_and_verify(&cluster).await;
+}
