@@ -13,6 +13,7 @@ mod arguments;
 mod check;
 mod clock;
 mod cluster;
+mod command;
 mod dataset;
 mod generator;
 mod history;
@@ -27,6 +28,6 @@ mod workload;
 
 pub use arguments::{BenchArguments, LoadArguments};
 pub use check::{CheckArguments, run_check};
+pub use command::{measure_store, run_bench};
 pub use report::Report;
-pub use run::{measure_store, run_bench};
 pub use store::{Connector, Store};

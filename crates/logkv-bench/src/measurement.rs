@@ -314,9 +314,10 @@ pub struct GeneratorUsage {
     pub thread_count: usize,
     pub load_duration_s: f64,
     pub load_request_count: u64,
-    /// During the run, the client library's included.
+    /// Of the process during the run, the client library's included.
     pub cpu_time_s: f64,
-    pub busiest_thread_cpu_time_s: f64,
+    /// Excludes the replays and the history check, which have other threads.
+    pub thread_cpu_times_s: Vec<f64>,
 }
 
 /// Everything that a report is computed from.

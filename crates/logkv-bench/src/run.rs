@@ -1,136 +1,30 @@
 //! Coordinates a run: the cluster, the generator threads, the samples and the faults.
 
-use std::path::{Path, PathBuf};
-use std::process::ExitCode;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, anyhow, bail};
-use logkv_client::ClientConfig;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use anyhow::{Result, anyhow, bail};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::check::print_report;
+use crate::LoadArguments;
 use crate::clock::{Clock, SECOND_US, convert_to_us};
-use crate::cluster::{Cluster, FaultInjector, LocalCluster, Monitor, ResourceGuard};
-use crate::generator::{Settings, Shared, ThreadResult, spawn_thread};
+use crate::cluster::{Cluster, FaultInjector, Monitor, ResourceGuard};
+use crate::generator::{CpuTimes, ReplayRuntime, Settings, Shared, ThreadResult, spawn_thread};
 use crate::history::HistoryThread;
 use crate::measurement::{Findings, GeneratorUsage, HistoryCoverage, Measurement};
 use crate::plan::Plan;
 use crate::progress::Progress;
-use crate::store::{ClientStore, Connector};
+use crate::store::Connector;
 use crate::workload::Workload;
-use crate::{BenchArguments, LoadArguments, Report};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// The least time between the decision to start and the start, in which every thread learns of it.
 const START_DELAY: Duration = Duration::from_millis(100);
-const MAX_REPLAY_PERIOD: Duration = Duration::from_secs(20);
-/// The memory of incomplete requests, in all threads' clients.
-const MAX_PENDING_BYTES: usize = 4 << 30;
 
-/// Runs `logkv bench`.
-pub async fn run_bench(arguments: BenchArguments) -> Result<ExitCode> {
-    let measurement = match arguments.merge.as_slice() {
-        [] => measure_cluster(&arguments).await?,
-        [first, others @ ..] => merge_measurements(first, others)?,
-    };
-    let report = Report::build(&measurement);
-    let exit_code = print_report(&report, arguments.json, report.passed)?;
-    if let Some(path) = &arguments.measurement {
-        let result = std::fs::write(path, serde_json::to_vec(&measurement)?);
-        result.with_context(|| format!("cannot write {}", path.display()))?;
-    }
-    Ok(exit_code)
-}
-
-/// Runs a workload against any store, without samples or faults. `initial_txid` is committed.
-pub async fn measure_store(
-    arguments: &LoadArguments,
-    connector: Connector,
-    initial_txid: u64,
-) -> Result<Report> {
-    let run = Run::prepare(arguments)?;
-    let target = Target {
-        connector,
-        initial_txid,
-        replay_period: MAX_REPLAY_PERIOD,
-        cluster: None,
-        directories: Vec::new(),
-    };
-    Ok(Report::build(&run.execute(target).await?))
-}
-
-fn merge_measurements(first: &Path, others: &[PathBuf]) -> Result<Measurement> {
-    let read_file =
-        |path: &Path| -> Result<Measurement> { Ok(serde_json::from_slice(&std::fs::read(path)?)?) };
-    let describe = |path: &Path| format!("cannot merge {}", path.display());
-    let mut measurement = read_file(first).with_context(|| describe(first))?;
-    for path in others {
-        read_file(path)
-            .and_then(|other| measurement.merge(other))
-            .with_context(|| describe(path))?;
-    }
-    let (count, expected_count) = (measurement.generators.len(), measurement.generator_count);
-    if count != usize::from(expected_count) {
-        bail!("the files are of {count} generators; the run had {expected_count}");
-    }
-    Ok(measurement)
-}
-
-async fn measure_cluster(arguments: &BenchArguments) -> Result<Measurement> {
-    let mut run = Run::prepare(&arguments.load)?;
-    let limit = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).ok();
-    let settings = &mut run.workload.cluster;
-    settings.compute_nodes = arguments.compute_nodes.or(settings.compute_nodes);
-    settings.bucket_profile = arguments.bucket_profile.clone().or(settings.bucket_profile.take());
-    settings.retention = arguments.retention.or(settings.retention);
-    settings.up_options.extend(arguments.up_options.iter().cloned());
-    let (local_cluster, file_path) = match &arguments.cluster {
-        Some(path) => (None, path.clone()),
-        None => {
-            let cluster = tokio::select! {
-                cluster = LocalCluster::start(settings, arguments.data_dir.as_deref()) => cluster?,
-                name = wait_for_signal() => bail!("received {}", name?),
-            };
-            let path = cluster.directory.join("cluster.json");
-            (Some(cluster), path)
-        }
-    };
-    let read_certificate = |path: &PathBuf| {
-        std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
-    };
-    let cluster = Cluster::open(
-        &file_path,
-        arguments.ca_certificate.as_ref().map(read_certificate).transpose()?,
-    )?;
-    let status = cluster.admin.get_status().await.context("the cluster does not answer")?;
-    let config = ClientConfig {
-        use_unary: arguments.unary,
-        max_pending_bytes: cluster
-            .config
-            .max_pending_bytes
-            .min(MAX_PENDING_BYTES / run.plan.threads.len().max(1)),
-        ..cluster.config.clone()
-    };
-    let target = Target {
-        connector: ClientStore::create_connector(config, run.workload.uses_random_nodes),
-        initial_txid: status.committed_txid,
-        replay_period: MAX_REPLAY_PERIOD.min(Duration::from_millis(status.retention_ms / 4)),
-        cluster: Some(cluster).filter(|_| arguments.load.generator_index == 0),
-        directories: vec![file_path],
-    };
-    let mut measurement = run.execute(target).await?;
-    if let Some(cluster) = &mut measurement.cluster {
-        cluster.data_directory = local_cluster.map(|local| local.directory.display().to_string());
-    }
-    Ok(measurement)
-}
-
-async fn wait_for_signal() -> Result<&'static str> {
+pub async fn wait_for_signal() -> Result<&'static str> {
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     tokio::select! {
@@ -140,27 +34,27 @@ async fn wait_for_signal() -> Result<&'static str> {
 }
 
 /// The system under test.
-struct Target {
-    connector: Connector,
-    initial_txid: u64,
-    replay_period: Duration,
+pub struct Target {
+    pub connector: Connector,
+    pub initial_txid: u64,
+    pub replay_period: Duration,
     /// `Some` if this generator samples it and injects the faults.
-    cluster: Option<Cluster>,
+    pub cluster: Option<Cluster>,
     /// Paths on the file systems that must not fill up.
-    directories: Vec<PathBuf>,
+    pub directories: Vec<PathBuf>,
 }
 
-struct Run<'a> {
+pub struct Run<'a> {
     arguments: &'a LoadArguments,
-    workload: Workload,
-    plan: Plan,
+    pub workload: Workload,
+    pub plan: Plan,
     seed: u64,
     clock: Clock,
     shared: Arc<Shared>,
 }
 
 impl<'a> Run<'a> {
-    fn prepare(arguments: &'a LoadArguments) -> Result<Self> {
+    pub fn prepare(arguments: &'a LoadArguments) -> Result<Self> {
         let mut workload = Workload::load(arguments)?;
         // A JSON number holds 53 bits exactly.
         let seed = arguments.seed.unwrap_or_else(|| rand::random::<u64>() >> 11);
@@ -168,7 +62,7 @@ impl<'a> Run<'a> {
         Ok(Self { arguments, workload, plan, seed, clock: Clock::start(), shared: Arc::default() })
     }
 
-    async fn execute(mut self, mut target: Target) -> Result<Measurement> {
+    pub async fn execute(mut self, mut target: Target) -> Result<Measurement> {
         let create_injector =
             |cluster| FaultInjector::new(cluster, &self.workload, self.clock, self.seed);
         let injector = target.cluster.clone().map(create_injector).transpose()?;
@@ -176,7 +70,8 @@ impl<'a> Run<'a> {
         target.directories.extend(self.arguments.history.clone());
         let guard = ResourceGuard::new(std::mem::take(&mut target.directories))?;
         let (history, sender) = HistoryThread::start(self.arguments.history.as_deref())?;
-        let settings = self.create_settings(&target);
+        let replay_runtime = ReplayRuntime::start(self.plan.threads.len())?;
+        let settings = self.create_settings(&target, &replay_runtime);
         let threads = (std::mem::take(&mut self.plan.threads).into_iter())
             .map(|plan| spawn_thread(plan, settings.clone(), self.shared.clone(), sender.clone()))
             .collect::<Result<Vec<_>>>();
@@ -199,10 +94,11 @@ impl<'a> Run<'a> {
         Ok(measurement)
     }
 
-    fn create_settings(&self, target: &Target) -> Arc<Settings> {
+    fn create_settings(&self, target: &Target, replay_runtime: &ReplayRuntime) -> Arc<Settings> {
         Arc::new(Settings {
             clock: self.clock,
             connector: target.connector.clone(),
+            replay_runtime: replay_runtime.get_handle(),
             seed: self.seed,
             thread_count: self.plan.threads.len(),
             tick: self.arguments.tick,
@@ -304,9 +200,9 @@ impl<'a> Run<'a> {
             let result = thread.join().map_err(|_| anyhow!("a generator thread panicked"))?;
             measurement.findings.merge(result.findings);
             usage.load_request_count += result.load_request_count;
-            usage.cpu_time_s += result.cpu_time.as_secs_f64();
-            usage.busiest_thread_cpu_time_s =
-                usage.busiest_thread_cpu_time_s.max(result.cpu_time.as_secs_f64());
+            let CpuTimes { thread, process } = result.cpu_times;
+            usage.cpu_time_s = usage.cpu_time_s.max(process.as_secs_f64());
+            usage.thread_cpu_times_s.push(thread.as_secs_f64());
         }
         measurement.generators.push(usage);
         Ok(measurement)

@@ -7,7 +7,8 @@ use std::ops::Range;
 
 pub use keys::{DIRECTORY_KEY_COUNT, KeySpace, MIN_KEY_SIZE_BYTES};
 use logkv_client::KeySelector;
-pub use values::{ValueCodec, ValueId, ValueSizes};
+use values::decode_value;
+pub use values::{ValueEncoder, ValueId, ValueSizes};
 
 pub struct Tenant {
     pub name: String,
@@ -17,6 +18,17 @@ pub struct Tenant {
     pub is_least_active: bool,
     /// Whether its history is recorded.
     pub is_sampled: bool,
+}
+
+impl Tenant {
+    /// Returns the ID of `value`, or a message that no write produced it.
+    pub fn identify_value(&self, key: u32, value: Option<&[u8]>) -> Result<ValueId, String> {
+        let Some(value) = value else { return Ok(ValueId::ABSENT) };
+        decode_value(self.salt, key, value).ok_or_else(|| {
+            let (key, size_bytes) = (self.keys.get_key(key), value.len());
+            format!("key {key:?} has a value of {size_bytes} bytes that was not written to it")
+        })
+    }
 }
 
 /// A selector and the keys that it matches.
@@ -31,7 +43,7 @@ impl Selection {
 }
 
 /// The finalizer of SplitMix64.
-pub fn mix_bits(mut bits: u64) -> u64 {
+pub const fn mix_bits(mut bits: u64) -> u64 {
     bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     bits ^ bits >> 31

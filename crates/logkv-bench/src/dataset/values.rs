@@ -12,6 +12,14 @@ use super::mix_bits;
 
 /// The pattern fits in the first-level cache. Each repetition has another mask.
 const PATTERN_WORD_COUNT: usize = 512;
+static PATTERN: [u64; PATTERN_WORD_COUNT] = {
+    let (mut pattern, mut index) = ([0; PATTERN_WORD_COUNT], 0);
+    while index < PATTERN_WORD_COUNT {
+        pattern[index] = mix_bits(index as u64 + 1);
+        index += 1;
+    }
+    pattern
+};
 /// A shorter value has no room for an ID.
 const MIN_UNIQUE_SIZE_BYTES: usize = 8;
 const MAX_SIZE_BYTES: f64 = (1 << 20) as f64;
@@ -31,18 +39,14 @@ impl ValueId {
     }
 }
 
-pub struct ValueCodec {
-    pattern: [u64; PATTERN_WORD_COUNT],
+#[derive(Default)]
+pub struct ValueEncoder {
     last_id: u32,
 }
 
-impl ValueCodec {
-    pub fn new() -> Self {
-        Self { pattern: std::array::from_fn(|index| mix_bits(index as u64 + 1)), last_id: 0 }
-    }
-
+impl ValueEncoder {
     /// Creates a new value for the key `key` of the tenant with `salt`.
-    pub fn encode(&mut self, salt: u64, key: u32, size_bytes: usize) -> (ValueId, Vec<u8>) {
+    pub fn encode_value(&mut self, salt: u64, key: u32, size_bytes: usize) -> (ValueId, Vec<u8>) {
         self.last_id = self.last_id % ValueId::MAX_UNIQUE + 1;
         let id = ValueId::for_short_value(size_bytes).unwrap_or(ValueId(self.last_id));
         let key_hash = mix_bits(salt ^ u64::from(key));
@@ -51,7 +55,7 @@ impl ValueCodec {
         let mut words = Vec::with_capacity(size_bytes.div_ceil(8).max(1));
         words.push(first_word.to_le_bytes());
         while words.len() * 8 < size_bytes {
-            let pattern = self.pattern.iter().take(size_bytes.div_ceil(8) - words.len());
+            let pattern = PATTERN.iter().take(size_bytes.div_ceil(8) - words.len());
             mask = mix_bits(mask);
             words.extend(pattern.map(|word| (word ^ mask).to_le_bytes()));
         }
@@ -59,27 +63,26 @@ impl ValueCodec {
         value.truncate(size_bytes);
         (id, value)
     }
+}
 
-    /// Returns `None` unless `value` is exactly one that `encode` creates for this key.
-    pub fn decode(&self, salt: u64, key: u32, value: &[u8]) -> Option<ValueId> {
-        let key_hash = mix_bits(salt ^ u64::from(key));
-        let (first_bytes, rest) = value.split_at(value.len().min(8));
-        let id = ValueId::for_short_value(value.len()).or_else(|| {
-            Some(ValueId(u32::from_le_bytes(*value.first_chunk()?) ^ key_hash as u32))
-        })?;
-        let mut mask = compute_mask(key_hash, id, value.len());
-        let mut is_intact =
-            compute_first_word(key_hash, id, mask).to_le_bytes().starts_with(first_bytes);
-        for chunk in rest.chunks(PATTERN_WORD_COUNT * 8) {
-            mask = mix_bits(mask);
-            let (words, last_bytes) = chunk.as_chunks();
-            let difference = (words.iter().zip(&self.pattern))
-                .fold(0, |bits, (word, pattern)| bits | u64::from_le_bytes(*word) ^ pattern ^ mask);
-            let last_word = self.pattern[words.len() % PATTERN_WORD_COUNT] ^ mask;
-            is_intact &= difference == 0 && last_word.to_le_bytes().starts_with(last_bytes);
-        }
-        is_intact.then_some(id)
+/// Returns `None` unless `value` is exactly one that `encode_value` creates for this key.
+pub fn decode_value(salt: u64, key: u32, value: &[u8]) -> Option<ValueId> {
+    let key_hash = mix_bits(salt ^ u64::from(key));
+    let (first_bytes, rest) = value.split_at(value.len().min(8));
+    let id = ValueId::for_short_value(value.len())
+        .or_else(|| Some(ValueId(u32::from_le_bytes(*value.first_chunk()?) ^ key_hash as u32)))?;
+    let mut mask = compute_mask(key_hash, id, value.len());
+    let mut is_intact =
+        compute_first_word(key_hash, id, mask).to_le_bytes().starts_with(first_bytes);
+    for chunk in rest.chunks(PATTERN_WORD_COUNT * 8) {
+        mask = mix_bits(mask);
+        let (words, last_bytes) = chunk.as_chunks();
+        let difference = (words.iter().zip(&PATTERN))
+            .fold(0, |bits, (word, pattern)| bits | u64::from_le_bytes(*word) ^ pattern ^ mask);
+        let last_word = PATTERN[words.len() % PATTERN_WORD_COUNT] ^ mask;
+        is_intact &= difference == 0 && last_word.to_le_bytes().starts_with(last_bytes);
     }
+    is_intact.then_some(id)
 }
 
 fn compute_mask(key_hash: u64, id: ValueId, size_bytes: usize) -> u64 {
@@ -121,26 +124,26 @@ mod tests {
 
     #[test]
     fn every_alteration_is_detected() {
-        let mut codec = ValueCodec::new();
+        let mut encoder = ValueEncoder::default();
         for size_bytes in [0, 1, 7, 8, 9, 16, 100, 4103, 4104, 4105, 9000] {
-            let (id, mut value) = codec.encode(5, 9, size_bytes);
-            assert_eq!((value.len(), codec.decode(5, 9, &value)), (size_bytes, Some(id)));
+            let (id, mut value) = encoder.encode_value(5, 9, size_bytes);
+            assert_eq!((value.len(), decode_value(5, 9, &value)), (size_bytes, Some(id)));
             for index in 0..size_bytes {
-                assert_ne!(codec.decode(5, 9, &value[..index]), Some(id));
+                assert_ne!(decode_value(5, 9, &value[..index]), Some(id));
                 value[index] ^= 1;
-                assert_eq!(codec.decode(5, 9, &value), None);
+                assert_eq!(decode_value(5, 9, &value), None);
                 value[index] ^= 1;
             }
             if size_bytes >= MIN_UNIQUE_SIZE_BYTES {
-                assert_eq!((codec.decode(6, 9, &value), codec.decode(5, 8, &value)), (None, None));
+                assert_eq!((decode_value(6, 9, &value), decode_value(5, 8, &value)), (None, None));
             }
         }
     }
 
     #[test]
     fn values_repeat_no_word() {
-        let mut codec = ValueCodec::new();
-        let bytes: Vec<u8> = (0..100).flat_map(|_| codec.encode(1, 1, 16_000).1).collect();
+        let mut encoder = ValueEncoder::default();
+        let bytes: Vec<u8> = (0..100).flat_map(|_| encoder.encode_value(1, 1, 16_000).1).collect();
         assert_eq!(bytes.chunks(8).collect::<HashSet<_>>().len(), bytes.len() / 8);
     }
 

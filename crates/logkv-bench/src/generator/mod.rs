@@ -7,6 +7,7 @@ mod requests;
 mod responses;
 mod scans;
 mod state;
+mod streams;
 mod subscription;
 mod ticker;
 
@@ -30,6 +31,8 @@ use crate::store::Connector;
 pub struct Settings {
     pub clock: Clock,
     pub connector: Connector,
+    /// Runs the replays, whose large batches would delay a thread's requests.
+    pub replay_runtime: tokio::runtime::Handle,
     pub seed: u64,
     pub thread_count: usize,
     pub tick: Duration,
@@ -65,12 +68,39 @@ impl Shared {
     }
 }
 
+/// Between the start and the end of the run.
+#[derive(Clone, Copy, Default)]
+pub struct CpuTimes {
+    pub thread: Duration,
+    pub process: Duration,
+}
+
 #[derive(Default)]
 pub struct ThreadResult {
     pub findings: Findings,
     pub load_request_count: u64,
-    /// Between the start and the end of the run.
-    pub cpu_time: Duration,
+    pub cpu_times: CpuTimes,
+}
+
+/// The runtime of [`Settings::replay_runtime`], which may be dropped in an async context.
+pub struct ReplayRuntime(Option<tokio::runtime::Runtime>);
+
+impl ReplayRuntime {
+    pub fn start(generator_thread_count: usize) -> Result<Self> {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(generator_thread_count.div_ceil(4).max(1)).thread_name("replay");
+        Ok(Self(Some(builder.enable_all().build()?)))
+    }
+
+    pub fn get_handle(&self) -> tokio::runtime::Handle {
+        self.0.as_ref().expect("only `drop` takes it").handle().clone()
+    }
+}
+
+impl Drop for ReplayRuntime {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(tokio::runtime::Runtime::shutdown_background);
+    }
 }
 
 /// Starts the thread that runs `plan`. An error of the thread stops the run.

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use anyhow::{Result, bail};
 use logkv_client::{ErrorCode, ResponseSink};
@@ -11,9 +10,9 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::task::JoinSet;
 
 use super::state::{ThreadHandle, ThreadState};
-use super::subscription::StreamRunner;
+use super::streams::StreamRunner;
 use super::ticker::Ticker;
-use super::{Settings, Shared, ThreadResult};
+use super::{CpuTimes, Settings, Shared, ThreadResult};
 use crate::clock::SECOND_US;
 use crate::dataset::Tenant;
 use crate::history::{HistorySender, LogCollector};
@@ -27,7 +26,7 @@ const MAX_LOAD_BATCH_COUNT: usize = 256;
 /// The load phase fails after its writes have done so for this long.
 const LOAD_TIMEOUT_US: u64 = 60 * SECOND_US;
 /// A thread that is behind sends at most this much of its schedule per tick, and so still reads.
-const MAX_TICK_SPAN_US: u64 = 4000;
+const MAX_TICK_SPAN_US: u64 = 20_000;
 /// How long streams get to open before the run, and to deliver the last changes after it.
 const STREAM_TIMEOUT_US: u64 = 20 * SECOND_US;
 /// The watches that a thread opens at a time before the run.
@@ -38,12 +37,14 @@ const PUBLISH_PERIOD_US: u64 = SECOND_US / 2;
 struct Driver {
     settings: Arc<Settings>,
     runner: StreamRunner,
+    /// Has its own client, on the replay runtime.
+    replay_runner: StreamRunner,
     sink: Arc<dyn ResponseSink>,
     history: HistorySender,
     ticker: Ticker,
     streams: JoinSet<()>,
     next_publish_us: u64,
-    cpu_time: Duration,
+    cpu_times: CpuTimes,
 }
 
 pub async fn run_phases(
@@ -59,15 +60,21 @@ pub async fn run_phases(
         state.verifier.models[stream.tenant as usize].is_followed = true;
     }
     let thread = Arc::new(ThreadHandle(Mutex::new(state)));
-    let collector = LogCollector::start(&tenants, store.clone(), &settings, history.clone());
+    let replay_store = {
+        let _context = settings.replay_runtime.enter();
+        (settings.connector)()?
+    };
+    let collector = LogCollector::start(&tenants, replay_store.clone(), &settings, history.clone());
+    let runner = StreamRunner { thread: thread.clone(), store, shared, clock: settings.clock };
     let mut driver = Driver {
-        runner: StreamRunner { thread: thread.clone(), store, shared, clock: settings.clock },
+        replay_runner: StreamRunner { store: replay_store, ..runner.clone() },
+        runner,
         sink: thread,
         history,
         ticker: Ticker::start(settings.tick)?,
         streams: JoinSet::new(),
         next_publish_us: 0,
-        cpu_time: Duration::ZERO,
+        cpu_times: CpuTimes::default(),
         settings,
     };
     let run = async {
@@ -84,7 +91,7 @@ pub async fn run_phases(
     let result = run.await;
     let thread_result = driver.finish_run().await;
     match result {
-        Ok(()) => collector.finish().await,
+        Ok(()) => collector.collect_rest().await,
         Err(error) => driver.runner.shared.stop_run(format!("{error:#}")),
     }
     Ok(thread_result)
@@ -179,8 +186,12 @@ impl Driver {
     }
 
     fn spawn_stream(&mut self, plan: StreamPlan, scheduled_us: u64) {
-        let runner = self.runner.clone();
-        self.streams.spawn(async move { _ = runner.run_stream(plan, scheduled_us).await });
+        let (runner, runtime) = match plan.replay_metric {
+            Some(_) => (self.replay_runner.clone(), self.settings.replay_runtime.clone()),
+            None => (self.runner.clone(), tokio::runtime::Handle::current()),
+        };
+        self.streams
+            .spawn_on(async move { _ = runner.run_stream(plan, scheduled_us).await }, &runtime);
     }
 
     fn start_streams(
@@ -196,17 +207,18 @@ impl Driver {
             }
         }
         for replays in replay_loops {
-            let runner = self.runner.clone();
-            self.streams.spawn(async move {
+            let runner = self.replay_runner.clone();
+            let run_loop = async move {
                 runner.clock.sleep_until(start_us).await;
                 runner.run_replay_loop(replays, start_us + duration_us).await;
-            });
+            };
+            self.streams.spawn_on(run_loop, &self.settings.replay_runtime);
         }
     }
 
     async fn run_schedule(&mut self, mut schedule: Box<dyn Schedule>, start_us: u64) -> Result<()> {
         self.tick_until(|_, now_us| Ok(now_us + MAX_TICK_SPAN_US >= start_us)).await?;
-        let (duration_us, first_cpu_time) = (self.settings.duration_us, get_thread_cpu_time());
+        let (duration_us, first) = (self.settings.duration_us, get_cpu_times());
         let (mut steps, mut sent_us) = (Vec::new(), 0);
         let result = self.tick_until(|state, now_us| {
             let Some(elapsed_us) = now_us.checked_sub(start_us) else { return Ok(false) };
@@ -216,7 +228,9 @@ impl Driver {
             Ok(sent_us == duration_us)
         });
         let result = result.await;
-        self.cpu_time = get_thread_cpu_time() - first_cpu_time;
+        let last = get_cpu_times();
+        self.cpu_times =
+            CpuTimes { thread: last.thread - first.thread, process: last.process - first.process };
         result
     }
 
@@ -260,11 +274,15 @@ impl Driver {
         ThreadResult {
             findings: std::mem::take(&mut state.recorder.findings),
             load_request_count: state.load.request_count,
-            cpu_time: self.cpu_time,
+            cpu_times: self.cpu_times,
         }
     }
 }
 
-fn get_thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+fn get_cpu_times() -> CpuTimes {
+    let read_clock = |clock| clock_gettime(clock).try_into().unwrap_or_default();
+    CpuTimes {
+        thread: read_clock(ClockId::ThreadCPUTime),
+        process: read_clock(ClockId::ProcessCPUTime),
+    }
 }

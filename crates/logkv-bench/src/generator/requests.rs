@@ -140,7 +140,8 @@ impl ThreadState {
             Value::Sampled => Some(self.value_sizes.sample_size(&mut self.random)),
             Value::Sized(size_bytes) => Some(size_bytes as usize),
         };
-        let (id, value) = size_bytes.map(|size| self.codec.encode(tenant.salt, key, size)).unzip();
+        let (id, value) =
+            size_bytes.map(|size| self.encoder.encode_value(tenant.salt, key, size)).unzip();
         let key = tenant.keys.get_key(key);
         pending.values.push(id.unwrap_or(ValueId::ABSENT));
         pending.size_bytes += key.len() + size_bytes.unwrap_or(0);

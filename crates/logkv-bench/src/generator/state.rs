@@ -17,7 +17,7 @@ use super::frontier::Frontier;
 use super::scans::ScanProgress;
 use super::{Recorder, Settings, Shared};
 use crate::clock::Clock;
-use crate::dataset::{Tenant, ValueCodec, ValueId, ValueSizes};
+use crate::dataset::{Tenant, ValueEncoder, ValueId, ValueSizes};
 use crate::history::HistorySender;
 use crate::measurement::Metric;
 use crate::plan::{Step, Write};
@@ -82,7 +82,7 @@ pub struct ThreadState {
     pub clock: Clock,
     pub tenants: Arc<[Tenant]>,
     pub has_txids: bool,
-    pub codec: ValueCodec,
+    pub encoder: ValueEncoder,
     pub value_sizes: ValueSizes,
     pub random: SmallRng,
     pub frontier: Frontier,
@@ -99,7 +99,7 @@ pub struct ThreadState {
     published_violation_count: u64,
 }
 
-/// Only its own thread locks it. The lock exists because a sink must be `Sync`.
+/// Besides its own thread, only a replay locks it, briefly and once per batch.
 pub struct ThreadHandle(pub Mutex<ThreadState>);
 
 impl ResponseSink for ThreadHandle {
@@ -113,7 +113,7 @@ impl ThreadState {
         Self {
             clock: settings.clock,
             has_txids,
-            codec: ValueCodec::new(),
+            encoder: ValueEncoder::default(),
             value_sizes: settings.value_sizes,
             random: SmallRng::seed_from_u64(settings.seed ^ tenants[0].salt),
             frontier: Frontier::new(settings.initial_txid, settings.max_age_us),
@@ -152,16 +152,8 @@ impl ThreadState {
         value: Option<&[u8]>,
         rule: Rule,
     ) -> Option<ValueId> {
-        let Some(value) = value else { return Some(ValueId::ABSENT) };
-        let Tenant { salt, keys, .. } = &self.tenants[tenant as usize];
-        let id = self.codec.decode(*salt, key, value);
-        if id.is_none() {
-            let (key, size_bytes) = (keys.get_key(key), value.len());
-            let message =
-                format!("key {key:?} has a value of {size_bytes} bytes that was not written to it");
-            self.recorder.add_violation(rule, tenant, &message);
-        }
-        id
+        let id = self.tenants[tenant as usize].identify_value(key, value);
+        id.map_err(|message| self.recorder.add_violation(rule, tenant, &message)).ok()
     }
 
     pub fn check_snapshot(&mut self, tenant: u32, snapshot: Snapshot, read_txid: u64) {

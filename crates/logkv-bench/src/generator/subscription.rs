@@ -1,4 +1,4 @@
-//! Runs watches and replays, and checks the order of what they deliver.
+//! Checks what one watch or replay delivers.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,82 +9,21 @@ use logkv_check::{Record, Rule};
 use logkv_client::{Error, Result, Txid, v1};
 use smallvec::SmallVec;
 
-use super::Shared;
 use super::state::{Snapshot, ThreadHandle, ThreadState};
-use crate::clock::Clock;
+use crate::dataset::Tenant;
 use crate::history;
 use crate::measurement::Metric;
-use crate::plan::{ReplayLoop, StreamPlan};
+use crate::plan::StreamPlan;
 use crate::store::Store;
 use crate::verifier::{Cursor, Observation, Version};
 
-/// The delay after a replay that failed, so that a refusal is not counted in a busy loop.
-const REPLAY_RETRY_DELAY: Duration = Duration::from_millis(100);
-
-/// What a thread's stream tasks need.
-#[derive(Clone)]
-pub struct StreamRunner {
-    pub thread: Arc<ThreadHandle>,
-    pub store: Arc<dyn Store>,
-    pub shared: Arc<Shared>,
-    pub clock: Clock,
-}
-
-impl StreamRunner {
-    /// Runs the replays in turn until `end_us`.
-    pub async fn run_replay_loop(self, replays: ReplayLoop, end_us: u64) {
-        for plan in replays.replays.iter().cycle() {
-            let permit = replays.permits.acquire().await;
-            let now_us = self.clock.get_time_us();
-            if now_us >= end_us {
-                return;
-            }
-            if !self.run_stream(plan.clone(), now_us).await {
-                tokio::time::sleep(REPLAY_RETRY_DELAY).await;
-            }
-            drop(permit);
-            tokio::task::yield_now().await;
-        }
-    }
-
-    /// Runs a watch or a replay from `scheduled_us` until it ends. Returns whether it succeeded.
-    pub async fn run_stream(&self, plan: StreamPlan, scheduled_us: u64) -> bool {
-        if scheduled_us > self.clock.get_time_us() {
-            self.clock.sleep_until(scheduled_us).await;
-        }
-        let resume_us = plan.resume_us;
-        let mut subscription = Subscription::new(self.thread.clone(), plan, scheduled_us);
-        let mut result = None;
-        if let Some(resume_us) = resume_us {
-            let batches = subscription.open_stream(&*self.store);
-            tokio::select! {
-                end = subscription.receive_batches(batches) => result = Some(end),
-                time_us = Box::pin(self.wait_for_offset(resume_us)) => subscription.prepare_resume(time_us),
-            }
-        }
-        let result = match result {
-            Some(result) => result,
-            None => subscription.receive_batches(subscription.open_stream(&*self.store)).await,
-        };
-        subscription.finish_stream(result.as_ref().err());
-        result.is_ok()
-    }
-
-    /// Waits until `offset_us` into the run, which may not have started, and returns that time.
-    async fn wait_for_offset(&self, offset_us: u64) -> u64 {
-        loop {
-            if let Some(start_us) = self.shared.start_us.get() {
-                self.clock.sleep_until(start_us + offset_us).await;
-                return start_us + offset_us;
-            }
-            tokio::time::sleep(Duration::from_micros(offset_us.max(1000))).await;
-        }
-    }
-}
+/// For each change of a batch, its key and version or what is wrong with it.
+type Events = SmallVec<[Result<(u32, Version), String>; 2]>;
 
 /// One watch or replay. Dropping it completes its history record.
-struct Subscription {
+pub struct Subscription {
     thread: Arc<ThreadHandle>,
+    tenants: Arc<[Tenant]>,
     plan: StreamPlan,
     cursor: u32,
     scheduled_us: u64,
@@ -103,7 +42,7 @@ struct Subscription {
 }
 
 impl Subscription {
-    fn new(thread: Arc<ThreadHandle>, plan: StreamPlan, scheduled_us: u64) -> Self {
+    pub fn new(thread: Arc<ThreadHandle>, plan: StreamPlan, scheduled_us: u64) -> Self {
         let mut state = thread.0.lock();
         let is_watch = plan.replay_metric.is_none();
         let cursor = Cursor::new(plan.tenant, plan.selection.keys.clone(), is_watch);
@@ -122,9 +61,11 @@ impl Subscription {
         let is_awaited = plan.consume_per_s.is_none();
         state.started_stream_count += 1;
         state.awaited_stream_count += usize::from(is_awaited);
+        let tenants = state.tenants.clone();
         drop(state);
         Self {
             thread,
+            tenants,
             plan,
             cursor,
             scheduled_us,
@@ -139,15 +80,15 @@ impl Subscription {
     }
 
     /// Makes the next connection continue where this one is, and catch up again.
-    fn prepare_resume(&mut self, now_us: u64) {
+    pub fn prepare_resume(&mut self, now_us: u64) {
         self.after_txid = self.position_txid.or(self.after_txid);
         self.scheduled_us = now_us;
         let state = self.thread.0.lock();
         self.catch_up_txid = Some(find_catch_up_txid(&state, &self.plan, self.after_txid));
     }
 
-    fn open_stream(&self, store: &dyn Store) -> BoxStream<'static, Result<v1::ChangeBatch>> {
-        let tenant = self.thread.0.lock().tenants[self.plan.tenant as usize].name.clone();
+    pub fn open_stream(&self, store: &dyn Store) -> BoxStream<'static, Result<v1::ChangeBatch>> {
+        let tenant = self.tenants[self.plan.tenant as usize].name.clone();
         let selector = Some(self.plan.selection.selector.clone().into());
         let after = self.after_txid.map(|txid| Txid(txid).into());
         match self.plan.replay_metric {
@@ -156,13 +97,19 @@ impl Subscription {
         }
     }
 
-    async fn receive_batches(
+    pub async fn receive_batches(
         &mut self,
         mut batches: BoxStream<'static, Result<v1::ChangeBatch>>,
     ) -> Result<()> {
         let thread = self.thread.clone();
+        let clock = thread.0.lock().clock;
         while let Some(batch) = batches.next().await.transpose()? {
-            self.check_batch(&mut thread.0.lock(), &batch);
+            let received_us = clock.get_time_us();
+            if let Some(record) = &mut self.record {
+                history::append_batch(record, &batch, received_us);
+            }
+            let events = self.parse_events(&batch);
+            self.check_batch(&mut thread.0.lock(), &batch, events, received_us);
             let transaction_count = batch.transactions.len();
             drop(batch);
             if let Some(rate) = self.plan.consume_per_s {
@@ -179,11 +126,39 @@ impl Subscription {
         }
     }
 
-    fn check_batch(&mut self, state: &mut ThreadState, batch: &v1::ChangeBatch) {
-        let (now_us, tenant) = (state.clock.get_time_us(), self.plan.tenant);
-        if let Some(record) = &mut self.record {
-            history::append_batch(record, batch, now_us);
+    /// Checks the keys and values of `batch`, which is most of the work and needs no lock.
+    fn parse_events(&mut self, batch: &v1::ChangeBatch) -> Events {
+        let (tenant, selection) = (&self.tenants[self.plan.tenant as usize], &self.plan.selection);
+        let mut events = Events::new();
+        for v1::Transaction { txid, changes, .. } in &batch.transactions {
+            let first_index = events.len();
+            for v1::Mutation { key, value } in changes {
+                self.size_bytes += key.len() + value.as_ref().map_or(0, |value| value.len());
+                let index =
+                    tenant.keys.find_index(key).filter(|index| selection.keys.contains(index));
+                let index = index.ok_or_else(|| {
+                    format!("a stream of {:?} delivered key {key:?}", selection.selector)
+                });
+                events.push(index.and_then(|index| {
+                    let value = tenant.identify_value(index, value.as_deref())?;
+                    Ok((index, Version { txid: *txid, value }))
+                }));
+            }
+            events[first_index..]
+                .sort_unstable_by_key(|event| event.as_ref().ok().map(|event| event.0));
         }
+        events
+    }
+
+    fn check_batch(
+        &mut self,
+        state: &mut ThreadState,
+        batch: &v1::ChangeBatch,
+        events: Events,
+        now_us: u64,
+    ) {
+        let tenant = self.plan.tenant;
+        let mut events = events.into_iter();
         let mut position_txid = match self.position_txid {
             Some(txid) => txid,
             None => self.start_stream(state, batch, now_us),
@@ -193,10 +168,25 @@ impl Subscription {
                 let message =
                     format!("txid {} was delivered after txid {position_txid}", transaction.txid);
                 state.recorder.add_violation(Rule::StreamOrder, tenant, &message);
-                continue;
             }
-            position_txid = transaction.txid;
-            self.check_changes(state, transaction, now_us);
+            let is_new = transaction.txid > position_txid;
+            for event in events.by_ref().take(transaction.changes.len()).filter(|_| is_new) {
+                match event {
+                    Ok((key, version)) => {
+                        let (cursor, received_us) = (self.cursor, now_us);
+                        state.verifier.add_observation(Observation::Event {
+                            cursor,
+                            key,
+                            version,
+                            received_us,
+                        });
+                    }
+                    Err(message) => {
+                        state.recorder.add_violation(Rule::WrongEvent, tenant, &message)
+                    }
+                }
+            }
+            position_txid = position_txid.max(transaction.txid);
         }
         let txid = batch.resume_txid;
         if txid < position_txid {
@@ -247,39 +237,7 @@ impl Subscription {
         }
     }
 
-    fn check_changes(
-        &mut self,
-        state: &mut ThreadState,
-        transaction: &v1::Transaction,
-        received_us: u64,
-    ) {
-        let tenant = self.plan.tenant;
-        let mut changes = SmallVec::<[_; 4]>::new();
-        for v1::Mutation { key, value } in &transaction.changes {
-            self.size_bytes += key.len() + value.as_ref().map_or(0, |value| value.len());
-            let index = state.tenants[tenant as usize].keys.find_index(key);
-            let Some(index) = index.filter(|index| self.plan.selection.keys.contains(index)) else {
-                let message =
-                    format!("a stream of {:?} delivered key {key:?}", self.plan.selection.selector);
-                state.recorder.add_violation(Rule::WrongEvent, tenant, &message);
-                continue;
-            };
-            let value = state.identify_value(tenant, index, value.as_deref(), Rule::WrongEvent);
-            changes.extend(value.map(|value| (index, value)));
-        }
-        changes.sort_unstable_by_key(|&(key, _)| key);
-        for (key, value) in changes {
-            let (cursor, version) = (self.cursor, Version { txid: transaction.txid, value });
-            state.verifier.add_observation(Observation::Event {
-                cursor,
-                key,
-                version,
-                received_us,
-            });
-        }
-    }
-
-    fn finish_stream(&mut self, error: Option<&Error>) {
+    pub fn finish_stream(&mut self, error: Option<&Error>) {
         let thread = self.thread.clone();
         let state = &mut *thread.0.lock();
         let metric = self.plan.replay_metric.unwrap_or(Metric::WATCH_OPEN);

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt};
 use logkv_check::{Operation, Stream};
 use logkv_client::{Result, Txid, v1};
 use tokio::sync::oneshot;
-use tokio::task::JoinHandle;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::HistorySender;
 use super::records::{append_batch, create_record, end_stream};
@@ -24,7 +24,7 @@ type Position = (String, Option<u64>);
 
 pub struct LogCollector {
     finish: oneshot::Sender<()>,
-    task: JoinHandle<()>,
+    task: AbortOnDropHandle<()>,
 }
 
 struct Replayer {
@@ -47,17 +47,17 @@ impl LogCollector {
         let Settings { clock, initial_txid, replay_period, .. } = *settings;
         let replayer = Replayer { store, clock, initial_txid, history };
         let (finish, mut finished) = oneshot::channel();
-        let task = tokio::spawn(async move {
+        let task = settings.replay_runtime.spawn(async move {
             while tokio::time::timeout(replay_period, &mut finished).await.is_err() {
                 replayer.replay_all(&mut positions, 1).await;
             }
             replayer.replay_all(&mut positions, LAST_ATTEMPT_COUNT).await;
         });
-        Self { finish, task }
+        Self { finish, task: AbortOnDropHandle::new(task) }
     }
 
     /// Collects the rest of each log. Every other record of the tenants must be complete.
-    pub async fn finish(self) {
+    pub async fn collect_rest(self) {
         self.finish.send(()).ok();
         self.task.await.expect("the collector is not aborted and does not panic");
     }

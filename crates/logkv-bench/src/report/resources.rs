@@ -32,8 +32,10 @@ impl GeneratorReport {
     pub fn compute(measurement: &Measurement) -> Self {
         let processes = measurement.generators.clone();
         let lag = measurement.compute_figures(Metric::GENERATOR_LAG, TenantGroup::All);
-        let busiest_time_s =
-            processes.iter().map(|usage| usage.busiest_thread_cpu_time_s).fold(0.0, f64::max);
+        let busiest_time_s = processes
+            .iter()
+            .flat_map(|usage| usage.thread_cpu_times_s.iter().copied())
+            .fold(0.0, f64::max);
         let busiest_thread_utilization = busiest_time_s / measurement.duration_s;
         Self {
             is_behind: lag.as_ref().is_some_and(|lag| lag.p99_ms > MAX_LAG_P99_MS)

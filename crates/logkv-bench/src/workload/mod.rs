@@ -5,7 +5,7 @@ mod limits;
 mod traffic;
 mod validation;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -21,10 +21,14 @@ use crate::LoadArguments;
 
 /// The cluster and the limits of a trace.
 const TRACE_WORKLOAD: &str = include_str!("trace.toml");
+const MAX_BASE_DEPTH: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Workload {
+    /// A file, relative to this one, that supplies the absent fields. Arrays are not merged.
+    #[serde(skip_serializing)]
+    base: Option<PathBuf>,
     pub name: String,
     #[serde(with = "humantime_serde")]
     pub duration: Duration,
@@ -48,6 +52,7 @@ pub struct Workload {
 impl Default for Workload {
     fn default() -> Self {
         Self {
+            base: None,
             name: String::new(),
             duration: Duration::from_secs(120),
             settle_time: Duration::from_secs(3),
@@ -132,7 +137,7 @@ impl Workload {
     /// Reads the files that `arguments` name and applies the overrides.
     pub fn load(arguments: &LoadArguments) -> Result<Self> {
         let (mut workload, path): (Self, _) = match (&arguments.workload, &arguments.trace) {
-            (Some(path), _) => (read_toml(path)?, path),
+            (Some(path), _) => (read_with_bases(path, 0)?.try_into()?, path),
             (None, Some(path)) => (toml::from_str(TRACE_WORKLOAD)?, path),
             (None, None) => anyhow::bail!("pass --workload FILE or --trace FILE"),
         };
@@ -171,6 +176,23 @@ impl Workload {
     pub fn count_watches(&self) -> u32 {
         self.watches.iter().fold(0, |count, group| count.saturating_add(group.count))
     }
+}
+
+fn read_with_bases(path: &Path, depth: usize) -> Result<toml::Table> {
+    anyhow::ensure!(depth < MAX_BASE_DEPTH, "{} has a cycle of base files", path.display());
+    // Only the typed parse names the line of an invalid field.
+    let (workload, table): (Workload, toml::Table) = (read_toml(path)?, read_toml(path)?);
+    let Some(base_path) = workload.base else { return Ok(table) };
+    let mut base = read_with_bases(&path.with_file_name("").join(base_path), depth + 1)?;
+    base.remove("name");
+    for (name, value) in table {
+        match (base.get_mut(&name), value) {
+            (Some(toml::Value::Table(fields)), toml::Value::Table(others)) => fields.extend(others),
+            (_, value) => drop(base.insert(name, value)),
+        }
+    }
+    base.remove("base");
+    Ok(base)
 }
 
 fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {

@@ -1,0 +1,119 @@
+//! `logkv bench`: starts or opens the cluster, runs the load and prints the report.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use logkv_client::ClientConfig;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::check::print_report;
+use crate::cluster::{Cluster, LocalCluster};
+use crate::measurement::Measurement;
+use crate::run::{Run, Target, wait_for_signal};
+use crate::store::{ClientStore, Connector};
+use crate::{BenchArguments, LoadArguments, Report};
+
+const MAX_REPLAY_PERIOD: Duration = Duration::from_secs(20);
+/// The memory of incomplete requests, in all threads' clients.
+const MAX_PENDING_BYTES: usize = 4 << 30;
+
+/// Runs `logkv bench`.
+pub async fn run_bench(arguments: BenchArguments) -> Result<ExitCode> {
+    let measurement = match arguments.merge.as_slice() {
+        [] => measure_cluster(&arguments).await?,
+        [first, others @ ..] => merge_measurements(first, others)?,
+    };
+    let report = Report::build(&measurement);
+    let exit_code = print_report(&report, arguments.json, report.passed)?;
+    if let Some(path) = &arguments.measurement {
+        let result = std::fs::write(path, serde_json::to_vec(&measurement)?);
+        result.with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok(exit_code)
+}
+
+/// Runs a workload against any store, without samples or faults. `initial_txid` is committed.
+pub async fn measure_store(
+    arguments: &LoadArguments,
+    connector: Connector,
+    initial_txid: u64,
+) -> Result<Report> {
+    let run = Run::prepare(arguments)?;
+    let target = Target {
+        connector,
+        initial_txid,
+        replay_period: MAX_REPLAY_PERIOD,
+        cluster: None,
+        directories: Vec::new(),
+    };
+    Ok(Report::build(&run.execute(target).await?))
+}
+
+fn merge_measurements(first: &Path, others: &[PathBuf]) -> Result<Measurement> {
+    let read_file =
+        |path: &Path| -> Result<Measurement> { Ok(serde_json::from_slice(&std::fs::read(path)?)?) };
+    let describe = |path: &Path| format!("cannot merge {}", path.display());
+    let mut measurement = read_file(first).with_context(|| describe(first))?;
+    for path in others {
+        read_file(path)
+            .and_then(|other| measurement.merge(other))
+            .with_context(|| describe(path))?;
+    }
+    let (count, expected_count) = (measurement.generators.len(), measurement.generator_count);
+    if count != usize::from(expected_count) {
+        bail!("the files are of {count} generators; the run had {expected_count}");
+    }
+    Ok(measurement)
+}
+
+async fn measure_cluster(arguments: &BenchArguments) -> Result<Measurement> {
+    let mut run = Run::prepare(&arguments.load)?;
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).ok();
+    let settings = &mut run.workload.cluster;
+    settings.compute_nodes = arguments.compute_nodes.or(settings.compute_nodes);
+    settings.bucket_profile = arguments.bucket_profile.clone().or(settings.bucket_profile.take());
+    settings.retention = arguments.retention.or(settings.retention);
+    settings.up_options.extend(arguments.up_options.iter().cloned());
+    let (local_cluster, file_path) = match &arguments.cluster {
+        Some(path) => (None, path.clone()),
+        None => {
+            let cluster = tokio::select! {
+                cluster = LocalCluster::start(settings, arguments.data_dir.as_deref()) => cluster?,
+                name = wait_for_signal() => bail!("received {}", name?),
+            };
+            let path = cluster.directory.join("cluster.json");
+            (Some(cluster), path)
+        }
+    };
+    let read_certificate = |path: &PathBuf| {
+        std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+    };
+    let cluster = Cluster::open(
+        &file_path,
+        arguments.ca_certificate.as_ref().map(read_certificate).transpose()?,
+    )?;
+    let status = cluster.admin.get_status().await.context("the cluster does not answer")?;
+    let config = ClientConfig {
+        use_unary: arguments.unary,
+        max_pending_bytes: cluster
+            .config
+            .max_pending_bytes
+            .min(MAX_PENDING_BYTES / run.plan.threads.len().max(1)),
+        ..cluster.config.clone()
+    };
+    let target = Target {
+        connector: ClientStore::create_connector(config, run.workload.uses_random_nodes),
+        initial_txid: status.committed_txid,
+        replay_period: MAX_REPLAY_PERIOD.min(Duration::from_millis(status.retention_ms / 4)),
+        cluster: Some(cluster).filter(|_| arguments.load.generator_index == 0),
+        directories: vec![file_path],
+    };
+    let mut measurement = run.execute(target).await?;
+    if let Some(cluster) = &mut measurement.cluster {
+        cluster.data_directory = local_cluster.map(|local| local.directory.display().to_string());
+    }
+    Ok(measurement)
+}
