@@ -1,13 +1,14 @@
 //! The settings and the caches that all shards of a node share.
 
+use std::hash::Hash;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use foldhash::fast::FixedState;
 use logkv_runtime::Environment;
 use logkv_storage::{BucketClient, ObjectCache};
-use quick_cache::Weighter;
-use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, Weighter};
 
 use crate::layer::{Block, KeyFileIndex};
 
@@ -80,6 +81,20 @@ impl Weighter<u64, Arc<KeyFileIndex>> for SizeWeighter {
     }
 }
 
+type Cache<K, V> = quick_cache::sync::Cache<K, V, SizeWeighter, FixedState>;
+
+/// The defaults are a random hasher and a shard count that depends on the machine. With those, a
+/// simulation's evictions would differ between runs.
+fn create_cache<K: Eq + Hash, V: Clone>(item_count: usize, capacity_bytes: u64) -> Cache<K, V>
+where
+    SizeWeighter: Weighter<K, V>,
+{
+    let mut options = OptionsBuilder::new();
+    options.shards(128).estimated_items_capacity(item_count).weight_capacity(capacity_bytes);
+    let options = options.build().expect("both capacities are set");
+    Cache::with_options(options, SizeWeighter, FixedState::default(), Default::default())
+}
+
 /// What the shards of one node share.
 pub struct IndexContext {
     pub(crate) environment: Environment,
@@ -87,9 +102,9 @@ pub struct IndexContext {
     pub(crate) cache: Arc<ObjectCache>,
     pub(crate) config: IndexConfig,
     /// By key file ID and block index.
-    pub(crate) blocks: Cache<(u64, u32), Arc<Block>, SizeWeighter>,
+    pub(crate) blocks: Cache<(u64, u32), Arc<Block>>,
     /// By key file ID, for the files that do not fit in the pinned share.
-    pub(crate) file_indexes: Cache<u64, Arc<KeyFileIndex>, SizeWeighter>,
+    pub(crate) file_indexes: Cache<u64, Arc<KeyFileIndex>>,
     /// Bytes that key files hold directly, which saves a cache lookup per file on every read.
     pinned_size_bytes: AtomicU64,
     last_file_id: AtomicU64,
@@ -102,8 +117,8 @@ impl IndexContext {
         // Few items are reserved up front, so that an idle node stays small.
         Arc::new(Self {
             environment: bucket.get_environment().clone(),
-            blocks: Cache::with_weighter(16 << 10, capacity_bytes, SizeWeighter),
-            file_indexes: Cache::with_weighter(64, capacity_bytes, SizeWeighter),
+            blocks: create_cache(16 << 10, capacity_bytes),
+            file_indexes: create_cache(64, capacity_bytes),
             pinned_size_bytes: 0.into(),
             last_file_id: 0.into(),
             bucket,
