@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use logkv_client::{Client, ClientConfig};
 use logkv_log::state::SettingsChange;
 use logkv_protocol::v1::{self, Scope};
@@ -189,7 +190,10 @@ impl Session {
         let deadline = state.environment.get_instant() + TENANT_PAGE_DURATION;
         while tenants.len() < limit && state.environment.get_instant() < deadline {
             let previous = Tenant { hash: cursor.hash, name: &cursor.previous_name };
-            let Some(mut summary) = index.find_next_tenant(Some(previous), txid).await? else {
+            let next = index.find_next_tenant(Some(previous), txid);
+            let Some(mut summary) =
+                next.or_else(|error| state.confirm_corruption(&index, error)).await?
+            else {
                 let next_hash = index.get_range().last.0.checked_add(1).map(TenantHash);
                 let next =
                     next_hash.map(|hash| TenantCursor { hash, previous_name: String::new() });

@@ -8,12 +8,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arc_swap::{ArcSwap, Guard};
+use futures::TryFutureExt;
 use logkv_client::{Client, ClientConfig};
 use logkv_index::ShardIndex;
 use logkv_log::feed::ClusterView;
 use logkv_log::shard::ShardId;
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
-use logkv_protocol::{Error, HashRange, Result, TenantHash, Txid, v1};
+use logkv_protocol::{Error, ErrorCode, HashRange, Result, TenantHash, Txid, v1};
 use logkv_runtime::{Environment, Instant};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -163,6 +164,25 @@ impl NodeState {
                 return index;
             }
         }
+    }
+
+    /// Fails with `error` from a read of `index`, but `data_corrupt` only if the index's manifest is
+    /// current. A node that lags finds the objects of its manifest deleted, and another node can answer.
+    pub async fn confirm_corruption<T>(&self, index: &ShardIndex, error: Error) -> Result<T> {
+        if error.get_code() != ErrorCode::DataCorrupt {
+            return Err(error);
+        }
+        let (manifest_name, range) = (index.get_manifest_name(), index.get_range());
+        // The barrier rules out the control state of a sequencer that has been replaced.
+        let state = self.request_barrier().and_then(|_| self.log.get_control_state()).await;
+        let mut shards = state.iter().flat_map(|state| &state.shards);
+        if shards.any(|shard| shard.range == range && shard.manifest_name == manifest_name) {
+            return Err(error);
+        }
+        Err(Error::unavailable(format!(
+            "the node's manifest may be out of date: {}",
+            error.message
+        )))
     }
 
     /// Runs `operation` for at most the availability timeout.

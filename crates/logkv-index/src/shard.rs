@@ -49,8 +49,8 @@ pub struct ShardIndex {
     pub(crate) state: watch::Sender<ShardState>,
     /// Changes with the view. The value is whether its current state is cached.
     view_signal: watch::Sender<bool>,
-    /// Why the manifest could not be loaded.
-    load_error: Mutex<Option<BucketError>>,
+    /// The manifest of the last attempt to load one, and why that failed.
+    last_load: Mutex<(Option<String>, Option<BucketError>)>,
     /// The manifest that this node's indexer is committing, which saves reading it back.
     pub(crate) own_manifest: Mutex<Option<(String, Manifest)>>,
     applied_txid: AtomicU64,
@@ -66,7 +66,7 @@ impl ShardIndex {
             range: state.range,
             state: watch::Sender::new(state.clone()),
             view_signal: watch::Sender::new(false),
-            load_error: Mutex::default(),
+            last_load: Mutex::default(),
             own_manifest: Mutex::default(),
             applied_txid: state.watermark.0.into(),
             loader: OnceLock::new(),
@@ -90,6 +90,12 @@ impl ShardIndex {
     /// Returns whether the current state is on the local disk, as far as the cache has room.
     pub fn is_warm(&self) -> bool {
         *self.view_signal.borrow()
+    }
+
+    /// Returns the manifest that reads use or cannot load. Once the log has replaced it, its objects
+    /// may be deleted.
+    pub fn get_manifest_name(&self) -> Option<String> {
+        self.last_load.lock().0.clone()
     }
 
     /// Indexes a verified slice.
@@ -139,7 +145,7 @@ impl ShardIndex {
                 break;
             }
             if self.context.environment.timeout(MANIFEST_TIMEOUT, views.changed()).await.is_err() {
-                match self.load_error.lock().clone() {
+                match self.last_load.lock().1.clone() {
                     Some(load_error) => return Err(Error::from(ReadError::Bucket(load_error))),
                     None if matches!(error, ReadError::NotLoaded) => {}
                     None => break,
@@ -261,8 +267,8 @@ async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Receiver<ShardSt
     while let Some(shard) = index.upgrade() {
         let environment = shard.context.environment.clone();
         let name = states.borrow_and_update().manifest_name.clone();
-        let outcome = shard.switch_manifest(name).await;
-        *shard.load_error.lock() = outcome.as_ref().err().cloned();
+        let outcome = shard.switch_manifest(name.clone()).await;
+        *shard.last_load.lock() = (name, outcome.as_ref().err().cloned());
         let view = match outcome {
             Ok(view) => view,
             Err(error) => {

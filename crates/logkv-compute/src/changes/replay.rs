@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use futures::TryFutureExt;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use logkv_index::{HistoryPage, HistoryQuery};
@@ -69,7 +70,11 @@ impl LocalReplay {
                 through,
             };
             let read = async {
-                state.acquire_index(topic.tenant_hash, through).await.read_history(query).await
+                let index = state.acquire_index(topic.tenant_hash, through).await;
+                index
+                    .read_history(query)
+                    .or_else(|error| state.confirm_corruption(&index, error))
+                    .await
             };
             state.limit_wait(read).await
         };

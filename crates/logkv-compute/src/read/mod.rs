@@ -217,13 +217,14 @@ impl Read {
                 }
             }
         };
-        read.await.map_err(|error| {
-            let is_latest = self.get_point().is_none() && !matches!(self.query, Query::Diff(_));
-            if is_latest && error.get_code() == ErrorCode::HistoryExpired {
-                return Error::unavailable("the read's snapshot expired while the node was paused");
+        let is_latest = self.get_point().is_none() && !matches!(self.query, Query::Diff(_));
+        match read.await {
+            Ok(outcome) => Ok(outcome),
+            Err(error) if is_latest && error.get_code() == ErrorCode::HistoryExpired => {
+                Err(Error::unavailable("the read's snapshot expired while the node was paused"))
             }
-            error
-        })
+            Err(error) => Box::pin(state.confirm_corruption(index, error)).await,
+        }
     }
 
     async fn execute_get(
