@@ -95,14 +95,14 @@ export async function* readLines(response) {
   }
 }
 
-/** Yields the transactions of a replay, and throws if it is incomplete. */
+/** Yields the transactions of a replay and returns its last line, or throws if it is incomplete. */
 export async function* readHistory(tenant, parameters, signal) {
   const response = await sendRequest(getTenantPath(tenant, "history"), parameters, signal);
   for await (const line of readLines(response)) {
     if (!line) continue;
     const record = JSON.parse(line);
     if (record.error) throw new ApiError(record.error);
-    if ("through_txid" in record) return;
+    if ("through_txid" in record) return record;
     yield record;
   }
   throw new ApiError({ code: "unavailable", message: "the history ended before its through_txid" });

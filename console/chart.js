@@ -87,7 +87,7 @@ function createGridLine(fraction, label) {
 }
 
 function roundUpValue(value, base) {
-  const unit = base ** Math.floor(Math.log(value) / Math.log(base));
-  const magnitude = unit * 10 ** Math.floor(Math.log10(value / unit));
+  if (value > 500) return base * roundUpValue(Math.max(1, value / base), base);
+  const magnitude = 10 ** Math.floor(Math.log10(value));
   return magnitude * ([1, 2, 5].find((factor) => factor * magnitude >= value) ?? 10);
 }

@@ -41,7 +41,7 @@ async function pollNode(loadData, intervalMs, signal) {
 /** Turns consecutive readings into the samples of the charts. */
 class StatusSampler {
   #previous = null;
-  #rateChart = new LineChart("Cluster rates, per second", ["Requests", "Commits"], formatCompact);
+  #rateChart = new LineChart("Cluster rates, per second", ["Reads", "Commits"], formatCompact);
   #readChart = new LineChart("Get latency on this node", ["p50", "p99"], formatDuration);
   #writeChart = new LineChart("Write latency on this node", ["p50", "p99"], formatDuration);
   #tailChart = new LineChart("Unindexed tail", ["Size"], formatBytes, 1024);
@@ -64,7 +64,7 @@ class StatusSampler {
   }
 
   #addSamples(previous, { time, status, buckets }) {
-    const requestRate = status.nodes.reduce((sum, node) => sum + node.requests_per_s, 0);
+    const readRate = status.nodes.reduce((sum, node) => sum + node.requests_per_s, 0);
     // Txids are not dense across a handoff.
     const isSameEpoch = status.epoch === previous.status.epoch;
     const txidRate =
@@ -73,7 +73,7 @@ class StatusSampler {
       [0.5, 0.99].map((fraction) =>
         estimateQuantile(previous.buckets, buckets, operation, fraction),
       );
-    this.#rateChart.addSample(time, [requestRate, isSameEpoch ? txidRate : null]);
+    this.#rateChart.addSample(time, [readRate, isSameEpoch ? txidRate : null]);
     this.#tailChart.addSample(time, [status.tail_size_bytes]);
     this.#readChart.addSample(time, getQuantiles("get"));
     this.#writeChart.addSample(time, getQuantiles("write"));
@@ -94,7 +94,7 @@ function renderStatus(status) {
   renderTable("nodes", status.nodes, [
     ["URL", (node) => node.url],
     ["Shards", (node) => formatCount(node.shard_count), "number"],
-    ["Requests/s", (node) => formatCount(node.requests_per_s), "number"],
+    ["Reads/s", (node) => formatCount(node.requests_per_s), "number"],
     ["Watches", (node) => formatCount(node.watch_count), "number"],
   ]);
   const removeScheme = (url) => url.replace(/^https?:\/\//, "");

@@ -14,8 +14,12 @@ export function exportSnapshot({ tenant, prefix }, txid) {
 }
 
 export function exportHistory({ tenant, prefix }, txid) {
-  const transactions = readHistory(tenant, { prefix, through: txid });
-  return downloadRows(`${tenant}-history-${txid}.jsonl`, transactions);
+  return downloadRows(`${tenant}-history-${txid}.jsonl`, readTransactions(tenant, prefix, txid));
+}
+
+async function* readTransactions(tenant, prefix, txid) {
+  const lastLine = yield* readHistory(tenant, { prefix, through: txid });
+  yield lastLine;
 }
 
 async function* readEntries(tenant, prefix, txid) {

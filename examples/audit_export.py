@@ -15,21 +15,23 @@ import logkv
 
 
 def rebuild_state(paths: list[str]) -> tuple[dict[str, logkv.Entry], int]:
-    """Applies the exported rows in order, and returns the entries and the highest txid."""
+    """Applies the exported rows in order, and returns the entries and their txid."""
     entries: dict[str, logkv.Entry] = {}
-    last_txid = 0
     for path in paths:
+        through_txid = None
         with open(path, "rb") as file:
             for row in map(json.loads, filter(bytes.strip, file)):
-                last_txid = max(last_txid, row["txid"])
+                through_txid = row.get("through_txid")
                 # A snapshot's row has the fields of one put.
-                for change in row.get("changes", [row]):
+                for change in [row] if "key" in row else row.get("changes", []):
                     key = change["key"]
                     if change.get("op") == "delete":
                         entries.pop(key, None)
                     else:
                         entries[key] = logkv.Entry(key, decode_value(change), row["txid"])
-    return entries, last_txid
+    if through_txid is None:
+        raise SystemExit(f"{path} does not end with through_txid; expected a complete history")
+    return entries, through_txid
 
 
 def decode_value(change: dict[str, Any]) -> bytes:
@@ -45,10 +47,8 @@ if __name__ == "__main__":
     expected, txid = rebuild_state(sys.argv[1:])
     with logkv.Client() as client:
         actual = {entry.key: entry for entry in client.scan(as_of=txid)}
-        later_count = sum(1 for _ in client.history(after=txid))
     keys = [key for key in sorted(expected | actual) if expected.get(key) != actual.get(key)]
     for key in keys:
         print(f"mismatch: the export has {expected.get(key)}; the store has {actual.get(key)}")
     print(f"txid {txid}: {len(actual)} keys, {len(keys)} mismatches")
-    print(f"{later_count} later transactions are not in the export")
     sys.exit(1 if keys else 0)

@@ -97,6 +97,11 @@ class AsyncStream(BaseStream[T]):
     async def __aexit__(self, *exception_info: object) -> None:
         await self.close()
 
+    def __del__(self) -> None:
+        # A pending read would keep the watch open on its node.
+        if self._next_page is not None and not self._next_page.get_loop().is_closed():
+            self._next_page.get_loop().call_soon_threadsafe(self._next_page.cancel)
+
     async def _fill_buffer(self, timeout: float | None) -> None:
         if self._buffer.items or self.is_finished:
             return
