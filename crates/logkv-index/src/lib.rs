@@ -6,18 +6,17 @@
 //! the state at one txid, with its values in key order. A *window* is an image and the deltas up to the
 //! next image. A read at T merges the tail with the one window that holds T.
 //!
-//! Merging deltas rewrites their entries and not their values, so a value is usually uploaded once.
+//! Most merges of deltas rewrite their entries and not their values. `docs/index.md` has the design.
 
 mod context;
 mod indexer;
 mod layer;
 mod manifest;
+mod memory;
 mod read;
 mod shard;
-mod tail;
-mod view;
 
 pub use context::{IndexConfig, IndexContext};
-pub use indexer::{IndexLog, run_garbage_collector, run_indexer};
+pub use indexer::{IndexLog, planner, run_garbage_collector, run_indexer};
 pub use read::{DiffPage, HistoryPage, HistoryQuery, RangeQuery, ScanPage, Version};
 pub use shard::ShardIndex;

@@ -1,10 +1,15 @@
 //! The stored description of a shard's layers.
+//!
+//! A manifest is rewritten by every flush, so it stays small: a run with many files, each closed
+//! window, and each list of older closed windows has an object of its own, which is written once.
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use logkv_protocol::{HashRange, Timestamp, Txid};
 use logkv_storage::envelope::Stored;
+use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
 
 /// An immutable object.
@@ -23,6 +28,7 @@ pub(crate) struct KeyFileMeta {
     /// The sort key and the txid of the last entry.
     pub last_entry: (Bytes, Txid),
     pub entry_count: u64,
+    pub max_txid: Txid,
 }
 
 /// A file of transactions, or in an image of values.
@@ -30,7 +36,7 @@ pub(crate) struct KeyFileMeta {
 pub(crate) struct SourceMeta {
     pub object: ObjectMeta,
     pub tenants: HashRange,
-    /// The end of the flush that wrote it, which its sibling files share.
+    /// The end of the flush or the merge that wrote it. The files that share it are a *source group*.
     pub through_txid: Txid,
 }
 
@@ -49,39 +55,69 @@ pub(crate) struct RunMeta {
     pub digest: u64,
     /// The flushes that were merged into it.
     pub flush_count: u64,
-}
-
-impl RunMeta {
-    pub fn iterate_objects(&self) -> impl Iterator<Item = &ObjectMeta> {
-        let key_files = self.key_files.iter().map(|file| &file.object);
-        key_files.chain(self.sources.iter().map(|source| &source.object))
-    }
-
-    /// Returns the size of the files that hold a tenant of `range`.
-    pub fn get_size(&self, range: HashRange) -> u64 {
-        let key_files = self.key_files.iter().map(|file| (file.tenants, &file.object));
-        let files =
-            key_files.chain(self.sources.iter().map(|source| (source.tenants, &source.object)));
-        files
-            .filter(|(tenants, _)| tenants.overlaps(range))
-            .map(|(_, object)| object.size_bytes)
-            .sum()
-    }
+    /// The object that holds a copy of this description. An image's is its snapshot.
+    pub description_name: Option<String>,
 }
 
 impl Stored for RunMeta {
     const MAGIC: [u8; 4] = *b"LKSN";
 }
 
+impl RunMeta {
+    /// Returns each file and its tenants.
+    pub fn iterate_files(&self) -> impl Iterator<Item = (HashRange, &ObjectMeta)> {
+        let key_files = self.key_files.iter().map(|file| (file.tenants, &file.object));
+        key_files.chain(self.sources.iter().map(|source| (source.tenants, &source.object)))
+    }
+
+    pub fn iterate_object_names(&self) -> impl Iterator<Item = &String> {
+        self.iterate_files().map(|(_, object)| &object.name).chain(&self.description_name)
+    }
+
+    pub fn get_file_count(&self) -> usize {
+        self.key_files.len() + self.sources.len()
+    }
+
+    /// Returns the size of the files that hold a tenant of `range`.
+    pub fn get_size(&self, range: HashRange) -> u64 {
+        let files = self.iterate_files().filter(|(tenants, _)| tenants.overlaps(range));
+        files.map(|(_, object)| object.size_bytes).sum()
+    }
+
+    /// Returns an error that names one of the run's objects.
+    pub fn describe_corruption(&self, cause: impl ToString) -> BucketError {
+        BucketError::corrupt(self.iterate_object_names().next().map_or("", |name| name), cause)
+    }
+
+    /// Returns whether its numbers are within the limits that readers rely on.
+    fn is_valid(&self) -> bool {
+        let is_valid_file = |(_, object): (_, &ObjectMeta)| {
+            object.footer_offset <= object.size_bytes && object.size_bytes <= u32::MAX.into()
+        };
+        self.after_txid <= self.through_txid
+            && self.iterate_files().all(is_valid_file)
+            && self.key_files.iter().all(|file| (1..=u32::MAX.into()).contains(&file.entry_count))
+    }
+
+    /// Reads a snapshot, or the description of a large delta.
+    pub async fn read(bucket: &BucketClient, name: &str) -> Result<Arc<Self>, BucketError> {
+        let run: Self = bucket.get_stored(name).await?;
+        let is_valid = run.is_valid() && run.description_name.as_deref() == Some(name);
+        require_valid(name, is_valid).map(|()| Arc::new(run))
+    }
+}
+
+fn require_valid(name: &str, is_valid: bool) -> Result<(), BucketError> {
+    is_valid.then_some(()).ok_or_else(|| BucketError::corrupt(name, "its ranges are inconsistent"))
+}
+
 /// An image and the deltas that follow it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct WindowMeta {
     /// Empty at txid 0 in a shard's first window.
-    pub image: RunMeta,
-    /// The object that holds a copy of `image`, for readers of `snapshots/`.
-    pub snapshot_name: Option<String>,
+    pub image: Arc<RunMeta>,
     /// Invariant: contiguous in txid order, from the image on.
-    pub deltas: Vec<RunMeta>,
+    pub deltas: Vec<Arc<RunMeta>>,
 }
 
 impl Stored for WindowMeta {
@@ -89,35 +125,169 @@ impl Stored for WindowMeta {
 }
 
 impl WindowMeta {
-    pub fn iterate_runs(&self) -> impl Iterator<Item = &RunMeta> {
+    pub fn iterate_runs(&self) -> impl Iterator<Item = &Arc<RunMeta>> {
         std::iter::once(&self.image).chain(&self.deltas)
     }
 
-    pub fn list_object_names(&self) -> BTreeSet<String> {
-        let objects = self.iterate_runs().flat_map(RunMeta::iterate_objects);
-        objects.map(|object| object.name.clone()).chain(self.snapshot_name.clone()).collect()
+    pub fn iterate_object_names(&self) -> impl Iterator<Item = &String> {
+        self.iterate_runs().flat_map(|run| run.iterate_object_names())
+    }
+
+    pub fn get_size(&self, range: HashRange) -> u64 {
+        self.iterate_runs().map(|run| run.get_size(range)).sum()
+    }
+
+    /// Returns the highest txid that the window covers, inclusive.
+    pub fn get_end_txid(&self) -> Txid {
+        self.deltas.last().unwrap_or(&self.image).through_txid
+    }
+
+    fn is_valid(&self) -> bool {
+        self.iterate_runs().all(|run| run.is_valid())
+            && self.iterate_runs().zip(&self.deltas).all(|(a, b)| a.through_txid == b.after_txid)
     }
 }
 
-/// A window that has ended, and is described in an object of its own.
+/// A window that has ended, or a list of them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ClosedWindow {
     pub name: String,
+    /// 0 for a window. Otherwise the object is a [`WindowList`] of the next lower level.
+    pub level: u8,
     /// It serves reads from `image_txid` up to `end_txid`, exclusive.
     pub image_txid: Txid,
     pub end_txid: Txid,
     pub size_bytes: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WindowList(pub Vec<ClosedWindow>);
+
+impl Stored for WindowList {
+    const MAGIC: [u8; 4] = *b"LKWL";
+}
+
+/// Returns whether `windows` cover exactly the txids from `start` to `end`.
+fn is_contiguous(windows: &[ClosedWindow], start: Txid, end: Txid) -> bool {
+    let follow = |txid, window: &ClosedWindow| {
+        (window.image_txid == txid && txid < window.end_txid).then_some(window.end_txid)
+    };
+    windows.iter().try_fold(start, follow) == Some(end)
+}
+
+impl ClosedWindow {
+    /// Reads the window, at level 0.
+    pub async fn read_window(&self, bucket: &BucketClient) -> Result<WindowMeta, BucketError> {
+        let window: WindowMeta = bucket.get_stored(&self.name).await?;
+        let txids = (window.image.through_txid, window.get_end_txid());
+        require_valid(&self.name, window.is_valid() && txids == (self.image_txid, self.end_txid))?;
+        Ok(window)
+    }
+
+    /// Reads the list, above level 0.
+    pub async fn read_list(&self, bucket: &BucketClient) -> Result<Vec<Self>, BucketError> {
+        let WindowList(windows) = bucket.get_stored(&self.name).await?;
+        let is_valid = is_contiguous(&windows, self.image_txid, self.end_txid)
+            && windows.iter().all(|window| window.level < self.level);
+        require_valid(&self.name, is_valid).map(|()| windows)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Manifest {
-    /// The highest txid that the layers cover, inclusive.
-    pub watermark: Txid,
     /// Invariant: contiguous in txid order, up to the open window's image.
     pub closed_windows: Vec<ClosedWindow>,
     pub open_window: WindowMeta,
 }
 
-impl Stored for Manifest {
+#[derive(Serialize, Deserialize)]
+enum StoredRun {
+    Inline(Arc<RunMeta>),
+    Named(String),
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredManifest {
+    closed_windows: Vec<ClosedWindow>,
+    /// The open window's image, then its deltas.
+    runs: Vec<StoredRun>,
+}
+
+impl Stored for StoredManifest {
     const MAGIC: [u8; 4] = *b"LKMF";
+}
+
+impl Manifest {
+    /// Returns the highest txid that the layers cover, inclusive.
+    pub fn get_watermark(&self) -> Txid {
+        self.open_window.get_end_txid()
+    }
+
+    pub fn get_image_txid(&self) -> Txid {
+        self.open_window.image.through_txid
+    }
+
+    /// Returns the lowest txid that the layers can serve.
+    pub fn get_oldest_txid(&self) -> Txid {
+        self.closed_windows.first().map_or(self.get_image_txid(), |window| window.image_txid)
+    }
+
+    pub fn encode(&self, max_inline_file_count: usize) -> Vec<u8> {
+        let store_run = |run: &Arc<RunMeta>| match &run.description_name {
+            Some(name) if run.get_file_count() > max_inline_file_count => {
+                StoredRun::Named(name.clone())
+            }
+            _ => StoredRun::Inline(run.clone()),
+        };
+        let runs = self.open_window.iterate_runs().map(store_run).collect();
+        StoredManifest { closed_windows: self.closed_windows.clone(), runs }.encode()
+    }
+
+    /// Reads a manifest, and the descriptions of its large runs that `previous` does not have.
+    /// Without a name, it is the manifest of an empty shard.
+    pub async fn read(
+        bucket: &BucketClient,
+        name: Option<&str>,
+        previous: Option<&Self>,
+    ) -> Result<Self, BucketError> {
+        let Some(name) = name else { return Ok(Self::default()) };
+        let StoredManifest { closed_windows, runs } = bucket.get_stored(name).await?;
+        let load_run = async |run| match run {
+            StoredRun::Inline(run) => Ok(run),
+            StoredRun::Named(name) => {
+                match previous.and_then(|previous| previous.find_run(&name)) {
+                    Some(run) => Ok(run),
+                    None => RunMeta::read(bucket, &name).await,
+                }
+            }
+        };
+        let mut deltas = try_join_all(runs.into_iter().map(load_run)).await?;
+        require_valid(name, !deltas.is_empty())?;
+        let manifest =
+            Self { closed_windows, open_window: WindowMeta { image: deltas.remove(0), deltas } };
+        let (start, end) = (manifest.get_oldest_txid(), manifest.get_image_txid());
+        let is_valid =
+            manifest.open_window.is_valid() && is_contiguous(&manifest.closed_windows, start, end);
+        require_valid(name, is_valid).map(|()| manifest)
+    }
+
+    fn find_run(&self, description_name: &str) -> Option<Arc<RunMeta>> {
+        let mut runs = self.open_window.iterate_runs();
+        runs.find(|run| run.description_name.as_deref() == Some(description_name)).cloned()
+    }
+
+    /// Returns every closed window and list, in no particular order.
+    pub async fn list_closed_windows(
+        &self,
+        bucket: &BucketClient,
+    ) -> Result<Vec<ClosedWindow>, BucketError> {
+        let (mut windows, mut index) = (self.closed_windows.clone(), 0);
+        while let Some(window) = windows.get(index) {
+            if window.level > 0 {
+                windows.extend(window.read_list(bucket).await?);
+            }
+            index += 1;
+        }
+        Ok(windows)
+    }
 }

@@ -5,21 +5,31 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use logkv_storage::{Bucket, BucketError, ObjectInfo};
 use parking_lot::Mutex;
 
+use crate::support::platform::get_cpu_time;
+
 pub struct FileBucket {
     directory: PathBuf,
     objects: Mutex<BTreeMap<String, ObjectInfo>>,
+    /// Spent on writing and deleting files, which is the work of the bucket and not of a node.
+    pub cpu_time: Mutex<Duration>,
 }
 
 impl FileBucket {
     pub fn new(directory: &Path) -> Self {
-        Self { directory: directory.into(), objects: Mutex::default() }
+        Self { directory: directory.into(), objects: Mutex::default(), cpu_time: Mutex::default() }
+    }
+
+    fn measure_work(&self, work: impl FnOnce()) {
+        let start = get_cpu_time();
+        work();
+        *self.cpu_time.lock() += get_cpu_time() - start;
     }
 
     fn get_path(&self, name: &str) -> PathBuf {
@@ -33,7 +43,7 @@ impl Bucket for FileBucket {
         let (size_bytes, last_modified) = (payload.len() as u64, SystemTime::UNIX_EPOCH);
         let object = ObjectInfo { name: name.into(), size_bytes, last_modified };
         assert!(self.objects.lock().insert(name.into(), object).is_none(), "{name} exists");
-        fs::write(self.get_path(name), payload).unwrap();
+        self.measure_work(|| fs::write(self.get_path(name), payload).unwrap());
         Ok(())
     }
 
@@ -62,7 +72,7 @@ impl Bucket for FileBucket {
 
     async fn delete(&self, names: &[String]) -> Result<(), BucketError> {
         for name in names.iter().filter(|name| self.objects.lock().remove(*name).is_some()) {
-            fs::remove_file(self.get_path(name)).unwrap();
+            self.measure_work(|| fs::remove_file(self.get_path(name)).unwrap());
         }
         Ok(())
     }

@@ -8,9 +8,9 @@ use std::time::Duration;
 use logkv_index::{IndexConfig, RangeQuery};
 use logkv_protocol::{Tenant, Txid};
 use logkv_runtime::Environment;
-use logkv_storage::MemoryBucket;
 use rand::Rng;
 
+use crate::file_bucket::FileBucket;
 use crate::support::bucket::get_stored_size;
 use crate::support::platform::{BACKGROUND_CPU_TIME, get_cpu_time};
 use crate::support::store::{Node, Store, create_cache_config};
@@ -43,6 +43,7 @@ impl Totals {
 
 struct Run {
     node: Node,
+    objects: Arc<FileBucket>,
     workload: Workload,
     multiple: u64,
     /// The head after each tick of the last 20 s, newest first.
@@ -65,6 +66,8 @@ impl Run {
         self.recent_txids.push_front(store.get_head_txid());
         self.recent_txids.truncate(20 * TICKS_PER_S as usize);
         self.totals.measure("flush and compaction", count, store.environment.sleep(TICK)).await;
+        let bucket_time = std::mem::take(&mut *self.objects.cpu_time.lock());
+        self.totals.operations.entry("flush and compaction").and_modify(|(time, _)| *time = time.saturating_sub(bucket_time));
     }
 
     async fn run_reads(&mut self, name: &'static str, rate_per_s: u64) {
@@ -134,9 +137,9 @@ pub async fn measure_peak(
 ) {
     config.flush_record_count /= SHARD_COUNT;
     config.flush_size_bytes /= SHARD_COUNT;
-    let objects = Arc::new(MemoryBucket::new(environment.clone()));
-    let store = Store::new(environment, objects, 1, Duration::from_secs(30));
-    let mut node = Node::start(&store, create_cache_config(directory, u64::MAX / 2), config);
+    let objects = Arc::new(FileBucket::new(directory));
+    let store = Store::new(environment, objects.clone(), 1, Duration::from_secs(30));
+    let mut node = Node::start(&store, create_cache_config(&directory.join("cache"), u64::MAX / 2), config);
     node.start_indexers();
     let mut workload = Workload::new(40_000 / SHARD_COUNT, 5_000_000 / SHARD_COUNT, 1024);
     for writes in workload.list_initial_writes().chunks(500) {
@@ -144,7 +147,7 @@ pub async fn measure_peak(
         environment.sleep(TICK).await;
     }
     let (recent_txids, totals) = Default::default();
-    let mut run = Run { node, workload, multiple, recent_txids, totals };
+    let mut run = Run { node, objects, workload, multiple, recent_txids, totals };
     for second in 0..duration_s {
         if second == WARM_UP_S {
             (run.totals, _) = (Totals::default(), run.node.bucket.take_counts());

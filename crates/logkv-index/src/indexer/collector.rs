@@ -1,81 +1,107 @@
 //! The store-wide deletion of objects that no manifest references.
 //!
-//! An indexer deletes what it wrote and replaced. What remains is from ended generations: uploads that
-//! were never committed, and files that the shards of a split shared.
+//! An indexer deletes what it replaces in its own shard's directory. What remains is from ended
+//! generations: uploads that were never committed, and files that the shards of a split shared.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use logkv_log::shard::ShardState;
 use logkv_log::state::ControlState;
 use logkv_storage::{BucketClient, BucketError, Priority};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::{INDEX_PREFIX, IndexLog, SNAPSHOT_PREFIX, parse_generation};
+use super::IndexLog;
+use super::writer::{INDEX_PREFIX, SNAPSHOT_PREFIX, parse_object_name};
 use crate::IndexContext;
-use crate::manifest::{Manifest, WindowMeta};
+use crate::manifest::{ClosedWindow, Manifest};
 
-const CONCURRENT_SHARD_READS: usize = 32;
+const CONCURRENT_READS: usize = 64;
 const INTERVAL_SHARE_OF_RETENTION: f64 = 0.01;
 const MAX_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+/// Bounds the names in memory.
+const OBJECTS_PER_LISTING: usize = 100_000;
 
 /// Deletes unreferenced objects of ended generations. Any number of nodes may run it.
 pub async fn run_garbage_collector(context: Arc<IndexContext>, log: Arc<dyn IndexLog>) {
-    let bucket = context.bucket.with_priority(Priority::Background);
+    let (environment, deletion_delay) = (&context.environment, context.config.deletion_delay);
+    let mut last_instant = environment.get_instant();
     loop {
-        let interval = log.get_retention().mul_f64(INTERVAL_SHARE_OF_RETENTION);
-        context
-            .environment
-            .sleep(interval.clamp(context.config.deletion_delay * 3, MAX_INTERVAL))
-            .await;
+        environment.sleep(deletion_delay * 3).await;
+        let interval = log.get_retention().mul_f64(INTERVAL_SHARE_OF_RETENTION).min(MAX_INTERVAL);
+        if environment.get_instant() - last_instant < interval {
+            continue;
+        }
         let Ok(state) = log.get_control_state().await else { continue };
-        let collect = async {
-            let names = find_garbage(&bucket, &state).await?;
-            context.environment.sleep(context.config.deletion_delay).await;
-            bucket.delete(&names).await
-        };
-        if let Err(error) = collect.await {
-            tracing::warn!(%error, "cannot collect garbage");
+        match collect_garbage(&context, &state).await {
+            Ok(()) => last_instant = environment.get_instant(),
+            Err(error) => tracing::warn!(%error, "cannot collect garbage"),
         }
     }
 }
 
 /// A manifest after `state` references only objects of `state` or of a generation that is not ended
-/// in it, so the result stays garbage however old `state` is.
-async fn find_garbage(
-    bucket: &BucketClient,
-    state: &ControlState,
-) -> Result<Vec<String>, BucketError> {
-    let reads: Vec<_> = state.shards.iter().map(|shard| list_references(bucket, shard)).collect();
-    let references: Vec<BTreeSet<String>> =
-        stream::iter(reads).buffered(CONCURRENT_SHARD_READS).try_collect().await?;
-    let references: BTreeSet<String> = references.into_iter().flatten().collect();
-    let mut names = Vec::new();
+/// in it, so an object stays garbage however old `state` is.
+async fn collect_garbage(context: &IndexContext, state: &ControlState) -> Result<(), BucketError> {
+    let bucket = context.bucket.with_priority(Priority::Background);
+    let references = list_references(&bucket, state).await?;
+    let is_garbage = |name: &String| {
+        parse_object_name(name)
+            .is_some_and(|(_, generation)| state.has_generation_ended(generation))
+            && references.binary_search(&hash_name(name)).is_err()
+    };
+    context.environment.sleep(context.config.deletion_delay).await;
     for prefix in [INDEX_PREFIX, SNAPSHOT_PREFIX] {
-        names.extend(
-            bucket.list_while(prefix, "", |_| true).await?.into_iter().map(|object| object.name),
-        );
+        let mut start_after = Some(String::new());
+        while let Some(previous) = start_after {
+            let mut ranks = 0..OBJECTS_PER_LISTING;
+            let objects = bucket.list_while(prefix, &previous, |_| ranks.next().is_some()).await?;
+            start_after = objects.get(OBJECTS_PER_LISTING - 1).map(|object| object.name.clone());
+            let names: Vec<_> =
+                objects.into_iter().map(|object| object.name).filter(is_garbage).collect();
+            bucket.delete(&names).await?;
+        }
     }
-    names.retain(|name| {
-        !references.contains(name)
-            && parse_generation(name)
-                .is_some_and(|generation| state.has_generation_ended(generation))
-    });
-    Ok(names)
+    Ok(())
 }
 
+/// A collision of two hashes only keeps an object that could be deleted.
+fn hash_name(name: &String) -> u64 {
+    xxh3_64(name.as_bytes())
+}
+
+/// Returns the sorted hashes of the names that `state` references.
 async fn list_references(
     bucket: &BucketClient,
-    shard: &ShardState,
-) -> Result<BTreeSet<String>, BucketError> {
-    let Some(manifest_name) = &shard.manifest_name else { return Ok(BTreeSet::new()) };
-    let manifest: Manifest = bucket.get_stored(manifest_name).await?;
-    let mut names = manifest.open_window.list_object_names();
-    names.insert(manifest_name.clone());
-    for closed in manifest.closed_windows {
-        names.extend(bucket.get_stored::<WindowMeta>(&closed.name).await?.list_object_names());
-        names.insert(closed.name);
+    state: &ControlState,
+) -> Result<Vec<u64>, BucketError> {
+    // The manifests are read first, because they are deleted seconds after they are replaced.
+    let reads: Vec<_> = state
+        .shards
+        .iter()
+        .map(|shard| Manifest::read(bucket, shard.manifest_name.as_deref(), None))
+        .collect();
+    let manifests: Vec<_> = stream::iter(reads).buffered(CONCURRENT_READS).try_collect().await?;
+    let mut hashes: Vec<_> =
+        state.shards.iter().flat_map(|shard| &shard.manifest_name).map(hash_name).collect();
+    for manifest in &manifests {
+        hashes.extend(manifest.open_window.iterate_object_names().map(hash_name));
+        let windows = manifest.list_closed_windows(bucket).await?;
+        let reads: Vec<_> =
+            windows.iter().map(|closed| list_window_references(bucket, closed)).collect();
+        hashes.extend(stream::iter(reads).buffered(CONCURRENT_READS).try_concat().await?);
     }
-    Ok(names)
+    hashes.sort_unstable();
+    Ok(hashes)
+}
+
+async fn list_window_references(
+    bucket: &BucketClient,
+    closed: &ClosedWindow,
+) -> Result<Vec<u64>, BucketError> {
+    let mut hashes = vec![hash_name(&closed.name)];
+    if closed.level == 0 {
+        hashes.extend(closed.read_window(bucket).await?.iterate_object_names().map(hash_name));
+    }
+    Ok(hashes)
 }

@@ -1,229 +1,248 @@
-//! Merges and images. Each reads every entry of its inputs, and checks their digests.
+//! Merges and images. Each streams its inputs, so its memory does not depend on their size.
 
 use std::sync::Arc;
 
 use futures::StreamExt;
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
-use logkv_log::record::iterate_transactions;
-use logkv_protocol::{HashRange, Txid};
+use logkv_protocol::HashRange;
 use logkv_runtime::Task;
+use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketError, Priority};
 
-use super::upload_file;
-use crate::IndexContext;
+use super::LayerWriter;
 use crate::layer::{
-    Entry, Extent, FileSink, KeyFileBuilder, Run, RunCursor, SortKey, ValueLocation, build_delta,
-    compare_positions, parse_sort_key,
+    Entry, EntryMerger, Extent, ExtentRead, FileSink, KeyFileBuilder, NewFile, Run, SourceBuilder,
+    StoredValue, ValueLocation, parse_tenant_hash, read_extents,
 };
 use crate::manifest::{RunMeta, SourceMeta};
 
 const PRIORITY: Priority = Priority::Background;
 const MAX_CONCURRENT_UPLOADS: usize = 4;
-/// Lets other compactions share the thread, and lets this one be cancelled.
-const ENTRIES_PER_YIELD: u64 = 4096;
+/// The values or chunks that are read together, which lets neighbors share a request.
+const READ_BATCH_BYTES: usize = 2 << 20;
 
-/// Every entry of several runs, in order.
-struct EntryMerger<'a> {
-    cursors: Vec<RunCursor<'a>>,
-    /// The indexes of the unfinished cursors, by position descending.
-    order: Vec<usize>,
-    /// What the digests of the entries that remain must add up to.
-    remaining_digest: u64,
-    entry_count: u64,
+/// Where the bytes of an input source are in the output, from `old_offset` up to the next move.
+#[derive(Clone, Copy, Default)]
+struct Move {
+    old_offset: u32,
+    source_index: u32,
+    new_offset: u32,
 }
 
-impl<'a> EntryMerger<'a> {
-    async fn open(runs: &'a [Run]) -> Result<Self, BucketError> {
-        let remaining_digest = runs.iter().fold(0u64, |sum, run| sum.wrapping_add(run.meta.digest));
-        let mut merger =
-            Self { cursors: Vec::new(), order: Vec::new(), remaining_digest, entry_count: 0 };
-        for (index, run) in runs.iter().enumerate() {
-            merger.cursors.push(RunCursor::open(run, (&[], Txid::MAX), PRIORITY).await?);
-            merger.enqueue_cursor(index);
-        }
-        Ok(merger)
+/// Points `entry` at the output's sources. `moves` are those of its source, in offset order.
+fn relocate_entry<'a>(mut entry: Entry<'a>, moves: &[Move]) -> Option<Entry<'a>> {
+    let count = moves.partition_point(|item| item.old_offset <= entry.transaction.offset);
+    let Move { old_offset, source_index, new_offset } = *moves[..count].last()?;
+    let shift = |extent: &mut Extent| {
+        extent.offset = extent.offset.wrapping_sub(old_offset).wrapping_add(new_offset)
+    };
+    entry.source_index = source_index;
+    shift(&mut entry.transaction);
+    if let ValueLocation::Source { extent, .. } = &mut entry.value {
+        shift(extent);
     }
+    Some(entry)
+}
 
-    fn enqueue_cursor(&mut self, index: usize) {
-        let Some(position) = self.cursors[index].get_position() else { return };
-        let is_later = |other: &usize| {
-            self.cursors[*other]
-                .get_position()
-                .is_some_and(|other| compare_positions(other, position).is_gt())
-        };
-        // The same run often has the next entry too, so the search starts from the end.
-        let rank = self.order.iter().rposition(is_later).map_or(0, |rank| rank + 1);
-        self.order.insert(rank, index);
-    }
+/// The value file that an image is filling.
+#[derive(Default)]
+struct ValueFile<'a> {
+    bytes: Vec<u8>,
+    /// The values that follow `bytes`.
+    pending: Vec<ExtentRead<'a>>,
+    /// The length of `bytes` with the pending values.
+    size_bytes: usize,
+    tenants: Option<HashRange>,
+}
 
-    /// Returns the lowest entry and the index of its run.
-    fn get_entry(&self) -> Option<(usize, Entry<'_>)> {
-        let index = *self.order.last()?;
-        Some((index, self.cursors[index].get_entry()?))
-    }
-
-    async fn advance(&mut self) -> Result<(), BucketError> {
-        let Some((index, digest)) =
-            self.get_entry().map(|(index, entry)| (index, entry.compute_digest()))
-        else {
-            return Ok(());
-        };
-        self.remaining_digest = self.remaining_digest.wrapping_sub(digest);
-        self.order.pop();
-        self.cursors[index].advance().await?;
-        self.enqueue_cursor(index);
-        self.entry_count += 1;
-        if self.entry_count.is_multiple_of(ENTRIES_PER_YIELD) {
-            tokio::task::yield_now().await;
-        }
-        if self.order.is_empty() && self.remaining_digest != 0 {
-            let name = &self.cursors[index].run.meta.key_files[0].object.name;
-            return Err(BucketError::corrupt(
-                name,
-                "the entries of this run or its neighbors do not match their digests",
-            ));
-        }
+impl ValueFile<'_> {
+    async fn read_pending_values(&mut self) -> Result<(), BucketError> {
+        let values = read_extents(std::mem::take(&mut self.pending), PRIORITY).await?;
+        values.iter().for_each(|value| self.bytes.extend_from_slice(value));
         Ok(())
     }
 }
 
-/// One compaction's inputs and output.
+/// One compaction's output.
 pub(super) struct Compaction {
-    context: Arc<IndexContext>,
-    /// Entries of other tenants, which a split left behind, are dropped.
-    range: HashRange,
+    writer: LayerWriter,
     sink: FileSink,
+    keys: KeyFileBuilder,
     output: RunMeta,
     uploads: FuturesUnordered<Task>,
+    uploaded_names: Vec<String>,
 }
 
 impl Compaction {
-    pub fn new(context: Arc<IndexContext>, range: HashRange, sink: FileSink) -> Self {
-        Self { context, range, sink, output: RunMeta::default(), uploads: FuturesUnordered::new() }
+    pub fn new(writer: &LayerWriter, prefix: &str) -> Self {
+        let (keys, output, uploads, uploaded_names) = Default::default();
+        let sink = FileSink::new(writer.create_name(prefix));
+        Self { writer: writer.clone(), sink, keys, output, uploads, uploaded_names }
     }
 
     /// Merges neighboring deltas into one.
     pub async fn merge_deltas(
         mut self,
-        deltas: Vec<RunMeta>,
+        deltas: Vec<Arc<RunMeta>>,
         rewrites_sources: bool,
-    ) -> Result<RunMeta, BucketError> {
+    ) -> Result<Arc<RunMeta>, BucketError> {
         self.output = RunMeta {
             after_txid: deltas[0].after_txid,
             through_txid: deltas[deltas.len() - 1].through_txid,
-            first_commit_time: deltas
-                .iter()
-                .find(|delta| !delta.key_files.is_empty())
-                .map(|delta| delta.first_commit_time)
-                .unwrap_or_default(),
+            first_commit_time: deltas[0].first_commit_time,
             flush_count: deltas.iter().map(|delta| delta.flush_count).sum(),
             ..RunMeta::default()
         };
-        let runs = self.open_runs(deltas);
-        if rewrites_sources {
-            self.rewrite_sources(&runs).await?
-        } else {
-            self.merge_entries(&runs).await?
-        }
-        Ok(self.finish().await)
+        let outcome = self.merge_entries(&self.open_runs(&deltas), rewrites_sources).await;
+        let is_large =
+            self.output.get_file_count() > self.writer.context.config.max_inline_file_count;
+        self.finish(outcome, is_large.then_some("run")).await
     }
 
-    async fn merge_entries(&mut self, runs: &[Run]) -> Result<(), BucketError> {
-        let mut source_offsets = Vec::new();
-        for run in runs {
-            source_offsets.push(self.output.sources.len() as u32);
-            self.output.sources.extend_from_slice(&run.meta.sources);
-        }
-        let (mut merger, mut keys) = (EntryMerger::open(runs).await?, KeyFileBuilder::default());
-        while let Some((run_index, entry)) = merger.get_entry() {
-            if self.range.contains(parse_sort_key(entry.sort_key).0.hash) {
-                let entry =
-                    Entry { source_index: entry.source_index + source_offsets[run_index], ..entry };
-                keys.add_entry(&entry, &self.context.config, &mut self.output, &mut self.sink);
-                self.start_uploads().await;
-            }
-            merger.advance().await?;
-        }
-        keys.finish_file(&mut self.output, &mut self.sink);
-        Ok(())
-    }
-
-    async fn rewrite_sources(&mut self, runs: &[Run]) -> Result<(), BucketError> {
-        let range = self.range;
-        let sources = runs.iter().flat_map(|run| &run.sources);
-        let reads: Vec<_> = sources
-            .map(async |source| {
-                source.read_chunks(source.load_chunks(range, PRIORITY).await?, PRIORITY).await
-            })
-            .collect();
-        let slices = futures::future::try_join_all(reads).await?;
-        let transactions =
-            slices.iter().flat_map(|slice| iterate_transactions(slice).flatten()).collect();
-        let config = &self.context.config;
-        build_delta(transactions, config.file_size_bytes, config, &mut self.output, &mut self.sink);
-        Ok(())
-    }
-
-    /// Builds the state at the end of `runs`, which are an image and all its deltas.
-    pub async fn build_image(mut self, runs: Vec<RunMeta>) -> Result<RunMeta, BucketError> {
+    /// Builds the state at the end of `runs`, which are an image and the deltas that follow it.
+    pub async fn build_image(
+        mut self,
+        runs: Vec<Arc<RunMeta>>,
+    ) -> Result<Arc<RunMeta>, BucketError> {
+        let context = self.writer.context.clone();
+        let _permit = context.image_permits.acquire().await;
         self.output.through_txid = runs[runs.len() - 1].through_txid;
-        let runs = self.open_runs(runs);
-        let (mut merger, mut keys) = (EntryMerger::open(&runs).await?, KeyFileBuilder::default());
-        let (mut previous_key, mut values, mut tenants) =
-            (SortKey::default(), Vec::new(), self.range);
-        while let Some((run_index, mut entry)) = merger.get_entry() {
-            let tenant_hash = parse_sort_key(entry.sort_key).0.hash;
-            let is_newest = *previous_key != *entry.sort_key;
-            if is_newest {
-                previous_key.assign(entry.sort_key);
-            }
-            if is_newest && !entry.is_deleted() && self.range.contains(tenant_hash) {
-                if let ValueLocation::Source { extent, checksum } = entry.value {
-                    let value = runs[run_index]
-                        .read_value(entry.source_index, entry.value, PRIORITY)
-                        .await?;
-                    if values.is_empty() {
-                        values.reserve(self.context.config.file_size_bytes + (1 << 20));
-                        tenants.first = tenant_hash;
-                    }
-                    entry.value = ValueLocation::Source {
-                        extent: Extent { offset: values.len() as u32, ..extent },
-                        checksum,
-                    };
-                    values.extend_from_slice(&value.unwrap_or_default());
-                    tenants.last = tenant_hash;
-                }
-                let entry = Entry {
-                    source_index: self.output.sources.len() as u32,
-                    transaction: Extent::default(),
-                    ..entry
-                };
-                keys.add_entry(&entry, &self.context.config, &mut self.output, &mut self.sink);
-                if values.len() >= self.context.config.file_size_bytes {
-                    self.add_value_file(std::mem::take(&mut values), tenants);
-                }
-                self.start_uploads().await;
-            }
-            merger.advance().await?;
-        }
-        self.add_value_file(values, tenants);
-        keys.finish_file(&mut self.output, &mut self.sink);
-        Ok(self.finish().await)
+        let outcome = self.copy_live_entries(&self.open_runs(&runs)).await;
+        self.finish(outcome, Some("snapshot")).await
     }
 
-    fn add_value_file(&mut self, values: Vec<u8>, tenants: HashRange) {
-        if !values.is_empty() {
-            let object = self.sink.add_file("values", values, |_| Vec::new());
+    fn open_runs(&self, runs: &[Arc<RunMeta>]) -> Vec<Run> {
+        runs.iter().map(|meta| Run::open(&self.writer.context, meta)).collect()
+    }
+
+    async fn merge_entries(
+        &mut self,
+        runs: &[Run],
+        rewrites_sources: bool,
+    ) -> Result<(), BucketError> {
+        let moves =
+            if rewrites_sources { self.copy_sources(runs).await? } else { self.keep_sources(runs) };
+        let mut merger = EntryMerger::open(runs, self.writer.range).await?;
+        while let Some((run_index, entry)) = merger.next_entry().await? {
+            let moves = moves[run_index].get(entry.source_index as usize);
+            let entry = moves.and_then(|moves| relocate_entry(entry, moves));
+            let entry = entry.ok_or_else(|| {
+                runs[run_index].meta.describe_corruption("an entry is outside its run's sources")
+            })?;
+            self.add_entry(&entry).await;
+        }
+        self.keys.finish_file(&mut self.output, &mut self.sink);
+        Ok(())
+    }
+
+    /// Lists the shard's part of the inputs' sources in the output. Returns the moves by run and source.
+    fn keep_sources(&mut self, runs: &[Run]) -> Vec<Vec<Vec<Move>>> {
+        let mut keep_source = |source: &SourceMeta| {
+            let source_index = self.output.sources.len() as u32;
+            if !source.tenants.overlaps(self.writer.range) {
+                return Vec::new();
+            }
+            self.output.sources.push(source.clone());
+            vec![Move { source_index, ..Move::default() }]
+        };
+        runs.iter().map(|run| run.meta.sources.iter().map(&mut keep_source).collect()).collect()
+    }
+
+    /// Copies the inputs' chunks into (tenant hash, txid) order. Returns the moves by run and source.
+    async fn copy_sources(&mut self, runs: &[Run]) -> Result<Vec<Vec<Vec<Move>>>, BucketError> {
+        let (mut chunks, mut moves) = (Vec::new(), Vec::new());
+        for (run_index, run) in runs.iter().enumerate() {
+            let loads: Vec<_> = run
+                .sources
+                .iter()
+                .map(|source| source.load_chunks(self.writer.range, PRIORITY))
+                .collect();
+            for (source_index, directory) in try_join_all(loads).await?.into_iter().enumerate() {
+                chunks.extend(directory.into_iter().map(|chunk| (chunk, run_index, source_index)));
+            }
+            moves.push(vec![Vec::new(); run.sources.len()]);
+        }
+        chunks.sort_unstable_by_key(|(chunk, ..)| (chunk.tenant_hash, chunk.last_txid));
+        let size_bytes: usize = chunks.iter().map(|(chunk, ..)| chunk.extent.length as usize).sum();
+        let mut builder =
+            SourceBuilder::new(size_bytes, self.writer.context.config.file_size_bytes);
+        let mut remaining = &chunks[..];
+        while !remaining.is_empty() {
+            let (mut reads, mut batch_bytes) = (Vec::new(), 0);
+            while let Some((chunk, run_index, source_index)) =
+                remaining.get(reads.len()).filter(|_| batch_bytes < 4 * READ_BATCH_BYTES)
+            {
+                reads.push(runs[*run_index].sources[*source_index].locate_chunk(chunk));
+                batch_bytes += chunk.extent.length as usize;
+            }
+            let batch = remaining.split_off(..reads.len()).unwrap_or_default();
+            for (bytes, (chunk, run_index, old_index)) in
+                read_extents(reads, PRIORITY).await?.into_iter().zip(batch)
+            {
+                let order = (chunk.tenant_hash, chunk.last_txid);
+                let (source_index, extent) =
+                    builder.add_transactions(order, &bytes, &mut self.output, &mut self.sink);
+                moves[*run_index][*old_index].push(Move {
+                    old_offset: chunk.extent.offset,
+                    source_index,
+                    new_offset: extent.offset,
+                });
+            }
+            self.start_uploads().await;
+            tokio::task::yield_now().await;
+        }
+        builder.finish_file(&mut self.output, &mut self.sink);
+        Ok(moves)
+    }
+
+    async fn copy_live_entries(&mut self, runs: &[Run]) -> Result<(), BucketError> {
+        let file_size_bytes = self.writer.context.config.file_size_bytes;
+        let (mut merger, mut file) =
+            (EntryMerger::open(runs, self.writer.range).await?, ValueFile::default());
+        while let Some((run_index, mut entry)) = merger.next_live_entry().await? {
+            if let ValueLocation::Source { checksum, .. } = entry.value
+                && let Some(StoredValue::InSource(read)) = runs[run_index].locate_value(&entry)?
+            {
+                let (extent, hash) = (
+                    Extent { offset: file.size_bytes as u32, ..read.extent },
+                    parse_tenant_hash(entry.sort_key),
+                );
+                entry.value = ValueLocation::Source { extent, checksum };
+                file.tenants.get_or_insert(HashRange { first: hash, last: hash }).last = hash;
+                file.size_bytes += extent.length as usize;
+                file.pending.push(read);
+            }
+            (entry.source_index, entry.transaction) =
+                (self.output.sources.len() as u32, Extent::default());
+            self.add_entry(&entry).await;
+            if file.size_bytes >= file_size_bytes {
+                self.add_value_file(std::mem::take(&mut file)).await?;
+            } else if file.size_bytes - file.bytes.len() >= READ_BATCH_BYTES {
+                file.bytes.reserve_exact(file_size_bytes + READ_BATCH_BYTES - file.bytes.len());
+                file.read_pending_values().await?;
+            }
+        }
+        self.keys.finish_file(&mut self.output, &mut self.sink);
+        self.add_value_file(file).await
+    }
+
+    async fn add_value_file(&mut self, mut file: ValueFile<'_>) -> Result<(), BucketError> {
+        file.read_pending_values().await?;
+        if let Some(tenants) = file.tenants {
+            let object = self.sink.add_file("values", file.bytes, |_| Vec::new());
             self.output.sources.push(SourceMeta {
                 object,
                 tenants,
                 through_txid: self.output.through_txid,
             });
         }
+        Ok(())
     }
 
-    fn open_runs(&self, runs: Vec<RunMeta>) -> Vec<Run> {
-        runs.into_iter().map(|meta| Run::open(&self.context, meta, false)).collect()
+    async fn add_entry(&mut self, entry: &Entry<'_>) {
+        self.keys.add_entry(entry, &self.writer.context.config, &mut self.output, &mut self.sink);
+        self.start_uploads().await;
     }
 
     async fn start_uploads(&mut self) {
@@ -231,17 +250,38 @@ impl Compaction {
             if self.uploads.len() == MAX_CONCURRENT_UPLOADS {
                 self.uploads.next().await;
             }
-            self.uploads.push(self.context.environment.spawn_task(upload_file(
-                self.context.clone(),
-                file,
-                PRIORITY,
-            )));
+            self.uploaded_names.push(file.name.clone());
+            let upload = self.writer.clone().upload_file(file, PRIORITY);
+            self.uploads.push(self.writer.context.environment.spawn_task(upload));
         }
     }
 
-    async fn finish(mut self) -> RunMeta {
+    /// Completes the uploads, with a description of the run if it has a `description_kind`. After a
+    /// failure it deletes them instead, which is safe because no commit has named them.
+    async fn finish(
+        mut self,
+        outcome: Result<(), BucketError>,
+        description_kind: Option<&str>,
+    ) -> Result<Arc<RunMeta>, BucketError> {
         self.start_uploads().await;
+        self.output.description_name =
+            description_kind.map(|kind| self.sink.get_description_name(kind));
+        if let Some(name) = self.output.description_name.clone().filter(|_| outcome.is_ok()) {
+            let file = NewFile { name, bytes: self.output.encode().into() };
+            self.writer.upload_description(file, PRIORITY).await;
+        }
         while self.uploads.next().await.is_some() {}
-        self.output
+        if outcome.is_err() {
+            // Whatever remains is collected when the generation ends.
+            drop(
+                self.writer
+                    .context
+                    .bucket
+                    .with_priority(PRIORITY)
+                    .delete(&self.uploaded_names)
+                    .await,
+            );
+        }
+        outcome.map(|()| Arc::new(self.output))
     }
 }

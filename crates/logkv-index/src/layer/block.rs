@@ -9,10 +9,12 @@ use logkv_protocol::Txid;
 use super::entry::{Entry, compare_positions};
 
 const OFFSET_BYTES: usize = 4;
+/// The limit of the LZ4 format, which bounds the allocation for a malformed size.
+const MAX_COMPRESSION_RATIO: usize = 256;
 
 /// Invariant: it has at least one entry, and every entry decodes.
 pub(crate) struct Block {
-    entries: Box<[u8]>,
+    entries: Vec<u8>,
     /// The start of each entry, then the end of the last.
     offsets: Box<[u32]>,
 }
@@ -20,7 +22,11 @@ pub(crate) struct Block {
 impl Block {
     /// Decodes bytes whose checksum has been verified.
     pub fn decode(compressed: &[u8]) -> Option<Self> {
-        let mut bytes = lz4_flex::decompress_size_prepended(compressed).ok()?;
+        let (size_bytes, body) = lz4_flex::block::uncompressed_size(compressed).ok()?;
+        if size_bytes > body.len() * MAX_COMPRESSION_RATIO {
+            return None;
+        }
+        let mut bytes = lz4_flex::decompress(body, size_bytes).ok()?;
         let (rest, count) = bytes.split_last_chunk::<OFFSET_BYTES>()?;
         let entries_length =
             rest.len().checked_sub(u32::from_le_bytes(*count) as usize * OFFSET_BYTES)?;
@@ -32,11 +38,11 @@ impl Block {
             bytes.get(pair[0] as usize..pair[1] as usize).and_then(Entry::decode).is_some()
         };
         (offsets.len() > 1 && offsets.windows(2).all(is_valid))
-            .then(|| Self { entries: bytes.into(), offsets })
+            .then_some(Self { entries: bytes, offsets })
     }
 
     pub fn get_size(&self) -> usize {
-        self.entries.len() + self.offsets.len() * OFFSET_BYTES + 96
+        self.entries.capacity() + self.offsets.len() * OFFSET_BYTES + 96
     }
 
     pub fn get_entry_count(&self) -> usize {

@@ -1,16 +1,18 @@
 //! Building the files of a run in memory.
 
 use bytes::Bytes;
-use logkv_log::record::TransactionView;
+use logkv_log::record::{TransactionView, iterate_transactions};
 use logkv_protocol::{HashRange, TenantHash, Txid};
 use logkv_storage::envelope::Stored;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::block::BlockBuilder;
-use super::entry::{Entry, Extent, SortKey, ValueLocation, compute_value_checksum, parse_sort_key};
+use super::entry::{
+    Entry, Extent, SortKey, ValueLocation, compute_value_checksum, parse_tenant_hash,
+};
 use super::filter::Filter;
 use super::key_file::{BlockMeta, KeyFileIndex};
-use super::run::{SourceChunk, SourceDirectory};
+use super::source::{SourceChunk, SourceDirectory};
 use crate::IndexConfig;
 use crate::manifest::{KeyFileMeta, ObjectMeta, RunMeta, SourceMeta};
 
@@ -33,6 +35,11 @@ pub(crate) struct FileSink {
 impl FileSink {
     pub fn new(name_prefix: String) -> Self {
         Self { name_prefix, file_count: 0, files: Vec::new() }
+    }
+
+    /// Returns the name of the object that describes the run.
+    pub fn get_description_name(&self, kind: &str) -> String {
+        format!("{}-0.{kind}", self.name_prefix)
     }
 
     /// Adds the file with `bytes` and then the footer that `create_footer` makes for its name.
@@ -64,6 +71,8 @@ pub(crate) struct KeyFileBuilder {
     first_tenant_hash: TenantHash,
     last_key: SortKey,
     last_txid: Txid,
+    /// Of the current block.
+    max_txid: Txid,
 }
 
 impl KeyFileBuilder {
@@ -75,34 +84,38 @@ impl KeyFileBuilder {
         sink: &mut FileSink,
     ) {
         if self.entry_count == 0 {
-            self.first_tenant_hash = parse_sort_key(entry.sort_key).0.hash;
+            self.first_tenant_hash = parse_tenant_hash(entry.sort_key);
         }
         if self.entry_count == 0 || *self.last_key != *entry.sort_key {
             self.key_hashes.push(xxh3_64(entry.sort_key));
             self.last_key.assign(entry.sort_key);
         }
-        (self.last_txid, self.entry_count) = (entry.txid, self.entry_count + 1);
+        (self.last_txid, self.max_txid) = (entry.txid, self.max_txid.max(entry.txid));
+        self.entry_count += 1;
         run.digest = run.digest.wrapping_add(entry.compute_digest());
         self.block.add_entry(entry);
         if self.block.get_size() >= config.block_size_bytes {
             self.finish_block();
         }
+        // Long keys end a file early, so that its footer stays a small part of a cold read.
         if self.entry_count >= config.key_file_entry_count
-            || self.bytes.len() + self.last_keys.len() * 16 >= config.file_size_bytes
+            || self.bytes.len() + self.last_keys.len() * 64 >= config.file_size_bytes
         {
             self.finish_file(run, sink);
         }
     }
 
     fn finish_block(&mut self) {
-        let (compressed, key_start) = (self.block.finish(), self.last_keys.len() as u32);
+        let compressed = self.block.finish();
+        let last_key =
+            Extent { offset: self.last_keys.len() as u32, length: self.last_key.len() as u32 };
         self.last_keys.extend_from_slice(&self.last_key);
         self.blocks.push(BlockMeta {
-            last_tenant_hash: parse_sort_key(&self.last_key).0.hash.0,
-            last_key: (key_start, self.last_keys.len() as u32),
+            last_key,
             last_txid: self.last_txid,
-            offset: self.bytes.len() as u32,
-            length: compressed.len() as u32,
+            max_txid: std::mem::take(&mut self.max_txid),
+            end_rank: self.entry_count as u32,
+            extent: Extent { offset: self.bytes.len() as u32, length: compressed.len() as u32 },
             checksum: xxh3_64(&compressed),
         });
         self.bytes.extend(compressed);
@@ -113,97 +126,62 @@ impl KeyFileBuilder {
         if self.block.get_size() > 0 {
             self.finish_block();
         }
-        let Self {
-            bytes,
-            blocks,
-            last_keys,
-            key_hashes,
-            entry_count,
-            first_tenant_hash,
-            last_key,
-            last_txid,
-            ..
-        } = std::mem::take(self);
-        if entry_count == 0 {
-            return;
-        }
-        let object = sink.add_file("keys", bytes, |name| {
-            let (filter, pinned_blocks) = (Filter::build(&key_hashes), Box::default());
-            KeyFileIndex {
-                object_name: name.into(),
-                blocks,
-                last_keys: last_keys.into(),
-                filter,
-                pinned_blocks,
-            }
-            .encode()
+        let file = std::mem::take(self);
+        let Some(max_txid) = file.blocks.iter().map(|block| block.max_txid).max() else { return };
+        let object = sink.add_file("keys", file.bytes, |name| {
+            let filter = Filter::build(&file.key_hashes);
+            KeyFileIndex::new(name, file.blocks, file.last_keys.into(), filter).encode()
         });
         run.key_files.push(KeyFileMeta {
             object,
-            tenants: HashRange { first: first_tenant_hash, last: parse_sort_key(&last_key).0.hash },
-            last_entry: (Bytes::copy_from_slice(&last_key), last_txid),
-            entry_count: entry_count as u64,
+            tenants: HashRange {
+                first: file.first_tenant_hash,
+                last: parse_tenant_hash(&file.last_key),
+            },
+            last_entry: (Bytes::copy_from_slice(&file.last_key), file.last_txid),
+            entry_count: file.entry_count as u64,
+            max_txid,
         });
     }
 }
 
-/// Adds the files of `transactions` to `run`, whose txid range is set.
+/// Adds the files of the transactions in `slices` to `run`, whose txid range is set. Returns the
+/// wrapping sum of the transactions' checksums.
 pub(crate) fn build_delta(
-    transactions: Vec<TransactionView<'_>>,
-    file_size_bytes: usize,
+    slices: &[Bytes],
     config: &IndexConfig,
     run: &mut RunMeta,
     sink: &mut FileSink,
-) {
-    let mut transactions: Vec<_> = transactions
-        .into_iter()
-        .map(|view| ((view.get_tenant_hash(), view.get_txid()), view))
-        .collect();
-    run.first_commit_time =
-        transactions.iter().map(|(_, view)| view.get_commit_time()).min().unwrap_or_default();
+) -> u64 {
+    let views = slices.iter().flat_map(|slice| iterate_transactions(slice).flatten());
+    let mut transactions: Vec<_> =
+        views.map(|view| ((view.get_tenant_hash(), view.get_txid()), view)).collect();
     transactions.sort_unstable_by_key(|(order, _)| *order);
-    let (mut source, mut keys) = (SourceBuilder::default(), KeyFileBuilder::default());
-    let mut remaining_bytes: usize =
-        transactions.iter().map(|(_, view)| view.as_bytes().len()).sum();
-    let mut changes = Vec::new();
+    let size_bytes = slices.iter().map(Bytes::len).sum();
+    let mut source = SourceBuilder::new(size_bytes, config.flush_file_size_bytes);
+    let (mut keys, mut changes, mut checksum_sum) = (KeyFileBuilder::default(), Vec::new(), 0u64);
     for group in transactions.chunk_by(|a, b| a.0.0 == b.0.0) {
-        for (_, view) in group {
-            if source.bytes.is_empty() {
-                source.bytes.reserve(remaining_bytes.min(file_size_bytes) + SOURCE_CHUNK_BYTES);
-            }
+        for &(order, view) in group {
             let (source_index, transaction) =
-                (run.sources.len() as u32, source.add_transaction(*view));
-            let tenant = view.get_tenant();
+                source.add_transactions(order, view.as_bytes(), run, sink);
+            let (tenant, txid) = (view.get_tenant(), view.get_txid());
+            checksum_sum = checksum_sum.wrapping_add(view.get_checksum());
+            run.first_commit_time = run.first_commit_time.min(view.get_commit_time());
             changes.extend(view.iterate_changes().map(|change| {
-                let value = locate_value(change.value, *view, transaction, config);
-                (
-                    (tenant, change.key),
-                    Entry {
-                        sort_key: &[],
-                        txid: view.get_txid(),
-                        source_index,
-                        transaction,
-                        value,
-                    },
-                )
+                let value = locate_value(change.value, view, transaction, config);
+                let entry = Entry { sort_key: &[], txid, source_index, transaction, value };
+                ((tenant, change.key), entry)
             }));
-            remaining_bytes -= view.as_bytes().len();
-            if source.bytes.len() >= file_size_bytes {
-                source.finish_file(run, sink);
-            }
         }
         changes.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(b.1.txid.cmp(&a.1.txid)));
         for ((tenant, key), entry) in changes.drain(..) {
-            keys.add_entry(
-                &Entry { sort_key: &SortKey::new(tenant, key), ..entry },
-                config,
-                run,
-                sink,
-            );
+            let sort_key = SortKey::new(tenant, key);
+            keys.add_entry(&Entry { sort_key: &sort_key, ..entry }, config, run, sink);
         }
     }
     source.finish_file(run, sink);
     keys.finish_file(run, sink);
+    checksum_sum
 }
 
 fn locate_value<'a>(
@@ -226,49 +204,62 @@ fn locate_value<'a>(
     }
 }
 
+/// Turns transactions, which arrive in (tenant hash, txid) order, into source files.
 #[derive(Default)]
-struct SourceBuilder {
+pub(crate) struct SourceBuilder {
     bytes: Vec<u8>,
     chunks: Vec<SourceChunk>,
+    /// The bytes that are still to be added, which saves growing a file's buffer.
+    remaining_bytes: usize,
+    file_size_bytes: usize,
 }
 
 impl SourceBuilder {
-    fn add_transaction(&mut self, view: TransactionView<'_>) -> Extent {
-        let (tenant_hash, txid) = (view.get_tenant_hash(), view.get_txid());
-        let extent =
-            Extent { offset: self.bytes.len() as u32, length: view.as_bytes().len() as u32 };
-        match self.chunks.last_mut() {
-            Some(chunk)
-                if chunk.tenant_hash == tenant_hash
-                    && (chunk.length as usize) < SOURCE_CHUNK_BYTES =>
-            {
-                (chunk.last_txid, chunk.length) =
-                    (chunk.last_txid.max(txid), chunk.length + extent.length);
-            }
-            _ => {
-                self.finish_chunk();
-                self.chunks.push(SourceChunk {
-                    tenant_hash,
-                    last_txid: txid,
-                    offset: extent.offset,
-                    length: extent.length,
-                    checksum: 0,
-                });
-            }
+    pub fn new(total_size_bytes: usize, file_size_bytes: usize) -> Self {
+        Self { remaining_bytes: total_size_bytes, file_size_bytes, ..Self::default() }
+    }
+
+    /// Adds transactions of one tenant hash, and returns the index of their file and their extent.
+    pub fn add_transactions(
+        &mut self,
+        (tenant_hash, last_txid): (TenantHash, Txid),
+        bytes: &[u8],
+        run: &mut RunMeta,
+        sink: &mut FileSink,
+    ) -> (u32, Extent) {
+        if self.bytes.is_empty() {
+            self.bytes.reserve(self.remaining_bytes.min(self.file_size_bytes) + SOURCE_CHUNK_BYTES);
         }
-        self.bytes.extend_from_slice(view.as_bytes());
-        extent
+        let extent = Extent { offset: self.bytes.len() as u32, length: bytes.len() as u32 };
+        let has_room = |chunk: &&mut SourceChunk| {
+            chunk.tenant_hash == tenant_hash && (chunk.extent.length as usize) < SOURCE_CHUNK_BYTES
+        };
+        if let Some(chunk) = self.chunks.last_mut().filter(has_room) {
+            (chunk.last_txid, chunk.extent.length) =
+                (last_txid, chunk.extent.length + extent.length);
+        } else {
+            self.finish_chunk();
+            self.chunks.push(SourceChunk { tenant_hash, last_txid, extent, checksum: 0 });
+        }
+        self.bytes.extend_from_slice(bytes);
+        self.remaining_bytes = self.remaining_bytes.saturating_sub(bytes.len());
+        let source_index = run.sources.len() as u32;
+        if self.bytes.len() >= self.file_size_bytes {
+            self.finish_file(run, sink);
+        }
+        (source_index, extent)
     }
 
     fn finish_chunk(&mut self) {
         if let Some(chunk) = self.chunks.last_mut() {
-            chunk.checksum = compute_value_checksum(&self.bytes[chunk.offset as usize..]);
+            chunk.checksum = compute_value_checksum(&self.bytes[chunk.extent.offset as usize..]);
         }
     }
 
-    fn finish_file(&mut self, run: &mut RunMeta, sink: &mut FileSink) {
+    /// Ends the current file, if it has a transaction.
+    pub fn finish_file(&mut self, run: &mut RunMeta, sink: &mut FileSink) {
         self.finish_chunk();
-        let Self { bytes, chunks } = std::mem::take(self);
+        let (bytes, chunks) = (std::mem::take(&mut self.bytes), std::mem::take(&mut self.chunks));
         let (Some(first), Some(last)) = (chunks.first(), chunks.last()) else { return };
         let tenants = HashRange { first: first.tenant_hash, last: last.tenant_hash };
         let object = sink.add_file("transactions", bytes, |name| {

@@ -1,10 +1,12 @@
-//! Forward iteration over a run's entries.
+//! Iteration over a run's entries. An entry's *rank* is the number of entries before it in its run.
+
+use std::ops::Range;
+use std::sync::Arc;
 
 use logkv_protocol::Txid;
 use logkv_storage::{BucketError, Priority};
 
 use super::entry::{Entry, compare_positions};
-use super::key_file::Loaded;
 use super::{Block, Run};
 
 /// Most seeks move a short way, which is cheaper by stepping than by searching.
@@ -16,8 +18,10 @@ pub(crate) struct RunCursor<'a> {
     file_index: usize,
     block_index: usize,
     entry_index: usize,
+    /// The number of entries before the block in its file.
+    block_rank: u64,
     /// `None` at the end.
-    block: Option<Loaded<'a, Block>>,
+    block: Option<Arc<Block>>,
 }
 
 impl<'a> RunCursor<'a> {
@@ -27,8 +31,9 @@ impl<'a> RunCursor<'a> {
         position: (&[u8], Txid),
         priority: Priority,
     ) -> Result<Self, BucketError> {
+        let (file_index, block_index, entry_index, block_rank, block) = Default::default();
         let mut cursor =
-            Self { run, priority, file_index: 0, block_index: 0, entry_index: 0, block: None };
+            Self { run, priority, file_index, block_index, entry_index, block_rank, block };
         cursor.load_position(position).await?;
         Ok(cursor)
     }
@@ -39,6 +44,12 @@ impl<'a> RunCursor<'a> {
 
     pub fn get_position(&self) -> Option<(&[u8], Txid)> {
         Some(self.block.as_ref()?.get_position(self.entry_index))
+    }
+
+    pub fn get_rank(&self) -> u64 {
+        let files = self.run.meta.key_files.iter().take(self.file_index);
+        let file_rank: u64 = files.map(|file| file.entry_count).sum();
+        file_rank + self.block.as_ref().map_or(0, |_| self.block_rank + self.entry_index as u64)
     }
 
     /// Moves forward to the first entry that is not before `position`.
@@ -65,13 +76,84 @@ impl<'a> RunCursor<'a> {
         Ok(())
     }
 
+    /// Moves to the previous entry, and returns false if there is none.
+    pub async fn retreat(&mut self) -> Result<bool, BucketError> {
+        if self.block.is_some() && self.entry_index > 0 {
+            self.entry_index -= 1;
+            return Ok(true);
+        }
+        let Some(rank) = self.get_rank().checked_sub(1) else { return Ok(false) };
+        Box::pin(self.move_to_rank(rank)).await.map(|()| true)
+    }
+
+    /// Moves to the entry with `rank`, or to the end.
+    pub async fn move_to_rank(&mut self, mut rank: u64) -> Result<(), BucketError> {
+        (self.block, self.file_index) = (None, 0);
+        for (file, meta) in self.run.key_files.iter().zip(&self.run.meta.key_files) {
+            if rank < meta.entry_count {
+                let index = file.load_index(self.priority).await?;
+                self.block_index =
+                    index.blocks.partition_point(|block| u64::from(block.end_rank) <= rank);
+                let block = file.load_block(&index, self.block_index, self.priority).await?;
+                self.block_rank = index.get_start_rank(self.block_index);
+                self.entry_index = (rank.saturating_sub(self.block_rank) as usize)
+                    .min(block.get_entry_count() - 1);
+                self.block = Some(block);
+                break;
+            }
+            (rank, self.file_index) = (rank - meta.entry_count, self.file_index + 1);
+        }
+        Ok(())
+    }
+
+    /// Returns the highest txid among the entries with `ranks`. Only the blocks at both ends are read.
+    pub async fn find_max_txid(&mut self, mut ranks: Range<u64>) -> Result<Txid, BucketError> {
+        let (run, mut max_txid, mut file_end) = (self.run, Txid::ZERO, 0);
+        for (file, meta) in run.key_files.iter().zip(&run.meta.key_files) {
+            let file_start = file_end;
+            file_end += meta.entry_count;
+            if ranks.start == file_start && file_end <= ranks.end {
+                (ranks.start, max_txid) = (file_end, max_txid.max(meta.max_txid));
+            }
+            if ranks.is_empty() || file_end <= ranks.start {
+                continue;
+            }
+            let index = file.load_index(self.priority).await?;
+            for (block_index, block) in index.blocks.iter().enumerate() {
+                let end = file_start + u64::from(block.end_rank);
+                if ranks.start == file_start + index.get_start_rank(block_index) && end <= ranks.end
+                {
+                    (ranks.start, max_txid) = (end, max_txid.max(block.max_txid));
+                } else if ranks.start < end.min(ranks.end) {
+                    self.move_to_rank(ranks.start).await?;
+                    let count = (end.min(ranks.end) - ranks.start) as usize;
+                    max_txid = self.iterate_txids().take(count).fold(max_txid, Txid::max);
+                    ranks.start += count as u64;
+                }
+            }
+        }
+        Ok(max_txid)
+    }
+
+    /// Returns the txids from the current entry to the end of its block.
+    fn iterate_txids(&self) -> impl Iterator<Item = Txid> {
+        self.block.iter().flat_map(|block| {
+            (self.entry_index..block.get_entry_count()).map(|index| block.get_position(index).1)
+        })
+    }
+
     async fn load_next_block(&mut self) -> Result<(), BucketError> {
         (self.block, self.entry_index) = (None, 0);
         self.block_index += 1;
         while let Some(file) = self.run.key_files.get(self.file_index) {
+            // Background work reads every block, so a few large requests fetch them all.
+            if self.priority == Priority::Background && self.block_index == 1 {
+                file.object.prefetch(self.priority).await?;
+            }
             let index = file.load_index(self.priority).await?;
             if self.block_index < index.blocks.len() {
                 self.block = Some(file.load_block(&index, self.block_index, self.priority).await?);
+                self.block_rank = index.get_start_rank(self.block_index);
                 break;
             }
             (self.file_index, self.block_index) = (self.file_index + 1, 0);
@@ -86,7 +168,7 @@ impl<'a> RunCursor<'a> {
         self.block_index = index.find_block(position);
         let block = file.load_block(&index, self.block_index, self.priority).await?;
         self.entry_index = block.find_entry(0, position).min(block.get_entry_count() - 1);
-        self.block = Some(block);
+        (self.block, self.block_rank) = (Some(block), index.get_start_rank(self.block_index));
         Ok(())
     }
 }

@@ -5,6 +5,7 @@ use std::ops::{Deref, Range};
 
 use bytes::{Buf, BufMut};
 use logkv_protocol::{Tenant, TenantHash, Txid};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -14,7 +15,7 @@ const INLINE_VALUE: u8 = 1;
 const SOURCE_VALUE: u8 = 2;
 
 /// `tenant hash (big-endian) | tenant | 0 | key`, whose byte order is the order of a run.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SortKey(SmallVec<[u8; 112]>);
 
 impl SortKey {
@@ -27,7 +28,12 @@ impl SortKey {
     }
 
     pub fn assign(&mut self, bytes: &[u8]) {
-        self.0.clear();
+        self.replace_suffix(0, bytes);
+    }
+
+    /// Replaces the bytes from `offset` on.
+    pub fn replace_suffix(&mut self, offset: usize, bytes: &[u8]) {
+        self.0.truncate(offset);
         self.0.extend_from_slice(bytes);
     }
 }
@@ -48,12 +54,17 @@ pub(crate) fn parse_sort_key(bytes: &[u8]) -> (Tenant<'_>, &[u8]) {
     (Tenant { hash: TenantHash(u64::from_be_bytes(*hash)), name }, parts.next().unwrap_or_default())
 }
 
+/// Returns the tenant hash of a sort key.
+pub(crate) fn parse_tenant_hash(sort_key: &[u8]) -> TenantHash {
+    TenantHash(sort_key.first_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes)))
+}
+
 pub(crate) fn compute_value_checksum(value: &[u8]) -> u64 {
     xxh3_64(value)
 }
 
-/// Bytes of a source file.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// Bytes of a file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Extent {
     pub offset: u32,
     pub length: u32,
@@ -151,13 +162,17 @@ impl<'a> Entry<'a> {
         self.value == ValueLocation::Deleted
     }
 
-    /// Returns a hash of the key, the txid and the value that does not depend on where they are stored.
     pub fn compute_digest(&self) -> u64 {
         let value_checksum = match self.value {
-            ValueLocation::Deleted => 0,
-            ValueLocation::Inline(value) => compute_value_checksum(value),
-            ValueLocation::Source { checksum, .. } => checksum,
+            ValueLocation::Deleted => None,
+            ValueLocation::Inline(value) => Some(compute_value_checksum(value)),
+            ValueLocation::Source { checksum, .. } => Some(checksum),
         };
-        xxh3_64_with_seed(self.sort_key, value_checksum.wrapping_add(self.txid.0))
+        compute_digest(self.sort_key, self.txid, value_checksum)
     }
+}
+
+/// Returns a hash of a change that does not depend on where it is stored. A delete has no checksum.
+pub(crate) fn compute_digest(sort_key: &[u8], txid: Txid, value_checksum: Option<u64>) -> u64 {
+    xxh3_64_with_seed(sort_key, value_checksum.unwrap_or(0).wrapping_add(txid.0))
 }

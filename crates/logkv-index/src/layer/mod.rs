@@ -1,4 +1,4 @@
-//! The files of a run: how they are built and read. `docs/storage-format.md` describes them.
+//! The files of a run: how they are built and read. `docs/index.md` describes their format.
 
 mod block;
 mod builder;
@@ -6,11 +6,17 @@ mod cursor;
 mod entry;
 mod filter;
 mod key_file;
+mod merger;
 mod run;
+mod source;
 
 pub(crate) use block::Block;
-pub(crate) use builder::{FileSink, KeyFileBuilder, NewFile, build_delta};
+pub(crate) use builder::{FileSink, KeyFileBuilder, NewFile, SourceBuilder, build_delta};
 pub(crate) use cursor::RunCursor;
-pub(crate) use entry::{Entry, Extent, SortKey, ValueLocation, compare_positions, parse_sort_key};
+pub(crate) use entry::{
+    Entry, Extent, SortKey, ValueLocation, compare_positions, parse_sort_key, parse_tenant_hash,
+};
 pub(crate) use key_file::KeyFileIndex;
-pub(crate) use run::{Run, SourceFile};
+pub(crate) use merger::EntryMerger;
+pub(crate) use run::{Run, StoredValue};
+pub(crate) use source::{ExtentRead, SourceDirectory, SourceFile, read_extents};

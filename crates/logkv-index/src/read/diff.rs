@@ -4,9 +4,9 @@ use logkv_protocol::limits::PAGE_SIZE_BYTES;
 use logkv_protocol::v1::{Difference, Version};
 use logkv_protocol::{Result, Txid};
 
-use super::merge::{KeyMerger, RangeQuery, Row, Step, convert_key, read_values};
+use super::merge::{KeyMerger, RangeQuery, Step, convert_key, read_values};
 use crate::ShardIndex;
-use crate::view::ReadError;
+use crate::shard::ReadError;
 
 /// The result of [`ShardIndex::diff`].
 #[derive(Debug, Default, PartialEq)]
@@ -15,15 +15,6 @@ pub struct DiffPage {
     pub items: Vec<Difference>,
     /// The `start` of the next page, or `None` at the end.
     pub next_start: Option<Vec<u8>>,
-}
-
-impl Step<'_> {
-    fn get_key(&self) -> Option<&[u8]> {
-        match self {
-            Step::Row(Row { key, .. }) | Step::Pause(key) => Some(key),
-            Step::End => None,
-        }
-    }
 }
 
 impl ShardIndex {

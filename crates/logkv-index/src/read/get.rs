@@ -1,79 +1,90 @@
 //! The read of one key.
 
-use bytes::Bytes;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, TryStreamExt};
 use logkv_protocol::{Result, Tenant, Txid};
-use logkv_storage::BucketError;
+use logkv_storage::{BucketError, Priority};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ShardIndex;
-use crate::layer::{Run, SortKey};
-use crate::tail::VisibleVersion;
-use crate::view::{ReadError, Window};
+use crate::layer::{Run, SortKey, StoredValue};
+use crate::memory::RowKey;
+use crate::shard::{ReadError, VisibleVersion, Window};
 
 /// A value and the transaction that wrote it.
 pub type Version = logkv_protocol::v1::Version;
 
+/// A version whose value may not have been read yet.
+pub(super) type StoredVersion<'a> = (Txid, Option<StoredValue<'a>>);
+
 impl ShardIndex {
     /// Returns the value of `key` at `at`.
     pub async fn get(&self, tenant: Tenant<'_>, key: &[u8], at: Txid) -> Result<Option<Version>> {
-        let version = self.retry_read(|| self.find_version(tenant, key, at)).await?;
-        Ok(version.and_then(|(txid, value): (Txid, Option<Bytes>)| {
-            Some(Version { value: value?, txid: txid.0 })
-        }))
+        let key = self.create_row_key(tenant, key);
+        let in_tail = self.contents.read().tail.find_version(&key, at);
+        let (txid, value) = match in_tail.or_else(|| self.context.rows.find_version(&key, at)) {
+            Some(version) => version,
+            None => Box::pin(self.retry_read(|| self.read_from_layers(tenant, &key, at))).await?,
+        };
+        Ok(value.map(|value| Version { value, txid: txid.0 }))
     }
 
-    async fn find_version(
+    /// Reads a key that had no version at `at` in the tail. Any manifest from then on covers the rest.
+    async fn read_from_layers(
         &self,
         tenant: Tenant<'_>,
-        key: &[u8],
+        key: &RowKey<'_>,
         at: Txid,
-    ) -> Result<Option<VisibleVersion>, ReadError> {
-        let view = {
+    ) -> Result<VisibleVersion, ReadError> {
+        let view = self.contents.read().get_view()?;
+        let (window, watermark) =
+            (view.load_window(&self.context, at).await?, view.manifest.get_watermark());
+        let (txid, value) =
+            match find_in_window(&window, &SortKey::new(tenant, key.key), at).await? {
+                Some((txid, Some(StoredValue::InSource(read)))) => {
+                    (txid, Some(read.read(Priority::Foreground).await?))
+                }
+                Some((txid, Some(StoredValue::Loaded(value)))) => (txid, Some(value)),
+                Some((txid, None)) => (txid, None),
+                None => (view.manifest.get_image_txid(), None),
+            };
+        if at >= watermark {
+            // The lock keeps the watermark from changing, and so the tail from being trimmed past it.
             let contents = self.contents.read();
-            match contents.tail.find_version(tenant.name, key, at) {
-                Some(version) => return Ok(Some(version)),
-                None => contents.get_view()?,
+            if contents.view.as_ref().is_some_and(|view| view.manifest.get_watermark() == watermark)
+            {
+                self.context.rows.insert_version(key, txid, value.as_deref());
             }
-        };
-        let sort_key = SortKey::new(tenant, key);
-        if at >= view.get_image_txid() {
-            return Ok(find_in_window(&view.open_window, &sort_key, at).await?);
         }
-        let window = Box::pin(view.load_window(&self.context, at)).await?;
-        Ok(find_in_window(&window, &sort_key, at).await?)
+        Ok((txid, value))
     }
 }
 
-async fn find_in_window(
-    window: &Window,
+/// Visits the runs from the newest while they are cached, and all the rest in parallel.
+pub(super) async fn find_in_window<'a>(
+    window: &'a Window,
     sort_key: &[u8],
     at: Txid,
-) -> Result<Option<VisibleVersion>, BucketError> {
+) -> Result<Option<StoredVersion<'a>>, BucketError> {
     let (mut runs, key_hash) = (window.iterate_runs(at), xxh3_64(sort_key));
     while let Some(run) = runs.next() {
         match run.find_version((sort_key, at), key_hash).now_or_never().transpose()? {
             Some(None) => {}
             Some(version) => return Ok(version),
             None => {
-                return Box::pin(find_in_parallel(
-                    [run].into_iter().chain(runs).collect(),
-                    (sort_key, at),
-                    key_hash,
-                ))
-                .await;
+                let runs = [run].into_iter().chain(runs).collect();
+                return find_in_parallel(runs, (sort_key, at), key_hash).await;
             }
         }
     }
     Ok(None)
 }
 
-async fn find_in_parallel(
-    runs: Vec<&Run>,
+async fn find_in_parallel<'a>(
+    runs: Vec<&'a Run>,
     position: (&[u8], Txid),
     key_hash: u64,
-) -> Result<Option<VisibleVersion>, BucketError> {
+) -> Result<Option<StoredVersion<'a>>, BucketError> {
     let mut lookups: FuturesOrdered<_> =
         runs.into_iter().map(|run| run.find_version(position, key_hash)).collect();
     while let Some(version) = lookups.try_next().await? {

@@ -9,10 +9,11 @@ use futures::future::try_join_all;
 use logkv_protocol::{Tenant, Txid};
 use logkv_storage::{BucketError, Priority};
 
+use super::dead_ranges::DeadRange;
+use super::get::StoredVersion;
 use crate::ShardIndex;
-use crate::layer::{Extent, Run, RunCursor, SortKey, ValueLocation};
-use crate::tail::VisibleVersion;
-use crate::view::{ReadError, Window};
+use crate::layer::{Run, RunCursor, SortKey, StoredValue, read_extents};
+use crate::shard::{ReadError, VisibleVersion, Window};
 
 /// Bounds the time for which one page holds the tail's lock.
 const MAX_TAIL_KEYS_PER_PAGE: usize = 4096;
@@ -30,12 +31,20 @@ pub struct RangeQuery<'a> {
     pub limit: usize,
 }
 
+impl RangeQuery<'_> {
+    /// Returns the sort key at which the page starts.
+    pub(super) fn get_start_position(&self) -> SortKey {
+        SortKey::new(self.tenant, self.start.max(self.prefix))
+    }
+}
+
 /// The part of the tail and the window that a page reads.
 pub(super) struct Snapshot {
     window: Arc<Window>,
     tail_rows: VecDeque<(Vec<u8>, VisibleVersion)>,
     /// The first key of the tail that was not copied, at which the page must end.
     tail_end: Option<Vec<u8>>,
+    dead_range: Option<DeadRange>,
     at: Txid,
 }
 
@@ -48,85 +57,58 @@ impl ShardIndex {
         mut live_row_count: usize,
     ) -> Result<Snapshot, ReadError> {
         let (mut tail_rows, mut tail_end) = (VecDeque::new(), None);
+        let key_limit = MAX_TAIL_KEYS_PER_PAGE.min(self.context.config.page_work_limit);
         let view = {
             let contents = self.contents.read();
-            let keys =
-                contents.tail.iterate_keys(query.tenant.name, query.start.max(query.prefix), at);
-            for (index, (key, version)) in
-                keys.take_while(|(key, _)| key.starts_with(query.prefix)).enumerate()
-            {
-                if live_row_count == 0
-                    || index == MAX_TAIL_KEYS_PER_PAGE.min(self.context.config.page_work_limit)
-                {
+            let keys = contents.tail.iterate_keys(query.tenant, query.start.max(query.prefix));
+            for (index, key) in keys.take_while(|key| key.starts_with(query.prefix)).enumerate() {
+                if live_row_count == 0 || index == key_limit {
                     tail_end = Some(key.to_vec());
                     break;
                 }
+                let version =
+                    contents.tail.find_version(&self.create_row_key(query.tenant, key), at);
                 live_row_count -= usize::from(matches!(version, Some((_, Some(_)))));
                 tail_rows.extend(version.map(|version| (key.to_vec(), version)));
             }
             contents.get_view()?
         };
-        Ok(Snapshot { window: view.load_window(&self.context, at).await?, tail_rows, tail_end, at })
-    }
-}
-
-/// A value that may not have been read yet.
-pub(super) enum RowValue<'a> {
-    Loaded(Bytes),
-    Stored { run: &'a Run, source_index: u32, extent: Extent, checksum: u64 },
-}
-
-impl RowValue<'_> {
-    pub fn get_length(&self) -> usize {
-        match self {
-            Self::Loaded(value) => value.len(),
-            Self::Stored { extent, .. } => extent.length as usize,
-        }
+        let dead_range = self.dead_ranges.find_range(&query.get_start_position(), at);
+        let window = view.load_window(&self.context, at).await?;
+        Ok(Snapshot { window, tail_rows, tail_end, dead_range, at })
     }
 
-    async fn read(&self) -> Result<Bytes, BucketError> {
-        match *self {
-            Self::Loaded(ref value) => Ok(value.clone()),
-            Self::Stored { run, source_index, extent, checksum } => {
-                let value = run.read_value(
-                    source_index,
-                    ValueLocation::Source { extent, checksum },
-                    Priority::Foreground,
-                );
-                Ok(value.await?.unwrap_or_default())
-            }
+    /// Takes the value that `txid` wrote from the row cache, if it is there.
+    pub(super) fn substitute_cached_value<'a>(
+        &self,
+        (tenant, key): (Tenant<'_>, &[u8]),
+        txid: Txid,
+        value: StoredValue<'a>,
+    ) -> StoredValue<'a> {
+        let find_row = || self.context.rows.find_version(&self.create_row_key(tenant, key), txid);
+        match matches!(value, StoredValue::InSource(_)).then(find_row).flatten() {
+            Some((row_txid, Some(bytes))) if row_txid == txid => StoredValue::Loaded(bytes),
+            _ => value,
         }
     }
 }
 
-/// Reads values in order while they are cached, and all the rest in parallel.
-pub(super) async fn read_values(values: Vec<RowValue<'_>>) -> Result<Vec<Bytes>, BucketError> {
-    let mut output = Vec::with_capacity(values.len());
-    let mut values = values.into_iter().peekable();
-    while let Some(value) = values.peek() {
-        match value {
-            RowValue::Loaded(_) => output.extend(values.next().and_then(|value| {
-                if let RowValue::Loaded(bytes) = value { Some(bytes) } else { None }
-            })),
-            RowValue::Stored { .. } => {
-                let Some(bytes) = value.read().now_or_never() else { break };
-                output.push(bytes?);
-                values.next();
-            }
-        }
-    }
-    let remaining: Vec<_> = values.collect();
-    if !remaining.is_empty() {
-        output.extend(try_join_all(remaining.iter().map(RowValue::read)).await?);
-    }
-    Ok(output)
+/// Reads the values that are not loaded yet.
+pub(super) async fn read_values(values: Vec<StoredValue<'_>>) -> Result<Vec<Bytes>, BucketError> {
+    let get_read =
+        |value: &_| if let StoredValue::InSource(read) = *value { Some(read) } else { None };
+    let reads = values.iter().filter_map(get_read).collect();
+    let mut fetched = read_extents(reads, Priority::Foreground).await?.into_iter();
+    let take_bytes =
+        |value| if let StoredValue::Loaded(bytes) = value { Some(bytes) } else { fetched.next() };
+    Ok(values.into_iter().filter_map(take_bytes).collect())
 }
 
 pub(super) struct Row<'a> {
     pub key: Vec<u8>,
     pub txid: Txid,
     /// `None` for a delete.
-    pub value: Option<RowValue<'a>>,
+    pub value: Option<StoredValue<'a>>,
 }
 
 pub(super) enum Step<'a> {
@@ -136,12 +118,20 @@ pub(super) enum Step<'a> {
     End,
 }
 
+impl Step<'_> {
+    pub fn get_key(&self) -> Option<&[u8]> {
+        match self {
+            Step::Row(Row { key, .. }) | Step::Pause(key) => Some(key),
+            Step::End => None,
+        }
+    }
+}
+
 pub(super) struct KeyMerger<'a> {
     /// Newest first. Invariant: each is at an entry under the prefix, at or after `position`.
     cursors: Vec<RunCursor<'a>>,
     tail_rows: VecDeque<(Vec<u8>, VisibleVersion)>,
     tail_end: Option<Vec<u8>>,
-    tenant: Tenant<'a>,
     prefix: SortKey,
     /// The length of the sort key's part before the key.
     key_offset: usize,
@@ -156,30 +146,31 @@ impl<'a> KeyMerger<'a> {
         query: &RangeQuery<'a>,
         work_limit: usize,
     ) -> Result<Self, BucketError> {
-        let Snapshot { window, tail_rows, tail_end, at } = snapshot;
-        let (position, at) = (SortKey::new(query.tenant, query.start.max(query.prefix)), *at);
-        let open_cursor = |run| RunCursor::open(run, (&position, at), Priority::Foreground);
-        let (mut runs, mut cursors) =
-            (window.iterate_runs(at).collect::<Vec<_>>().into_iter(), Vec::new());
+        let Snapshot { window, tail_rows, tail_end, dead_range, at } = snapshot;
+        let (position, at) = (query.get_start_position(), *at);
+        let open_cursor = |run: &'a Run| {
+            let skipped = dead_range.as_ref().filter(|range| run.meta.through_txid <= range.txid);
+            let start = skipped.map_or(&position, |range| &range.end);
+            RunCursor::open(run, (start, at), Priority::Foreground)
+        };
+        let runs: Vec<_> = window.iterate_runs(at).collect();
+        let mut cursors = Vec::with_capacity(runs.len());
         while let Some(cursor) =
-            runs.as_slice().first().and_then(|run| open_cursor(run).now_or_never())
+            runs.get(cursors.len()).and_then(|run| open_cursor(run).now_or_never())
         {
             cursors.push(cursor?);
-            runs.next();
         }
-        if runs.len() > 0 {
-            cursors.extend(try_join_all(runs.map(open_cursor)).await?);
+        if cursors.len() < runs.len() {
+            let openings: Vec<_> = runs[cursors.len()..].iter().copied().map(open_cursor).collect();
+            cursors.extend(try_join_all(openings).await?);
         }
         let prefix = SortKey::new(query.tenant, query.prefix);
-        let (tail_rows, tail_end, key_offset) =
-            (std::mem::take(tail_rows), tail_end.take(), prefix.len() - query.prefix.len());
         let mut merger = Self {
             cursors,
-            tail_rows,
-            tail_end,
-            tenant: query.tenant,
+            tail_rows: std::mem::take(tail_rows),
+            tail_end: tail_end.take(),
+            key_offset: prefix.len() - query.prefix.len(),
             prefix,
-            key_offset,
             position,
             at,
             remaining_work: work_limit,
@@ -196,13 +187,24 @@ impl<'a> KeyMerger<'a> {
 
     /// Moves to the first key at or above `key`.
     pub async fn seek(&mut self, key: &[u8]) -> Result<(), BucketError> {
-        self.position = SortKey::new(self.tenant, key);
+        self.position.replace_suffix(self.key_offset, key);
         while self.tail_rows.pop_front_if(|(tail_key, _)| **tail_key < *key).is_some() {}
         for cursor in &mut self.cursors {
             cursor.seek((&self.position, self.at)).await?;
         }
         self.remove_finished_cursors();
         Ok(())
+    }
+
+    /// Returns the next key that has a value, and the number of deletes before it.
+    pub async fn next_live_row(&mut self) -> Result<(Step<'a>, usize), BucketError> {
+        let mut delete_count = 0;
+        loop {
+            match self.next_row().await? {
+                Step::Row(Row { value: None, .. }) => delete_count += 1,
+                step => return Ok((step, delete_count)),
+            }
+        }
     }
 
     /// Returns the next key that has a version at the snapshot, which may be a delete.
@@ -230,44 +232,22 @@ impl<'a> KeyMerger<'a> {
     }
 
     /// Returns the newest visible version of `key`, the lowest key, and moves every source past it.
-    async fn take_version(
-        &mut self,
-        key: &[u8],
-    ) -> Result<Option<(Txid, Option<RowValue<'a>>)>, BucketError> {
+    async fn take_version(&mut self, key: &[u8]) -> Result<Option<StoredVersion<'a>>, BucketError> {
         let tail_row = self.tail_rows.pop_front_if(|(tail_key, _)| tail_key == key);
-        let mut version = tail_row.map(|(_, (txid, value))| (txid, value.map(RowValue::Loaded)));
-        self.position = SortKey::new(self.tenant, key);
+        let mut version = tail_row.map(|(_, (txid, value))| (txid, value.map(StoredValue::Loaded)));
+        self.position.replace_suffix(self.key_offset, key);
         let mut has_finished_cursor = false;
         for cursor in &mut self.cursors {
-            if cursor
-                .get_position()
-                .is_none_or(|(cursor_key, _)| cursor_key[self.key_offset..] != *key)
-            {
+            if cursor.get_position().is_none_or(|(cursor_key, _)| *cursor_key != *self.position) {
                 continue;
             }
             if version.is_none() {
                 cursor.seek((&self.position, self.at)).await?;
-                version = cursor.get_entry().filter(|entry| *entry.sort_key == *self.position).map(
-                    |entry| {
-                        (
-                            entry.txid,
-                            match entry.value {
-                                ValueLocation::Deleted => None,
-                                ValueLocation::Inline(value) => {
-                                    Some(RowValue::Loaded(Bytes::copy_from_slice(value)))
-                                }
-                                ValueLocation::Source { extent, checksum } => {
-                                    Some(RowValue::Stored {
-                                        run: cursor.run,
-                                        source_index: entry.source_index,
-                                        extent,
-                                        checksum,
-                                    })
-                                }
-                            },
-                        )
-                    },
-                );
+                if let Some(entry) =
+                    cursor.get_entry().filter(|entry| *entry.sort_key == *self.position)
+                {
+                    version = Some((entry.txid, cursor.run.locate_value(&entry)?));
+                }
             }
             // No entry has txid 0, so this skips all the key's versions.
             cursor.seek((&self.position, Txid::ZERO)).await?;

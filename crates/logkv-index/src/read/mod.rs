@@ -3,15 +3,21 @@
 //! The caller guarantees that every txid is at most [`crate::ShardIndex::get_applied_txid`]. Each
 //! future is ready on its first poll if the data is cached, and otherwise fetches from all runs at once.
 
+mod dead_ranges;
 mod diff;
 mod get;
 mod history;
+mod matches;
 mod merge;
 mod scan;
 mod tenants;
 
+pub(crate) use dead_ranges::DeadRanges;
 pub use diff::DiffPage;
 pub use get::Version;
 pub use history::{HistoryPage, HistoryQuery};
 pub use merge::RangeQuery;
 pub use scan::ScanPage;
+
+/// Above every byte of UTF-8, so a prefix followed by it is above all the prefix's keys.
+const PREFIX_END: u8 = 0xff;

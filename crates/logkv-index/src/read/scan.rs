@@ -4,12 +4,15 @@ use logkv_protocol::limits::PAGE_SIZE_BYTES;
 use logkv_protocol::v1::Entry;
 use logkv_protocol::{Result, Txid};
 
+use super::PREFIX_END;
+use super::dead_ranges::DeadRange;
 use super::merge::{KeyMerger, RangeQuery, Row, Step, convert_key, read_values};
 use crate::ShardIndex;
-use crate::view::ReadError;
+use crate::layer::SortKey;
+use crate::shard::ReadError;
 
-/// Above every byte of UTF-8, so a prefix followed by it is above all the prefix's keys.
-const PREFIX_END: u8 = 0xff;
+/// A page that starts with this many deletes records them as a dead range.
+const MIN_DEAD_RANGE_KEYS: usize = 32;
 
 /// The result of [`ShardIndex::scan`].
 #[derive(Debug, Default, PartialEq)]
@@ -48,10 +51,13 @@ impl ShardIndex {
             KeyMerger::open(&mut snapshot, &query, self.context.config.page_work_limit).await?;
         let (mut page, mut values, mut size_bytes) = (ScanPage::default(), Vec::new(), 0);
         page.next_start = loop {
-            let (key, txid, value) = match merger.next_row().await? {
+            let (step, delete_count) = merger.next_live_row().await?;
+            if size_bytes == 0 {
+                self.record_dead_range(&query, at, &step, delete_count);
+            }
+            let (key, txid, value) = match step {
                 Step::Row(Row { key, txid, value: Some(value) }) => (key, txid, value),
-                Step::Row(_) => continue,
-                Step::Pause(key) => break Some(key),
+                Step::Row(Row { key, .. }) | Step::Pause(key) => break Some(key),
                 Step::End => break None,
             };
             if page.items.len() + page.prefixes.len() == query.limit
@@ -68,15 +74,34 @@ impl ShardIndex {
                 page.prefixes.push(key);
                 continue;
             }
-            page.items.push(Entry { key, txid: txid.0, ..Entry::default() });
             if !keys_only {
                 size_bytes += value.get_length();
-                values.push(value);
+                values.push(self.substitute_cached_value(
+                    (query.tenant, key.as_bytes()),
+                    txid,
+                    value,
+                ));
             }
+            page.items.push(Entry { key, txid: txid.0, ..Entry::default() });
         };
         for (item, value) in page.items.iter_mut().zip(read_values(values).await?) {
             item.value = value;
         }
         Ok(page)
+    }
+
+    /// Records that the page has only deletes up to `step`.
+    fn record_dead_range(
+        &self,
+        query: &RangeQuery<'_>,
+        at: Txid,
+        step: &Step<'_>,
+        delete_count: usize,
+    ) {
+        if delete_count >= MIN_DEAD_RANGE_KEYS.min(self.context.config.page_work_limit) {
+            let prefix_end = [query.prefix, &[PREFIX_END]].concat();
+            let end = SortKey::new(query.tenant, step.get_key().unwrap_or(&prefix_end));
+            self.dead_ranges.insert_range(query.get_start_position(), DeadRange { end, txid: at });
+        }
     }
 }

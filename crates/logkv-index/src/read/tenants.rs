@@ -1,17 +1,42 @@
 //! The tenants of a shard, and their usage.
 
+use std::ops::Range;
+
 use logkv_protocol::v1::TenantSummary;
 use logkv_protocol::{Result, Tenant, TenantHash, Txid};
-use logkv_storage::Priority;
+use logkv_storage::{BucketError, Priority};
 
+use super::PREFIX_END;
+use super::get::find_in_window;
 use super::merge::{KeyMerger, RangeQuery, Row, Step};
 use crate::ShardIndex;
-use crate::layer::{RunCursor, SortKey, parse_sort_key};
-use crate::view::ReadError;
+use crate::layer::{Run, RunCursor, SortKey, parse_sort_key};
+use crate::shard::{ReadError, Window};
+
+/// A tenant with more keys, deleted ones included, is sampled.
+const MAX_COUNTED_KEYS: usize = 8192;
+const KEYS_PER_PAGE: usize = 2048;
+/// The entries that are sampled in each run, and the keys in the tail.
+const SAMPLE_COUNT: u64 = 64;
+
+/// The keys that samples stand for, and their bytes.
+#[derive(Default)]
+struct Estimate {
+    key_count: f64,
+    size_bytes: f64,
+}
+
+impl Estimate {
+    fn add_sample(&mut self, weight: f64, size_bytes: usize) {
+        self.key_count += weight;
+        self.size_bytes += weight * size_bytes as f64;
+    }
+}
 
 impl ShardIndex {
     /// Returns the shard's first tenant after `previous`, in hash order, with its usage at `at`.
-    /// Counting takes time in proportion to the tenant's keys.
+    /// The key count and the size are exact for a small tenant and sampled for a large one, so the
+    /// cost does not depend on the tenant's size.
     pub async fn find_next_tenant(
         &self,
         previous: Option<Tenant<'_>>,
@@ -21,15 +46,92 @@ impl ShardIndex {
             return Ok(None);
         };
         let tenant = Tenant::parse(&name)?;
-        let (mut summary, mut start) =
-            (TenantSummary { tenant: name.clone(), ..TenantSummary::default() }, Some(Vec::new()));
-        while let Some(key) = start {
-            let query = RangeQuery { tenant, prefix: &[], start: &key, limit: usize::MAX };
-            (summary, start) =
-                self.retry_read(|| self.count_page(query, at, summary.clone())).await?;
+        let mut summary = TenantSummary { tenant: name.clone(), ..TenantSummary::default() };
+        let (mut start, page_size) =
+            (Vec::new(), self.context.config.page_work_limit.min(KEYS_PER_PAGE));
+        for _ in 0..MAX_COUNTED_KEYS / page_size {
+            let query = RangeQuery { tenant, prefix: &[], start: &start, limit: page_size };
+            match self.retry_read(|| self.count_page(query, at, summary.clone())).await? {
+                (total, Some(next_start)) => (summary, start) = (total, next_start),
+                (total, None) => return Ok(Some(total)),
+            }
             tokio::task::yield_now().await;
         }
-        Ok(Some(summary))
+        self.retry_read(|| self.estimate_usage(tenant, at, summary.clone())).await.map(Some)
+    }
+
+    /// Raises the partial counts in `summary` to estimates for the whole tenant.
+    async fn estimate_usage(
+        &self,
+        tenant: Tenant<'_>,
+        at: Txid,
+        mut summary: TenantSummary,
+    ) -> Result<TenantSummary, ReadError> {
+        let (mut estimate, mut last_txid) = self.sample_tail(tenant, at);
+        let view = self.contents.read().get_view()?;
+        let window = view.load_window(&self.context, at).await?;
+        for run in window.iterate_runs(at).collect::<Vec<_>>() {
+            let end = SortKey::new(tenant, &[PREFIX_END]);
+            let mut cursor =
+                RunCursor::open(run, (&SortKey::new(tenant, &[]), Txid::MAX), Priority::CatchUp)
+                    .await?;
+            let ranks = cursor.get_rank()
+                ..RunCursor::open(run, (&end, Txid::MAX), Priority::CatchUp).await?.get_rank();
+            if last_txid < run.meta.through_txid {
+                last_txid = last_txid.max(cursor.find_max_txid(ranks.clone()).await?);
+            }
+            self.sample_run(&window, (run, ranks), (tenant, at), &mut estimate).await?;
+        }
+        summary.key_count = summary.key_count.max(estimate.key_count.round() as u64);
+        summary.size_bytes = summary.size_bytes.max(estimate.size_bytes.round() as u64);
+        summary.last_txid = last_txid.min(at).0;
+        Ok(summary)
+    }
+
+    /// Returns the estimate for the keys in the tail, and the tenant's last txid there or 0.
+    fn sample_tail(&self, tenant: Tenant<'_>, at: Txid) -> (Estimate, Txid) {
+        let (tail, mut estimate) = (&self.contents.read().tail, Estimate::default());
+        let key_count = tail.get_key_count(tenant.name);
+        let step = key_count.div_ceil(SAMPLE_COUNT as usize).max(1);
+        let weight = key_count as f64 / key_count.div_ceil(step) as f64;
+        for key in tail.iterate_keys(tenant, &[]).step_by(step) {
+            if let Some((_, Some(value))) = tail.find_version(&self.create_row_key(tenant, key), at)
+            {
+                estimate.add_sample(weight, key.len() + value.len());
+            }
+        }
+        (estimate, tail.find_last_txid(tenant.name, at).unwrap_or_default())
+    }
+
+    /// Adds evenly spaced entries among `ranks` that are their key's current value.
+    async fn sample_run(
+        &self,
+        window: &Window,
+        (run, ranks): (&Run, Range<u64>),
+        (tenant, at): (Tenant<'_>, Txid),
+        estimate: &mut Estimate,
+    ) -> Result<(), BucketError> {
+        let entry_count = ranks.end.saturating_sub(ranks.start);
+        let sample_count = entry_count.min(SAMPLE_COUNT);
+        let mut cursor =
+            RunCursor::open(run, (&SortKey::new(tenant, &[]), at), Priority::CatchUp).await?;
+        for index in 0..sample_count {
+            // A random offset within each stride keeps a periodic pattern of keys from biasing it.
+            let offset = index as f64 + self.context.environment.get_random_fraction();
+            let weight = entry_count as f64 / sample_count as f64;
+            cursor.move_to_rank(ranks.start + (offset * weight) as u64).await?;
+            let Some((sort_key, txid)) = cursor.get_position() else { break };
+            let key = self.create_row_key(tenant, parse_sort_key(sort_key).1);
+            let is_in_tail = self.contents.read().tail.find_version(&key, at).is_some();
+            if !is_in_tail
+                && let Some((newest_txid, Some(value))) =
+                    find_in_window(window, sort_key, at).await?
+                && newest_txid == txid
+            {
+                estimate.add_sample(weight, key.key.len() + value.get_length());
+            }
+        }
+        Ok(())
     }
 
     async fn find_next_name(
@@ -49,7 +151,7 @@ impl ShardIndex {
                 .min();
             (contents.get_view()?, Vec::from_iter(next.map(|tenant| tenant.name.to_owned())))
         };
-        let position = SortKey::new(start, &[u8::MAX]);
+        let position = SortKey::new(start, &[PREFIX_END]);
         for run in &view.open_window.runs {
             let cursor = RunCursor::open(run, (&position, Txid::MAX), Priority::CatchUp).await?;
             names.extend(
@@ -70,9 +172,7 @@ impl ShardIndex {
         mut summary: TenantSummary,
     ) -> Result<(TenantSummary, Option<Vec<u8>>), ReadError> {
         let mut snapshot = self.take_snapshot(&query, at, usize::MAX).await?;
-        let mut merger =
-            KeyMerger::open(&mut snapshot, &query, self.context.config.page_work_limit.min(2048))
-                .await?;
+        let mut merger = KeyMerger::open(&mut snapshot, &query, query.limit).await?;
         loop {
             match merger.next_row().await? {
                 Step::Row(Row { key, txid, value }) => {

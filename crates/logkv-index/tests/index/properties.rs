@@ -46,6 +46,8 @@ fn create_tiny_config(random: &mut StdRng) -> IndexConfig {
         flush_record_count: random.random_range(1..200),
         flush_interval: Duration::from_millis(random.random_range(100..3000)),
         min_window_size_bytes: random.random_range(2000..200_000),
+        max_inline_file_count: random.random_range(0..12),
+        window_list_length: random.random_range(2..4),
         min_snapshot_interval: Duration::from_secs(random.random_range(3..60)),
         deletion_delay: Duration::from_millis(random.random_range(100..2000)),
         page_work_limit: *[1, 7, 60, 10_000].choose(random).unwrap(),

@@ -1,0 +1,192 @@
+//! The changes that lead from one manifest to the next.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use logkv_log::shard::{IndexSummary, ManifestCommit, SnapshotReference};
+use logkv_protocol::{TenantHash, Txid};
+use logkv_storage::envelope::Stored;
+use logkv_storage::{BucketError, Priority};
+
+use super::writer::{INDEX_PREFIX, LayerWriter};
+use crate::layer::{FileSink, NewFile, build_delta};
+use crate::manifest::{ClosedWindow, Manifest, RunMeta, WindowList, WindowMeta};
+
+pub(crate) struct ManifestEdit<'a> {
+    writer: &'a LayerWriter,
+    pub manifest: Manifest,
+    /// The objects that the manifest no longer references.
+    pub dropped_names: Vec<String>,
+    files: Vec<NewFile>,
+    descriptions: Vec<NewFile>,
+    flushed_checksum: u64,
+    snapshot: Option<SnapshotReference>,
+}
+
+impl<'a> ManifestEdit<'a> {
+    pub fn new(writer: &'a LayerWriter, manifest: Manifest) -> Self {
+        let (dropped_names, files, descriptions, flushed_checksum, snapshot) = Default::default();
+        Self { writer, manifest, dropped_names, files, descriptions, flushed_checksum, snapshot }
+    }
+
+    /// Appends a delta of `slices`, which hold every transaction from the watermark to `through_txid`.
+    pub async fn add_flush(&mut self, slices: Vec<Bytes>, through_txid: Txid) {
+        let (context, environment) =
+            (self.writer.context.clone(), &self.writer.context.environment);
+        let mut sink = FileSink::new(self.writer.create_name(INDEX_PREFIX));
+        let mut run = RunMeta {
+            after_txid: self.manifest.get_watermark(),
+            through_txid,
+            first_commit_time: environment.get_wall_time().into(),
+            flush_count: 1,
+            ..RunMeta::default()
+        };
+        let build =
+            move || (build_delta(&slices, &context.config, &mut run, &mut sink), run, sink.files);
+        let (checksum, run, files) = environment.run_blocking(build).await;
+        self.flushed_checksum = self.flushed_checksum.wrapping_add(checksum);
+        self.files.extend(files);
+        self.manifest.open_window.deltas.push(Arc::new(run));
+    }
+
+    /// Replaces the deltas that were merged into `merged`.
+    pub fn replace_deltas(&mut self, merged: Arc<RunMeta>) {
+        let deltas = &mut self.manifest.open_window.deltas;
+        let count_through = |txid| deltas.partition_point(|delta| delta.through_txid <= txid);
+        let range = count_through(merged.after_txid)..count_through(merged.through_txid);
+        let kept_names: BTreeSet<_> = merged.iterate_object_names().collect();
+        for input in deltas.splice(range, [merged.clone()]) {
+            let names = input.iterate_object_names().filter(|name| !kept_names.contains(name));
+            self.dropped_names.extend(names.cloned());
+        }
+    }
+
+    /// Ends the open window at `image`, where one of its deltas ends.
+    pub fn close_window(&mut self, image: Arc<RunMeta>) {
+        let (window, end_txid) = (&mut self.manifest.open_window, image.through_txid);
+        self.snapshot =
+            image.description_name.clone().map(|name| SnapshotReference { name, txid: end_txid });
+        let closed_count = window.deltas.partition_point(|delta| delta.through_txid <= end_txid);
+        let deltas = window.deltas.split_off(closed_count);
+        let closed = std::mem::replace(window, WindowMeta { image, deltas });
+        let name = self.add_description("window", closed.encode());
+        let (image_txid, size_bytes) =
+            (closed.image.through_txid, closed.get_size(self.writer.range));
+        self.manifest.closed_windows.push(ClosedWindow {
+            name,
+            level: 0,
+            image_txid,
+            end_txid,
+            size_bytes,
+        });
+    }
+
+    /// Drops the oldest window if the next one's image is at or below the floor, or replaces the
+    /// oldest list by its entries if the floor has entered it. Changes nothing on failure.
+    pub async fn drop_expired_window(&mut self, floor_txid: Txid) -> Result<(), BucketError> {
+        let Some(oldest) = self.manifest.closed_windows.first().cloned() else { return Ok(()) };
+        let bucket = self.writer.context.bucket.with_priority(Priority::Foreground);
+        if oldest.level > 0 && oldest.image_txid < floor_txid {
+            let entries = oldest.read_list(&bucket).await?;
+            self.manifest.closed_windows.splice(..1, entries);
+        } else if oldest.end_txid <= floor_txid {
+            self.dropped_names
+                .extend(oldest.read_window(&bucket).await?.iterate_object_names().cloned());
+            self.manifest.closed_windows.remove(0);
+        } else {
+            return Ok(());
+        }
+        self.dropped_names.push(oldest.name);
+        Ok(())
+    }
+
+    /// Moves the older half of a long sequence of entries of one level into a list of the next level.
+    pub fn group_closed_windows(&mut self, floor_txid: Txid) {
+        let (windows, length) =
+            (&self.manifest.closed_windows, self.writer.context.config.window_list_length.max(2));
+        let is_groupable = |entries: &[ClosedWindow]| {
+            entries[0].image_txid >= floor_txid
+                && entries.iter().all(|entry| entry.level == entries[0].level)
+        };
+        let Some(start) = windows.windows(2 * length).position(is_groupable) else { return };
+        let entries = windows[start..start + length].to_vec();
+        let list = ClosedWindow {
+            level: entries[0].level + 1,
+            image_txid: entries[0].image_txid,
+            end_txid: entries[length - 1].end_txid,
+            size_bytes: entries.iter().map(|entry| entry.size_bytes).sum(),
+            name: self.add_description("windows", WindowList(entries).encode()),
+        };
+        self.manifest.closed_windows.splice(start..start + length, [list]);
+    }
+
+    fn add_description(&mut self, kind: &str, bytes: Vec<u8>) -> String {
+        let name = format!("{}.{kind}", self.writer.create_name(INDEX_PREFIX));
+        self.descriptions.push(NewFile { name: name.clone(), bytes: bytes.into() });
+        name
+    }
+
+    /// Uploads the objects that have been added.
+    pub async fn upload_objects(&mut self) {
+        let (writer, priority) = (self.writer, Priority::Foreground);
+        let files: Vec<_> =
+            self.files.drain(..).map(|file| writer.clone().upload_file(file, priority)).collect();
+        let descriptions: Vec<_> = self
+            .descriptions
+            .drain(..)
+            .map(|file| writer.upload_description(file, priority))
+            .collect();
+        futures::join!(join_all(files), join_all(descriptions));
+    }
+
+    /// Uploads the manifest and its new objects, and returns the record that commits it.
+    pub async fn prepare_commit(
+        &mut self,
+        previous_manifest_name: Option<String>,
+    ) -> ManifestCommit {
+        let bytes = self.manifest.encode(self.writer.context.config.max_inline_file_count);
+        let manifest_name = self.add_description("manifest", bytes);
+        self.upload_objects().await;
+        ManifestCommit {
+            shard_id: self.writer.shard_id,
+            generation: self.writer.generation,
+            previous_manifest_name,
+            manifest_name,
+            watermark: self.manifest.get_watermark(),
+            flushed_checksum: self.flushed_checksum,
+            summary: self.summarize_manifest(),
+            snapshot: self.snapshot.clone(),
+        }
+    }
+
+    fn summarize_manifest(&self) -> IndexSummary {
+        let (window, range) = (&self.manifest.open_window, self.writer.range);
+        let closed_size_bytes: u64 =
+            self.manifest.closed_windows.iter().map(|window| window.size_bytes).sum();
+        IndexSummary {
+            unmerged_delta_count: window.deltas.len() as u64,
+            live_size_bytes: window.image.get_size(range),
+            stored_size_bytes: window.get_size(range) + closed_size_bytes,
+            median_hash: self.find_median_hash(),
+        }
+    }
+
+    /// Returns the tenant boundary that divides the image's bytes most evenly, unless one side of it
+    /// would get less than a tenth.
+    fn find_median_hash(&self) -> Option<TenantHash> {
+        let (image, range) = (&self.manifest.open_window.image, self.writer.range);
+        let files = image.iterate_files().filter(|(tenants, _)| tenants.overlaps(range));
+        let mut files: Vec<_> =
+            files.map(|(tenants, object)| (tenants.last, object.size_bytes)).collect();
+        files.sort_unstable();
+        let (total_bytes, mut lower_bytes) = (image.get_size(range), 0);
+        let boundaries = files.chunk_by(|a, b| a.0 == b.0).map(|group| {
+            lower_bytes += group.iter().map(|(_, size_bytes)| size_bytes).sum::<u64>();
+            (lower_bytes.min(total_bytes - lower_bytes), group[0].0)
+        });
+        let (smaller_bytes, last_hash) = boundaries.filter(|(_, hash)| *hash < range.last).max()?;
+        (smaller_bytes * 10 > total_bytes).then(|| TenantHash(last_hash.0 + 1))
+    }
+}

@@ -1,0 +1,123 @@
+//! The compactions of one shard that are in flight.
+//!
+//! Their txid ranges are disjoint. A new merge takes only deltas above every running job, so a merge
+//! of large deltas never keeps the small, recent ones from being merged.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use logkv_protocol::Txid;
+use logkv_runtime::{Backoff, Instant, Task};
+use logkv_storage::BucketError;
+
+use super::compaction::Compaction;
+use super::planner::{self, DeltaSummary};
+use super::writer::{INDEX_PREFIX, SNAPSHOT_PREFIX};
+use super::{LayerWriter, ManifestEdit};
+use crate::manifest::{RunMeta, WindowMeta};
+
+type Job = Task<Result<Arc<RunMeta>, BucketError>>;
+
+pub(crate) struct Jobs {
+    writer: LayerWriter,
+    /// Each with the end of its txid range, in txid order.
+    merges: Vec<(Txid, Job)>,
+    /// The end of the image that is due. No merge starts at or below it.
+    image_txid: Option<Txid>,
+    image: Option<Job>,
+    /// No job starts before this, after one has failed.
+    retry_instant: Instant,
+    backoff: Backoff,
+}
+
+impl Jobs {
+    pub fn new(writer: &LayerWriter) -> Self {
+        let (merges, image_txid, image, retry_instant) = Default::default();
+        let backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
+        Self { writer: writer.clone(), merges, image_txid, image, retry_instant, backoff }
+    }
+
+    fn is_waiting_to_retry(&self) -> bool {
+        self.writer.context.environment.get_instant() < self.retry_instant
+    }
+
+    fn summarize_deltas(&self, deltas: &[Arc<RunMeta>]) -> Vec<DeltaSummary> {
+        let summarize = |delta: &Arc<RunMeta>| DeltaSummary {
+            first_commit_time: delta.first_commit_time,
+            flush_count: delta.flush_count,
+            size_bytes: delta.get_size(self.writer.range),
+            source_group_count: delta
+                .sources
+                .chunk_by(|a, b| a.through_txid == b.through_txid)
+                .count(),
+        };
+        deltas.iter().map(summarize).collect()
+    }
+
+    pub fn start_merges(&mut self, window: &WindowMeta) {
+        while !self.is_waiting_to_retry() {
+            let busy_txid = self.merges.last().map(|(txid, _)| *txid).max(self.image_txid);
+            let busy_count =
+                window.deltas.partition_point(|delta| Some(delta.through_txid) <= busy_txid);
+            let (deltas, context) = (&window.deltas[busy_count..], &self.writer.context);
+            let Some(plan) = planner::plan_merge(&self.summarize_deltas(deltas), &context.config)
+            else {
+                return;
+            };
+            let through_txid = deltas[plan.deltas.end - 1].through_txid;
+            let merge = Compaction::new(&self.writer, INDEX_PREFIX)
+                .merge_deltas(deltas[plan.deltas].to_vec(), plan.rewrites_sources);
+            self.merges.push((through_txid, context.environment.spawn_background_task(merge)));
+        }
+    }
+
+    /// Starts an image if one is due and no merge would replace, and delete, the files that it reads.
+    pub fn start_image(&mut self, window: &WindowMeta, retention: Duration) {
+        let LayerWriter { context, range, .. } = &self.writer;
+        if self.image.is_some() || self.is_waiting_to_retry() {
+            return;
+        }
+        let is_due = || {
+            let (deltas, now) =
+                (self.summarize_deltas(&window.deltas), context.environment.get_wall_time().into());
+            let interval = planner::get_snapshot_interval(retention, *range, &context.config);
+            planner::is_image_due(
+                window.image.get_size(*range),
+                &deltas,
+                interval,
+                now,
+                &context.config,
+            )
+        };
+        self.image_txid = self.image_txid.or_else(|| is_due().then(|| window.get_end_txid()));
+        if let Some(image_txid) = self.image_txid
+            && self.merges.iter().all(|(txid, _)| *txid > image_txid)
+        {
+            let runs = window.iterate_runs().filter(|run| run.through_txid <= image_txid);
+            let image =
+                Compaction::new(&self.writer, SNAPSHOT_PREFIX).build_image(runs.cloned().collect());
+            self.image = Some(context.environment.spawn_background_task(image));
+        }
+    }
+
+    /// Adds the outputs of the finished jobs to `edit`, and returns the error of a failed one.
+    pub fn apply_finished_jobs(&mut self, edit: &mut ManifestEdit<'_>) -> Result<(), BucketError> {
+        let mut outcomes = Vec::new();
+        self.merges.retain_mut(|(_, job)| {
+            let outcome = job.now_or_never();
+            outcome
+                .map(|output| outcomes.push(output.map(|run| edit.replace_deltas(run))))
+                .is_none()
+        });
+        if let Some(output) = self.image.as_mut().and_then(FutureExt::now_or_never) {
+            (self.image, self.image_txid) = (None, None);
+            outcomes.push(output.map(|image| edit.close_window(image)));
+        }
+        let environment = &self.writer.context.environment;
+        let outcome = outcomes.into_iter().collect::<Result<(), _>>();
+        outcome.inspect_err(|_| {
+            self.retry_instant = environment.get_instant() + self.backoff.take_delay(environment)
+        })
+    }
+}

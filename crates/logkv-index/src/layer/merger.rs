@@ -1,0 +1,109 @@
+//! Every entry of several runs, in order, checked against the runs' digests.
+
+use logkv_protocol::{HashRange, Txid};
+use logkv_storage::{BucketError, Priority};
+
+use super::{Entry, Run, RunCursor, SortKey, compare_positions, parse_tenant_hash};
+
+/// Lets other compactions share the thread, and lets this one be cancelled.
+const ENTRIES_PER_YIELD: u64 = 4096;
+
+pub(crate) struct EntryMerger<'a> {
+    cursors: Vec<RunCursor<'a>>,
+    /// Entries of other tenants, which a split left behind, are skipped.
+    range: HashRange,
+    /// The indexes of the unfinished cursors, by position descending.
+    order: Vec<usize>,
+    /// What the digests of each run's remaining entries must add up to.
+    remaining_digests: Vec<u64>,
+    entry_count: u64,
+    /// Whether the lowest entry has been returned.
+    is_started: bool,
+    /// The key that [`Self::next_live_entry`] saw last.
+    previous_key: SortKey,
+}
+
+impl<'a> EntryMerger<'a> {
+    pub async fn open(runs: &'a [Run], range: HashRange) -> Result<Self, BucketError> {
+        let open = |run| RunCursor::open(run, (&[], Txid::MAX), Priority::Background);
+        let cursors = futures::future::try_join_all(runs.iter().map(open)).await?;
+        let remaining_digests = runs.iter().map(|run| run.meta.digest).collect();
+        let (order, entry_count, is_started, previous_key) = Default::default();
+        let mut merger = Self {
+            cursors,
+            range,
+            order,
+            remaining_digests,
+            entry_count,
+            is_started,
+            previous_key,
+        };
+        (0..runs.len()).try_for_each(|index| merger.enqueue_cursor(index))?;
+        Ok(merger)
+    }
+
+    /// Returns the next entry and the index of its run.
+    pub async fn next_entry(&mut self) -> Result<Option<(usize, Entry<'_>)>, BucketError> {
+        self.advance().await?;
+        Ok(self.get_entry())
+    }
+
+    /// Returns the next entry that is its key's newest version and not a delete.
+    pub async fn next_live_entry(&mut self) -> Result<Option<(usize, Entry<'_>)>, BucketError> {
+        loop {
+            self.advance().await?;
+            let lowest = self.order.last().and_then(|index| self.cursors[*index].get_entry());
+            let Some(entry) = lowest else { return Ok(None) };
+            if *self.previous_key != *entry.sort_key {
+                self.previous_key.assign(entry.sort_key);
+                if !entry.is_deleted() {
+                    return Ok(self.get_entry());
+                }
+            }
+        }
+    }
+
+    fn get_entry(&self) -> Option<(usize, Entry<'_>)> {
+        let index = *self.order.last()?;
+        Some((index, self.cursors[index].get_entry()?))
+    }
+
+    /// Moves to the next entry in the range.
+    async fn advance(&mut self) -> Result<(), BucketError> {
+        loop {
+            if std::mem::replace(&mut self.is_started, true)
+                && let Some(index) = self.order.pop()
+            {
+                self.cursors[index].advance().await?;
+                self.enqueue_cursor(index)?;
+            }
+            self.entry_count += 1;
+            if self.entry_count.is_multiple_of(ENTRIES_PER_YIELD) {
+                tokio::task::yield_now().await;
+            }
+            let lowest = self.order.last().and_then(|index| self.cursors[*index].get_position());
+            if lowest.is_none_or(|(key, _)| self.range.contains(parse_tenant_hash(key))) {
+                return Ok(());
+            }
+        }
+    }
+
+    fn enqueue_cursor(&mut self, index: usize) -> Result<(), BucketError> {
+        let (cursor, remaining_digest) = (&self.cursors[index], &mut self.remaining_digests[index]);
+        let Some(entry) = cursor.get_entry() else {
+            let create_error =
+                || cursor.run.meta.describe_corruption("its run does not match its digest");
+            return (*remaining_digest == 0).then_some(()).ok_or_else(create_error);
+        };
+        *remaining_digest = remaining_digest.wrapping_sub(entry.compute_digest());
+        let is_later = |other: &usize| {
+            let position = self.cursors[*other].get_position();
+            position
+                .is_some_and(|other| compare_positions(other, (entry.sort_key, entry.txid)).is_gt())
+        };
+        // The same run often has the next entry too, so the search starts from the end.
+        let rank = self.order.iter().rposition(is_later).map_or(0, |rank| rank + 1);
+        self.order.insert(rank, index);
+        Ok(())
+    }
+}

@@ -1,0 +1,202 @@
+//! Source files, and reads of many extents in them with few requests.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::try_join_all;
+use logkv_log::record::TransactionView;
+use logkv_protocol::{HashRange, TenantHash, Txid};
+use logkv_storage::envelope::Stored;
+use logkv_storage::{BucketError, CachedObject, Priority};
+use serde::{Deserialize, Serialize};
+
+use super::entry::{Extent, compute_value_checksum};
+use crate::IndexContext;
+use crate::manifest::SourceMeta;
+use crate::memory::{FileId, Part};
+
+/// Copying this much costs about as much as a system call.
+const MAX_CACHED_GAP_BYTES: u64 = 4 << 10;
+/// Transferring this much costs far less than a request.
+const MAX_UNCACHED_GAP_BYTES: u64 = 32 << 10;
+const MAX_READ_BYTES: u64 = 4 << 20;
+
+/// Consecutive transactions of one tenant hash in a source file.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct SourceChunk {
+    pub tenant_hash: TenantHash,
+    /// The highest txid in the chunk.
+    pub last_txid: Txid,
+    pub extent: Extent,
+    pub checksum: u64,
+}
+
+/// The footer of a delta's source file.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct SourceDirectory {
+    pub object_name: String,
+    /// In file order, which is by tenant hash and then by txid.
+    pub chunks: Vec<SourceChunk>,
+}
+
+impl Stored for SourceDirectory {
+    const MAGIC: [u8; 4] = *b"LKTX";
+}
+
+impl SourceDirectory {
+    /// Decodes the footer of the object `name`.
+    pub fn parse(name: &str, bytes: &[u8]) -> Option<Self> {
+        Self::decode(name, bytes).ok().filter(|directory| {
+            directory.object_name == name
+                && directory.chunks.is_sorted_by_key(|chunk| chunk.tenant_hash)
+        })
+    }
+
+    /// Returns the chunks of the tenants in `range`.
+    pub fn find_chunks(&self, range: HashRange) -> &[SourceChunk] {
+        let chunks =
+            &self.chunks[self.chunks.partition_point(|chunk| chunk.tenant_hash < range.first)..];
+        &chunks[..chunks.partition_point(|chunk| chunk.tenant_hash <= range.last)]
+    }
+}
+
+pub(crate) struct SourceFile {
+    pub id: FileId,
+    pub object: Arc<CachedObject>,
+    pub tenants: HashRange,
+    pub through_txid: Txid,
+    footer_offset: u64,
+    context: Arc<IndexContext>,
+}
+
+impl SourceFile {
+    pub(super) fn open(context: &Arc<IndexContext>, meta: &SourceMeta) -> Self {
+        Self {
+            id: FileId::from_name(&meta.object.name),
+            object: context.cache.get_object(&meta.object.name, meta.object.size_bytes),
+            tenants: meta.tenants,
+            through_txid: meta.through_txid,
+            footer_offset: meta.object.footer_offset,
+            context: context.clone(),
+        }
+    }
+
+    /// Returns the chunks of the tenants in `range`.
+    pub async fn load_chunks(
+        &self,
+        range: HashRange,
+        priority: Priority,
+    ) -> Result<Vec<SourceChunk>, BucketError> {
+        let name = self.object.get_name();
+        let decode =
+            |bytes: Bytes| SourceDirectory::parse(name, &bytes).map(Arc::new).map(Part::Directory);
+        let load =
+            self.object.read_once(self.footer_offset..self.object.get_size(), priority, decode);
+        match self.context.parts.load_footer(self.id, load).await? {
+            Part::Directory(directory) => Ok(directory.find_chunks(range).to_vec()),
+            _ => Err(BucketError::corrupt(name, "the manifest also lists it as a key file")),
+        }
+    }
+
+    pub fn locate_chunk(&self, chunk: &SourceChunk) -> ExtentRead<'_> {
+        ExtentRead { source: self, extent: chunk.extent, check: Check::Checksum(chunk.checksum) }
+    }
+}
+
+/// How the bytes of an extent are verified.
+#[derive(Clone, Copy)]
+pub(crate) enum Check {
+    Checksum(u64),
+    /// They are this transaction, which has its own checksum.
+    Transaction(Txid),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct ExtentRead<'a> {
+    pub source: &'a SourceFile,
+    pub extent: Extent,
+    pub check: Check,
+}
+
+impl ExtentRead<'_> {
+    /// Returns the range of this extent in a read that starts at `start`.
+    fn get_relative_range(&self, start: u64) -> Range<usize> {
+        let range = self.extent.get_range();
+        (range.start - start) as usize..(range.end - start) as usize
+    }
+
+    fn is_valid(&self, bytes: &[u8]) -> bool {
+        match self.check {
+            Check::Checksum(checksum) => compute_value_checksum(bytes) == checksum,
+            Check::Transaction(txid) => TransactionView::parse(bytes)
+                .is_ok_and(|view| view.get_txid() == txid && view.verify().is_ok()),
+        }
+    }
+
+    pub async fn read(self, priority: Priority) -> Result<Bytes, BucketError> {
+        read_group(&[(0, self)], priority).await
+    }
+}
+
+/// An extent and its index in the caller's list.
+type Member<'a> = (usize, ExtentRead<'a>);
+
+/// Reads the range that spans `members`, which are in one file and in offset order. Only a
+/// foreground read adds to the cache, so a replay or a compaction evicts nothing.
+async fn read_group(members: &[Member<'_>], priority: Priority) -> Result<Bytes, BucketError> {
+    let ExtentRead { source, extent, .. } = members[0].1;
+    let start = u64::from(extent.offset);
+    let end = members.iter().fold(start, |end, (_, read)| end.max(read.extent.get_range().end));
+    let verify = |bytes: Bytes| {
+        let is_valid = |(_, read): &Member<'_>| {
+            bytes.get(read.get_relative_range(start)).is_some_and(|part| read.is_valid(part))
+        };
+        members.iter().all(is_valid).then_some(bytes)
+    };
+    if priority == Priority::Foreground {
+        source.object.read(start..end, priority, verify).await
+    } else {
+        Box::pin(source.object.read_once(start..end, priority, verify)).await
+    }
+}
+
+/// Returns the bytes of each read. Neighbors share a request, and all misses are fetched at once.
+pub(crate) async fn read_extents(
+    reads: Vec<ExtentRead<'_>>,
+    priority: Priority,
+) -> Result<Vec<Bytes>, BucketError> {
+    let mut members: Vec<Member<'_>> = reads.into_iter().enumerate().collect();
+    members.sort_unstable_by_key(|(_, read)| (read.source.id, read.extent.offset));
+    let is_neighbor = |(_, previous): &Member<'_>, (_, next): &Member<'_>| {
+        let (range, offset) = (previous.extent.get_range(), u64::from(next.extent.offset));
+        let is_cached = next.source.object.is_complete();
+        let max_gap_bytes = if is_cached { MAX_CACHED_GAP_BYTES } else { MAX_UNCACHED_GAP_BYTES };
+        previous.source.id == next.source.id
+            && offset <= range.end + max_gap_bytes
+            && offset / MAX_READ_BYTES == range.start / MAX_READ_BYTES
+    };
+    let (mut output, mut missed) = (vec![Bytes::new(); members.len()], Vec::new());
+    let mut store_group = |group: &[Member<'_>], bytes: Bytes| match group {
+        [(index, _)] => output[*index] = bytes,
+        _ => group.iter().for_each(|(index, read)| {
+            output[*index] = bytes.slice(read.get_relative_range(group[0].1.extent.offset.into()))
+        }),
+    };
+    for group in members.chunk_by(is_neighbor) {
+        // A foreground fetch continues when its future is dropped, so this attempt wastes nothing.
+        let is_attempted = priority == Priority::Foreground && missed.is_empty();
+        match is_attempted.then(|| read_group(group, priority).now_or_never()).flatten() {
+            Some(bytes) => store_group(group, bytes?),
+            None => missed.push(group),
+        }
+    }
+    if !missed.is_empty() {
+        let fetches: Vec<_> = missed.iter().map(|group| read_group(group, priority)).collect();
+        for (bytes, group) in try_join_all(fetches).await?.into_iter().zip(missed) {
+            store_group(group, bytes);
+        }
+    }
+    Ok(output)
+}

@@ -1,0 +1,204 @@
+//! The task that switches a replica to each new manifest and keeps its current state cached.
+//!
+//! A warm replica stays warm. It downloads a new flush before it trims the tail, and it keeps reading
+//! a compaction's inputs until it has downloaded the output.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use logkv_log::record::iterate_transactions;
+use logkv_log::shard::ShardState;
+use logkv_protocol::{HashRange, Txid};
+use logkv_runtime::Backoff;
+use logkv_storage::{BucketError, CachedObject, Priority};
+use parking_lot::RwLockWriteGuard;
+use tokio::sync::watch;
+
+use super::tail::Removal;
+use super::{ShardIndex, View, Window};
+use crate::IndexContext;
+use crate::memory::FileId;
+
+const CONCURRENT_PREFETCHES: usize = 8;
+/// A manifest is switched to after this long even if its files are not cached, to bound the tail.
+const PREFETCH_TIMEOUT: Duration = Duration::from_secs(3);
+/// An idle shard checks this often that its files are still cached and marked as resident.
+const RESIDENCY_INTERVAL: Duration = Duration::from_secs(10);
+/// The files of older closed windows are left to the cache's own eviction.
+const MAX_TRACKED_WINDOWS: usize = 8;
+
+/// The files that left the current state because their window closed, by the window's end.
+type ClosedFiles = VecDeque<(Txid, Vec<Arc<CachedObject>>)>;
+
+pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Receiver<ShardState>) {
+    let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
+    let (mut closed_files, mut allows_substitutes) = (ClosedFiles::new(), true);
+    while let Some(shard) = index.upgrade() {
+        let (context, range) = (shard.context.clone(), shard.range);
+        let name = states.borrow_and_update().manifest_name.clone();
+        let outcome = shard.switch_manifest(name.clone(), allows_substitutes, &mut closed_files).await;
+        *shard.last_load.lock() = (name, outcome.as_ref().err().cloned());
+        let (id, missing_object_signal) = (shard.id, shard.missing_object_signal.clone());
+        // The task must not keep the shard alive while it waits.
+        drop(shard);
+        let Ok(view) =
+            outcome.inspect_err(|error| tracing::warn!(%id, %error, "cannot load the manifest"))
+        else {
+            backoff.wait(&context.environment).await;
+            continue;
+        };
+        backoff.reset();
+        // Fetches that are in flight continue, so restarting it with each manifest loses nothing.
+        let warm_up = async {
+            if let Err(error) = prefetch_files(&context, &view.target_window, range).await {
+                tracing::warn!(%id, %error, "cannot prefetch the current state");
+            }
+            if let Some(shard) = index.upgrade() {
+                shard.view_signal.send_if_modified(|is_warm| !std::mem::replace(is_warm, true));
+            }
+            if !view.has_substitutes() {
+                context.environment.sleep(RESIDENCY_INTERVAL).await;
+            }
+        };
+        allows_substitutes = tokio::select! {
+            biased;
+            () = missing_object_signal.notified() => false,
+            Ok(()) = states.changed() => true,
+            () = warm_up => false,
+        };
+    }
+}
+
+/// Caches the files of `window` while the cache has room: key files first, and newer runs first.
+async fn prefetch_files(
+    context: &Arc<IndexContext>,
+    window: &Window,
+    range: HashRange,
+) -> Result<(), BucketError> {
+    if !context.config.prefetches_current_state {
+        return Ok(());
+    }
+    let prefetches = stream::iter(list_missing_objects(window, range))
+        .take_while(|object| std::future::ready(context.cache.has_room(object.get_size())))
+        .map(|object| async move { object.prefetch(Priority::Background).await });
+    prefetches.buffer_unordered(CONCURRENT_PREFETCHES).boxed().try_collect::<()>().await?;
+    for run in &window.runs {
+        if context.parts.has_room() {
+            run.load_indexes(range).await?;
+        }
+    }
+    Ok(())
+}
+
+fn list_missing_objects(window: &Window, range: HashRange) -> Vec<Arc<CachedObject>> {
+    let runs = || window.runs.iter().rev();
+    let sources = runs().flat_map(|run| run.iterate_sources(range)).map(|source| &source.object);
+    let objects = runs().flat_map(|run| run.iterate_key_objects(range)).chain(sources);
+    objects.filter(|object| !object.is_complete()).cloned().collect()
+}
+
+impl ShardIndex {
+    async fn switch_manifest(
+        self: &Arc<Self>,
+        name: Option<String>,
+        allows_substitutes: bool,
+        closed_files: &mut ClosedFiles,
+    ) -> Result<Arc<View>, BucketError> {
+        let previous = self.contents.read().view.clone();
+        if let Some(view) =
+            previous.as_ref().filter(|view| view.name == name && !view.has_substitutes())
+        {
+            self.mark_resident(view);
+            return Ok(view.clone());
+        }
+        let manifest = self.read_manifest(name.as_deref()).await?;
+        let mut view = View::open(&self.context, name, manifest, previous.as_deref());
+        self.mark_resident(&view);
+        if let Some(previous) = previous.as_ref().filter(|_| allows_substitutes && self.is_warm()) {
+            view.open_window =
+                Arc::new(view.target_window.substitute_runs(&previous.open_window, self.range));
+            let prefetch = prefetch_files(&self.context, &view.open_window, self.range);
+            // A failure is left to the reads that need the file, which report it.
+            drop(self.context.environment.timeout(PREFETCH_TIMEOUT, prefetch).await);
+        }
+        let view = Arc::new(view);
+        self.contents.write().view = Some(view.clone());
+        self.view_signal.send_modify(|_| {});
+        let obsolete = previous.map(|previous| self.release_files(&previous, &view, closed_files));
+        let (shard, watermark) = (self.clone(), view.manifest.get_watermark());
+        let clean_up = move || {
+            shard.trim_tail(watermark);
+            for object in obsolete.unwrap_or_default() {
+                object.set_obsolete();
+                shard.context.parts.remove_file(FileId::from_name(object.get_name()));
+            }
+            shard.context.cache.evict_objects();
+        };
+        self.context.environment.run_blocking(clean_up).await;
+        Ok(view)
+    }
+
+    fn iterate_current_objects<'a>(
+        &self,
+        view: &'a View,
+    ) -> impl Iterator<Item = &'a Arc<CachedObject>> + use<'a> {
+        let range = self.range;
+        view.iterate_current_runs().flat_map(move |run| run.iterate_objects(range))
+    }
+
+    fn mark_resident(&self, view: &View) {
+        self.iterate_current_objects(view).for_each(|object| object.set_resident(true));
+    }
+
+    /// Lets the cache evict the files that left the current state, and returns those that no read
+    /// needs any more.
+    fn release_files(
+        &self,
+        previous: &View,
+        view: &View,
+        closed_files: &mut ClosedFiles,
+    ) -> Vec<Arc<CachedObject>> {
+        let mut seen: BTreeSet<_> = self.iterate_current_objects(view).map(Arc::as_ptr).collect();
+        let (mut closed, mut obsolete, image_txid) =
+            (Vec::new(), Vec::new(), view.manifest.get_image_txid());
+        for run in previous.iterate_current_runs() {
+            let objects =
+                run.iterate_objects(self.range).filter(|object| seen.insert(Arc::as_ptr(object)));
+            let is_closed = run.meta.through_txid <= image_txid;
+            if is_closed { &mut closed } else { &mut obsolete }.extend(objects.cloned());
+        }
+        closed.iter().for_each(|object| object.set_resident(false));
+        closed_files.extend((!closed.is_empty()).then_some((image_txid, closed)));
+        let oldest_txid = view.manifest.get_oldest_txid();
+        while let Some((_, objects)) = closed_files.pop_front_if(|(end, _)| *end <= oldest_txid) {
+            obsolete.extend(objects);
+        }
+        closed_files.drain(..closed_files.len().saturating_sub(MAX_TRACKED_WINDOWS));
+        obsolete
+    }
+
+    /// Removes the tail up to `watermark`, a slice at a time so that readers run in between. Blocks.
+    fn trim_tail(&self, watermark: Txid) {
+        let slices: Vec<Bytes> = {
+            let tail = &self.contents.read().tail;
+            tail.iterate_slices(Txid::ZERO, watermark).map(|slice| slice.bytes.clone()).collect()
+        };
+        // Newest first, so that a row is copied about once.
+        for view in slices.iter().rev().flat_map(|slice| iterate_transactions(slice).flatten()) {
+            let (tenant, txid) = (view.get_tenant(), view.get_txid());
+            for change in view.iterate_changes() {
+                let key = self.create_row_key(tenant, change.key);
+                self.context.rows.update_version(&key, txid, change.value);
+            }
+        }
+        for slice in &slices {
+            let mut contents = self.contents.write();
+            contents.tail.remove_versions(slice, Removal::Through(watermark));
+            RwLockWriteGuard::unlock_fair(contents);
+        }
+        self.contents.write().tail.remove_slices(watermark);
+    }
+}

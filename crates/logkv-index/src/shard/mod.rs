@@ -1,0 +1,201 @@
+//! One replica's index: the tail and the manifest.
+
+mod loader;
+mod tail;
+mod view;
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use logkv_log::shard::{ShardId, ShardState};
+use logkv_protocol::{HashRange, Result, Tenant, Txid};
+use logkv_runtime::Task;
+use logkv_storage::{BucketError, Priority};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{Notify, watch};
+
+use self::tail::Tail;
+pub(crate) use self::tail::VisibleVersion;
+pub(crate) use self::view::{ReadError, View, Window};
+use crate::IndexContext;
+use crate::manifest::Manifest;
+use crate::memory::RowKey;
+use crate::read::DeadRanges;
+
+/// How long a read that found an object missing waits for the manifest that replaced it.
+const MANIFEST_TIMEOUT: Duration = Duration::from_secs(3);
+/// Ends the retries of a read whose object is missing from every manifest of a busy shard.
+const MAX_READ_ATTEMPTS: usize = 4;
+
+/// Invariant: the tail holds every appended transaction above the view's watermark.
+pub(crate) struct Contents {
+    pub tail: Tail,
+    /// `None` until the first manifest is loaded.
+    pub view: Option<Arc<View>>,
+}
+
+impl Contents {
+    pub fn get_view(&self) -> Result<Arc<View>, ReadError> {
+        self.view.clone().ok_or(ReadError::NotLoaded)
+    }
+}
+
+/// The index of one shard on one node. Its write methods mirror [`logkv_log::shard::ShardSink`].
+pub struct ShardIndex {
+    pub(crate) context: Arc<IndexContext>,
+    pub(crate) id: ShardId,
+    pub(crate) range: HashRange,
+    pub(crate) contents: RwLock<Contents>,
+    /// The newest committed state.
+    pub(crate) state: watch::Sender<ShardState>,
+    /// Changes with the view. The value is whether its current state is cached.
+    view_signal: watch::Sender<bool>,
+    /// The manifest of the last attempt to load one, and why that failed.
+    last_load: Mutex<(Option<String>, Option<BucketError>)>,
+    /// The manifest that this node's indexer is committing, which saves reading it back.
+    pub(crate) own_manifest: Mutex<Option<(String, Manifest)>>,
+    /// Tells the loader that an object of a substitute run may have been deleted.
+    missing_object_signal: Arc<Notify>,
+    pub(crate) dead_ranges: DeadRanges,
+    /// See [`RowKey`].
+    seed: u64,
+    applied_txid: AtomicU64,
+    loader: OnceLock<Task>,
+}
+
+impl ShardIndex {
+    /// Creates an index whose tail starts above `state.watermark`, and starts loading its manifest.
+    pub fn new(context: Arc<IndexContext>, state: &ShardState) -> Arc<Self> {
+        let seed = context.environment.get_random_u64();
+        let tail = Tail::new(&context.environment, seed);
+        let index = Arc::new(Self {
+            contents: RwLock::new(Contents { tail, view: None }),
+            missing_object_signal: Arc::default(),
+            dead_ranges: DeadRanges::default(),
+            seed,
+            id: state.id,
+            range: state.range,
+            state: watch::Sender::new(state.clone()),
+            view_signal: watch::Sender::new(false),
+            last_load: Mutex::default(),
+            own_manifest: Mutex::default(),
+            applied_txid: state.watermark.0.into(),
+            loader: OnceLock::new(),
+            context,
+        });
+        let loader = loader::run_loader(Arc::downgrade(&index), index.state.subscribe());
+        index.loader.get_or_init(|| index.context.environment.spawn_task(loader));
+        index
+    }
+
+    /// Returns the shard's tenants.
+    pub fn get_range(&self) -> HashRange {
+        self.range
+    }
+
+    /// Returns the highest txid that reads may name.
+    pub fn get_applied_txid(&self) -> Txid {
+        Txid(self.applied_txid.load(Ordering::Acquire))
+    }
+
+    /// Returns whether the current state is on the local disk, as far as the cache has room.
+    pub fn is_warm(&self) -> bool {
+        *self.view_signal.borrow()
+    }
+
+    /// Returns the manifest that reads use or cannot load. Once the log has replaced it, its objects
+    /// may be deleted.
+    pub fn get_manifest_name(&self) -> Option<String> {
+        self.last_load.lock().0.clone()
+    }
+
+    /// Indexes a verified slice.
+    pub fn append_slice(&self, slice: Bytes) {
+        self.contents.write().tail.append_slice(slice);
+    }
+
+    /// Makes the transactions up to `txid` readable.
+    pub fn commit(&self, txid: Txid) {
+        self.applied_txid.fetch_max(txid.0, Ordering::AcqRel);
+    }
+
+    /// Removes the transactions above the applied txid.
+    pub fn discard_uncommitted(&self) {
+        self.contents.write().tail.discard_after(self.get_applied_txid());
+    }
+
+    /// Starts switching to the manifest of `state`.
+    pub fn update_state(&self, state: &ShardState) {
+        self.state.send_replace(state.clone());
+    }
+
+    pub(crate) fn create_row_key<'a>(&self, tenant: Tenant<'a>, key: &'a [u8]) -> RowKey<'a> {
+        RowKey::new(self.seed, tenant, key)
+    }
+
+    /// Runs `read`, again with each new manifest while it finds an object missing: the old manifest's
+    /// objects may have been deleted.
+    pub(crate) async fn retry_read<T, F: Future<Output = Result<T, ReadError>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<T> {
+        match read().await {
+            Ok(output) => Ok(output),
+            Err(error) if error.is_retryable() => Box::pin(self.retry_failed_read(read)).await,
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn retry_failed_read<T, F: Future<Output = Result<T, ReadError>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<T> {
+        let mut views = self.view_signal.subscribe();
+        for _ in 0..MAX_READ_ATTEMPTS {
+            let error = match read().await {
+                Err(error) if error.is_retryable() => error,
+                outcome => return Ok(outcome?),
+            };
+            if self.contents.read().view.as_ref().is_some_and(|view| view.has_substitutes()) {
+                self.missing_object_signal.notify_one();
+            }
+            if self.context.environment.timeout(MANIFEST_TIMEOUT, views.changed()).await.is_ok() {
+                continue;
+            }
+            if let Some(load_error) = self.last_load.lock().1.clone() {
+                return Err(ReadError::Bucket(load_error).into());
+            }
+            let name = self.contents.read().view.as_ref().map(|view| view.name.clone());
+            if name.as_ref() == Some(&self.state.borrow().manifest_name) {
+                return Err(error.into());
+            }
+        }
+        Ok(read().await?)
+    }
+
+    /// Reads the manifest `name`, unless this node has it already.
+    pub(crate) async fn read_manifest(&self, name: Option<&str>) -> Result<Manifest, BucketError> {
+        let own =
+            self.own_manifest.lock().clone().filter(|(own_name, _)| Some(&**own_name) == name);
+        let view = self.contents.read().view.clone();
+        match (own, view) {
+            (Some((_, manifest)), _) => Ok(manifest),
+            (_, Some(view)) if view.name.as_deref() == name => Ok(view.manifest.clone()),
+            (_, view) => {
+                let bucket = self.context.bucket.with_priority(Priority::Foreground);
+                Manifest::read(&bucket, name, view.as_ref().map(|view| &view.manifest)).await
+            }
+        }
+    }
+}
+
+impl Drop for ShardIndex {
+    fn drop(&mut self) {
+        let view = self.contents.get_mut().view.take();
+        let runs = view.iter().flat_map(|view| view.iterate_current_runs());
+        runs.flat_map(|run| run.iterate_objects(self.range))
+            .for_each(|object| object.set_resident(false));
+    }
+}

@@ -1,0 +1,240 @@
+//! The transactions above the watermark, indexed in memory.
+//!
+//! Slices are indexed when they arrive, before they are committed. Versions above the committed txid
+//! are invisible to every read, so a commit changes nothing here. Values stay in the slices. A hash
+//! table serves gets, and a sorted set per tenant serves scans.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Bound;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hashbrown::HashTable;
+use logkv_log::record::{TransactionView, iterate_transactions};
+use logkv_protocol::{Tenant, Txid};
+use logkv_runtime::{Environment, HashMap};
+use smallvec::SmallVec;
+
+use crate::memory::RowKey;
+
+/// Bytes of one slice, which is named by its wrapping sequence number.
+#[derive(Clone, Copy, Debug)]
+struct SliceRange {
+    slice_number: u32,
+    offset: u32,
+    length: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct TailVersion {
+    txid: Txid,
+    /// `None` for a delete.
+    value: Option<SliceRange>,
+}
+
+struct TailKey {
+    hash: u64,
+    /// See [`RowKey::encode`].
+    encoded_key: Arc<[u8]>,
+    /// Invariant: not empty, and in txid order.
+    versions: SmallVec<[TailVersion; 1]>,
+}
+
+impl TailKey {
+    fn matches(&self, key: &RowKey<'_>) -> bool {
+        self.hash == key.hash && key.matches(&self.encoded_key)
+    }
+}
+
+#[derive(Default)]
+struct TenantTail {
+    encoded_keys: BTreeSet<Arc<[u8]>>,
+    /// In txid order.
+    transactions: VecDeque<(Txid, SliceRange)>,
+}
+
+pub(crate) struct TailSlice {
+    pub bytes: Bytes,
+    pub last_txid: Txid,
+    pub record_count: u64,
+}
+
+pub(crate) struct Tail {
+    seed: u64,
+    /// In log order.
+    slices: VecDeque<TailSlice>,
+    first_slice_number: u32,
+    keys: HashTable<TailKey>,
+    tenants: HashMap<Box<str>, TenantTail>,
+}
+
+/// A key's newest version at some txid: its txid, and its value unless it is a delete.
+pub(crate) type VisibleVersion = (Txid, Option<Bytes>);
+
+/// The versions that [`Tail::remove_versions`] removes.
+#[derive(Clone, Copy)]
+pub(super) enum Removal {
+    Through(Txid),
+    After(Txid),
+}
+
+impl Removal {
+    /// Returns the indexes to remove from `length` items, given how to count those up to a txid.
+    fn get_range(
+        self,
+        length: usize,
+        count_through: impl Fn(Txid) -> usize,
+    ) -> std::ops::Range<usize> {
+        match self {
+            Self::Through(txid) => 0..count_through(txid),
+            Self::After(txid) => count_through(txid)..length,
+        }
+    }
+}
+
+fn count_through(versions: &[TailVersion], txid: Txid) -> usize {
+    versions.partition_point(|version| version.txid <= txid)
+}
+
+impl Tail {
+    /// Creates a tail for the keys that are hashed with `seed`.
+    pub fn new(environment: &Environment, seed: u64) -> Self {
+        let (slices, first_slice_number, keys) = Default::default();
+        let tenants = HashMap::with_hasher(environment.create_hasher());
+        Self { seed, slices, first_slice_number, keys, tenants }
+    }
+
+    /// Returns the slices in `(after, through]`, both of which are ends of segments.
+    pub fn iterate_slices(&self, after: Txid, through: Txid) -> impl Iterator<Item = &TailSlice> {
+        let start = self.slices.partition_point(|slice| slice.last_txid <= after);
+        self.slices.range(start..).take_while(move |slice| slice.last_txid <= through)
+    }
+
+    pub fn iterate_tenants(&self) -> impl Iterator<Item = &str> {
+        self.tenants.keys().map(|name| &**name)
+    }
+
+    pub fn append_slice(&mut self, bytes: Bytes) {
+        let slice_number = self.first_slice_number.wrapping_add(self.slices.len() as u32);
+        let locate = |part: &[u8]| SliceRange {
+            slice_number,
+            offset: (part.as_ptr().addr() - bytes.as_ptr().addr()) as u32,
+            length: part.len() as u32,
+        };
+        let (mut last_txid, mut record_count) = (Txid::ZERO, 0);
+        for transaction in iterate_transactions(&bytes).flatten() {
+            self.add_transaction(transaction, locate);
+            record_count += transaction.get_change_count() as u64;
+            last_txid = last_txid.max(transaction.get_txid());
+        }
+        if record_count > 0 {
+            self.slices.push_back(TailSlice { bytes, last_txid, record_count });
+        }
+    }
+
+    fn add_transaction(&mut self, view: TransactionView<'_>, locate: impl Fn(&[u8]) -> SliceRange) {
+        let (tenant, txid) = (view.get_tenant(), view.get_txid());
+        let tenant_tail = match self.tenants.get_mut(tenant.name) {
+            Some(tenant_tail) => tenant_tail,
+            None => self.tenants.entry(tenant.name.into()).or_default(),
+        };
+        tenant_tail.transactions.push_back((txid, locate(view.as_bytes())));
+        for change in view.iterate_changes() {
+            let key = RowKey::new(self.seed, tenant, change.key);
+            let entry = self.keys.entry(key.hash, |item| item.matches(&key), |item| item.hash);
+            let create_key = || {
+                let encoded_key = key.encode(&[]);
+                tenant_tail.encoded_keys.insert(encoded_key.clone());
+                TailKey { hash: key.hash, encoded_key, versions: SmallVec::new() }
+            };
+            let version = TailVersion { txid, value: change.value.map(&locate) };
+            entry.or_insert_with(create_key).get_mut().versions.push(version);
+        }
+    }
+
+    /// Removes the slices above `txid`, which is the end of a segment.
+    pub fn discard_after(&mut self, txid: Txid) {
+        while let Some(slice) = self.slices.pop_back_if(|slice| slice.last_txid > txid) {
+            self.remove_versions(&slice.bytes, Removal::After(txid));
+        }
+    }
+
+    /// Applies `removal` to the keys and the tenants of one slice. Each key loses all those versions
+    /// at once, so a read between two calls never finds an old version without the newer ones.
+    pub(super) fn remove_versions(&mut self, slice: &[u8], removal: Removal) {
+        for view in iterate_transactions(slice).flatten() {
+            let tenant = view.get_tenant();
+            let Some(tenant_tail) = self.tenants.get_mut(tenant.name) else { continue };
+            let TenantTail { encoded_keys, transactions } = tenant_tail;
+            let count = |txid| transactions.partition_point(|(other, _)| *other <= txid);
+            transactions.drain(removal.get_range(transactions.len(), count));
+            for change in view.iterate_changes() {
+                let key = RowKey::new(self.seed, tenant, change.key);
+                let Ok(mut entry) = self.keys.find_entry(key.hash, |item| item.matches(&key))
+                else {
+                    continue;
+                };
+                let versions = &mut entry.get_mut().versions;
+                versions
+                    .drain(removal.get_range(versions.len(), |txid| count_through(versions, txid)));
+                if versions.is_empty() {
+                    encoded_keys.remove(&entry.remove().0.encoded_key);
+                }
+            }
+            if encoded_keys.is_empty() {
+                self.tenants.remove(tenant.name);
+            }
+        }
+    }
+
+    /// Removes the slices up to `watermark`, after their versions were removed.
+    pub fn remove_slices(&mut self, watermark: Txid) {
+        let count = self.slices.partition_point(|slice| slice.last_txid <= watermark);
+        self.first_slice_number = self.first_slice_number.wrapping_add(count as u32);
+        self.slices.drain(..count);
+    }
+
+    pub fn find_version(&self, key: &RowKey<'_>, at: Txid) -> Option<VisibleVersion> {
+        let versions = &self.keys.find(key.hash, |item| item.matches(key))?.versions;
+        let newest = versions.last().filter(|version| version.txid <= at);
+        let version = newest.or_else(|| versions[..count_through(versions, at)].last())?;
+        Some((version.txid, version.value.map(|range| self.get_bytes(range))))
+    }
+
+    /// Returns a tenant's keys from `start` on.
+    pub fn iterate_keys(&self, tenant: Tenant<'_>, start: &[u8]) -> impl Iterator<Item = &[u8]> {
+        let keys = self.tenants.get(tenant.name).map(|tenant_tail| {
+            let start = RowKey::new(self.seed, tenant, start).encode(&[]);
+            tenant_tail.encoded_keys.range((Bound::Included(start), Bound::Unbounded))
+        });
+        let key_offset = tenant.name.len() + 1;
+        keys.into_iter().flatten().map(move |encoded_key| &encoded_key[key_offset..])
+    }
+
+    pub fn get_key_count(&self, tenant: &str) -> usize {
+        self.tenants.get(tenant).map_or(0, |tenant_tail| tenant_tail.encoded_keys.len())
+    }
+
+    /// Returns the highest txid of a tenant, up to `at`.
+    pub fn find_last_txid(&self, tenant: &str, at: Txid) -> Option<Txid> {
+        let transactions = self.tenants.get(tenant)?.transactions.iter();
+        transactions.rev().map(|(txid, _)| *txid).find(|txid| *txid <= at)
+    }
+
+    /// Returns a tenant's encoded transactions above `after`, in txid order.
+    pub fn iterate_transactions(
+        &self,
+        tenant: &str,
+        after: Txid,
+    ) -> impl Iterator<Item = (Txid, Bytes)> {
+        let transactions = self.tenants.get(tenant).map(|TenantTail { transactions, .. }| {
+            transactions.range(transactions.partition_point(|(txid, _)| *txid <= after)..)
+        });
+        transactions.into_iter().flatten().map(|(txid, range)| (*txid, self.get_bytes(*range)))
+    }
+
+    fn get_bytes(&self, SliceRange { slice_number, offset, length }: SliceRange) -> Bytes {
+        let slice = &self.slices[slice_number.wrapping_sub(self.first_slice_number) as usize];
+        slice.bytes.slice(offset as usize..(offset + length) as usize)
+    }
+}
