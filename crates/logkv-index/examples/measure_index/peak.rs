@@ -67,7 +67,10 @@ impl Run {
         self.recent_txids.truncate(20 * TICKS_PER_S as usize);
         self.totals.measure("flush and compaction", count, store.environment.sleep(TICK)).await;
         let bucket_time = std::mem::take(&mut *self.objects.cpu_time.lock());
-        self.totals.operations.entry("flush and compaction").and_modify(|(time, _)| *time = time.saturating_sub(bucket_time));
+        self.totals
+            .operations
+            .entry("flush and compaction")
+            .and_modify(|(time, _)| *time = time.saturating_sub(bucket_time));
     }
 
     async fn run_reads(&mut self, name: &'static str, rate_per_s: u64) {
@@ -139,7 +142,8 @@ pub async fn measure_peak(
     config.flush_size_bytes /= SHARD_COUNT;
     let objects = Arc::new(FileBucket::new(directory));
     let store = Store::new(environment, objects.clone(), 1, Duration::from_secs(30));
-    let mut node = Node::start(&store, create_cache_config(&directory.join("cache"), u64::MAX / 2), config);
+    let mut node =
+        Node::start(&store, create_cache_config(&directory.join("cache"), u64::MAX / 2), config);
     node.start_indexers();
     let mut workload = Workload::new(40_000 / SHARD_COUNT, 5_000_000 / SHARD_COUNT, 1024);
     for writes in workload.list_initial_writes().chunks(500) {

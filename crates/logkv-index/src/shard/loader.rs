@@ -39,7 +39,8 @@ pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Recei
     while let Some(shard) = index.upgrade() {
         let (context, range) = (shard.context.clone(), shard.range);
         let name = states.borrow_and_update().manifest_name.clone();
-        let outcome = shard.switch_manifest(name.clone(), allows_substitutes, &mut closed_files).await;
+        let outcome =
+            shard.switch_manifest(name.clone(), allows_substitutes, &mut closed_files).await;
         *shard.last_load.lock() = (name, outcome.as_ref().err().cloned());
         let (id, missing_object_signal) = (shard.id, shard.missing_object_signal.clone());
         // The task must not keep the shard alive while it waits.
