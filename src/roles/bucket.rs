@@ -55,7 +55,7 @@ pub struct BucketArguments {
 
 /// Serves the bucket until SIGINT or SIGTERM.
 pub fn run_bucket(arguments: BucketArguments) -> Result<ExitCode> {
-    check_plaintext_listener(arguments.listen, arguments.allow_plaintext)?;
+    check_plaintext_listener("--listen", arguments.listen, arguments.allow_plaintext)?;
     let config = BucketConfig {
         directory: arguments.data_dir.clone(),
         bucket_name: arguments.name,

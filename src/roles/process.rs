@@ -123,10 +123,10 @@ pub fn parse_socket_address(text: &str) -> Result<SocketAddr, String> {
 }
 
 /// Refuses unencrypted traffic beyond loopback, unless the user asked for it.
-pub fn check_plaintext_listener(address: SocketAddr, is_allowed: bool) -> Result<()> {
+pub fn check_plaintext_listener(flag: &str, address: SocketAddr, is_allowed: bool) -> Result<()> {
     ensure!(
         is_allowed || address.ip().is_loopback(),
-        "--listen {address} is not a loopback address and would be unencrypted; \
+        "{flag} {address} is not a loopback address and would have no TLS; \
          pass --allow-plaintext on a trusted network"
     );
     Ok(())

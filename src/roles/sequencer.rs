@@ -9,37 +9,31 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use logkv_log::sequencer::SequencerConfig;
-use logkv_runtime::Environment;
 
 use super::machine;
-use super::process::{
-    ProcessArguments, announce_readiness, check_plaintext_listener, parse_socket_address,
-};
+use super::network::{Endpoint, NetworkArguments};
+use super::process::{ProcessArguments, announce_readiness, parse_socket_address};
 use super::storage::StorageArguments;
 
 const MIN_RETENTION: Duration = Duration::from_secs(1);
 
 /// The arguments of `logkv sequencer`.
 #[derive(Args)]
+#[command(mut_arg("listen", |argument| argument.default_value("127.0.0.1:7470")))]
 pub struct SequencerArguments {
     #[command(flatten)]
     storage: StorageArguments,
 
-    /// Address to listen on; port 0 picks a free port
-    #[arg(long, env = "LOGKV_LISTEN", default_value = "127.0.0.1:7470", value_name = "HOST:PORT", value_parser = parse_socket_address)]
-    listen: SocketAddr,
-
-    /// Address at which other processes reach this one [default: --listen]
-    #[arg(long, env = "LOGKV_ADVERTISE", value_name = "HOST:PORT")]
-    advertise: Option<String>,
-
-    /// Allow --listen beyond loopback without TLS
-    #[arg(long, env = "LOGKV_ALLOW_PLAINTEXT")]
-    allow_plaintext: bool,
+    /// Address of /metrics and /livez, with TLS if --listen has it [default: none]
+    #[arg(long, env = "LOGKV_METRICS_LISTEN", value_name = "HOST:PORT", value_parser = parse_socket_address)]
+    metrics_listen: Option<SocketAddr>,
 
     /// Memory for recent segments, which nodes catch up from [default: 2 GiB, or a quarter of the memory]
     #[arg(long, env = "LOGKV_MEMORY_SIZE", value_name = "SIZE")]
     memory_size: Option<ByteSize>,
+
+    #[command(flatten)]
+    network: NetworkArguments,
 
     #[command(flatten)]
     store: StoreArguments,
@@ -99,17 +93,20 @@ fn parse_retention(text: &str) -> Result<Duration> {
 
 /// Serves or stands by until SIGINT or SIGTERM, and then hands over.
 pub fn run_sequencer(arguments: SequencerArguments) -> Result<ExitCode> {
-    let listen = arguments.listen;
-    check_plaintext_listener(listen, arguments.allow_plaintext)?;
-    ensure!(
-        arguments.advertise.is_some() || !listen.ip().is_unspecified(),
-        "--listen {listen} is not an address that others can connect to; pass --advertise HOST:PORT"
-    );
     arguments.process.run_role(async |shutdown| {
-        let environment = Environment::from_system();
-        let listener = environment.get_network().listen(&listen.to_string()).await;
-        let listener = listener.with_context(|| format!("cannot listen on {listen}"))?;
-        let config = create_config(&arguments, listener.get_address());
+        let Endpoint { environment, listener, address } = arguments.network.open_endpoint().await?;
+        if let Some(address) = arguments.metrics_listen {
+            let listener =
+                arguments.network.bind_address(&environment, "--metrics-listen", address).await?;
+            tracing::info!(address = listener.get_address(), "serving metrics");
+            logkv_server::install_metrics_recorder();
+            tokio::spawn(logkv_server::serve_metrics(
+                environment.clone(),
+                listener,
+                shutdown.clone(),
+            ));
+        }
+        let config = create_config(&arguments, address);
         let bucket =
             arguments.storage.open_bucket(environment, arguments.process.get_thread_count())?;
         arguments.storage.check_access(&bucket).await?;
@@ -119,8 +116,8 @@ pub fn run_sequencer(arguments: SequencerArguments) -> Result<ExitCode> {
     })
 }
 
-fn create_config(arguments: &SequencerArguments, bound_address: String) -> SequencerConfig {
-    let mut config = SequencerConfig::new(arguments.advertise.clone().unwrap_or(bound_address));
+fn create_config(arguments: &SequencerArguments, address: String) -> SequencerConfig {
+    let mut config = SequencerConfig::new(address);
     let default_size_bytes = (machine::get_memory_size() / 4).min(config.cache_size_bytes as u64);
     config.cache_size_bytes =
         arguments.memory_size.map_or(default_size_bytes, |size| size.0) as usize;

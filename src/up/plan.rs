@@ -190,6 +190,7 @@ impl ClusterPlan {
             let redirects_bucket = name.starts_with("AWS_") || name.ends_with("_PROXY");
             !(uses_stand_in && redirects_bucket
                 || name.starts_with("LOGKV_ADVERTISE")
+                || name == "LOGKV_METRICS_LISTEN"
                 || name.starts_with("LOGKV_TLS"))
         });
         let own = self

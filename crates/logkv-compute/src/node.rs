@@ -33,8 +33,6 @@ pub struct NodeConfig {
     pub index: IndexConfig,
     /// The token that may do everything. Without one, only tenant tokens are accepted.
     pub admin_token: Option<String>,
-    /// The certificate authorities of nodes whose URL is `https`.
-    pub ca_certificate_pem: Option<Vec<u8>>,
     /// A live watch whose undelivered transactions exceed this size is cut off.
     pub watch_buffer_bytes: usize,
 }
@@ -47,7 +45,6 @@ impl NodeConfig {
             cache,
             index: IndexConfig::default(),
             admin_token: None,
-            ca_certificate_pem: None,
             watch_buffer_bytes: 16 << 20,
         }
     }

@@ -68,7 +68,6 @@ impl Routing {
         let peer_config = ClientConfig {
             timeout: AVAILABILITY_TIMEOUT,
             is_direct: true,
-            ca_certificate_pem: config.ca_certificate_pem.clone(),
             max_pending_bytes: 64 << 20,
             ..ClientConfig::new(vec![config.url.clone()], node_token.to_owned())
         };

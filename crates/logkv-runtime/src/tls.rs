@@ -109,6 +109,14 @@ impl TlsNetwork {
         let connector = create_tls_connector(ca_certificate_pem, None)?;
         Ok(Self { inner, acceptor: Arc::new(config).into(), connector })
     }
+
+    /// Fails if a peer with the same authorities would refuse this process at `address`. The
+    /// handshake runs in memory.
+    pub async fn verify_own_certificate(&self, address: &str) -> io::Result<()> {
+        let (client, server) = tokio::io::duplex(1 << 20);
+        let client = start_tls(&self.connector, address, Box::new(client));
+        tokio::join!(client, self.acceptor.accept(server)).0.map(drop)
+    }
 }
 
 #[async_trait]

@@ -9,7 +9,7 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use logkv_protocol::v1::{DiffRequest, Point, ScanRequest, point};
 use logkv_protocol::{Error, Result, Txid};
-use logkv_storage::envelope::Stored;
+use logkv_storage::envelope::{Preamble, Stored};
 use serde::{Deserialize, Serialize};
 
 /// Four keys and a tenant, in Base64, are shorter.
@@ -104,9 +104,18 @@ fn apply_field<T: Debug + Default + PartialEq>(name: &str, field: &mut T, value:
 
 fn decode_cursor<T: Stored>(text: &str, operation: &str) -> Result<T> {
     let bytes = (text.len() <= MAX_CURSOR_BYTES).then(|| BASE64_URL_SAFE_NO_PAD.decode(text).ok());
-    bytes.flatten().and_then(|bytes| T::decode("cursor", &bytes).ok()).ok_or_else(|| {
-        Error::invalid_argument(format!("cursor is not a next_cursor that a {operation} returned"))
-    })
+    // An envelope may be followed by other bytes, but a cursor may not.
+    let is_exact = |bytes: &Vec<u8>| {
+        Preamble::parse::<T>("cursor", bytes)
+            .is_ok_and(|preamble| preamble.size_bytes == bytes.len())
+    };
+    bytes.flatten().filter(is_exact).and_then(|bytes| T::decode("cursor", &bytes).ok()).ok_or_else(
+        || {
+            Error::invalid_argument(format!(
+                "cursor is not a next_cursor that a {operation} returned"
+            ))
+        },
+    )
 }
 
 /// Copies the parameters that the cursor of `request` holds into `request`, which stays valid.

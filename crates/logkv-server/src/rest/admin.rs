@@ -69,6 +69,12 @@ pub(super) async fn list_tenants(Call { session, mut query, .. }: Call) -> Resul
     Ok(create_json_response(&session.list_tenants(v1::ListTenantsRequest { limit, cursor }).await?))
 }
 
+pub(super) async fn get_limits(call: Call) -> Result<Response> {
+    call.query.reject_unknown()?;
+    let request = v1::GetTenantLimitsRequest { tenant: call.tenant };
+    Ok(create_json_response(&call.session.get_tenant_limits(request).await?))
+}
+
 pub(super) async fn set_limits(call: Call) -> Result<Response> {
     call.query.reject_unknown()?;
     let LimitsBody { writes_per_s, reads_per_s, watch_count } =

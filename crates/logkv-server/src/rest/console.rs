@@ -16,7 +16,6 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; c
 
 #[derive(Embed)]
 #[folder = "../../console"]
-#[allow_missing = true]
 #[include = "*.{html,js,css,svg}"]
 #[exclude = "tests/*"]
 #[exclude = "node_modules/*"]

@@ -35,6 +35,8 @@ pub(crate) fn create_router(context: Arc<Context>, config: &ServerConfig) -> Rou
     let key_routes = get(Operation("get", keys::get_key))
         .put(Operation("put", keys::put_key))
         .delete(Operation("delete", keys::delete_key));
+    let limit_routes = get(Operation("get_tenant_limits", admin::get_limits))
+        .put(Operation("set_tenant_limits", admin::set_limits));
     let router = Router::new()
         .route("/v1/tenants/{tenant}/keys/{*key}", key_routes.clone())
         // The wildcard does not match the empty key, which needs an error of its own.
@@ -44,10 +46,7 @@ pub(crate) fn create_router(context: Arc<Context>, config: &ServerConfig) -> Rou
         .route("/v1/tenants/{tenant}/transactions", post(Operation("transact", keys::transact)))
         .route("/v1/tenants/{tenant}/history", get(Operation("history", changes::replay_history)))
         .route("/v1/tenants/{tenant}/watch", get(Operation("watch", changes::watch_changes)))
-        .route(
-            "/v1/tenants/{tenant}/limits",
-            put(Operation("set_tenant_limits", admin::set_limits)),
-        )
+        .route("/v1/tenants/{tenant}/limits", limit_routes)
         .route("/v1/tenants", get(Operation("list_tenants", admin::list_tenants)))
         .route("/v1/status", get(Operation("get_status", admin::get_status)))
         .route("/v1/topology", get(Operation("get_topology", admin::get_topology)))

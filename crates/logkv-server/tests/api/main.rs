@@ -1,0 +1,14 @@
+//! Tests of the public interfaces, on a cluster that runs in this process over loopback sockets.
+
+mod connections;
+mod decoders;
+mod failover;
+mod grpc;
+mod limits;
+mod model;
+mod operations;
+mod rest;
+mod support;
+mod tls;
+mod tokens;
+mod watches;

@@ -1,0 +1,132 @@
+//! How a process listens and connects: its addresses and TLS.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use logkv_runtime::{Environment, Listener, TcpNetwork, TlsNetwork};
+
+use super::process::{check_plaintext_listener, parse_socket_address};
+
+/// The network settings of a sequencer or a compute node.
+#[derive(Args)]
+#[command(next_help_heading = "Network")]
+pub struct NetworkArguments {
+    /// Address to listen on; port 0 picks a free port
+    #[arg(long, env = "LOGKV_LISTEN", default_value = "127.0.0.1:7480", value_name = "HOST:PORT", value_parser = parse_socket_address)]
+    listen: SocketAddr,
+
+    /// Address at which others reach this process [default: --listen]
+    #[arg(long, env = "LOGKV_ADVERTISE", value_name = "HOST:PORT")]
+    advertise: Option<String>,
+
+    /// Allow listening beyond loopback without TLS
+    #[arg(long, env = "LOGKV_ALLOW_PLAINTEXT")]
+    allow_plaintext: bool,
+
+    /// PEM chain for the advertised host; turns on TLS, which all processes or none must use
+    #[arg(long, env = "LOGKV_TLS_CERTIFICATE", value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+
+    /// PEM private key of --tls-certificate
+    #[arg(long, env = "LOGKV_TLS_KEY", value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+
+    /// PEM authorities that sign the certificates of all processes [default: the system's]
+    #[arg(
+        long,
+        env = "LOGKV_TLS_CA_CERTIFICATE",
+        value_name = "FILE",
+        requires = "tls_certificate"
+    )]
+    tls_ca_certificate: Option<PathBuf>,
+}
+
+/// A process's access to the network.
+pub struct Endpoint {
+    /// Has TLS on every connection if a certificate is configured.
+    pub environment: Environment,
+    pub listener: Box<dyn Listener>,
+    /// The advertised `host:port`.
+    pub address: String,
+}
+
+impl NetworkArguments {
+    /// Binds `--listen`. Fails if the other processes would refuse this one's certificate.
+    pub async fn open_endpoint(&self) -> Result<Endpoint> {
+        let (mut environment, tls) = (Environment::from_system(), self.load_tls()?.map(Arc::new));
+        if let Some(tls) = &tls {
+            environment = environment.with_network(tls.clone());
+        }
+        let listener = self.bind_address(&environment, "--listen", self.listen).await?;
+        let address = self.parse_advertised_address()?.unwrap_or_else(|| listener.get_address());
+        if let Some(tls) = tls {
+            tls.verify_own_certificate(&address).await.with_context(|| {
+                format!(
+                    "other processes would refuse --tls-certificate at {address}; \
+                     check --advertise and --tls-ca-certificate"
+                )
+            })?;
+        }
+        Ok(Endpoint { environment, listener, address })
+    }
+
+    /// Binds `address`, which is the value of `flag`.
+    pub async fn bind_address(
+        &self,
+        environment: &Environment,
+        flag: &str,
+        address: SocketAddr,
+    ) -> Result<Box<dyn Listener>> {
+        let network = environment.get_network();
+        check_plaintext_listener(flag, address, self.allow_plaintext || network.has_tls())?;
+        let listener = network.listen(&address.to_string()).await;
+        listener.with_context(|| format!("cannot listen on {address}"))
+    }
+
+    /// Returns the scheme of this process's URLs.
+    pub fn get_scheme(&self) -> &'static str {
+        if self.tls_certificate.is_some() { "https" } else { "http" }
+    }
+
+    /// Returns `--advertise` as `host:port`. It may be written as a URL.
+    fn parse_advertised_address(&self) -> Result<Option<String>> {
+        let (listen, scheme) = (self.listen, self.get_scheme());
+        let Some(text) = &self.advertise else {
+            ensure!(
+                !listen.ip().is_unspecified(),
+                "--listen {listen} is not an address that others can connect to; pass --advertise HOST:PORT"
+            );
+            return Ok(None);
+        };
+        let (actual_scheme, address) =
+            text.trim().split_once("://").unwrap_or((scheme, text.trim()));
+        let (host, port) = address.trim_end_matches('/').rsplit_once(':').unwrap_or_default();
+        ensure!(
+            actual_scheme.eq_ignore_ascii_case(scheme)
+                && !host.is_empty()
+                && port.parse::<u16>().is_ok(),
+            "--advertise is {text:?}; expected HOST:PORT or {scheme}://HOST:PORT"
+        );
+        Ok(Some(format!("{host}:{port}")))
+    }
+
+    fn load_tls(&self) -> Result<Option<TlsNetwork>> {
+        let (Some(certificate), Some(key)) = (&self.tls_certificate, &self.tls_key) else {
+            return Ok(None);
+        };
+        let read_authorities = |path| read_file("--tls-ca-certificate", path);
+        Ok(Some(TlsNetwork::new(
+            Arc::new(TcpNetwork),
+            &read_file("--tls-certificate", certificate)?,
+            &read_file("--tls-key", key)?,
+            self.tls_ca_certificate.as_deref().map(read_authorities).transpose()?.as_deref(),
+        )?))
+    }
+}
+
+fn read_file(flag: &str, path: &Path) -> Result<Vec<u8>> {
+    std::fs::read(path).with_context(|| format!("cannot read {flag} {}", path.display()))
+}
