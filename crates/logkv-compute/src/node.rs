@@ -19,6 +19,8 @@ use crate::replica::run_replica_manager;
 use crate::routing::Routing;
 use crate::statistics::Statistics;
 
+/// The time in which other nodes load this node's shards.
+const SHARD_DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time in which clients see a topology without this node.
 const DRAIN_DELAY: Duration = Duration::from_millis(300);
 
@@ -66,7 +68,7 @@ pub(crate) struct NodeState {
 
 impl NodeState {
     pub fn get_time(&self) -> Timestamp {
-        self.environment.get_wall_time().into()
+        self.log.get_store_time()
     }
 
     /// Returns the committed txid at some instant after this call.
@@ -126,9 +128,11 @@ impl Node {
         state.log.is_connected() && state.routing.is_complete() && !state.shutdown.is_cancelled()
     }
 
-    /// Prepares for an exit: ends the watches, and lets the pipelines finish their requests.
+    /// Prepares for an exit: gives up the shards, ends the watches, and lets the pipelines finish their requests.
     pub async fn drain(&self) {
         let state = self.get_state();
+        // Past the timeout, the other nodes take over the shards cold.
+        state.environment.timeout(SHARD_DRAIN_TIMEOUT, state.log.drain()).await.ok();
         state.shutdown.cancel();
         state.environment.sleep(DRAIN_DELAY).await;
     }

@@ -206,7 +206,7 @@ impl Session {
         let is_remote = |shard: &ShardEntry| match shard.location {
             Location::Local => Some(false),
             Location::Remote => Some(true),
-            Location::Unassigned => None,
+            Location::Unassigned => (!self.get_state().log.is_connected()).then_some(false),
         };
         !self.is_forwarded() && self.get_state().routing.wait_for_shard(hash, is_remote).await
     }

@@ -20,7 +20,7 @@ use crate::state::{Checkpoint, LogState};
 
 /// Holds the header of a full segment of 1 KiB values.
 const HEADER_READ_BYTES: u64 = 64 << 10;
-const CONCURRENT_HEADER_READS: usize = 192;
+const CONCURRENT_HEADER_READS: usize = 512;
 
 /// Reads one store's segments and checkpoints.
 #[derive(Clone)]

@@ -123,6 +123,12 @@ pub trait ShardSink: Send + Sync {
     /// connection ended. Their txids may be assigned again.
     fn discard_uncommitted(&self);
 
-    /// A control record changed the shard's state. `state.watermark` has been committed here.
+    /// Without a sequencer: every transaction of the shard up to `txid` has been appended and stays in
+    /// the log, so [`Self::discard_uncommitted`] keeps it. Reads that name a txid may use it, but
+    /// watches may not, since a later barrier can still be lower. No [`Self::commit`] follows before
+    /// the next [`Self::reset`].
+    fn mark_durable(&self, _txid: Txid) {}
+
+    /// A control record changed the shard's state. `state.watermark` is committed or durable here.
     fn update_state(&self, state: &ShardState);
 }

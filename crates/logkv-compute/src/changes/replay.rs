@@ -190,6 +190,7 @@ impl Session {
         request: v1::HistoryRequest,
     ) -> Result<BatchStream> {
         let state = self.get_state();
+        state.prepare_routes(get_point_kind(&request.through)).await?;
         if self.should_forward(topic.tenant_hash).await {
             let mut batches = state.routing.peers.history(request);
             let first = batches.try_next().await?;

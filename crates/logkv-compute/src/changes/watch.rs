@@ -72,6 +72,10 @@ impl Session {
         let (state, topic) =
             (self.get_state(), self.authorize_topic(&request.tenant, request.selector)?);
         let _permit = state.admit_watch(topic.get_tenant(), self.is_forwarded())?;
+        // A watch needs a sequencer, so resuming one must not make the node read the log itself.
+        if !state.log.is_connected() {
+            state.request_barrier().await?;
+        }
         let position =
             state.limit_wait(state.resolve_point("after", get_point_kind(&request.after))).await?;
         state.check_retention(position)?;

@@ -128,6 +128,7 @@ impl Session {
     pub(crate) async fn route_read(&self, read: Read) -> Result<Outcome> {
         let state = self.get_state();
         let route = async {
+            state.prepare_routes(read.get_point()).await?;
             if self.should_forward(read.tenant_hash).await {
                 return state.routing.peers.execute(read.into_operation()).await;
             }

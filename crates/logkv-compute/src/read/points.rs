@@ -22,14 +22,20 @@ impl NodeState {
             }
             Some(point::Kind::Txid(txid)) => {
                 let txid = parse_txid(name, *txid)?;
-                if txid > self.log.get_committed_txid() {
-                    let committed_txid = self.log.request_barrier().await;
-                    if txid > committed_txid {
-                        return Err(Error::future_txid(txid, committed_txid));
-                    }
-                }
+                self.log.confirm_txid(txid).await?;
                 Ok(txid)
             }
+        }
+    }
+
+    /// Without a sequencer, loads the shards from the bucket if `upper_point` is a txid, so that the
+    /// request can be routed. The caller applies the timeout.
+    pub async fn prepare_routes(&self, upper_point: Option<&point::Kind>) -> Result<()> {
+        match upper_point {
+            Some(point::Kind::Txid(txid)) if self.log.get_view().shards.is_empty() => {
+                self.log.confirm_txid(Txid(*txid)).await
+            }
+            _ => Ok(()),
         }
     }
 

@@ -96,6 +96,11 @@ impl ShardSink for Replica {
         self.dispatcher.commit(txid);
     }
 
+    fn mark_durable(&self, txid: Txid) {
+        self.get_loaded_index().commit(txid);
+        self.state.send_modify(|_| {});
+    }
+
     fn discard_uncommitted(&self) {
         self.dispatcher.discard_uncommitted();
         self.get_loaded_index().discard_uncommitted();

@@ -8,9 +8,6 @@ use logkv_runtime::Instant;
 use super::{ControlChannel, Shared};
 use crate::wire::{Head, LeaseProof, NodeMessage};
 
-/// The time between one node's barriers, for each node in the cluster. It limits the sequencer to
-/// 200,000 barriers per second.
-const PACING_PER_NODE: Duration = Duration::from_micros(5);
 /// Timers cannot wait less than this, so a small cluster is not paced.
 const MIN_PACING_DELAY: Duration = Duration::from_micros(500);
 
@@ -68,7 +65,7 @@ impl Shared {
         {
             return self.send_barrier(&mut channel, true);
         }
-        let delay = channel.barriers.send_instant + PACING_PER_NODE * view.nodes.len() as u32 - now;
+        let delay = channel.barriers.send_instant + view.barrier_interval - now;
         if delay < MIN_PACING_DELAY {
             self.send_requested_barrier(&mut channel, id);
         } else {

@@ -1,6 +1,5 @@
 //! The control connection: finding the active sequencer, and handling its messages.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use logkv_runtime::Backoff;
 
+use super::fallback::follow_bucket;
 use super::{Link, Shared};
 use crate::format::{Epoch, EpochClaim};
 use crate::wire::{
@@ -18,41 +18,61 @@ use crate::wire::{
 /// A lease is checked against a heartbeat, so they are several to a lease.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
-/// The share of one prefix's read rate that the nodes divide. The rest is for the sequencers.
-const CLUSTER_BUCKET_REQUESTS_PER_S: f64 = 4000.0;
+/// A standby that has lost the active sequencer leaves the view, but may still be the successor.
+const MAX_KNOWN_ADDRESSES: usize = 8;
 
 type Connection = (Sender<NodeMessage>, Receiver, Arc<ClusterView>);
 
 pub(super) async fn run_control_connection(shared: Arc<Shared>) {
+    let mut addresses = Vec::new();
     loop {
-        let (sender, receiver, view) = find_sequencer(&shared).await;
+        let (sender, receiver, view) = tokio::select! {
+            biased;
+            connection = find_sequencer(&shared, addresses.clone()) => connection,
+            never = follow_bucket(&shared) => match never {},
+        };
         let link = Link { epoch: view.epoch, address: view.sequencer_addresses[0].clone() };
         tracing::info!(%link.epoch, link.address, "connected to the sequencer");
-        publish_view(&shared, view);
-        {
-            let mut channel = shared.channel.lock();
-            sender.send(&NodeMessage::Report(channel.report.clone()));
-            channel
-                .calls
-                .iter()
-                .for_each(|(id, (call, _))| sender.send(&NodeMessage::Call(*id, call.clone())));
-            channel.sender = Some(sender.clone());
-            shared.resend_barrier(&mut channel);
-        }
+        shared.fallback.log.send_replace(None);
+        record_view(&shared, view, &mut addresses);
+        resend_state(&shared, &sender);
         shared.link.send_replace(Some(link));
         let _heartbeats = shared.environment.spawn_task(send_heartbeats(shared.clone(), sender));
-        let Err(error) = receive_messages(&shared, receiver).await;
+        let Err(error) = receive_messages(&shared, receiver, &mut addresses).await;
         tracing::warn!(%error, "lost the sequencer");
         shared.channel.lock().sender = None;
         shared.link.send_replace(None);
     }
 }
 
+/// Tells a new connection what the previous one knew or did not answer.
+fn resend_state(shared: &Shared, sender: &Sender<NodeMessage>) {
+    let mut channel = shared.channel.lock();
+    if channel.is_draining {
+        sender.send(&NodeMessage::Drain);
+    }
+    sender.send(&NodeMessage::Report(channel.report.clone()));
+    channel.calls.retain(|_, (_, reply)| !reply.is_closed());
+    channel
+        .calls
+        .iter()
+        .for_each(|(id, (call, _))| sender.send(&NodeMessage::Call(*id, call.clone())));
+    channel.sender = Some(sender.clone());
+    shared.resend_barrier(&mut channel);
+}
+
+/// Publishes `view`, and moves its sequencers to the front of `addresses`.
+fn record_view(shared: &Shared, view: Arc<ClusterView>, addresses: &mut Vec<String>) {
+    addresses.retain(|address| !view.sequencer_addresses.contains(address));
+    addresses.splice(..0, view.sequencer_addresses.iter().cloned());
+    addresses.truncate(MAX_KNOWN_ADDRESSES);
+    shared.publish_view(view);
+}
+
 /// Waits at every known sequencer process at once, because a standby answers as soon as it is active.
 /// The bucket is asked only now and then, so that many nodes do not flood it.
-async fn find_sequencer(shared: &Shared) -> Connection {
+async fn find_sequencer(shared: &Shared, mut addresses: Vec<String>) -> Connection {
     let view = shared.view.load_full();
-    let mut addresses: BTreeSet<String> = view.sequencer_addresses.iter().cloned().collect();
     let mut attempts: FuturesUnordered<_> = addresses
         .iter()
         .map(|address| wait_for_sequencer(shared, address.clone(), view.epoch))
@@ -75,7 +95,8 @@ async fn find_sequencer(shared: &Shared) -> Connection {
             claim = lookup => match claim {
                 Ok(Some(claim)) => {
                     claimed_epoch = claim.epoch;
-                    if addresses.insert(claim.address.clone()) {
+                    if !addresses.contains(&claim.address) {
+                        addresses.push(claim.address.clone());
                         attempts.push(wait_for_sequencer(shared, claim.address, view.epoch));
                     }
                 }
@@ -96,11 +117,17 @@ async fn wait_for_sequencer(shared: &Shared, address: String, min_epoch: Epoch) 
             url: shared.url.clone(),
             clock_id: shared.environment.get_clock_id(),
         };
-        if let Ok((sender, mut receiver)) =
-            open_connection(&shared.environment, &shared.credentials, &address, purpose).await
-            && let Ok((SequencerMessage::View(view), _)) = receiver.receive().await
+        let connect = async {
+            let (sender, mut receiver) =
+                open_connection(&shared.environment, &shared.credentials, &address, purpose)
+                    .await?;
+            let _contact = shared.fallback.contact.clone();
+            io::Result::Ok((sender, receiver.receive().await?.0, receiver))
+        };
+        if let Ok((sender, SequencerMessage::Welcome(view, time), receiver)) = connect.await
             && view.epoch >= min_epoch
         {
+            shared.record_store_time(time);
             return (sender, receiver, view);
         }
         backoff.wait(&shared.environment).await;
@@ -117,15 +144,21 @@ async fn send_heartbeats(shared: Arc<Shared>, sender: Sender<NodeMessage>) {
 async fn receive_messages(
     shared: &Arc<Shared>,
     mut receiver: Receiver,
+    addresses: &mut Vec<String>,
 ) -> io::Result<std::convert::Infallible> {
     receiver.set_silence_timeout(SILENCE_TIMEOUT);
     loop {
         match receiver.receive().await?.0 {
-            SequencerMessage::Head(head) => shared.record_head(head),
+            SequencerMessage::Head(head, time) => {
+                shared.record_head(head);
+                shared.record_store_time(time);
+            }
             SequencerMessage::Barrier { id, head, proof } => {
                 shared.handle_barrier_reply(id, head, proof)
             }
-            SequencerMessage::View(view) => publish_view(shared, view),
+            SequencerMessage::Welcome(view, _) | SequencerMessage::View(view) => {
+                record_view(shared, view, addresses)
+            }
             SequencerMessage::Reply(id, reply) => {
                 if let Some((_, caller)) = shared.channel.lock().calls.remove(&id) {
                     drop(caller.send(reply));
@@ -133,12 +166,4 @@ async fn receive_messages(
             }
         }
     }
-}
-
-fn publish_view(shared: &Shared, view: Arc<ClusterView>) {
-    shared
-        .bucket
-        .set_request_budget(CLUSTER_BUCKET_REQUESTS_PER_S / view.nodes.len().max(1) as f64);
-    shared.view.store(view);
-    shared.view_changes.send_replace(());
 }

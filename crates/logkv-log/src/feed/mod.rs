@@ -6,7 +6,9 @@
 
 mod barriers;
 mod control;
+mod fallback;
 mod subscription;
+mod view;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -24,6 +26,7 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
 use self::barriers::Barriers;
+use self::fallback::Fallback;
 use self::writes::WriteLane;
 pub use self::writes::{WriteBatch, WriteSink};
 use crate::format::{Epoch, RequestIdentity, StoreDescriptor};
@@ -52,12 +55,14 @@ struct ControlChannel {
     calls: BTreeMap<u64, (Call, oneshot::Sender<Result<Reply>>)>,
     last_call_id: u64,
     report: NodeReport,
+    is_draining: bool,
     barriers: Barriers,
 }
 
 struct Shared {
     environment: Environment,
     bucket: BucketClient,
+    store_id: u128,
     credentials: Credentials,
     node_id: NodeId,
     url: String,
@@ -71,9 +76,16 @@ struct Shared {
     floor_txid: AtomicU64,
     write_lanes: [WriteLane; WRITE_CONNECTION_COUNT],
     next_lane: AtomicUsize,
+    /// The sequencer's time at the origin of this node's monotonic clock, or 0 before it is known.
+    store_time_origin_us: AtomicU64,
+    fallback: Fallback,
 }
 
 impl Shared {
+    fn get_committed_txid(&self) -> Txid {
+        Txid(self.committed_txid.load(Ordering::Acquire))
+    }
+
     fn record_head(&self, head: Head) {
         for (known, txid) in
             [(&self.committed_txid, head.committed_txid), (&self.floor_txid, head.floor_txid)]
@@ -85,15 +97,15 @@ impl Shared {
         }
     }
 
-    /// Calls `serve` with each active sequencer in turn, and cancels it when that is no longer current.
+    /// Calls `serve` with each active sequencer in turn, and with `None` between them. Cancels it when
+    /// its argument is no longer current, and returns when it succeeds.
     async fn follow_link<F: Future<Output = std::io::Result<()>>>(
         &self,
-        mut serve: impl FnMut(Link) -> F,
+        mut serve: impl FnMut(Option<Link>) -> F,
     ) {
         let mut links = self.link.subscribe();
         loop {
-            let link = links.wait_for(Option::is_some).await.ok().and_then(|link| link.clone());
-            let Some(link) = link else { return };
+            let link = links.borrow_and_update().clone();
             tokio::select! {
                 biased;
                 _ = links.changed() => {}
@@ -116,12 +128,15 @@ pub struct LogClient {
 }
 
 impl LogClient {
-    /// Starts looking for the sequencer. `url` is where clients reach this node.
+    /// Starts looking for the sequencer. `url` is where clients reach this node. With an empty `url`
+    /// the client is an observer, which is not listed in the view and gets no shard.
     pub fn start(bucket: BucketClient, store: &StoreDescriptor, url: String) -> Self {
         let environment = bucket.get_environment().clone();
+        bucket.set_request_budget(view::INITIAL_BUCKET_REQUESTS_PER_S);
         let shared = Arc::new(Shared {
             environment: environment.clone(),
             bucket,
+            store_id: store.store_id,
             credentials: Credentials::new(store),
             node_id: NodeId(environment.get_random_u64()),
             url,
@@ -134,6 +149,8 @@ impl LogClient {
             floor_txid: 0.into(),
             write_lanes: Default::default(),
             next_lane: 0.into(),
+            store_time_origin_us: 0.into(),
+            fallback: Fallback::default(),
         });
         let lanes = (0..WRITE_CONNECTION_COUNT)
             .map(|index| environment.spawn_task(writes::run_lane(shared.clone(), index)));
@@ -163,7 +180,7 @@ impl LogClient {
 
     /// Returns a txid that is committed. Only a barrier shows that it is the latest.
     pub fn get_committed_txid(&self) -> Txid {
-        Txid(self.shared.committed_txid.load(Ordering::Acquire))
+        self.shared.get_committed_txid()
     }
 
     /// Returns the retention floor, which is at least as new as every shard state that was delivered.
@@ -184,8 +201,49 @@ impl LogClient {
         }
     }
 
+    /// Checks that the log holds `txid`, which a request names as its upper bound. Without a sequencer
+    /// it reads the bucket, which also fills the view and feeds the subscriptions. The caller applies
+    /// the timeout.
+    pub async fn confirm_txid(&self, txid: Txid) -> Result<()> {
+        if txid <= self.get_committed_txid() && !self.get_view().shards.is_empty() {
+            return Ok(());
+        }
+        let committed_txid = tokio::select! {
+            biased;
+            committed_txid = self.request_barrier() => committed_txid,
+            () = self.shared.fallback.wait_for_txid(&self.shared, txid) => return Ok(()),
+        };
+        if txid > committed_txid { Err(Error::future_txid(txid, committed_txid)) } else { Ok(()) }
+    }
+
+    /// Returns the time on the sequencer's clock, which judges the age of request IDs.
+    pub fn get_store_time(&self) -> Timestamp {
+        self.shared.get_store_time()
+    }
+
+    /// Gives up this node's shards. Returns once other nodes serve them, or there is no other node or
+    /// no sequencer. The caller applies the timeout.
+    pub async fn drain(&self) {
+        let (mut views, mut links) = (self.watch_view(), self.shared.link.subscribe());
+        {
+            let mut channel = self.shared.channel.lock();
+            channel.is_draining = true;
+            channel.sender.iter().for_each(|sender| sender.send(&NodeMessage::Drain));
+        }
+        while self.is_connected() && self.get_view().nodes.contains_key(&self.get_node_id()) {
+            tokio::select! {
+                biased;
+                _ = views.changed() => {}
+                _ = links.changed() => {}
+            }
+        }
+    }
+
     /// Sends writes. Each is completed once, within the availability timeout.
     pub fn submit_writes(&self, batch: WriteBatch, sink: Arc<dyn WriteSink>) {
+        if batch.is_empty() {
+            return;
+        }
         let index = self.shared.next_lane.fetch_add(1, Ordering::Relaxed) % WRITE_CONNECTION_COUNT;
         self.shared.write_lanes[index].submit_batch(
             batch,

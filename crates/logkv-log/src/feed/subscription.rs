@@ -1,64 +1,150 @@
-//! The connection that carries one shard's slices.
+//! One shard's slices, from the sequencer or else from the bucket.
 //!
-//! It is ordered and belongs to one epoch, and the sequencer sends a mark only after the slices that
-//! it covers. A new connection starts from the last mark, so no slice is missed or applied twice.
+//! A connection is ordered and belongs to one epoch, and the sequencer sends a mark only after the
+//! slices that it covers. A new connection starts from the last mark, so no slice is missed or applied
+//! twice.
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use logkv_protocol::Txid;
+use logkv_storage::BucketError;
 use parking_lot::Mutex;
 
+use super::fallback::DurableLog;
 use super::{Link, Shared};
 use crate::record::verify_slice;
 use crate::shard::{ShardId, ShardSink};
 use crate::wire::{Head, Purpose, ShardMessage, open_connection};
+
+const CONCURRENT_SEGMENT_READS: usize = 64;
+const FALLBACK_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How far the sink has every transaction.
+#[derive(Clone, Copy)]
+enum Progress {
+    Empty,
+    Committed(Txid),
+    /// It holds slices from the bucket, so the next connection resets it.
+    Durable(Txid),
+}
+
+struct Subscription {
+    shared: Arc<Shared>,
+    shard_id: ShardId,
+    sink: Arc<dyn ShardSink>,
+    progress: Mutex<Progress>,
+}
 
 pub(super) async fn run_subscription(
     shared: Arc<Shared>,
     shard_id: ShardId,
     sink: Arc<dyn ShardSink>,
 ) {
-    let applied_txid = Mutex::new(None);
-    shared.follow_link(|link| receive_shard(&shared, link, shard_id, &*sink, &applied_txid)).await;
+    let subscription =
+        &Subscription { shared, shard_id, sink, progress: Mutex::new(Progress::Empty) };
+    let serve = |link| async move {
+        match link {
+            Some(link) => subscription.receive_shard(link).await,
+            None => subscription.follow_bucket().await.map_err(io::Error::other),
+        }
+    };
+    subscription.shared.follow_link(serve).await;
 }
 
-async fn receive_shard(
-    shared: &Shared,
-    link: Link,
-    shard_id: ShardId,
-    sink: &dyn ShardSink,
-    applied: &Mutex<Option<Txid>>,
-) -> io::Result<()> {
-    let applied_txid = *applied.lock();
-    if applied_txid.is_some() {
-        sink.discard_uncommitted();
-    }
-    let purpose = Purpose::Shard { epoch: link.epoch, shard_id, applied_txid };
-    let (_, mut receiver) =
-        open_connection::<()>(&shared.environment, &shared.credentials, &link.address, purpose)
-            .await?;
-    loop {
-        match receiver.receive().await? {
-            (ShardMessage::Reset(state, floor_txid), _) => {
-                shared.record_head(Head { committed_txid: state.watermark, floor_txid });
-                sink.reset(&state);
-                *applied.lock() = Some(state.watermark);
+impl Subscription {
+    async fn receive_shard(&self, link: Link) -> io::Result<()> {
+        let Self { shared, sink, progress, .. } = self;
+        let applied_txid = match *progress.lock() {
+            Progress::Committed(txid) => Some(txid),
+            Progress::Empty | Progress::Durable(_) => None,
+        };
+        applied_txid.inspect(|_| sink.discard_uncommitted());
+        let purpose = Purpose::Shard { epoch: link.epoch, shard_id: self.shard_id, applied_txid };
+        let (_, mut receiver) =
+            open_connection::<()>(&shared.environment, &shared.credentials, &link.address, purpose)
+                .await?;
+        loop {
+            match receiver.receive().await? {
+                (ShardMessage::Reset(state, floor_txid), _) => {
+                    shared.record_head(Head { committed_txid: state.watermark, floor_txid });
+                    sink.reset(&state);
+                    *progress.lock() = Progress::Committed(state.watermark);
+                }
+                (ShardMessage::Slice, slice) => {
+                    verify_slice(&slice).map_err(io::Error::other)?;
+                    sink.append_slice(slice);
+                }
+                (ShardMessage::Commit(txid), _) => {
+                    shared.record_head(Head { committed_txid: txid, floor_txid: Txid::ZERO });
+                    sink.commit(txid);
+                    *progress.lock() = Progress::Committed(txid);
+                }
+                (ShardMessage::State(state, floor_txid), _) => {
+                    shared.record_head(Head { committed_txid: floor_txid, floor_txid });
+                    sink.update_state(&state);
+                }
+                (ShardMessage::End, _) => return Ok(()),
             }
-            (ShardMessage::Slice, slice) => {
-                verify_slice(&slice).map_err(io::Error::other)?;
-                sink.append_slice(slice);
-            }
-            (ShardMessage::Commit(txid), _) => {
-                shared.record_head(Head { committed_txid: txid, floor_txid: Txid::ZERO });
-                sink.commit(txid);
-                *applied.lock() = Some(txid);
-            }
-            (ShardMessage::State(state, floor_txid), _) => {
-                shared.record_head(Head { committed_txid: floor_txid, floor_txid });
-                sink.update_state(&state);
-            }
-            (ShardMessage::End, _) => return Ok(()),
         }
+    }
+
+    fn get_complete_txid(&self) -> Option<Txid> {
+        match *self.progress.lock() {
+            Progress::Empty => None,
+            Progress::Committed(txid) | Progress::Durable(txid) => Some(txid),
+        }
+    }
+
+    async fn follow_bucket(&self) -> Result<(), BucketError> {
+        let (environment, fallback) = (&self.shared.environment, &self.shared.fallback);
+        let mut logs = fallback.log.subscribe();
+        logs.mark_changed();
+        loop {
+            if environment.timeout(FALLBACK_POLL_INTERVAL, logs.changed()).await.is_ok() {
+                let log = logs.borrow_and_update().clone();
+                if let Some(log) = log {
+                    // A segment may have been deleted, which a newer state accounts for.
+                    self.apply_log(&log).await.inspect_err(|_| fallback.demand.notify_one())?;
+                }
+            } else if self.get_complete_txid() < Some(self.shared.get_committed_txid()) {
+                // Requests for a txid that is known to be committed wait for this shard.
+                fallback.demand.notify_one();
+            }
+        }
+    }
+
+    async fn apply_log(&self, log: &DurableLog) -> Result<(), BucketError> {
+        let mut shards = log.control.shards.iter().zip(&log.tails);
+        let Some((state, tail)) = shards.find(|(state, _)| state.id == self.shard_id) else {
+            return Ok(());
+        };
+        let after_txid = match self.get_complete_txid() {
+            Some(txid) if txid >= log.last_txid => return Ok(()),
+            Some(txid) if txid >= state.watermark => {
+                self.sink.discard_uncommitted();
+                txid
+            }
+            _ => {
+                self.sink.reset(state);
+                *self.progress.lock() = Progress::Committed(state.watermark);
+                state.watermark
+            }
+        };
+        let reads: Vec<_> = tail
+            .iterate_headers(after_txid)
+            .map(|header| log.segments.get_segment(header))
+            .collect();
+        let mut segments = stream::iter(reads).buffered(CONCURRENT_SEGMENT_READS);
+        while let Some(segment) = segments.try_next().await? {
+            // A copy, so that the slice does not keep its whole segment in memory.
+            self.sink.append_slice(segment.get_slice(state.range).to_vec().into());
+        }
+        self.sink.mark_durable(log.last_txid);
+        *self.progress.lock() = Progress::Durable(log.last_txid);
+        self.sink.update_state(state);
+        Ok(())
     }
 }

@@ -1,7 +1,8 @@
 //! The connections that carry writes to the sequencer.
 //!
 //! A write stays pending until the sequencer replies, and is sent again on each new connection. Once a
-//! connection has ended with it unanswered, only a commit is a definite outcome.
+//! connection has ended with it unanswered, a refusal is not definite: that attempt may still be
+//! waiting in the sequencer. A conflict is, because it holds for every attempt with the same read set.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -191,9 +192,6 @@ impl WriteLane {
                         WriteOutcome::Failed(error) if batch.send_count > 1 => {
                             WriteOutcome::Failed(Error::outcome_unknown(error, write.request_id))
                         }
-                        WriteOutcome::Conflict if batch.send_count > 1 => WriteOutcome::Failed(
-                            Error::outcome_unknown("the sequencer changed", write.request_id),
-                        ),
                         outcome => outcome,
                     },
                 ));
@@ -237,7 +235,8 @@ pub(super) async fn run_lane(shared: Arc<Shared>, index: usize) {
     futures::join!(shared.follow_link(|link| serve_lane(&shared, lane, link)), expire_batches);
 }
 
-async fn serve_lane(shared: &Shared, lane: &WriteLane, link: Link) -> io::Result<()> {
+async fn serve_lane(shared: &Shared, lane: &WriteLane, link: Option<Link>) -> io::Result<()> {
+    let Some(link) = link else { return std::future::pending().await };
     let purpose = Purpose::Writes(link.epoch);
     let (sender, mut receiver) =
         open_connection(&shared.environment, &shared.credentials, &link.address, purpose).await?;

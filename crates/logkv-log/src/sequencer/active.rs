@@ -15,9 +15,10 @@ use super::appender::{Appender, Now, Write};
 use super::clock::CommitClock;
 use super::cluster::Cluster;
 use super::term::Term;
+use super::times::ChunkCache;
 use crate::format::{Position, SEAL, Segment};
 use crate::reader::SegmentCache;
-use crate::state::{ControlRecord, LogState, StoreSettings};
+use crate::state::{ControlRecord, LogState};
 use crate::wire::{Head, Sender, WriteReply};
 
 /// A sequencer that cannot commit a segment for this long lets another take over.
@@ -34,7 +35,7 @@ pub(super) type Waiter = (Arc<Sender<Vec<WriteReply>>>, u64);
 pub(super) struct CommittedHead {
     pub end: Position,
     pub head: Head,
-    pub settings: Arc<StoreSettings>,
+    pub commit_time: Timestamp,
 }
 
 pub(super) struct ActiveSequencer {
@@ -50,6 +51,7 @@ pub(super) struct ActiveSequencer {
     pub feed_signal: watch::Sender<Instant>,
     pub committed_headers: broadcast::Sender<Bytes>,
     pub segments: SegmentCache,
+    pub time_chunks: ChunkCache,
     deadline_changed: Notify,
 }
 
@@ -59,23 +61,21 @@ impl ActiveSequencer {
         term: Arc<Term>,
         state: LogState,
         clock: CommitClock,
-        min_commit_time: Timestamp,
     ) -> Arc<Self> {
         let config = process.config.clone();
         Arc::new(Self {
             segments: SegmentCache::new(process.reader.clone(), config.cache_size_bytes),
-            cluster: Mutex::new(Cluster::new(&process, term.epoch)),
-            appender: Mutex::new(Appender::new(
-                config,
-                process.store_id,
+            cluster: Mutex::new(Cluster::new(
+                &process,
                 term.epoch,
-                state,
-                min_commit_time,
+                state.committed.control.clone(),
             )),
+            appender: Mutex::new(Appender::new(config, process.store_id, term.epoch, state)),
             clock: Mutex::new(clock),
             head: watch::Sender::default(),
             feed_signal: watch::Sender::default(),
             committed_headers: broadcast::Sender::new(MAX_QUEUED_STANDBY_HEADERS),
+            time_chunks: ChunkCache::default(),
             deadline_changed: Notify::new(),
             process,
             term,
@@ -141,7 +141,7 @@ impl ActiveSequencer {
     }
 
     /// Calls `update`, then performs what it caused.
-    fn update_appender<T>(
+    pub fn update_appender<T>(
         self: &Arc<Self>,
         update: impl FnOnce(&mut Appender<Waiter>, Now) -> T,
     ) -> T {
@@ -195,9 +195,9 @@ impl ActiveSequencer {
             floor_txid: committed.control.get_floor().last_txid,
         };
         let records = || segments.iter().flat_map(|segment| &segment.header.control_records);
-        if records().next().is_some() || segments[0].header.position.slot == 0 {
+        if records().next().is_some() {
             // Nodes get new settings before the head moves, and so before any later barrier reply.
-            self.cluster.lock().apply_control_state(&committed.control, records(), head);
+            self.cluster.lock().apply_control_state(&committed.control, records());
             let oldest = appender
                 .state
                 .tails
@@ -209,7 +209,7 @@ impl ActiveSequencer {
         self.head.send_replace(CommittedHead {
             end: committed.head.end,
             head,
-            settings: committed.control.settings.clone(),
+            commit_time: committed.head.commit_time,
         });
         self.feed_signal.send_replace(now.instant);
         for segment in segments {

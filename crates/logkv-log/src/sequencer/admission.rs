@@ -1,34 +1,36 @@
-//! Backpressure, which bounds the tail.
+//! Backpressure, which bounds the tail. It does no I/O.
 //!
-//! A shard may hold a multiple of the room that is still free in the store-wide bound. One shard can
-//! therefore use most of the bound, a stalled shard stops while the others still have room, and the sum
-//! never reaches the bound. A shard's *pressure* is its share of that allowance. Writes are delayed
-//! in proportion from [`SOFT_PRESSURE`], and refused from 1. A tenant with a small share of recent
-//! writes has a larger multiple, so the heaviest tenants are slowed first.
+//! Each shard has a *pressure*. Its writes are delayed in proportion from [`SOFT_PRESSURE`], and refused
+//! from 1. The pressure is the highest of these shares:
+//!
+//! - Its tail, of [`FREE_ROOM_MULTIPLE`] times the room that is still free in the store-wide bound. One
+//!   shard can use most of the bound, the largest tails are refused first, and the sum stays below it.
+//! - If its indexer lags: the bound that would be used if no other tail were larger than its own. This
+//!   rises gradually both when one shard stalls and when all do, and hardly counts a stalled neighbor.
+//! - Its segments and unmerged deltas, of their limits.
+//! - The bytes being uploaded, of their limit.
+//!
+//! A write feels the pressure times its tenant's weight, so the heaviest tenants are slowed first.
 
 use std::time::Duration;
 
-use logkv_protocol::TenantHash;
 use logkv_protocol::limits::MAX_BACKPRESSURE_DELAY;
+use logkv_protocol::{TenantHash, Timestamp};
+use logkv_runtime::Instant;
 
-use crate::state::TailSize;
+use super::weights::TenantWeights;
+use crate::state::{LogState, TailSize};
 
 const SOFT_PRESSURE: f64 = 0.6;
-const HEAVY_TENANT_MULTIPLE: f64 = 4.0;
-const LIGHT_TENANT_MULTIPLE: f64 = 8.0;
-/// A tenant with more than this share of the recent records is heavy.
-const HEAVY_SHARE: f64 = 0.002;
+const FREE_ROOM_MULTIPLE: f64 = 4.0;
+/// A tail whose oldest slice is older would have been flushed by now if it were large.
+const LAGGING_AGE: Duration = Duration::from_secs(2);
+/// A tail this old has no working indexer, so refusing only heavy tenants cannot bound it.
+const STALLED_AGE: Duration = Duration::from_secs(10);
+const STALLED_MIN_WEIGHT: f64 = 0.85;
 /// Bounds the headers that a stalled shard keeps in memory, and the GETs to load its tail.
-const MAX_SEGMENTS_PER_TAIL: usize = 8192;
+const MAX_SEGMENTS_PER_TAIL: usize = 16_384;
 const MAX_UNMERGED_DELTAS: u64 = 96;
-const COUNTER_COUNT: usize = 1 << 16;
-
-/// What the pressure on one shard is computed from.
-pub(super) struct ShardLoad {
-    pub tail: TailSize,
-    pub segment_count: usize,
-    pub unmerged_delta_count: u64,
-}
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Verdict {
@@ -37,55 +39,103 @@ pub(super) enum Verdict {
     Refuse,
 }
 
+/// What the pressure on one shard is computed from.
+#[derive(Clone, Copy, Default)]
+struct ShardLoad {
+    tail: TailSize,
+    age: Duration,
+    /// The higher share of the limits on segments and on unmerged deltas.
+    count_share: f64,
+}
+
+#[derive(Clone, Copy)]
+struct ShardPressure {
+    pressure: f64,
+    min_weight: f64,
+}
+
 pub(super) struct Admission {
     max_tail_size: TailSize,
-    /// Recent records by tenant hash, halved by [`Self::decay_counters`].
-    tenant_counters: Box<[u32]>,
-    total_counter: u64,
+    /// Every tail and the open batch.
+    total_size: TailSize,
+    /// Parallel to the committed shards.
+    shards: Vec<ShardPressure>,
+    weights: TenantWeights,
 }
 
 impl Admission {
     pub fn new(max_tail_size: TailSize) -> Self {
-        Self { max_tail_size, tenant_counters: vec![0; COUNTER_COUNT].into(), total_counter: 0 }
+        let (total_size, shards, weights) = Default::default();
+        Self { max_tail_size, total_size, shards, weights }
     }
 
-    /// Judges a write of `size` to `shard`, when all tails together hold `total`.
-    pub fn judge_write(
+    /// Recomputes the pressures. `upload_share` is the used share of the upload window.
+    pub fn update_pressures(
         &mut self,
-        tenant: TenantHash,
-        size: TailSize,
-        shard: &ShardLoad,
-        mut total: TailSize,
-    ) -> Verdict {
-        let counter = &mut self.tenant_counters[tenant.0 as usize % COUNTER_COUNT];
-        *counter = counter.saturating_add(size.record_count as u32);
-        self.total_counter += size.record_count;
-        let is_heavy = f64::from(*counter) > HEAVY_SHARE * self.total_counter as f64;
-        let multiple = if is_heavy { HEAVY_TENANT_MULTIPLE } else { LIGHT_TENANT_MULTIPLE };
-        total.add(size);
-        let get_pressure = |used: u64, total: u64, limit: u64| match limit.checked_sub(total) {
-            Some(free) => used as f64 / (multiple * (free + 1) as f64),
-            None => f64::INFINITY,
+        state: &LogState,
+        batch_size: TailSize,
+        upload_share: f64,
+        now: Timestamp,
+    ) {
+        let loads = state.iterate_shards().map(|(shard, tail)| ShardLoad {
+            tail: tail.get_size(),
+            age: now - tail.get_oldest_time().unwrap_or(now),
+            count_share: f64::max(
+                tail.get_segment_count() as f64 / MAX_SEGMENTS_PER_TAIL as f64,
+                shard.summary.unmerged_delta_count as f64 / MAX_UNMERGED_DELTAS as f64,
+            ),
+        });
+        self.compute_pressures(&loads.collect::<Vec<_>>(), batch_size, upload_share);
+    }
+
+    fn compute_pressures(&mut self, loads: &[ShardLoad], batch_size: TailSize, upload_share: f64) {
+        self.total_size = batch_size;
+        loads.iter().for_each(|load| self.total_size.add(load.tail));
+        let total_share = self.total_size.get_share(self.max_tail_size);
+        let shares = || loads.iter().map(|load| load.tail.get_share(self.max_tail_size));
+        let compute_pressure = |(load, share): (&ShardLoad, f64)| {
+            let room_pressure = share / (FREE_ROOM_MULTIPLE * (1.0 - total_share).max(1e-9));
+            let mut pressure = room_pressure.max(load.count_share).max(upload_share);
+            // The sum is quadratic in the shards, so it is skipped where it cannot matter.
+            if load.age > LAGGING_AGE && total_share + share / 2.0 > SOFT_PRESSURE {
+                let level_share: f64 = shares().map(|other| other.min(share)).sum();
+                pressure = pressure.max(level_share + share / 2.0);
+            }
+            let is_stalled = load.age > STALLED_AGE || load.count_share > SOFT_PRESSURE;
+            ShardPressure {
+                pressure,
+                min_weight: if is_stalled { STALLED_MIN_WEIGHT } else { 0.0 },
+            }
         };
-        let limit = self.max_tail_size;
-        let pressure =
-            get_pressure(shard.tail.record_count, total.record_count, limit.record_count)
-                .max(get_pressure(shard.tail.size_bytes, total.size_bytes, limit.size_bytes))
-                .max(shard.segment_count as f64 / MAX_SEGMENTS_PER_TAIL as f64)
-                .max(shard.unmerged_delta_count as f64 / MAX_UNMERGED_DELTAS as f64);
-        match pressure {
+        self.shards = loads.iter().zip(shares()).map(compute_pressure).collect();
+    }
+
+    /// Judges a write of `size` to the shard at `shard_index`.
+    pub fn judge_write(&self, tenant: TenantHash, size: TailSize, shard_index: usize) -> Verdict {
+        let (total, limit) = (self.total_size, self.max_tail_size);
+        if total.record_count + size.record_count > limit.record_count
+            || total.size_bytes + size.size_bytes > limit.size_bytes
+        {
+            return Verdict::Refuse;
+        }
+        let ShardPressure { pressure, min_weight } = self.shards[shard_index];
+        if pressure <= SOFT_PRESSURE {
+            return Verdict::Admit;
+        }
+        match pressure * self.weights.get_weight(tenant).max(min_weight) {
             ..=SOFT_PRESSURE => Verdict::Admit,
             1.0.. => Verdict::Refuse,
-            _ => {
+            pressure => {
                 let share = (pressure - SOFT_PRESSURE) / (1.0 - SOFT_PRESSURE);
                 Verdict::Delay(MAX_BACKPRESSURE_DELAY.mul_f64(0.9 * share))
             }
         }
     }
 
-    pub fn decay_counters(&mut self) {
-        self.tenant_counters.iter_mut().for_each(|counter| *counter /= 2);
-        self.total_counter /= 2;
+    /// Counts a write that got a txid.
+    pub fn record_write(&mut self, tenant: TenantHash, size: TailSize, now: Instant) {
+        self.total_size.add(size);
+        self.weights.record_write(tenant, size, now);
     }
 }
 
@@ -93,31 +143,40 @@ impl Admission {
 mod tests {
     use super::*;
 
-    const LIMIT: TailSize = TailSize { record_count: 1000, size_bytes: 1 << 30 };
-
-    fn judge(admission: &mut Admission, shard_records: u64, total_records: u64) -> Verdict {
+    /// Judges a write to the first of 16 shards, whose tails are in thousandths of the bound.
+    fn judge(first_records: u64, second_records: u64, other_records: u64, age_s: u64) -> Verdict {
         let create_size = |record_count| TailSize { record_count, size_bytes: record_count };
-        let shard = ShardLoad {
-            tail: create_size(shard_records),
-            segment_count: 0,
-            unmerged_delta_count: 0,
-        };
-        admission.judge_write(TenantHash(1), create_size(1), &shard, create_size(total_records))
+        let age = Duration::from_secs(age_s);
+        let records = [first_records, second_records].into_iter().chain([other_records; 14]);
+        let loads =
+            records.map(|count| ShardLoad { tail: create_size(count), age, count_share: 0.0 });
+        let mut admission = Admission::new(TailSize { record_count: 1000, size_bytes: 1 << 30 });
+        admission.record_write(TenantHash(1), create_size(1), Instant::from_origin(age));
+        admission.compute_pressures(&loads.collect::<Vec<_>>(), create_size(0), 0.0);
+        admission.judge_write(TenantHash(1), create_size(1), 0)
     }
 
     #[test]
     fn stalled_shard_is_delayed_then_refused_while_others_are_admitted() {
-        let admission = &mut Admission::new(LIMIT);
-        assert_eq!(judge(admission, 600, 600), Verdict::Admit);
-        assert!(
-            matches!(judge(admission, 760, 760), Verdict::Delay(delay) if delay < MAX_BACKPRESSURE_DELAY)
-        );
-        assert_eq!(judge(admission, 801, 801), Verdict::Refuse);
-        assert_eq!(judge(admission, 50, 851), Verdict::Admit);
+        assert_eq!(judge(250, 10, 10, 5), Verdict::Admit);
+        assert!(matches!(judge(450, 10, 10, 5), Verdict::Delay(_)));
+        assert_eq!(judge(570, 10, 10, 5), Verdict::Refuse);
+        assert_eq!(judge(20, 570, 20, 5), Verdict::Admit);
+    }
+
+    #[test]
+    fn delay_grows_gradually_when_every_shard_lags() {
+        let get_delay = |count| match judge(count, count, count, 5) {
+            Verdict::Delay(delay) => delay,
+            verdict => panic!("{count} records give {verdict:?}"),
+        };
+        assert!([40, 50, 60].map(get_delay).is_sorted());
+        assert!(get_delay(60) < MAX_BACKPRESSURE_DELAY);
+        assert_eq!(judge(50, 50, 50, 1), Verdict::Admit);
     }
 
     #[test]
     fn empty_shard_cannot_exceed_the_total() {
-        assert_eq!(judge(&mut Admission::new(LIMIT), 0, 1000), Verdict::Refuse);
+        assert_eq!(judge(0, 1000, 0, 0), Verdict::Refuse);
     }
 }

@@ -8,16 +8,18 @@
 //! `R` identifies whoever waits for a write. Replies accumulate until the driver takes them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
-use logkv_protocol::{Error, ErrorCode, Timestamp, Txid};
+use logkv_protocol::{Error, ErrorCode, TenantHash, Timestamp, Txid};
 use logkv_runtime::Instant;
 
 use super::SequencerConfig;
-use super::admission::{Admission, ShardLoad, Verdict};
+use super::admission::{Admission, Verdict};
 use super::conflicts::ConflictWindow;
+use super::weights::WriteQuotas;
 use crate::format::{
     Epoch, PendingTransaction, Position, RequestIdentity, Segment, SegmentHeader, SegmentLink,
 };
@@ -28,6 +30,8 @@ use crate::wire::{Commit, ReadSet, WriteOutcome};
 const MAX_SEGMENTS_IN_FLIGHT: usize = 384;
 /// The open batch grows past the segment size only while the upload window is full.
 const MAX_BATCH_BYTES: u64 = 16 << 20;
+/// The bytes in flight at which the heaviest tenants are refused.
+const MAX_UPLOAD_BYTES: usize = 512 << 20;
 const MAX_DELAYED_BYTES: usize = 256 << 20;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -57,6 +61,8 @@ pub(super) struct Appender<R> {
     /// The control state after every proposed record, which new records are validated against.
     pub proposed_control: ControlState,
     pub replies: Vec<(R, WriteOutcome)>,
+    /// Set when a request ID is refused as being from the future.
+    pub is_clock_suspect: bool,
     config: SequencerConfig,
     store_id: u128,
     next_position: Position,
@@ -68,51 +74,55 @@ pub(super) struct Appender<R> {
     batch: Vec<PendingTransaction>,
     batch_records: Vec<ControlRecord>,
     batch_size: TailSize,
-    /// The sum of the tails in `state`.
-    tail_size: TailSize,
+    /// Whether the open batch is cut even if it is empty.
+    is_segment_required: bool,
+    upload_size_bytes: usize,
     /// In slot order.
     uploads: VecDeque<Upload>,
     /// In txid order.
     waiters: VecDeque<(Txid, R)>,
+    /// Writes that are answered with a conflict once the txid is committed, so that they do not spin.
+    conflict_waiters: BTreeMap<Txid, Vec<R>>,
     /// By release time and arrival.
     delayed_writes: BTreeMap<(Instant, u64), Write<R>>,
     delayed_write_count: u64,
     delayed_size_bytes: usize,
     admission: Admission,
+    quotas: WriteQuotas,
     conflicts: ConflictWindow,
 }
 
 impl<R> Appender<R> {
     /// Continues the log in `state`, which ends at the predecessor's seal.
-    pub fn new(
-        config: SequencerConfig,
-        store_id: u128,
-        epoch: Epoch,
-        state: LogState,
-        min_commit_time: Timestamp,
-    ) -> Self {
+    pub fn new(config: SequencerConfig, store_id: u128, epoch: Epoch, state: LogState) -> Self {
         let mut appender = Self {
             proposed_control: state.committed.control.clone(),
             replies: Vec::new(),
+            is_clock_suspect: false,
             store_id,
             next_position: epoch.get_position(0),
             cut_head: state.committed.head,
-            min_commit_time: min_commit_time.max(state.committed.head.commit_time),
+            min_commit_time: state.committed.head.commit_time,
             last_cut_instant: Instant::default(),
             batch: Vec::new(),
             batch_records: Vec::new(),
             batch_size: TailSize::default(),
-            tail_size: state.get_tail_size(),
+            // It records the predecessor's end.
+            is_segment_required: true,
+            upload_size_bytes: 0,
             uploads: VecDeque::new(),
             waiters: VecDeque::new(),
+            conflict_waiters: BTreeMap::new(),
             delayed_writes: BTreeMap::new(),
             delayed_write_count: 0,
             delayed_size_bytes: 0,
             admission: Admission::new(config.max_tail_size),
+            quotas: WriteQuotas::default(),
             conflicts: ConflictWindow::default(),
             config,
             state,
         };
+        appender.quotas.update_limits(&appender.state.committed.control.settings);
         let SequencerConfig { shard_count, retention, .. } = appender.config;
         // It is rejected, and the store keeps its settings, unless the log is empty.
         drop(appender.propose_record(ControlRecord::CreateStore { shard_count, retention }));
@@ -135,13 +145,15 @@ impl<R> Appender<R> {
     }
 
     /// Returns the commit time that a segment cut now would get, and promises no earlier one.
-    pub fn advance_time(&mut self, time: Timestamp) -> Timestamp {
+    fn advance_time(&mut self, time: Timestamp) -> Timestamp {
         self.min_commit_time = self.min_commit_time.max(time);
         self.min_commit_time + Duration::from_micros(1)
     }
 
-    pub fn decay_counters(&mut self) {
-        self.admission.decay_counters();
+    /// Makes sure that a segment with a commit time of at least `time` is cut.
+    pub fn close_time(&mut self, time: Timestamp) {
+        self.is_segment_required |= self.cut_head.commit_time < time;
+        self.advance_time(time);
     }
 
     /// Returns the txid that an earlier attempt got, or an error if the ID must not be applied.
@@ -165,6 +177,7 @@ impl<R> Appender<R> {
                 Err(Error::invalid_argument("request_id was already used for a different write"))
             }
             None if creation_time > commit_time + MAX_REQUEST_ID_LEAD => {
+                self.is_clock_suspect = true;
                 Err(Error::invalid_argument(format!(
                     "request_id was created at {creation_time}, over {MAX_REQUEST_ID_LEAD:?} after {commit_time}"
                 )))
@@ -201,50 +214,61 @@ impl<R> Appender<R> {
             record_count: view.get_change_count() as u64,
             size_bytes: write.record.len() as u64,
         };
-        match self.judge_load(view, size) {
+        if may_delay
+            && !self.quotas.is_empty()
+            && let Err(error) =
+                self.quotas.charge_writes(view.get_tenant(), size.record_count, now.instant)
+        {
+            return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
+        }
+        match self.judge_load(tenant_hash, size) {
             Verdict::Delay(delay) if may_delay && self.delayed_size_bytes < MAX_DELAYED_BYTES => {
                 return self.delay_write(write, now.instant + delay);
             }
             Verdict::Delay(_) if !may_delay => {}
             Verdict::Admit => {}
             Verdict::Delay(_) | Verdict::Refuse => {
-                let message = format!(
-                    "indexing or uploads lag; the tail has {} records",
-                    self.tail_size.record_count
-                );
-                let error = Error::throttled(message, RETRY_DELAY);
+                let error = Error::throttled("indexing or uploads lag behind writes", RETRY_DELAY);
                 return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
             }
         }
         let last_txid = Txid(self.cut_head.last_txid.0 + self.batch.len() as u64);
-        if write
-            .read_set
-            .is_some_and(|read_set| self.conflicts.has_conflict(tenant_hash, &read_set, last_txid))
+        if let Some(read_set) = &write.read_set
+            && let Some(txid) = self.conflicts.find_conflict(tenant_hash, read_set, last_txid)
         {
-            return self.replies.push((write.waiter, WriteOutcome::Conflict));
+            self.conflict_waiters.entry(txid).or_default().push(write.waiter);
+            return self.answer_conflicts();
         }
         let txid = Txid(last_txid.0 + 1);
         self.conflicts.record_write(view, txid);
+        self.admission.record_write(tenant_hash, size, now.instant);
         self.state.requests.insert_request(&request, txid);
         self.waiters.push_back((txid, write.waiter));
         self.batch.push(PendingTransaction { record: write.record, tenant_hash, request });
         self.batch_size.add(size);
     }
 
-    fn judge_load(&mut self, view: TransactionView<'_>, size: TailSize) -> Verdict {
+    fn judge_load(&self, tenant_hash: TenantHash, size: TailSize) -> Verdict {
         if self.batch_size.size_bytes > MAX_BATCH_BYTES {
             return Verdict::Refuse;
         }
-        let control = &self.state.committed.control;
-        let index = control.find_shard_index(view.get_tenant_hash());
-        let shard = ShardLoad {
-            tail: self.state.tails[index].get_size(),
-            segment_count: self.state.tails[index].get_segment_count(),
-            unmerged_delta_count: control.shards[index].summary.unmerged_delta_count,
-        };
-        let mut total = self.tail_size;
-        total.add(self.batch_size);
-        self.admission.judge_write(view.get_tenant_hash(), size, &shard, total)
+        let shard_index = self.state.committed.control.find_shard_index(tenant_hash);
+        self.admission.judge_write(tenant_hash, size, shard_index)
+    }
+
+    fn update_pressures(&mut self) {
+        let upload_share = self.upload_size_bytes as f64 / MAX_UPLOAD_BYTES as f64;
+        let now = self.min_commit_time;
+        self.admission.update_pressures(&self.state, self.batch_size, upload_share, now);
+    }
+
+    fn answer_conflicts(&mut self) {
+        while let Some(entry) = self.conflict_waiters.first_entry()
+            && *entry.key() <= self.state.committed.head.last_txid
+        {
+            let waiters = entry.remove().into_iter();
+            self.replies.extend(waiters.map(|waiter| (waiter, WriteOutcome::Conflict)));
+        }
     }
 
     fn delay_write(&mut self, mut write: Write<R>, release_instant: Instant) {
@@ -292,9 +316,8 @@ impl<R> Appender<R> {
         Ok(())
     }
 
-    /// An epoch's first segment is written even if it is empty: it records the predecessor's end.
     fn has_batch(&self) -> bool {
-        !self.batch.is_empty() || !self.batch_records.is_empty() || self.next_position.slot == 0
+        !self.batch.is_empty() || !self.batch_records.is_empty() || self.is_segment_required
     }
 
     fn get_cut_instant(&self) -> Option<Instant> {
@@ -324,7 +347,8 @@ impl<R> Appender<R> {
         header.control_records = std::mem::take(&mut self.batch_records);
         let segment = Segment::build(header, &self.batch);
         self.batch.clear();
-        self.tail_size.add(std::mem::take(&mut self.batch_size));
+        (self.batch_size, self.is_segment_required) = (TailSize::default(), false);
+        self.upload_size_bytes += segment.bytes.len();
         self.cut_head = segment.header.get_link();
         (self.next_position, self.last_cut_instant) = (self.cut_head.end, now.instant);
         self.state.append_segment(&segment.header);
@@ -333,6 +357,7 @@ impl<R> Appender<R> {
             cut_instant: now.instant,
             is_durable: false,
         });
+        self.update_pressures();
         Some(segment)
     }
 
@@ -344,7 +369,7 @@ impl<R> Appender<R> {
 
     /// Commits the contiguous durable prefix, and returns its segments.
     pub fn commit_segments(&mut self) -> Vec<Segment> {
-        let mut segments = Vec::new();
+        let (mut segments, settings) = (Vec::new(), self.state.committed.control.settings.clone());
         while let Some(Upload { segment, .. }) =
             self.uploads.pop_front_if(|upload| upload.is_durable)
         {
@@ -357,9 +382,14 @@ impl<R> Appender<R> {
             {
                 self.replies.push((waiter, WriteOutcome::Committed(Commit { txid, time })));
             }
+            self.upload_size_bytes -= segment.bytes.len();
             segments.push(segment);
         }
-        self.tail_size = self.state.get_tail_size();
+        if !Arc::ptr_eq(&settings, &self.state.committed.control.settings) {
+            self.quotas.update_limits(&self.state.committed.control.settings);
+        }
+        self.answer_conflicts();
+        self.update_pressures();
         segments
     }
 }

@@ -4,16 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_protocol::v1::{NodeStatus, ShardStatus, Status};
-use logkv_protocol::{Error, Result, Timestamp, Txid};
+use logkv_protocol::{Error, Result};
 
 use super::active::ActiveSequencer;
+use super::times::resolve_time;
 use crate::format::RequestIdentity;
 use crate::shard::{ManifestCommit, NodeId};
-use crate::state::{ControlRecord, TimeChunk, TimeEntry};
+use crate::state::ControlRecord;
 use crate::wire::{Call, Reply};
 
-/// A time this far ahead of the commit clock is waited for, since it may be the caller's present.
-const MAX_CLOCK_LEAD: Duration = Duration::from_millis(250);
 const LAGGING_TAIL_AGE: Duration = Duration::from_secs(30);
 
 pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Result<Reply> {
@@ -68,52 +67,6 @@ async fn find_request(active: &ActiveSequencer, request: &RequestIdentity) -> Re
     };
     drop(active.head.subscribe().wait_for(|head| head.head.committed_txid >= txid).await);
     Ok(Reply::Request(active.appender.lock().find_commit(txid)))
-}
-
-async fn resolve_time(active: &ActiveSequencer, time: Timestamp) -> Result<Txid> {
-    let now = active.get_now().time;
-    let (committed_time, promised_time) = {
-        let mut appender = active.appender.lock();
-        (appender.state.committed.head.commit_time, appender.advance_time(now))
-    };
-    if time > promised_time + MAX_CLOCK_LEAD {
-        return Err(Error::invalid_argument(format!(
-            "time {time} is in the future; it is now {now}"
-        )));
-    }
-    if time > committed_time {
-        // Close the time to later commits, here and on a successor, and wait for the earlier ones.
-        active.process.environment.sleep(time - promised_time).await;
-        active.appender.lock().advance_time(time);
-        let lease = *active.term.lease.borrow();
-        if !lease.is_valid(active.process.environment.get_instant(), active.process.config.lease) {
-            active.term.confirm_leadership().await;
-        }
-        active.wait_until_accepted_is_committed().await;
-    }
-    let floor_txid = || active.head.borrow().head.floor_txid;
-    match find_time_entry(active, time).await {
-        Ok(Some(entry)) if entry.last_txid >= floor_txid() => Ok(entry.last_txid),
-        Ok(None) if floor_txid() == Txid::ZERO => Ok(Txid::ZERO),
-        Ok(_) => Err(Error::history_expired(format_args!("time {time}"), floor_txid())),
-        Err(error) => Err(Error::unavailable(error.to_string())),
-    }
-}
-
-/// Returns the last committed segment at or before `time`, or `None` if it has expired.
-pub(super) async fn find_time_entry(
-    active: &ActiveSequencer,
-    time: Timestamp,
-) -> Result<Option<TimeEntry>, logkv_storage::BucketError> {
-    {
-        let appender = active.appender.lock();
-        let entry = appender.state.committed.times.find_by_time(time);
-        if entry.is_some() || time < appender.state.committed.control.get_floor().commit_time {
-            return Ok(entry);
-        }
-    }
-    let bucket = active.process.bucket.with_priority(logkv_storage::Priority::Foreground);
-    Ok(TimeChunk::read(&bucket, time).await?.find_by_time(time))
 }
 
 fn get_status(active: &ActiveSequencer) -> Status {

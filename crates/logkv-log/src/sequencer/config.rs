@@ -17,6 +17,10 @@ pub struct SequencerConfig {
     pub shard_count: u64,
     /// The nodes that hold each shard, unless it is hot or nodes would be idle.
     pub replica_count: usize,
+    /// A shard gains a replica for each multiple of this read rate.
+    pub replica_requests_per_s: u64,
+    /// The nodes pace their read barriers to this total.
+    pub max_barriers_per_s: u32,
     /// A shard whose current state is larger is split.
     pub split_size_bytes: u64,
     /// A segment is cut at this size.
@@ -43,6 +47,8 @@ impl SequencerConfig {
             retention: DEFAULT_RETENTION,
             shard_count: 16,
             replica_count: 2,
+            replica_requests_per_s: 250_000,
+            max_barriers_per_s: 200_000,
             split_size_bytes: 8 << 30,
             segment_size_bytes: 1 << 20,
             segment_interval: Duration::from_millis(7),

@@ -29,24 +29,23 @@ pub(super) struct ConflictWindow {
 }
 
 impl ConflictWindow {
-    /// Returns whether a key of `read_set` may have changed since its snapshot. `last_txid` is the
-    /// highest txid assigned.
-    pub fn has_conflict(
+    /// If a key of `read_set` may have changed since its snapshot, returns the txid that the next
+    /// snapshot must reach. `last_txid` is the highest txid assigned.
+    pub fn find_conflict(
         &mut self,
         tenant: TenantHash,
         read_set: &ReadSet,
         last_txid: Txid,
-    ) -> bool {
+    ) -> Option<Txid> {
         self.unused_generation_count = 0;
         let create = || KeyGeneration { start_txid: last_txid, ..KeyGeneration::default() };
-        let generations = self.generations.get_or_insert_with(|| [create(), create()]);
-        let has_changed = |key: &String| {
+        let [older, newer] = self.generations.get_or_insert_with(|| [create(), create()]);
+        let find_last_write = |key: &String| {
             let hash = xxh3_64_with_seed(key.as_bytes(), tenant.0);
-            let mut writes =
-                generations.iter().filter_map(|generation| generation.last_writes.get(&hash));
-            writes.any(|txid| *txid > read_set.snapshot_txid)
+            newer.last_writes.get(&hash).or_else(|| older.last_writes.get(&hash)).copied()
         };
-        read_set.snapshot_txid < generations[0].start_txid || read_set.keys.iter().any(has_changed)
+        let txids = read_set.keys.iter().filter_map(find_last_write).chain([older.start_txid]);
+        txids.max().filter(|txid| *txid > read_set.snapshot_txid)
     }
 
     pub fn record_write(&mut self, transaction: TransactionView<'_>, txid: Txid) {

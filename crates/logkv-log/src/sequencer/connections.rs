@@ -27,8 +27,7 @@ use crate::wire::{
 const STANDBY_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
 /// A node that is silent for this long loses its shards.
 const NODE_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
-/// How long a standby holds a node's connection in case it becomes active.
-const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(3);
+const WAITING_NODE_INTERVAL: Duration = Duration::from_millis(250);
 const CONCURRENT_SEGMENT_READS: usize = 32;
 const MAX_QUEUED_SLICE_BYTES: usize = 4 << 20;
 
@@ -52,16 +51,12 @@ pub(super) async fn accept_connections(process: Arc<Process>, mut listener: Box<
 }
 
 async fn serve_connection(process: Arc<Process>, connection: Connection) -> io::Result<()> {
-    let (purpose, sender, receiver) =
+    let (purpose, sender, mut receiver) =
         accept_connection(&process.environment, &process.credentials, connection).await?;
     let term = match purpose {
-        Purpose::Control { .. } => wait_for_term(&process, None, ACTIVATION_TIMEOUT).await,
-        // A rival can read this process's claim before this process learns that it won.
-        Purpose::Standby { epoch, .. } => {
-            wait_for_term(&process, Some(epoch), Duration::from_millis(250)).await
-        }
-        Purpose::Writes(epoch) | Purpose::Shard { epoch, .. } => {
-            wait_for_term(&process, Some(epoch), Duration::ZERO).await
+        Purpose::Control { .. } => wait_for_term(&process, &mut receiver).await,
+        Purpose::Standby { epoch, .. } | Purpose::Writes(epoch) | Purpose::Shard { epoch, .. } => {
+            find_term(&process, epoch).await
         }
     };
     let term = term.ok_or_else(|| io::Error::other("this process does not hold the epoch"))?;
@@ -73,7 +68,9 @@ async fn serve_connection(process: Arc<Process>, connection: Connection) -> io::
         let Some(active) = term.wait_until_active().await else { return Ok(()) };
         match purpose {
             Purpose::Control { node_id, url, clock_id } => {
-                let connection_id = active.cluster.lock().add_node(node_id, url, sender.cast());
+                let time = active.get_now().time;
+                let connection_id =
+                    active.cluster.lock().add_node(node_id, url, sender.cast(), time);
                 let outcome =
                     serve_node(&active, node_id, &clock_id, sender.cast(), receiver).await;
                 active.cluster.lock().remove_node(node_id, connection_id);
@@ -93,17 +90,27 @@ async fn serve_connection(process: Arc<Process>, connection: Connection) -> io::
     term.end.run_until_cancelled(served).await.unwrap_or(Ok(()))
 }
 
-async fn wait_for_term(
-    process: &Process,
-    epoch: Option<Epoch>,
-    timeout: Duration,
-) -> Option<Arc<Term>> {
+/// Holds a node's connection until this process has a term, or the node has found another sequencer.
+async fn wait_for_term(process: &Process, receiver: &mut Receiver) -> Option<Arc<Term>> {
     let mut terms = process.term.subscribe();
-    let is_expected = |term: &Option<Arc<Term>>| {
-        term.as_ref().is_some_and(|term| epoch.is_none_or(|epoch| epoch == term.epoch))
+    let note_waiting_node = async {
+        loop {
+            *process.waiting_node_instant.lock() = Some(process.environment.get_instant());
+            process.environment.sleep(WAITING_NODE_INTERVAL).await;
+        }
     };
-    let term = async { terms.wait_for(is_expected).await.ok()?.clone() };
-    process.environment.timeout(timeout, term).await.ok()?
+    tokio::select! {
+        biased;
+        term = terms.wait_for(Option::is_some) => term.ok()?.clone(),
+        _ = receiver.wait_until_closed() => None,
+        () = note_waiting_node => None,
+    }
+}
+
+async fn find_term(process: &Process, epoch: Epoch) -> Option<Arc<Term>> {
+    // A rival can read this process's claim before this process learns that it won.
+    drop(process.pending_claim.subscribe().wait_for(|pending| *pending != Some(epoch)).await);
+    process.term.borrow().clone().filter(|term| term.epoch == epoch)
 }
 
 async fn serve_standby(
@@ -120,11 +127,12 @@ async fn serve_standby(
             process.environment.sleep(STANDBY_HEARTBEAT_INTERVAL).await;
         }
     };
+    let mut membership = None;
     let send_headers = async {
         let Some(active) = term.wait_until_active().await else { return };
         let mut headers = active.committed_headers.subscribe();
         active.cluster.lock().record_clock(clock_id);
-        active.cluster.lock().add_standby(address.clone());
+        membership = Some((active.cluster.lock().add_standby(address), active.clone()));
         loop {
             match headers.recv().await {
                 Ok(header) => sender.send_with_payload(&0, header),
@@ -140,8 +148,7 @@ async fn serve_standby(
         () = send_headers => Ok(()),
         error = receiver.wait_until_closed() => Err(error),
     };
-    let active = term.active.borrow().clone();
-    active.inspect(|active| active.cluster.lock().remove_standby(&address));
+    membership.inspect(|(id, active)| active.cluster.lock().remove_standby(*id));
     outcome
 }
 
@@ -162,7 +169,8 @@ async fn serve_node(
         match receiver.receive().await?.0 {
             NodeMessage::Heartbeat(send_time) => {
                 echoes.record_message(send_time, &active.term.lease.borrow());
-                sender.send(&SequencerMessage::Head(active.head.borrow().head));
+                let head = active.head.borrow().head;
+                sender.send(&SequencerMessage::Head(head, active.get_now().time));
             }
             NodeMessage::Barrier { id, send_time, requires_probe } => {
                 let lease = *active.term.lease.borrow();
@@ -188,6 +196,7 @@ async fn serve_node(
                 }
             }
             NodeMessage::Report(report) => active.cluster.lock().record_report(node_id, report),
+            NodeMessage::Drain => active.cluster.lock().drain_node(node_id),
             NodeMessage::Call(id, call) => {
                 let (reply, sender) = (answer_call(active.clone(), call), sender.clone());
                 active.spawn(async move { sender.send(&SequencerMessage::Reply(id, reply.await)) });

@@ -1,6 +1,6 @@
 //! The sequencer process, which alternates between standing by and serving an epoch.
 //!
-//! 1. A standby follows the newest claim's holder until that fails (`standby`).
+//! 1. A standby follows the newest claim's holder until that fails (`standby`, `election`).
 //! 2. It claims the next epoch, probes for a successor (`probes`) and seals its predecessors
 //!    (`takeover`).
 //! 3. It uploads its first segment, and waits until its predecessors' leases have expired.
@@ -15,6 +15,9 @@ mod cluster;
 mod config;
 mod conflicts;
 mod connections;
+mod coordinator;
+mod election;
+mod gauges;
 mod lease;
 mod maintenance;
 mod placement;
@@ -22,26 +25,28 @@ mod probes;
 mod standby;
 mod takeover;
 mod term;
+mod times;
+mod weights;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use logkv_runtime::{Backoff, Environment, Listener};
-use logkv_storage::envelope::Stored;
-use logkv_storage::{BucketClient, BucketError, CreateOutcome};
+use logkv_runtime::{Environment, Instant, Listener};
+use logkv_storage::{BucketClient, BucketError};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 pub use self::config::SequencerConfig;
-use self::term::{Term, TermEnd};
-use crate::format::{Epoch, EpochClaim, StoreDescriptor};
+use self::election::Election;
+use self::standby::Standby;
+use self::term::Term;
+use crate::format::{Epoch, StoreDescriptor};
 use crate::reader::LogReader;
 use crate::wire::Credentials;
 
-const MIN_UNREACHABLE_TIMEOUT: Duration = Duration::from_millis(500);
-const MAX_UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// After its term a process lets a standby claim first.
-const HANDOFF_DELAY: Duration = Duration::from_secs(1);
+/// Longer than the gap between a waiting node's connections.
+const WAITING_NODE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What lasts as long as the process.
 struct Process {
@@ -53,7 +58,18 @@ struct Process {
     credentials: Credentials,
     /// The epoch that this process holds.
     term: watch::Sender<Option<Arc<Term>>>,
+    /// The epoch that this process is claiming.
+    pending_claim: watch::Sender<Option<Epoch>>,
+    /// When a node was last seen waiting for this process to become active.
+    waiting_node_instant: Mutex<Option<Instant>>,
     shutdown: CancellationToken,
+}
+
+impl Process {
+    fn has_waiting_nodes(&self) -> bool {
+        let now = self.environment.get_instant();
+        self.waiting_node_instant.lock().is_some_and(|instant| now - instant < WAITING_NODE_TIMEOUT)
+    }
 }
 
 /// Runs a sequencer until `shutdown` is cancelled, and then hands over. Creates the store if the
@@ -74,78 +90,18 @@ pub async fn run_sequencer(
         store_id: store.store_id,
         credentials: Credentials::new(&store),
         term: watch::Sender::new(None),
+        pending_claim: watch::Sender::new(None),
+        waiting_node_instant: Mutex::default(),
         shutdown,
     });
     let _server =
         environment.spawn_task(connections::accept_connections(process.clone(), listener));
-    let mut newest_claim = None;
-    let mut unreachable_timeout = MIN_UNREACHABLE_TIMEOUT;
-    let mut failure_backoff = Backoff::new(HANDOFF_DELAY * 2, Duration::from_secs(8));
+    let _gauges = environment.spawn_task(gauges::run_gauges(process.clone()));
+    let mut election = Election::new();
     loop {
-        let mut state = None;
-        let election = win_election(&process, &mut newest_claim, &mut state, unreachable_timeout);
-        let Some(claim) = process.shutdown.run_until_cancelled(election).await else {
-            return Ok(());
-        };
-        let TermEnd { has_served_nodes } = term::run_term(&process, &claim, state).await;
-        if has_served_nodes {
-            unreachable_timeout = MIN_UNREACHABLE_TIMEOUT;
-            failure_backoff.reset();
-        } else {
-            // This process may be the one that is cut off, so it must not keep deposing the other.
-            unreachable_timeout = (unreachable_timeout * 4).min(MAX_UNREACHABLE_TIMEOUT);
-        }
-        let delay = environment.sleep(failure_backoff.take_delay(&environment));
-        process.shutdown.run_until_cancelled(delay).await;
-    }
-}
-
-/// Stands by until this process holds the newest claim, and returns that claim.
-async fn win_election(
-    process: &Process,
-    newest_claim: &mut Option<EpochClaim>,
-    state: &mut Option<crate::state::LogState>,
-    unreachable_timeout: Duration,
-) -> EpochClaim {
-    let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
-    loop {
-        let attempt = async {
-            let known_epoch = newest_claim.as_ref().map_or(Epoch(0), |claim| claim.epoch);
-            if let Some(claim) = EpochClaim::find_newest(&process.bucket, known_epoch).await? {
-                *newest_claim = Some(claim);
-            }
-            loop {
-                if let Some(claim) = newest_claim {
-                    tracing::info!(%claim.epoch, claim.address, "standing by");
-                    standby::follow_sequencer(process, claim, state, unreachable_timeout).await;
-                }
-                let claim = create_claim(process, newest_claim.as_ref());
-                let name = EpochClaim::get_object_name(claim.epoch);
-                match process.bucket.create(&name, claim.encode().into()).await? {
-                    CreateOutcome::Created => {
-                        return Ok::<_, BucketError>(newest_claim.insert(claim).clone());
-                    }
-                    CreateOutcome::Occupied(bytes) => {
-                        *newest_claim = Some(EpochClaim::decode(&name, &bytes)?)
-                    }
-                }
-            }
-        };
-        match attempt.await {
-            Ok(claim) => return claim,
-            Err(error) => tracing::warn!(%error, "cannot read or write an epoch claim"),
-        }
-        backoff.wait(&process.environment).await;
-    }
-}
-
-fn create_claim(process: &Process, previous: Option<&EpochClaim>) -> EpochClaim {
-    let (epoch, max_lease) =
-        previous.map(|claim| (claim.epoch, claim.max_lease)).unwrap_or_default();
-    EpochClaim {
-        epoch: epoch.get_next(),
-        claimant_id: process.environment.get_random_u128(),
-        address: process.config.address.clone(),
-        max_lease: max_lease.max(process.config.lease),
+        let standby = Standby::start(&process);
+        let claim = process.shutdown.run_until_cancelled(election.win_claim(&process, &standby));
+        let Some(claim) = claim.await else { return Ok(()) };
+        election.record_term_end(term::run_term(&process, &claim, standby).await);
     }
 }

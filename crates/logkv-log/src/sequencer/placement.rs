@@ -1,111 +1,169 @@
 //! The assignment of shards to nodes. It does no I/O, and affects speed but never an answer.
 //!
 //! Each pass changes as little as it can: it drops lost nodes, gives every shard its replicas from
-//! the least loaded nodes, and evens out the number of shards per node. A replica is moved by adding
-//! the new one and dropping the old one once the new one is warm.
+//! the least loaded nodes, and evens out the load. A warm replica that is moved keeps serving until all
+//! that stay are warm.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use super::SequencerConfig;
 use crate::shard::{NodeId, ShardId};
 use crate::wire::NodeReport;
 
-/// A shard gains a replica for each multiple of this rate.
-const REQUESTS_PER_REPLICA_PER_S: u64 = 250_000;
+/// Below this mean rate per replica, no replica counts as hot.
+const MIN_MEAN_REQUESTS_PER_S: u64 = 10_000;
 
 pub(super) type Reports = BTreeMap<NodeId, NodeReport>;
 
+/// The sum of the weights of each node's replicas. Draining nodes are absent.
+type Loads = BTreeMap<NodeId, u64>;
+
+#[derive(Clone, Debug, Default)]
+struct Replicas {
+    staying: Vec<NodeId>,
+    leaving: Vec<NodeId>,
+    /// The load of each replica: 1, or more if it serves a multiple of the mean rate.
+    weight: u64,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Placement {
-    replicas: BTreeMap<ShardId, Vec<NodeId>>,
+    shards: BTreeMap<ShardId, Replicas>,
 }
 
 fn is_warm(reports: &Reports, node: NodeId, shard: ShardId) -> bool {
-    reports
-        .get(&node)
-        .and_then(|report| report.shards.get(&shard))
-        .is_some_and(|report| report.is_warm)
+    let report = reports.get(&node).and_then(|report| report.shards.get(&shard));
+    report.is_some_and(|report| report.is_warm)
+}
+
+impl Replicas {
+    fn find_least_loaded_other(&self, loads: &Loads) -> Option<NodeId> {
+        let others = loads.iter().filter(|(node, _)| !self.staying.contains(node));
+        // On a tie, a replica that was leaving is taken back.
+        let least = others.min_by_key(|(node, load)| (**load, !self.leaving.contains(node)));
+        least.map(|(node, _)| *node)
+    }
+
+    fn add_node(&mut self, node: NodeId, loads: &mut Loads) {
+        self.leaving.retain(|other| *other != node);
+        self.staying.push(node);
+        loads.entry(node).and_modify(|load| *load += self.weight);
+    }
+
+    fn remove_node(&mut self, node: NodeId, loads: &mut Loads) {
+        self.staying.retain(|other| *other != node);
+        self.leaving.push(node);
+        loads.entry(node).and_modify(|load| *load -= self.weight);
+    }
+
+    /// Moves a replica from a node with `source_load`, if that lowers the higher of the two loads.
+    fn move_replica(&mut self, loads: &mut Loads, source_load: u64) -> Option<()> {
+        let source = *self.staying.iter().find(|node| loads[node] >= source_load)?;
+        let is_gain = |target: &NodeId| loads[target] + self.weight < loads[&source];
+        let target = self.find_least_loaded_other(loads).filter(is_gain)?;
+        self.remove_node(source, loads);
+        self.add_node(target, loads);
+        Some(())
+    }
 }
 
 impl Placement {
     /// Returns the nodes that must hold `shard`.
-    pub fn get_assigned(&self, shard: ShardId) -> &[NodeId] {
-        self.replicas.get(&shard).map_or(&[], Vec::as_slice)
+    pub fn get_assigned(&self, shard: ShardId) -> Vec<NodeId> {
+        let replicas = self.shards.get(&shard);
+        replicas.map_or(Vec::new(), |replicas| [&replicas.staying[..], &replicas.leaving].concat())
     }
 
     /// Returns the warm replicas of `shard`, or all of them if none is warm.
     pub fn get_serving(&self, shard: ShardId, reports: &Reports) -> Vec<NodeId> {
-        let assigned = self.get_assigned(shard);
-        let warm: Vec<_> =
-            assigned.iter().copied().filter(|node| is_warm(reports, *node, shard)).collect();
-        if warm.is_empty() { assigned.to_vec() } else { warm }
+        let mut nodes = self.get_assigned(shard);
+        if nodes.iter().any(|node| is_warm(reports, *node, shard)) {
+            nodes.retain(|node| is_warm(reports, *node, shard));
+        }
+        nodes
     }
 
     /// Gives a new shard the replicas of the shard that it was split from.
     pub fn inherit_replicas(&mut self, parent: ShardId, child: ShardId) {
-        self.replicas.insert(child, self.get_assigned(parent).to_vec());
+        self.shards.insert(child, self.shards.get(&parent).cloned().unwrap_or_default());
     }
 
     /// Adjusts the assignment to the current `shards` and the nodes in `reports`.
-    pub fn rebalance(&mut self, shards: &[ShardId], reports: &Reports, replica_count: usize) {
-        let mut previous = std::mem::take(&mut self.replicas);
-        let mut loads: BTreeMap<NodeId, usize> = reports.keys().map(|node| (*node, 0)).collect();
-        for &shard in shards {
-            // A new sequencer adopts what the nodes hold.
-            let find_holders =
-                || reports.keys().copied().filter(|node| is_warm(reports, *node, shard)).collect();
-            let mut nodes: Vec<NodeId> = previous
-                .remove(&shard)
-                .filter(|nodes| !nodes.is_empty())
-                .unwrap_or_else(find_holders);
-            nodes.retain(|node| loads.get_mut(node).map(|load| *load += 1).is_some());
-            self.replicas.insert(shard, nodes);
+    pub fn rebalance(
+        &mut self,
+        shards: &[ShardId],
+        reports: &Reports,
+        draining: &BTreeSet<NodeId>,
+        config: &SequencerConfig,
+    ) {
+        let mut rates: BTreeMap<ShardId, u64> = shards.iter().map(|shard| (*shard, 0)).collect();
+        for (shard, report) in reports.values().flat_map(|report| &report.shards) {
+            rates.entry(*shard).and_modify(|rate| *rate += report.requests_per_s);
         }
-        let base_count = replica_count.max(reports.len().div_ceil(shards.len().max(1)));
-        for (&shard, nodes) in &mut self.replicas {
-            let rates = reports.values().filter_map(|report| report.shards.get(&shard));
-            let rate: u64 = rates.map(|report| report.requests_per_s).sum();
-            let get_count =
-                |rate: u64| base_count.max(rate.div_ceil(REQUESTS_PER_REPLICA_PER_S) as usize);
-            while nodes.len() < get_count(rate) && add_replica(nodes, &mut loads, usize::MAX) {}
-            // Doubling the rate keeps a shard near the threshold from oscillating.
-            while nodes.len() > get_count(2 * rate)
-                && nodes.iter().all(|node| is_warm(reports, *node, shard))
+        let mut loads = self.count_loads(&rates, reports, draining);
+        // Every node gets a replica.
+        let base_count = config.replica_count.max(loads.len().div_ceil(shards.len().max(1)));
+        let get_count =
+            |rate: u64| base_count.max(rate.div_ceil(config.replica_requests_per_s) as usize);
+        for (shard, replicas) in &mut self.shards {
+            while replicas.staying.len() < get_count(rates[shard])
+                && let Some(node) = replicas.find_least_loaded_other(&loads)
             {
-                let index = (0..nodes.len()).max_by_key(|index| loads[&nodes[*index]]).unwrap_or(0);
-                loads.entry(nodes.remove(index)).and_modify(|load| *load -= 1);
+                replicas.add_node(node, &mut loads);
+            }
+            // Doubling the rate keeps a shard near the threshold from oscillating.
+            while replicas.staying.len() > get_count(2 * rates[shard]) {
+                let get_rank = |node: &&NodeId| (!is_warm(reports, **node, *shard), loads[node]);
+                let node = *replicas.staying.iter().max_by_key(get_rank).expect("it is not empty");
+                replicas.remove_node(node, &mut loads);
             }
         }
-        self.start_moves(&mut loads, base_count);
+        self.balance_loads(&mut loads);
+        for (shard, Replicas { staying, leaving, .. }) in &mut self.shards {
+            let is_replaced = staying.iter().all(|node| is_warm(reports, *node, *shard));
+            leaving.retain(|node| !is_replaced && is_warm(reports, *node, *shard));
+        }
     }
 
-    /// Adds replicas on nodes that hold at least two shards fewer than one of the shard's others.
-    fn start_moves(&mut self, loads: &mut BTreeMap<NodeId, usize>, base_count: usize) {
-        if self.replicas.values().any(|nodes| nodes.len() == base_count + 1) {
-            return;
+    /// Drops lost nodes and ended shards, weighs the replicas, and returns the loads.
+    fn count_loads(
+        &mut self,
+        rates: &BTreeMap<ShardId, u64>,
+        reports: &Reports,
+        draining: &BTreeSet<NodeId>,
+    ) -> Loads {
+        let nodes = reports.keys().filter(|node| !draining.contains(node));
+        let mut loads: Loads = nodes.map(|node| (*node, 0)).collect();
+        self.shards.retain(|shard, _| rates.contains_key(shard));
+        let replica_count: usize = self.shards.values().map(|shard| shard.staying.len()).sum();
+        let mean_rate = rates.values().sum::<u64>() / replica_count.max(1) as u64;
+        for (shard, rate) in rates {
+            // A new sequencer adopts what the nodes hold.
+            let replicas = self.shards.entry(*shard).or_insert_with(|| {
+                let holders =
+                    reports.iter().filter(|(_, report)| report.shards.contains_key(shard));
+                Replicas { staying: holders.map(|(node, _)| *node).collect(), ..<_>::default() }
+            });
+            let departed = replicas.staying.extract_if(.., |node| !loads.contains_key(node));
+            replicas.leaving.extend(departed);
+            let replica_rate = rate / replicas.staying.len().max(1) as u64;
+            replicas.weight = (replica_rate / mean_rate.max(MIN_MEAN_REQUESTS_PER_S)).max(1);
+            for node in &replicas.staying {
+                loads.entry(*node).and_modify(|load| *load += replicas.weight);
+            }
         }
-        for nodes in self.replicas.values_mut() {
-            let Some(busiest) = nodes.iter().copied().max_by_key(|node| loads[node]) else {
-                continue;
-            };
-            if add_replica(nodes, loads, loads[&busiest].saturating_sub(1)) {
-                loads.entry(busiest).and_modify(|load| *load -= 1);
+        loads
+    }
+
+    /// Moves replicas from the most loaded nodes first, so that none is moved twice.
+    fn balance_loads(&mut self, loads: &mut Loads) {
+        let min_load = loads.values().copied().min().unwrap_or(0);
+        for source_load in (min_load + 2..=loads.values().copied().max().unwrap_or(0)).rev() {
+            for replicas in self.shards.values_mut() {
+                replicas.move_replica(loads, source_load);
             }
         }
     }
-}
-
-/// Adds the least loaded other node, if its load is below `load_limit`.
-fn add_replica(
-    nodes: &mut Vec<NodeId>,
-    loads: &mut BTreeMap<NodeId, usize>,
-    load_limit: usize,
-) -> bool {
-    let candidates =
-        loads.iter_mut().filter(|(node, load)| **load < load_limit && !nodes.contains(node));
-    let Some((node, load)) = candidates.min_by_key(|(_, load)| **load) else { return false };
-    nodes.push(*node);
-    *load += 1;
-    true
 }
 
 #[cfg(test)]
@@ -113,23 +171,22 @@ mod tests {
     use super::*;
     use crate::wire::ShardReport;
 
-    /// Rebalances until stable, with nodes that become warm after each pass, and returns their loads.
-    fn converge(placement: &mut Placement, reports: &mut Reports, node_count: u64) -> Vec<usize> {
+    /// Rebalances once, after which `node_count` nodes report their shards as warm.
+    fn run_pass(placement: &mut Placement, reports: &mut Reports, node_count: u64) {
         let shards: Vec<_> = (0..16).map(ShardId).collect();
-        for node in 0..node_count {
-            reports.entry(NodeId(node)).or_default();
+        *reports = (0..node_count)
+            .map(|node| (NodeId(node), reports.remove(&NodeId(node)).unwrap_or_default()))
+            .collect();
+        placement.rebalance(&shards, reports, &BTreeSet::new(), &SequencerConfig::new("".into()));
+        for (node, report) in reports.iter_mut() {
+            let held = shards.iter().filter(|shard| placement.get_assigned(**shard).contains(node));
+            let warm = ShardReport { is_warm: true, requests_per_s: 0 };
+            report.shards = held.map(|shard| (*shard, warm)).collect();
         }
-        reports.retain(|node, _| node.0 < node_count);
-        for _ in 0..20 {
-            placement.rebalance(&shards, reports, 2);
-            for (node, report) in reports.iter_mut() {
-                let held =
-                    shards.iter().filter(|shard| placement.get_assigned(**shard).contains(node));
-                report.shards = held
-                    .map(|shard| (*shard, ShardReport { is_warm: true, requests_per_s: 0 }))
-                    .collect();
-            }
-        }
+    }
+
+    fn converge(placement: &mut Placement, reports: &mut Reports, node_count: u64) -> Vec<usize> {
+        (0..2).for_each(|_| run_pass(placement, reports, node_count));
         reports.values().map(|report| report.shards.len()).collect()
     }
 
@@ -142,6 +199,19 @@ mod tests {
             assert_eq!(loads.iter().sum::<usize>(), replica_total, "{loads:?}");
             assert!(loads.iter().max().unwrap() - loads.iter().min().unwrap() <= 1, "{loads:?}");
         }
+    }
+
+    #[test]
+    fn joining_node_takes_only_its_share_and_serves_once_it_is_warm() {
+        let (mut placement, mut reports) = (Placement::default(), Reports::new());
+        converge(&mut placement, &mut reports, 7);
+        let previous = reports.clone();
+        run_pass(&mut placement, &mut reports, 8);
+        assert_eq!(reports.remove(&NodeId(7)).unwrap().shards.len(), 4);
+        assert_eq!(reports, previous);
+        assert!(
+            (0..16).all(|id| !placement.get_serving(ShardId(id), &previous).contains(&NodeId(7)))
+        );
     }
 
     #[test]

@@ -1,9 +1,10 @@
-//! A sequencer that is not active: it keeps its state warm, and decides when to take over.
+//! A sequencer that is not active: it keeps its state warm, and notices when the holder has failed.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
+use logkv_runtime::Task;
 use logkv_storage::BucketError;
 use tokio::sync::mpsc;
 
@@ -15,94 +16,116 @@ use crate::wire::{Purpose, Receiver, open_connection};
 const MAX_QUEUED_HEADERS: usize = 4096;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
-/// Follows the holder of `claim` until it should be replaced. A holder that cannot be reached at all
-/// may be serving others, so it is replaced only after `unreachable_timeout`.
-pub(super) async fn follow_sequencer(
-    process: &Process,
-    claim: &EpochClaim,
-    state: &mut Option<LogState>,
-    unreachable_timeout: Duration,
-) {
-    let environment = &process.environment;
-    let (header_sender, header_receiver) = mpsc::channel(MAX_QUEUED_HEADERS);
-    let deadline = environment.get_instant() + unreachable_timeout;
-    let monitor = async {
-        let mut was_connected = false;
+/// How long a holder that was never reached keeps its epoch.
+#[derive(Clone, Copy)]
+pub(super) struct TakeoverTimeouts {
+    /// If its port is closed, or nodes are waiting here for a sequencer.
+    pub vacant: Duration,
+    /// Otherwise.
+    pub unreachable: Duration,
+}
+
+pub(super) struct Standby {
+    headers: mpsc::Sender<Arc<SegmentHeader>>,
+    state: Task<Option<LogState>>,
+}
+
+impl Standby {
+    /// Starts loading the state.
+    pub fn start(process: &Arc<Process>) -> Self {
+        let (headers, receiver) = mpsc::channel(MAX_QUEUED_HEADERS);
+        let state = process.environment.spawn_task(apply_headers(process.clone(), receiver));
+        Self { headers, state }
+    }
+
+    /// Returns a prefix of the log. A load that is in progress finishes first, so that it is not lost.
+    pub async fn take_state(self) -> Option<LogState> {
+        drop(self.headers);
+        self.state.await
+    }
+
+    /// Follows the holder of `claim` until it should be replaced. Returns whether it was reached.
+    pub async fn follow_sequencer(
+        &self,
+        process: &Process,
+        claim: &EpochClaim,
+        timeouts: TakeoverTimeouts,
+    ) -> bool {
+        let environment = &process.environment;
+        let (start, mut was_reached) = (environment.get_instant(), false);
         loop {
             let purpose = Purpose::Standby {
                 epoch: claim.epoch,
                 address: process.config.address.clone(),
                 clock_id: environment.get_clock_id(),
             };
-            match open_connection::<()>(environment, &process.credentials, &claim.address, purpose)
-                .await
-            {
-                Ok((_, receiver)) => match receive_headers(process, receiver, &header_sender).await
-                {
+            let connection =
+                open_connection::<()>(environment, &process.credentials, &claim.address, purpose);
+            let is_vacant = match connection.await {
+                Ok((_, receiver)) => match self.receive_headers(process, receiver).await {
+                    (true, ErrorKind::TimedOut) => return true,
                     // A live sequencer may close a connection, so it gets one more.
-                    (true, ErrorKind::UnexpectedEof) => was_connected = true,
-                    _ => return,
+                    (true, _) => {
+                        was_reached = true;
+                        continue;
+                    }
+                    (false, _) => true,
                 },
-                Err(error) if was_connected || error.kind() == ErrorKind::ConnectionRefused => {
-                    return;
+                Err(error) => {
+                    error.kind() == ErrorKind::ConnectionRefused || process.has_waiting_nodes()
                 }
-                Err(_) if environment.get_instant() >= deadline => return,
-                Err(_) => environment.sleep(RETRY_DELAY).await,
+            };
+            let timeout = if is_vacant { timeouts.vacant } else { timeouts.unreachable };
+            if was_reached || environment.get_instant() - start >= timeout {
+                return was_reached;
             }
+            environment.sleep(RETRY_DELAY).await;
         }
-    };
-    tokio::select! {
-        biased;
-        () = monitor => {}
-        () = apply_headers(process, header_receiver, state) => {}
+    }
+
+    /// Returns whether any message arrived, and how the connection ended.
+    async fn receive_headers(
+        &self,
+        process: &Process,
+        mut receiver: Receiver,
+    ) -> (bool, ErrorKind) {
+        receiver.set_silence_timeout(process.config.takeover_timeout);
+        let mut has_received = false;
+        loop {
+            match receiver.receive::<u8>().await {
+                Ok((_, payload)) if payload.is_empty() => {}
+                // A header that does not fit in the queue is read from the bucket later.
+                Ok((_, payload)) => drop(
+                    SegmentHeader::parse("feed", &payload)
+                        .map(|header| self.headers.try_send(header.into())),
+                ),
+                Err(error) => return (has_received, error.kind()),
+            }
+            has_received = true;
+        }
     }
 }
 
-/// Returns whether any message arrived, and how the connection ended.
-async fn receive_headers(
-    process: &Process,
-    mut receiver: Receiver,
-    headers: &mpsc::Sender<Arc<SegmentHeader>>,
-) -> (bool, ErrorKind) {
-    receiver.set_silence_timeout(process.config.takeover_timeout);
-    let mut has_received = false;
-    loop {
-        match receiver.receive::<u8>().await {
-            Ok((_, payload)) if payload.is_empty() => {}
-            // A header that does not fit in the queue is read from the bucket later.
-            Ok((_, payload)) => drop(
-                SegmentHeader::parse("feed", &payload)
-                    .map(|header| headers.try_send(header.into())),
-            ),
-            Err(error) => return (has_received, error.kind()),
-        }
-        has_received = true;
-    }
-}
-
-/// Keeps `state` current. Whenever it is cancelled, `state` is absent or a prefix of the log.
+/// Applies committed headers until their channel closes, and returns the state.
 async fn apply_headers(
-    process: &Process,
+    process: Arc<Process>,
     mut headers: mpsc::Receiver<Arc<SegmentHeader>>,
-    state: &mut Option<LogState>,
-) {
+) -> Option<LogState> {
     loop {
         let follow = async {
-            let state = match state {
-                Some(state) => state,
-                None => state.insert(process.reader.load_state(None, true).await?),
-            };
+            let mut state = process.reader.load_state(None, true).await?;
             while let Some(header) = headers.recv().await {
-                process.reader.advance_state(state, header.previous.end).await?;
+                process.reader.advance_state(&mut state, header.previous.end).await?;
                 if header.position >= state.committed.head.end {
                     state.apply_segment(&header)?;
                 }
             }
-            Ok::<(), BucketError>(())
+            Ok::<_, BucketError>(state)
         };
-        if let Err(error) = follow.await {
-            tracing::warn!(%error, "reloading the standby's state");
-            *state = None;
+        match follow.await {
+            Ok(state) => return Some(state),
+            Err(_) if headers.is_closed() => return None,
+            Err(error) => tracing::warn!(%error, "reloading the standby's state"),
         }
         process.environment.sleep(RETRY_DELAY).await;
     }

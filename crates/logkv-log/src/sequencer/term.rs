@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use logkv_protocol::Timestamp;
 use logkv_storage::BucketError;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -11,9 +10,9 @@ use tokio_util::sync::CancellationToken;
 use super::active::ActiveSequencer;
 use super::clock::CommitClock;
 use super::lease::LeaseState;
-use super::{Process, cluster, maintenance, probes, takeover};
+use super::standby::Standby;
+use super::{Process, coordinator, maintenance, probes, takeover};
 use crate::format::{Epoch, EpochClaim};
-use crate::state::LogState;
 
 /// Allows for monotonic clocks whose rates differ.
 const CLOCK_DRIFT_FACTOR: f64 = 1.05;
@@ -64,7 +63,7 @@ impl Term {
 pub(super) async fn run_term(
     process: &Arc<Process>,
     claim: &EpochClaim,
-    state: Option<LogState>,
+    standby: Standby,
 ) -> TermEnd {
     tracing::info!(%claim.epoch, "claimed an epoch");
     let term = Arc::new(Term {
@@ -75,12 +74,13 @@ pub(super) async fn run_term(
         end: CancellationToken::new(),
     });
     process.term.send_replace(Some(term.clone()));
+    process.pending_claim.send_replace(None);
     let _probes = process.environment.spawn_task(probes::run_probes(process.clone(), term.clone()));
     let reason = tokio::select! {
         biased;
         () = term.end.cancelled() => String::new(),
         () = hand_over(process, &term) => "handing over".to_owned(),
-        Err(error) = serve_epoch(process, &term, claim, state) => error.to_string(),
+        Err(error) = serve_epoch(process, &term, claim, standby) => error.to_string(),
     };
     term.end_with(&reason);
     process.term.send_replace(None);
@@ -108,7 +108,7 @@ async fn serve_epoch(
     process: &Arc<Process>,
     term: &Arc<Term>,
     claim: &EpochClaim,
-    state: Option<LogState>,
+    standby: Standby,
 ) -> Result<(), BucketError> {
     let environment = &process.environment;
     let claim_instant = environment.get_instant();
@@ -119,28 +119,28 @@ async fn serve_epoch(
     };
     let claim_name = EpochClaim::get_object_name(claim.epoch);
     let (state, claim_object) = futures::try_join!(
-        takeover::recover_log(&process.bucket, &process.reader, claim.epoch, state),
+        async {
+            let known_state = standby.take_state().await;
+            takeover::recover_log(&process.bucket, &process.reader, claim.epoch, known_state).await
+        },
         process.bucket.head(&claim_name),
     )?;
     let clock = CommitClock::new(claim_object.last_modified.into(), claim_instant);
-    // A predecessor may resolve times until its lease expires, so no commit may have an earlier one.
-    let now = environment.get_instant();
-    let min_commit_time = clock.get_time(now, Timestamp::from(environment.get_wall_time()))
-        + (claim_instant + lease_wait - now);
-    let active = ActiveSequencer::new(process.clone(), term.clone(), state, clock, min_commit_time);
+    let active = ActiveSequencer::new(process.clone(), term.clone(), state, clock);
     let _timer = environment.spawn_task(active.clone().run_timer());
     active.wait_until_accepted_is_committed().await;
     environment.sleep_until(claim_instant + lease_wait).await;
-    let retention = active.head.borrow().settings.retention;
+    let retention = active.cluster.lock().view.settings.retention;
     if retention != process.config.retention {
-        tracing::info!(
+        tracing::warn!(
             ?retention,
             "keeping the store's retention; `logkv retention set` changes it"
         );
     }
     term.active.send_replace(Some(active.clone()));
+    metrics::counter!("logkv_sequencer_takeovers_total").increment(1);
     tracing::info!(%claim.epoch, takeover_time = ?(environment.get_instant() - claim_instant), "active");
     let _maintenance = environment.spawn_task(maintenance::run_maintenance(active.clone()));
-    cluster::run_placement(&active).await;
+    coordinator::run_coordinator(&active).await;
     Ok(())
 }

@@ -131,6 +131,9 @@ impl ControlState {
             }
             ControlRecord::AdvanceFloor(floor) => self.floors.push(*floor),
             ControlRecord::ArchiveTimes(_) => {}
+            ControlRecord::ChangeSettings(SettingsChange::SetRetention(Duration::ZERO)) => {
+                return Err("retention is 0; expected a positive duration".into());
+            }
             ControlRecord::ChangeSettings(change) => self.change_settings(change, commit_time),
         }
         self.trim_expired_entries();
@@ -178,6 +181,13 @@ impl ControlState {
         if actual != expected || commit.watermark < shard.watermark {
             let watermark = shard.watermark;
             return Err(format!("commit follows {actual:?}; expected {expected:?} at {watermark}"));
+        }
+        let newest = shard.snapshots.last().and_then(|coverage| coverage.snapshot.as_ref());
+        let valid_txids = newest.map_or(Txid::ZERO, |snapshot| snapshot.txid)..=commit.watermark;
+        if let Some(snapshot) =
+            commit.snapshot.as_ref().filter(|new| !valid_txids.contains(&new.txid))
+        {
+            return Err(format!("snapshot txid {} is not in {valid_txids:?}", snapshot.txid));
         }
         shard.manifest_name = Some(commit.manifest_name.clone());
         (shard.watermark, shard.summary) = (commit.watermark, commit.summary);

@@ -23,6 +23,12 @@ impl TailSize {
         self.size_bytes += other.size_bytes;
     }
 
+    /// Returns the higher of the two shares of `limit`.
+    pub fn get_share(self, limit: Self) -> f64 {
+        let record_share = self.record_count as f64 / limit.record_count as f64;
+        record_share.max(self.size_bytes as f64 / limit.size_bytes as f64)
+    }
+
     /// Subtracts `other`, which was added before.
     pub fn subtract(&mut self, other: Self) {
         self.record_count -= other.record_count;

@@ -31,21 +31,29 @@ pub type NodeTime = Duration;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum NodeMessage {
     Heartbeat(NodeTime),
-    Barrier { id: u64, send_time: NodeTime, requires_probe: bool },
+    Barrier {
+        id: u64,
+        send_time: NodeTime,
+        requires_probe: bool,
+    },
     Report(NodeReport),
     Call(u64, Call),
+    /// The node is about to exit.
+    Drain,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum SequencerMessage {
-    /// Answers a heartbeat, and announces a new floor.
-    Head(Head),
+    /// The first message, with the sequencer's time.
+    Welcome(Arc<ClusterView>, Timestamp),
+    /// Answers a heartbeat, with the sequencer's time.
+    Head(Head, Timestamp),
     Barrier {
         id: u64,
         head: Head,
         proof: LeaseProof,
     },
-    /// The first message, and after every change.
+    /// After every change.
     View(Arc<ClusterView>),
     Reply(u64, Result<Reply, Error>),
 }
@@ -95,9 +103,13 @@ pub struct ClusterView {
     pub sequencer_addresses: Vec<String>,
     /// The length of the sequencer's read lease.
     pub lease: Duration,
+    /// The shortest time between two barriers of one node.
+    pub barrier_interval: Duration,
     /// The committed settings.
     pub settings: Arc<StoreSettings>,
-    /// The URL of each connected node.
+    /// False while a new sequencer waits for the nodes to report. Nodes keep their routes until then.
+    pub has_placement: bool,
+    /// The URL of each connected node, except observers and nodes that have drained.
     pub nodes: BTreeMap<NodeId, String>,
     /// In hash order.
     pub shards: Vec<ShardRoute>,

@@ -6,7 +6,9 @@
 mod channel;
 mod handshake;
 mod messages;
+mod sender;
 
-pub use channel::{Receiver, Sender};
+pub use channel::Receiver;
 pub use handshake::{Credentials, accept_connection, open_connection};
 pub use messages::*;
+pub use sender::{Frame, Sender};

@@ -133,3 +133,34 @@ async fn frozen_clock_does_not_cause_a_stale_barrier() {
     node.host.resume_process(Duration::ZERO);
     assert_eq!(join_all(barriers).await, [txid; 3]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn sequencers_that_cannot_reach_each_other_do_not_keep_taking_over() {
+    for is_standby_isolated in [false, true] {
+        let store = Store::new(1);
+        let (active, standby, node) = store.start_cluster().await;
+        store.network.partition_hosts("a", "b");
+        if is_standby_isolated {
+            store.network.partition_hosts("node", "b");
+        }
+        for _ in 0..60 {
+            node.put_key("k").await;
+            sleep_ms(5000).await;
+        }
+        let epoch = store.get_newest_epoch().await.0;
+        assert!(epoch <= 13, "{epoch} epochs in 5 minutes");
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn handoffs_in_quick_succession_alternate() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    for epoch in 2..8 {
+        node.client.request_handoff().await.unwrap();
+        sleep_ms(100).await;
+        let status = node.client.get_status().await.unwrap();
+        assert_eq!((status.epoch, status.standby_addresses.len()), (epoch, 1));
+    }
+}

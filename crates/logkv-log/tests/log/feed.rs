@@ -96,3 +96,38 @@ async fn split_under_load_divides_the_tail_and_survives_a_restart() {
     rows.sort_by_key(|row| row.txid);
     assert_eq!(rows, store.read_log().await[watermark.0 as usize..]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn without_a_sequencer_a_named_txid_is_read_from_the_bucket_but_not_committed() {
+    let store = Store::new(5);
+    let (active, standby, node) = store.start_cluster().await;
+    let shard_id = node.client.get_view().shards[0].id;
+    let (warm_node, indexer) = (store.start_node("warm").await, start_indexer(&node, shard_id));
+    let warm = Replica::start(&warm_node, shard_id);
+    node.put_keys("indexed", 100).await;
+    sleep_ms(1500).await;
+    drop(indexer);
+    store.network.partition_hosts("warm", "a");
+    node.put_keys("tail", 100).await;
+    [active.host, standby.host].iter().for_each(|host| host.kill_process());
+    let cold_node = store.start_node("cold").await;
+    sleep_ms(20_000).await;
+    assert_eq!(cold_node.bucket.count_requests("GET", "log/"), 0);
+    cold_node.client.confirm_txid(Txid(200)).await.unwrap();
+    warm_node.client.confirm_txid(Txid(150)).await.unwrap();
+    let cold = Replica::start(&cold_node, cold_node.client.get_view().shards[0].id);
+    let log = store.read_log().await;
+    for (replica, first_index) in [(&warm, 0), (&cold, 100)] {
+        wait_until(5, || replica.inspect(|contents| contents.durable_txid) == Txid(200)).await;
+        assert_eq!(replica.inspect(|contents| contents.rows.clone()), log[first_index..]);
+        assert_eq!(replica.get_committed_txid(), Txid(100));
+    }
+    assert_eq!(warm_node.client.get_committed_txid(), Txid(100));
+    let future = tokio::spawn(async move { warm_node.client.confirm_txid(Txid(300)).await });
+    sleep_ms(3000).await;
+    let _restarted = store.start_sequencer("c");
+    assert_eq!(future.await.unwrap().unwrap_err().get_code(), ErrorCode::FutureTxid);
+    node.put_key("later").await;
+    wait_until(5, || cold.get_committed_txid() == Txid(201)).await;
+    assert_eq!(cold.get_committed_rows(), store.read_log().await[100..]);
+}

@@ -82,3 +82,59 @@ async fn hot_shard_gains_and_loses_replicas() {
     hot_rate.store(0, Relaxed);
     wait_until(30, || is_balanced(&get_view(), 8)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn draining_node_serves_until_its_replacements_are_warm() {
+    let store = create_store();
+    let _active = store.start_sequencer("a");
+    let nodes = start_nodes(&store, 4, &Arc::default()).await;
+    let _observer = store.start_node("").await;
+    let get_view = || nodes[0].client.get_view();
+    wait_until(20, || is_balanced(&get_view(), 4)).await;
+    assert_eq!(get_view().nodes.len(), 4);
+    let check_routes = wait_until(10, || {
+        assert!(get_view().shards.iter().all(|route| route.serving.len() >= 2));
+        is_balanced(&get_view(), 3)
+    });
+    let drain = async {
+        nodes[3].client.drain().await;
+        assert_eq!(count_replicas(&nodes[3].client.get_view()).len(), 3);
+    };
+    futures::join!(drain, check_routes);
+    // The last nodes have no replacement to wait for.
+    futures::future::join_all(nodes[..3].iter().map(|node| node.client.drain())).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_changes_no_route_even_briefly() {
+    let store = create_store();
+    let active = store.start_sequencer("a");
+    let nodes = start_nodes(&store, 4, &Arc::default()).await;
+    wait_until(20, || is_balanced(&nodes[0].client.get_view(), 4)).await;
+    let _standby = store.start_sequencer("b");
+    sleep_ms(3000).await;
+    let get_routes = || {
+        let mut routes = nodes[0].client.get_view().shards.clone();
+        for route in &mut routes {
+            route.serving.sort();
+            route.assigned.sort();
+        }
+        routes
+    };
+    let expected = get_routes();
+    active.host.kill_process();
+    for _ in 0..500 {
+        sleep_ms(10).await;
+        assert_eq!(get_routes(), expected);
+    }
+    assert_eq!(nodes[0].client.get_view().epoch.0, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_nodes_split_the_shards_and_each_holds_one_replica() {
+    let store = create_store();
+    let _active = store.start_sequencer("a");
+    let nodes = start_nodes(&store, 128, &Arc::default()).await;
+    wait_until(20, || is_balanced(&nodes[0].client.get_view(), 128)).await;
+    assert_eq!(nodes[0].client.get_view().shards.len(), 64);
+}

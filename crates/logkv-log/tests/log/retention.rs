@@ -99,7 +99,7 @@ async fn wall_clock_jumps_destroy_no_history_and_refuse_no_write() {
 async fn times_resolve_alike_from_memory_and_from_archived_chunks() {
     let mut store = create_store(3600);
     store.config.time_chunk_entry_count = 8;
-    let (active, _standby, node) = store.start_cluster().await;
+    let (active, standby, node) = store.start_cluster().await;
     let mut expected = Vec::new();
     for _ in 0..30 {
         let outcome = node.submit_write(&node.create_write("acme", "k")).await;
@@ -118,6 +118,62 @@ async fn times_resolve_alike_from_memory_and_from_archived_chunks() {
     assert!(store.list_names("checkpoints/times/").await.len() >= 3);
     active.host.kill_process();
     check_times().await;
+    let count_reads = || standby.bucket.count_requests("GET", "checkpoints/times/");
+    let read_count = count_reads();
+    check_times().await;
+    assert!(read_count > 0 && count_reads() == read_count);
     let future = node.client.resolve_time(node.get_time() + Duration::from_secs(5)).await;
     assert_eq!(future.unwrap_err().get_code(), ErrorCode::InvalidArgument);
+}
+
+#[tokio::test(start_paused = true)]
+async fn resolved_time_stays_closed_on_a_successor_whose_clock_is_behind() {
+    let store = create_store(3600);
+    let (active, standby, node) = store.start_cluster().await;
+    let txid = node.put_key("k").await;
+    active.host.set_wall_offset(2);
+    standby.host.set_wall_offset(-2);
+    let time = node.get_time() + Duration::from_millis(1500);
+    assert_eq!(node.client.resolve_time(time).await, Ok(txid));
+    active.host.kill_process();
+    node.put_key("later").await;
+    assert_eq!(node.client.resolve_time(time).await, Ok(txid));
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_sequencer_whose_clocks_stood_still_accepts_writes_again() {
+    let store = create_store(3600);
+    let (active, standby, node) = store.start_cluster().await;
+    standby.host.kill_process();
+    sleep_ms(10_000).await;
+    active.host.pause_process();
+    sleep_ms(30_000).await;
+    active.host.resume_process(Duration::from_secs(30));
+    let refused = node.submit_write(&node.create_write("acme", "k")).await;
+    assert!(matches!(refused, WriteOutcome::Failed(_)));
+    sleep_ms(3000).await;
+    node.put_key("k").await;
+    let expected = node.get_time();
+    node.host.set_wall_offset(86_400);
+    assert!(node.client.get_store_time().0.abs_diff(expected.0) < 2_500_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_store_writes_only_for_retention() {
+    for (retention_s, max_segment_count) in [(86_400, 0), (30, 20)] {
+        let store = create_store(retention_s);
+        let (active, standby, node) = store.start_cluster().await;
+        let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+        node.put_keys("k", 3000).await;
+        sleep_ms(100_000).await;
+        let count_puts = |prefix| {
+            active.bucket.count_requests("PUT", prefix)
+                + standby.bucket.count_requests("PUT", prefix)
+        };
+        let (segment_count, put_count) = (count_puts("log/"), count_puts(""));
+        sleep_ms(300_000).await;
+        assert!(count_puts("log/") - segment_count <= max_segment_count);
+        assert!(count_puts("") - put_count <= 3 * max_segment_count);
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
 }

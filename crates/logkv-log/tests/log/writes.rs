@@ -106,7 +106,9 @@ async fn of_two_writes_with_one_read_set_the_second_conflicts() {
     let first = submit_conditional(snapshot_txid, "k");
     sleep_ms(20).await;
     assert_eq!(submit_conditional(snapshot_txid, "k").await, WriteOutcome::Conflict);
-    let txid = get_txid(first.await);
+    // The conflict is reported only once a new snapshot would show its cause.
+    let txid = node.client.request_barrier().await;
+    assert_eq!(get_txid(first.await), txid);
     get_txid(submit_conditional(snapshot_txid, "unchanged").await);
     // The successor does not know what changed before its takeover.
     active.host.kill_process();

@@ -40,6 +40,7 @@ pub struct Contents {
     /// In txid order, since the last reset.
     pub rows: Vec<Row>,
     pub committed_txid: Txid,
+    pub durable_txid: Txid,
     pub reset_count: usize,
     /// The calls that broke the contract of [`ShardSink`].
     violations: Vec<String>,
@@ -53,6 +54,7 @@ impl ShardSink for Sink {
         let mut contents = self.0.lock();
         contents.rows.clear();
         (contents.state, contents.committed_txid) = (Some(state.clone()), state.watermark);
+        contents.durable_txid = Txid::ZERO;
         contents.reset_count += 1;
     }
 
@@ -76,12 +78,16 @@ impl ShardSink for Sink {
 
     fn discard_uncommitted(&self) {
         let contents = &mut *self.0.lock();
-        contents.rows.retain(|row| row.txid <= contents.committed_txid);
+        contents.rows.retain(|row| row.txid <= contents.committed_txid.max(contents.durable_txid));
+    }
+
+    fn mark_durable(&self, txid: Txid) {
+        self.0.lock().durable_txid = txid;
     }
 
     fn update_state(&self, state: &ShardState) {
         let mut contents = self.0.lock();
-        if state.watermark > contents.committed_txid {
+        if state.watermark > contents.committed_txid.max(contents.durable_txid) {
             contents.violations.push(format!("watermark {} is not committed", state.watermark));
         }
         contents.state = Some(state.clone());

@@ -1,0 +1,119 @@
+//! Reading the log from the bucket while there is no sequencer.
+//!
+//! It serves only requests that name an upper txid. A segment in the contiguous durable prefix stays in
+//! the log, but a sequencer that this node cannot reach may not have committed it yet. So what is read
+//! here never raises the committed txid, and never reaches a watch.
+//!
+//! Every node reads the segments itself, so this starts only on demand and after a takeover would have
+//! ended.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_protocol::Txid;
+use logkv_storage::{BucketError, Priority};
+use tokio::sync::{Notify, watch};
+
+use super::{ClusterView, ShardRoute, Shared};
+use crate::format::{Epoch, EpochClaim};
+use crate::reader::{LogReader, SegmentCache};
+use crate::shard::ShardState;
+use crate::state::{ControlState, LogState, ShardTail};
+use crate::wire::Head;
+
+/// Longer than a takeover.
+const FALLBACK_DELAY: Duration = Duration::from_secs(2);
+/// A sequencer process that is reachable is probably recovering the log, and hundreds of nodes that
+/// read it too would take the bucket's request rate from it.
+const MAX_FALLBACK_DELAY: Duration = Duration::from_secs(8);
+const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+const CACHE_SIZE_BYTES: usize = 128 << 20;
+
+/// The state at the durable end of the log.
+pub(super) struct DurableLog {
+    pub last_txid: Txid,
+    pub control: ControlState,
+    pub tails: Vec<ShardTail>,
+    pub segments: Arc<SegmentCache>,
+}
+
+#[derive(Default)]
+pub(super) struct Fallback {
+    /// Absent while a sequencer is connected.
+    pub log: watch::Sender<Option<Arc<DurableLog>>>,
+    /// Requests one more reading of the log's end.
+    pub demand: Notify,
+    /// Cloned by each connection that waits at a sequencer process.
+    pub contact: Arc<()>,
+}
+
+impl Fallback {
+    /// Waits until the bucket has been found to hold `txid`.
+    pub async fn wait_for_txid(&self, shared: &Shared, txid: Txid) {
+        let mut logs = self.log.subscribe();
+        while logs.borrow_and_update().as_ref().is_none_or(|log| log.last_txid < txid) {
+            self.demand.notify_one();
+            drop(shared.environment.timeout(REFRESH_INTERVAL, logs.changed()).await);
+        }
+    }
+}
+
+/// Follows the durable end of the log on demand. It is cancelled when a sequencer is found.
+pub(super) async fn follow_bucket(shared: &Shared) -> std::convert::Infallible {
+    let (environment, fallback) = (&shared.environment, &shared.fallback);
+    let deadline = environment.get_instant() + MAX_FALLBACK_DELAY;
+    environment.sleep(FALLBACK_DELAY).await;
+    while Arc::strong_count(&fallback.contact) > 1 && environment.get_instant() < deadline {
+        environment.sleep(REFRESH_INTERVAL).await;
+    }
+    // Drops a demand from before the sequencer was lost. Those who still wait repeat theirs.
+    futures::FutureExt::now_or_never(fallback.demand.notified());
+    let reader = LogReader::new(shared.bucket.with_priority(Priority::CatchUp), shared.store_id);
+    let segments = Arc::new(SegmentCache::new(reader.clone(), CACHE_SIZE_BYTES));
+    let mut known_state = None;
+    loop {
+        fallback.demand.notified().await;
+        match read_durable_state(shared, &reader, known_state.take()).await {
+            Ok(state) => publish_state(shared, known_state.insert(state), segments.clone()),
+            Err(error) => tracing::warn!(%error, "cannot read the log from the bucket"),
+        }
+        environment.sleep(REFRESH_INTERVAL).await;
+    }
+}
+
+async fn read_durable_state(
+    shared: &Shared,
+    reader: &LogReader,
+    known_state: Option<LogState>,
+) -> Result<LogState, BucketError> {
+    let known_epoch = known_state.as_ref().map_or(Epoch(0), |state| state.committed.head.end.epoch);
+    let (claim, mut state) = futures::try_join!(
+        EpochClaim::find_newest(&shared.bucket, known_epoch),
+        reader.load_state(known_state, false),
+    )?;
+    let newest_epoch = claim.map_or(known_epoch, |claim| claim.epoch);
+    let end = reader.find_durable_end(state.committed.head.end, newest_epoch).await?;
+    reader.advance_state(&mut state, end).await?;
+    Ok(state)
+}
+
+fn publish_state(shared: &Shared, state: &LogState, segments: Arc<SegmentCache>) {
+    let (control, previous) = (state.committed.control.clone(), shared.view.load_full());
+    // A floor is the end of a segment that was committed before the floor's record was written.
+    let floor_txid = control.get_floor().last_txid;
+    shared.record_head(Head { committed_txid: floor_txid, floor_txid });
+    let create_route = |&ShardState { id, range, .. }: &ShardState| {
+        let (serving, assigned) = Default::default();
+        ShardRoute { id, range, serving, assigned, indexer: None }
+    };
+    let view = ClusterView {
+        settings: control.settings.clone(),
+        has_placement: false,
+        shards: control.shards.iter().map(create_route).collect(),
+        ..ClusterView::clone(&previous)
+    };
+    let (last_txid, tails) = (state.committed.head.last_txid, state.tails.clone());
+    let log = DurableLog { last_txid, control, tails, segments };
+    shared.fallback.log.send_replace(Some(Arc::new(log)));
+    shared.publish_view(Arc::new(view));
+}

@@ -1,0 +1,52 @@
+//! What a node knows of the cluster and of the sequencer's clock.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use logkv_protocol::Timestamp;
+
+use super::{ClusterView, Shared};
+
+/// The share of one prefix's read rate that the nodes divide. The rest is for the sequencers.
+const CLUSTER_BUCKET_REQUESTS_PER_S: f64 = 4000.0;
+/// The budget of a node that does not know yet how many others there are.
+pub(super) const INITIAL_BUCKET_REQUESTS_PER_S: f64 = 200.0;
+
+impl Shared {
+    pub(super) fn publish_view(&self, mut view: Arc<ClusterView>) {
+        let previous = self.view.load_full();
+        if !view.has_placement {
+            let view = Arc::make_mut(&mut view);
+            view.nodes.clone_from(&previous.nodes);
+            for route in &mut view.shards {
+                let mut old_routes = previous.shards.iter();
+                if let Some(old) = old_routes.find(|old| old.range.contains(route.range.first)) {
+                    (route.serving, route.assigned) = (old.serving.clone(), old.assigned.clone());
+                }
+            }
+        }
+        if !view.nodes.is_empty() {
+            self.bucket.set_request_budget(CLUSTER_BUCKET_REQUESTS_PER_S / view.nodes.len() as f64);
+        }
+        if view != previous {
+            self.view.store(view);
+            self.view_changes.send_replace(());
+        }
+    }
+
+    /// Records that the sequencer's clock read `time` just now.
+    pub(super) fn record_store_time(&self, time: Timestamp) {
+        let origin = time - self.environment.get_instant().since_origin();
+        self.store_time_origin_us.store(origin.0, Ordering::Relaxed);
+    }
+
+    /// The sequencer's clock is within a few seconds of the bucket's. Its reading is as old as the
+    /// message that carried it, so the wall clock is preferred while the two agree.
+    pub(super) fn get_store_time(&self) -> Timestamp {
+        const TOLERANCE_US: u64 = 1_000_000;
+        let wall_time = Timestamp::from(self.environment.get_wall_time());
+        let origin = Timestamp(self.store_time_origin_us.load(Ordering::Relaxed));
+        let time = origin + self.environment.get_instant().since_origin();
+        if origin.0 == 0 || time.0.abs_diff(wall_time.0) < TOLERANCE_US { wall_time } else { time }
+    }
+}

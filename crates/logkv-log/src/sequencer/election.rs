@@ -1,0 +1,110 @@
+//! When a process claims the next epoch.
+//!
+//! A standby that was connected to the holder claims as soon as that fails. One that cannot reach the
+//! holder at all may be the one that is cut off, so it waits: briefly if nodes are waiting for it
+//! or the holder's port is closed, and otherwise longer after each term that it lost.
+
+use std::time::Duration;
+
+use logkv_runtime::Backoff;
+use logkv_storage::envelope::Stored;
+use logkv_storage::{BucketError, CreateOutcome};
+
+use super::Process;
+use super::standby::{Standby, TakeoverTimeouts};
+use super::term::TermEnd;
+use crate::format::{Epoch, EpochClaim};
+
+const INITIAL_TIMEOUTS: TakeoverTimeouts =
+    TakeoverTimeouts { vacant: Duration::ZERO, unreachable: Duration::from_millis(500) };
+/// After its term a process lets a standby claim first.
+const MIN_VACANT_TIMEOUT: Duration = Duration::from_millis(1500);
+const MAX_VACANT_TIMEOUT: Duration = Duration::from_secs(8);
+const MAX_UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(120);
+const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(super) struct Election {
+    newest_claim: Option<EpochClaim>,
+    timeouts: TakeoverTimeouts,
+}
+
+impl Election {
+    pub fn new() -> Self {
+        Self { newest_claim: None, timeouts: INITIAL_TIMEOUTS }
+    }
+
+    pub fn record_term_end(&mut self, end: TermEnd) {
+        let TakeoverTimeouts { vacant, unreachable } = &mut self.timeouts;
+        let doubled = if end.has_served_nodes { Duration::ZERO } else { *vacant * 2 };
+        *vacant = doubled.clamp(MIN_VACANT_TIMEOUT, MAX_VACANT_TIMEOUT);
+        *unreachable = (*unreachable * 4).clamp(*vacant, MAX_UNREACHABLE_TIMEOUT);
+    }
+
+    /// Stands by until this process holds the newest claim, and returns that claim.
+    pub async fn win_claim(&mut self, process: &Process, standby: &Standby) -> EpochClaim {
+        let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
+        loop {
+            match self.compete_for_claims(process, standby).await {
+                Ok(claim) => return claim,
+                Err(error) => tracing::warn!(%error, "cannot read or write an epoch claim"),
+            }
+            process.pending_claim.send_replace(None);
+            backoff.wait(&process.environment).await;
+        }
+    }
+
+    async fn compete_for_claims(
+        &mut self,
+        process: &Process,
+        standby: &Standby,
+    ) -> Result<EpochClaim, BucketError> {
+        self.find_other_claim(process).await?;
+        loop {
+            let is_other = |claim: &&EpochClaim| claim.address != process.config.address;
+            if let Some(claim) = self.newest_claim.as_ref().filter(is_other) {
+                tracing::info!(%claim.epoch, claim.address, "standing by");
+                if standby.follow_sequencer(process, claim, self.timeouts).await {
+                    self.timeouts = INITIAL_TIMEOUTS;
+                }
+            }
+            let claim = create_claim(process, self.newest_claim.as_ref());
+            let name = EpochClaim::get_object_name(claim.epoch);
+            process.pending_claim.send_replace(Some(claim.epoch));
+            match process.bucket.create(&name, claim.encode().into()).await? {
+                CreateOutcome::Created => return Ok(self.newest_claim.insert(claim).clone()),
+                CreateOutcome::Occupied(bytes) => {
+                    process.pending_claim.send_replace(None);
+                    self.newest_claim = Some(EpochClaim::decode(&name, &bytes)?);
+                }
+            }
+        }
+    }
+
+    /// Reads the newest claim. While that is this process's own, it waits for a standby to claim.
+    async fn find_other_claim(&mut self, process: &Process) -> Result<(), BucketError> {
+        let deadline = process.environment.get_instant() + self.timeouts.vacant;
+        loop {
+            let known_epoch = self.newest_claim.as_ref().map_or(Epoch(0), |claim| claim.epoch);
+            let claim = EpochClaim::find_newest(&process.bucket, known_epoch).await?;
+            self.newest_claim = claim.or(self.newest_claim.take());
+            let is_own = |claim: &EpochClaim| claim.address == process.config.address;
+            if !self.newest_claim.as_ref().is_some_and(is_own)
+                || process.environment.get_instant() >= deadline
+            {
+                return Ok(());
+            }
+            process.environment.sleep(CLAIM_POLL_INTERVAL).await;
+        }
+    }
+}
+
+fn create_claim(process: &Process, previous: Option<&EpochClaim>) -> EpochClaim {
+    let (epoch, max_lease) =
+        previous.map(|claim| (claim.epoch, claim.max_lease)).unwrap_or_default();
+    EpochClaim {
+        epoch: epoch.get_next(),
+        claimant_id: process.environment.get_random_u128(),
+        address: process.config.address.clone(),
+        max_lease: max_lease.max(process.config.lease),
+    }
+}

@@ -1,0 +1,67 @@
+//! The gauges of a sequencer process.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Process;
+use super::active::ActiveSequencer;
+
+const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+
+const NAMES: [&str; 16] = [
+    "logkv_sequencer_active",
+    "logkv_sequencer_epoch",
+    "logkv_sequencer_standbys",
+    "logkv_sequencer_nodes",
+    "logkv_committed_txid",
+    "logkv_retention_floor_txid",
+    "logkv_tail_records",
+    "logkv_tail_bytes",
+    "logkv_tail_limit_ratio",
+    "logkv_tail_age_seconds",
+    "logkv_unmerged_deltas",
+    "logkv_shards",
+    "logkv_shards_without_indexer",
+    "logkv_live_bytes",
+    "logkv_stored_bytes",
+    "logkv_log_upload_age_seconds",
+];
+
+/// Publishes the gauges, which are all 0 on a standby.
+pub(super) async fn run_gauges(process: Arc<Process>) {
+    loop {
+        let active = process.term.borrow().as_ref().and_then(|term| term.active.borrow().clone());
+        let values = active.map(|active| read_values(&active)).unwrap_or_default();
+        NAMES.into_iter().zip(values).for_each(|(name, value)| metrics::gauge!(name).set(value));
+        process.environment.sleep(UPDATE_INTERVAL).await;
+    }
+}
+
+/// Returns the values in the order of [`NAMES`].
+fn read_values(active: &ActiveSequencer) -> [f64; NAMES.len()] {
+    let (view, now) = (active.cluster.lock().view.clone(), active.get_now());
+    let appender = active.appender.lock();
+    let (state, tail_size) = (&appender.state, appender.state.get_tail_size());
+    let (control, shards) = (&state.committed.control, &state.committed.control.shards);
+    let oldest_time = state.tails.iter().filter_map(|tail| tail.get_oldest_time()).min();
+    let indexers = shards.iter().filter_map(|shard| view.nodes.get(&shard.indexer?));
+    let summaries = || shards.iter().map(|shard| shard.summary);
+    [
+        1.0,
+        view.epoch.0 as f64,
+        (view.sequencer_addresses.len() - 1) as f64,
+        view.nodes.len() as f64,
+        state.committed.head.last_txid.0 as f64,
+        control.get_floor().last_txid.0 as f64,
+        tail_size.record_count as f64,
+        tail_size.size_bytes as f64,
+        tail_size.get_share(active.process.config.max_tail_size),
+        (now.time - oldest_time.unwrap_or(now.time)).as_secs_f64(),
+        summaries().map(|summary| summary.unmerged_delta_count as f64).sum(),
+        shards.len() as f64,
+        (shards.len() - indexers.count()) as f64,
+        summaries().map(|summary| summary.live_size_bytes as f64).sum(),
+        summaries().map(|summary| summary.stored_size_bytes as f64).sum(),
+        (now.instant - appender.get_oldest_upload_instant().unwrap_or(now.instant)).as_secs_f64(),
+    ]
+}

@@ -1,0 +1,106 @@
+//! Resolving times to txids.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_protocol::{Error, Result, Timestamp, Txid};
+use logkv_storage::{BucketClient, BucketError, Priority};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::active::ActiveSequencer;
+use crate::state::{TimeChunk, TimeEntry};
+
+/// A time this far ahead of the commit clock is waited for, since it may be the caller's present.
+const MAX_CLOCK_LEAD: Duration = Duration::from_secs(1);
+/// Each has about 256 KiB.
+const MAX_CACHED_CHUNKS: usize = 256;
+const CONCURRENT_CHUNK_READS: usize = 8;
+
+/// The archived chunks that were used last.
+pub(super) struct ChunkCache {
+    /// The most recently used is first.
+    chunks: Mutex<VecDeque<TimeChunk>>,
+    read_permits: Semaphore,
+}
+
+impl Default for ChunkCache {
+    fn default() -> Self {
+        Self { chunks: Mutex::default(), read_permits: Semaphore::new(CONCURRENT_CHUNK_READS) }
+    }
+}
+
+impl ChunkCache {
+    fn find_entry(&self, time: Timestamp) -> Option<TimeEntry> {
+        let mut chunks = self.chunks.lock();
+        let resolve = |chunk: &TimeChunk| {
+            (time < chunk.get_last_time()).then(|| chunk.find_by_time(time)).flatten()
+        };
+        let (index, entry) =
+            chunks.iter().enumerate().find_map(|(index, chunk)| Some((index, resolve(chunk)?)))?;
+        let chunk = chunks.remove(index)?;
+        chunks.push_front(chunk);
+        Some(entry)
+    }
+
+    async fn read_entry(
+        &self,
+        bucket: &BucketClient,
+        time: Timestamp,
+    ) -> Result<Option<TimeEntry>, BucketError> {
+        if let Some(entry) = self.find_entry(time) {
+            return Ok(Some(entry));
+        }
+        let _permit = self.read_permits.acquire().await;
+        if let Some(entry) = self.find_entry(time) {
+            return Ok(Some(entry));
+        }
+        let chunk = TimeChunk::read(&bucket.with_priority(Priority::Foreground), time).await?;
+        let (entry, mut chunks) = (chunk.find_by_time(time), self.chunks.lock());
+        chunks.retain(|other| other.get_last_time() != chunk.get_last_time());
+        chunks.push_front(chunk);
+        chunks.truncate(MAX_CACHED_CHUNKS);
+        Ok(entry)
+    }
+}
+
+/// Returns the highest txid that is, or will ever be, committed at or before `time`.
+///
+/// A time after the last commit is first closed by committing a segment, an empty one if necessary.
+/// Commit times increase along the log, so the answer then depends on no lease and on no clock.
+pub(super) async fn resolve_time(active: &Arc<ActiveSequencer>, time: Timestamp) -> Result<Txid> {
+    if time > active.head.borrow().commit_time {
+        let now = active.get_now().time;
+        if time > now + MAX_CLOCK_LEAD {
+            active.appender.lock().is_clock_suspect = true;
+            let message = format!("time {time} is in the future; it is now {now}");
+            return Err(Error::invalid_argument(message));
+        }
+        active.process.environment.sleep(time - now).await;
+        active.update_appender(|appender, _| appender.close_time(time));
+        drop(active.head.subscribe().wait_for(|head| head.commit_time >= time).await);
+    }
+    let floor_txid = || active.head.borrow().head.floor_txid;
+    match find_time_entry(active, time).await {
+        Ok(Some(entry)) if entry.last_txid >= floor_txid() => Ok(entry.last_txid),
+        Ok(None) if floor_txid() == Txid::ZERO => Ok(Txid::ZERO),
+        Ok(_) => Err(Error::history_expired(format_args!("time {time}"), floor_txid())),
+        Err(error) => Err(Error::unavailable(error.to_string())),
+    }
+}
+
+/// Returns the last committed segment at or before `time`, or `None` if it has expired.
+pub(super) async fn find_time_entry(
+    active: &ActiveSequencer,
+    time: Timestamp,
+) -> Result<Option<TimeEntry>, BucketError> {
+    {
+        let appender = active.appender.lock();
+        let entry = appender.state.committed.times.find_by_time(time);
+        if entry.is_some() || time < appender.state.committed.control.get_floor().commit_time {
+            return Ok(entry);
+        }
+    }
+    active.time_chunks.read_entry(&active.process.bucket, time).await
+}
