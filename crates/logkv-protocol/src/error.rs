@@ -7,7 +7,13 @@ use std::time::Duration;
 use prost::Message;
 use tonic::{Code, Status};
 
+use crate::v1::status_details::Detail;
 use crate::{ErrorCode, RequestId, Txid, v1};
+
+/// Identifies a [`v1::Error`] among the details of a gRPC status.
+const TYPE_URL: &str = "type.googleapis.com/logkv.v1.Error";
+/// gRPC libraries accept 8 KiB of metadata, and a status holds its message three times, encoded.
+const MAX_STATUS_MESSAGE_BYTES: usize = 1024;
 
 /// The result of a public operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -114,8 +120,8 @@ impl Error {
 
     /// Returns the error that a node put in `status`, or `None` if the transport produced it.
     pub fn from_status(status: &Status) -> Option<Self> {
-        let error = v1::Error::decode(status.details()).ok()?;
-        (error.code() != ErrorCode::Unspecified).then(|| error.into())
+        let details = v1::StatusDetails::decode(status.details()).ok()?.details;
+        Some(details.into_iter().find(|detail| detail.type_url == TYPE_URL)?.error?.into())
     }
 }
 
@@ -146,9 +152,22 @@ impl From<Error> for v1::Error {
 }
 
 impl From<Error> for Status {
-    fn from(error: Error) -> Self {
+    fn from(mut error: Error) -> Self {
+        shorten_message(&mut error.message);
         let (_, _, code) = error.get_code().get_representations();
-        Self::with_details(code, error.to_string(), error.encode_to_vec().into())
+        let message = error.to_string();
+        let detail = Detail { type_url: TYPE_URL.into(), error: Some(error.into()) };
+        let details = v1::StatusDetails { code: code.into(), message, details: vec![detail] };
+        Self::with_details(code, &details.message, details.encode_to_vec().into())
+    }
+}
+
+/// Removes the middle of a long message, which is part of a key or a prefix.
+fn shorten_message(message: &mut String) {
+    if message.len() > MAX_STATUS_MESSAGE_BYTES {
+        let start = message.floor_char_boundary(MAX_STATUS_MESSAGE_BYTES / 2);
+        let end = message.ceil_char_boundary(message.len() - MAX_STATUS_MESSAGE_BYTES / 2);
+        message.replace_range(start..end, "...");
     }
 }
 

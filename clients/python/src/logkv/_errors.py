@@ -145,6 +145,8 @@ def decode_status(status: grpc.aio.AioRpcError, url: str) -> LogkvError:
     """Returns the node's error in `status`, or `UnavailableError` if the transport failed."""
     details = (status.trailing_metadata() or grpc.aio.Metadata()).get("grpc-status-details-bin")
     if isinstance(details, bytes):
-        return decode_error(v1.Error.FromString(details))
+        for detail in v1.StatusDetails.FromString(details).details:
+            if detail.type_url.endswith("/logkv.v1.Error"):
+                return decode_error(detail.error)
     error_class = _CLASSES_BY_STATUS.get(status.code(), UnavailableError)
     return error_class(f"{url} failed with {status.code().name}: {status.details()}")

@@ -134,3 +134,24 @@ async fn health_and_readiness_follow_the_sequencer() {
     api.http.get("/readyz").await.expect_error(503, "unavailable", "sequencer");
     assert_eq!(api.http.get("/livez").await.status, 200);
 }
+
+#[tokio::test]
+async fn status_details_are_a_standard_status_within_the_metadata_limit() {
+    let (_cluster, api) = start_server(ADMIN_TOKEN).await;
+    let key = "é\u{1}".repeat(341);
+    let request = v1::TransactRequest {
+        tenant: "acme".into(),
+        conditions: vec![create_condition(&key, 1)],
+        mutations: vec![v1::Mutation::delete(key)],
+        ..Default::default()
+    };
+    let status = api.create_grpc_client().transact(api.authorize(request)).await.unwrap_err();
+    // Go's library turns a status whose details have another code into `Internal`.
+    let details = tonic_types::Status::decode(status.details()).unwrap();
+    assert_eq!((details.code, &*details.message), (status.code().into(), status.message()));
+    assert_eq!(details.details[0].type_url, "type.googleapis.com/logkv.v1.Error");
+    let error = v1::Error::decode(&*details.details[0].value).unwrap();
+    assert!(error.message.ends_with("is absent; expected at txid 1"), "{error:?}");
+    let headers = status.into_http::<()>().into_parts().0.headers;
+    assert!(headers.values().map(|value| value.len()).sum::<usize>() < 7 << 10);
+}

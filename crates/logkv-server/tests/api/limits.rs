@@ -195,7 +195,6 @@ async fn request_id_outside_its_window_is_not_applied() {
 }
 
 #[tokio::test]
-#[ignore = "the sequencer does not enforce writes_per_s yet"]
 async fn rate_limits_throttle_only_their_tenant_and_lose_nothing() {
     let cluster = Cluster::start().await;
     let limits =
