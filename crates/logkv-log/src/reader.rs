@@ -68,6 +68,7 @@ impl LogReader {
         let mut epochs = Vec::new();
         while end.epoch > start.epoch {
             epochs.push((end.epoch, 0..end.slot));
+            // A header is valid only if it follows an earlier position, so this loop ends.
             end = self.read_header(end.epoch.get_position(0)).await?.previous.end;
         }
         epochs.push((start.epoch, start.slot..end.slot));

@@ -180,6 +180,11 @@ impl BucketClient {
             let has_capacity = attempts.len() < MAX_CONCURRENT_ATTEMPTS;
             if has_capacity && now >= next_start {
                 metrics::counter!("logkv_bucket_requests_total", "method" => method).increment(1);
+                if failure_count + attempts.len() > 0 {
+                    metrics::counter!("logkv_bucket_retries_total", "method" => method)
+                        .increment(1);
+                    self.limiter.charge_extra_attempt(self.priority);
+                }
                 attempts.push(
                     environment.timeout(ATTEMPT_TIMEOUT + transfer_time * 10, start_attempt()),
                 );

@@ -18,9 +18,10 @@ const MIN_BUDGET_SHARE: f64 = 0.05;
 const DECREASE_INTERVAL: Duration = Duration::from_millis(500);
 /// Lets a cold read fetch from all its layers at once, however small the budget.
 const MIN_BURST_REQUESTS: f64 = 32.0;
+const MAX_TOKEN_WAIT: Duration = Duration::from_millis(250);
 
-/// Who waits for a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Who waits for a request. The most urgent sorts first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
     /// Log uploads, recovery and leases. Never queued.
     Control,
@@ -34,9 +35,16 @@ pub enum Priority {
 
 pub(crate) struct Limiter {
     pace: Mutex<Pace>,
-    foreground_permits: Semaphore,
-    catch_up_permits: Semaphore,
-    background_permits: Semaphore,
+    /// For `Foreground`, `CatchUp` and `Background`.
+    queues: [Queue; 3],
+}
+
+struct Queue {
+    permits: Semaphore,
+    /// Held while waiting for a token, so that requests start in order and only one has a timer.
+    head: tokio::sync::Mutex<()>,
+    /// The share of the burst that this priority leaves to higher ones.
+    reserved_share: f64,
 }
 
 struct Pace {
@@ -74,9 +82,13 @@ impl Limiter {
                 refill_time: now,
                 decrease_time: now,
             }),
-            foreground_permits: Semaphore::new(512),
-            catch_up_permits: Semaphore::new(128),
-            background_permits: Semaphore::new(64),
+            queues: [(512, 0.0), (128, 0.25), (64, 0.5)].map(|(permit_count, reserved_share)| {
+                Queue {
+                    permits: Semaphore::new(permit_count),
+                    head: Default::default(),
+                    reserved_share,
+                }
+            }),
         }
     }
 
@@ -90,19 +102,30 @@ impl Limiter {
         environment: &Environment,
         priority: Priority,
     ) -> Option<SemaphorePermit<'_>> {
-        let (permits, reserved_share) = match priority {
+        let queue = match priority {
             Priority::Control => return None,
-            Priority::Foreground => (&self.foreground_permits, 0.0),
-            Priority::CatchUp => (&self.catch_up_permits, 0.25),
-            Priority::Background => (&self.background_permits, 0.5),
+            Priority::Foreground => &self.queues[0],
+            Priority::CatchUp => &self.queues[1],
+            Priority::Background => &self.queues[2],
         };
-        let permit = permits.acquire().await.ok();
+        let permit = queue.permits.acquire().await.ok();
+        let _head = queue.head.lock().await;
         loop {
-            let outcome = self.pace.lock().take_token(environment.get_instant(), reserved_share);
+            let outcome =
+                self.pace.lock().take_token(environment.get_instant(), queue.reserved_share);
             match outcome {
                 Ok(()) => return permit,
-                Err(delay) => environment.sleep(delay).await,
+                // The budget may rise meanwhile.
+                Err(delay) => environment.sleep(delay.min(MAX_TOKEN_WAIT)).await,
             }
+        }
+    }
+
+    /// Charges a retry or a hedge, which does not wait, to the requests that follow.
+    pub fn charge_extra_attempt(&self, priority: Priority) {
+        if priority != Priority::Control {
+            let mut pace = self.pace.lock();
+            pace.token_count = (pace.token_count - 1.0).max(-MIN_BURST_REQUESTS);
         }
     }
 

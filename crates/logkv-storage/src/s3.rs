@@ -83,12 +83,24 @@ impl S3Bucket {
     }
 }
 
+/// Responses that `object_store` reports as generic or as "not found", and that a retry cannot change.
+/// A missing bucket is a 404, which must not pass for a missing object.
+const REFUSALS: [&str; 4] = ["NoSuchBucket", "AccessDenied", "NotImplemented", "without LOCATION"];
+const RANGE_NOT_SATISFIABLE: &str = "416 Range Not Satisfiable";
+
+/// Returns the message of `error`, with each cause that it does not include.
+fn describe_error(error: &(dyn std::error::Error + 'static)) -> String {
+    let causes = std::iter::successors(error.source(), |cause| cause.source());
+    causes.map(ToString::to_string).fold(error.to_string(), |message, cause| {
+        if message.contains(&cause) { message } else { format!("{message}: {cause}") }
+    })
+}
+
 fn classify_error(name: &str, error: &object_store::Error) -> BucketError {
     use object_store::Error;
-    let message = error.to_string();
+    let message = describe_error(error);
     match error {
-        // A missing bucket is also a 404, which must not pass for a missing object.
-        _ if message.contains("NoSuchBucket") => BucketError::Refused(message),
+        _ if REFUSALS.iter().any(|code| message.contains(code)) => BucketError::Refused(message),
         Error::NotFound { .. } => BucketError::NotFound(name.into()),
         Error::AlreadyExists { .. } | Error::Precondition { .. } => {
             BucketError::Conflict(name.into())
@@ -112,9 +124,16 @@ impl Bucket for S3Bucket {
 
     async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
         let path = self.get_path(name);
+        if range.as_ref().is_some_and(Range::is_empty) {
+            return self.head(name).await.map(|_| Bytes::new());
+        }
         let options = GetOptions { range: range.map(Into::into), ..<_>::default() };
         self.run_request(name, |store| async move {
-            store.get_opts(&path, options).await?.bytes().await
+            match store.get_opts(&path, options).await {
+                // The range starts at or after the object's end.
+                Err(error) if error.to_string().contains(RANGE_NOT_SATISFIABLE) => Ok(Bytes::new()),
+                response => response?.bytes().await,
+            }
         })
         .await
     }

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
+use logkv_protocol::limits::MAX_TXID;
 use logkv_protocol::{HashRange, RequestId, TenantHash, Timestamp, Txid};
 use logkv_storage::BucketError;
 use logkv_storage::envelope::{Preamble, Stored};
@@ -145,7 +146,27 @@ impl SegmentHeader {
     /// Decodes the header at the start of `bytes`, which came from the object `name`.
     pub fn parse(name: &str, bytes: &[u8]) -> Result<Self, BucketError> {
         let Preamble { size_bytes, checksum } = Preamble::parse::<Self>(name, bytes)?;
-        Ok(Self { checksum, size_bytes, ..Self::decode(name, bytes)? })
+        let header = Self { checksum, size_bytes, ..Self::decode(name, bytes)? };
+        if !header.is_well_formed() {
+            return Err(BucketError::corrupt(name, "its header is inconsistent"));
+        }
+        Ok(header)
+    }
+
+    /// Checks what the other methods rely on.
+    fn is_well_formed(&self) -> bool {
+        let (position, previous) = (self.position, self.previous);
+        let entries = || self.get_entries().iter().map(DirectoryEntry::decode);
+        let is_continuation = match position.slot {
+            0 => previous.end.epoch < position.epoch,
+            slot => previous.end == position && slot < u64::MAX,
+        };
+        is_continuation
+            && previous.last_txid.0 <= MAX_TXID
+            && self.directory.len().is_multiple_of(ENTRY_BYTES)
+            && entries().all(|entry| (entry.txid_offset as usize) < self.get_entries().len())
+            && entries()
+                .is_sorted_by(|a, b| a.tenant_hash <= b.tenant_hash && a.end_offset < b.end_offset)
     }
 
     /// Returns the log's end after this segment.
@@ -256,9 +277,15 @@ impl Segment {
         let body = bytes.get(header.find_slice(HashRange::ALL));
         let body = body.ok_or_else(|| BucketError::corrupt(&name, "it is truncated"))?;
         record::verify_slice(body).map_err(|error| BucketError::corrupt(&name, error))?;
-        let checksums =
-            record::iterate_transactions(body).flatten().map(TransactionView::get_checksum);
-        if !checksums.eq(header.iterate_entries(HashRange::ALL).map(|entry| entry.checksum)) {
+        let mut end_offset = 0;
+        let actual = record::iterate_transactions(body).flatten().map(|view| {
+            end_offset += view.as_bytes().len() as u32;
+            (view.get_checksum(), view.get_tenant_hash(), view.get_txid(), end_offset)
+        });
+        let expected = header.iterate_entries(HashRange::ALL).map(|entry| {
+            (entry.checksum, entry.tenant_hash, header.get_txid(&entry), entry.end_offset)
+        });
+        if !actual.eq(expected) {
             return Err(BucketError::corrupt(&name, "its transactions do not match its header"));
         }
         Ok(Self { header, bytes })

@@ -66,6 +66,7 @@ async fn probe_atomic_create(bucket: &BucketClient) -> Result<(), BucketError> {
         Some(count @ 2..) => Err(BucketError::Refused(format!(
             "{count} concurrent PUTs with If-None-Match: * created one object; expected at most 1"
         ))),
-        _ => Ok(()),
+        Some(1) => Ok(()),
+        _ => Err(BucketError::Transient("no PUT with If-None-Match: * succeeded".into())),
     }
 }

@@ -13,7 +13,7 @@ mod object;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
@@ -50,6 +50,7 @@ pub struct ObjectCache {
     /// Every object that has a handle or a file.
     objects: Mutex<BTreeMap<String, Arc<CachedObject>>>,
     size_bytes: AtomicU64,
+    file_count: AtomicUsize,
     miss_count: AtomicU64,
     /// Advances with each eviction pass; an object records it when it is read.
     clock: AtomicU64,
@@ -58,8 +59,9 @@ pub struct ObjectCache {
 impl ObjectCache {
     /// Opens the cache, and adopts the complete objects of an earlier process.
     pub fn open(bucket: BucketClient, config: CacheConfig) -> Arc<Self> {
-        let (objects, size_bytes, miss_count, clock) = Default::default();
-        let cache = Arc::new(Self { config, bucket, objects, size_bytes, miss_count, clock });
+        let (objects, size_bytes, file_count, miss_count, clock) = Default::default();
+        let cache =
+            Arc::new(Self { config, bucket, objects, size_bytes, file_count, miss_count, clock });
         match file::list_complete_files(&cache.config.directory) {
             Ok(files) => {
                 for (name, size_bytes) in files.into_iter() {
@@ -103,6 +105,22 @@ impl ObjectCache {
 
     /// Forgets unused objects, and discards files until the cache is within its limits. Blocks.
     pub fn evict_objects(&self) {
+        self.evict_down_to(self.config.capacity_bytes, false);
+    }
+
+    /// The margins make one eviction pass serve many writes.
+    fn is_over_limit(&self) -> bool {
+        self.size_bytes.load(Relaxed) > self.config.capacity_bytes + self.config.capacity_bytes / 50
+            || self.file_count.load(Relaxed) > MAX_CACHED_OBJECTS + MAX_CACHED_OBJECTS / 50
+    }
+
+    /// Makes room on a disk that is full below the capacity. Other programs may be filling it, so the
+    /// current state stays.
+    fn free_disk_space(&self) {
+        self.evict_down_to(self.size_bytes.load(Relaxed) / 10 * 9, true);
+    }
+
+    fn evict_down_to(&self, limit_bytes: u64, keeps_resident: bool) {
         self.clock.fetch_add(1, Relaxed);
         let (mut candidates, mut unused) = (Vec::new(), Vec::new());
         self.objects.lock().retain(|_, object| {
@@ -116,9 +134,9 @@ impl ObjectCache {
         });
         unused.iter().for_each(|object| object.discard_file());
         candidates.sort_by_cached_key(|object| std::cmp::Reverse(object.get_eviction_rank()));
-        while (self.size_bytes.load(Relaxed) > self.config.capacity_bytes
-            || candidates.len() > MAX_CACHED_OBJECTS)
+        while (self.size_bytes.load(Relaxed) > limit_bytes || candidates.len() > MAX_CACHED_OBJECTS)
             && let Some(object) = candidates.pop()
+            && !(keeps_resident && object.is_resident())
         {
             object.discard_file();
         }

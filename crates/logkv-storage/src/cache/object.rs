@@ -1,6 +1,7 @@
 //! Reads of one object through the cache.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -29,8 +30,8 @@ pub struct CachedObject {
     file: ArcSwapOption<CacheFile>,
     /// Serializes changes of `file` and of the cache's size.
     write_lock: Mutex<()>,
-    /// The fetches in flight, by their first and end chunk.
-    fetches: Mutex<BTreeMap<(usize, usize), Fetch>>,
+    /// The fetches in flight, by their first and end chunk and their priority.
+    fetches: Mutex<BTreeMap<(usize, usize, Priority), Fetch>>,
     is_resident: AtomicBool,
     is_obsolete: AtomicBool,
     /// Set by a read, and moved into `last_use` by an eviction pass.
@@ -171,7 +172,7 @@ impl CachedObject {
         priority: Priority,
     ) -> Result<Bytes, BucketError> {
         let bucket = self.get_cache()?.bucket.with_priority(priority);
-        let key = (chunks.start, chunks.end);
+        let key = (chunks.start, chunks.end, priority);
         let start = chunks.start as u64 * self.chunk_size_bytes;
         let end = self.size_bytes.min(chunks.end as u64 * self.chunk_size_bytes);
         let start_fetch = || {
@@ -194,7 +195,13 @@ impl CachedObject {
             environment.spawn(fetch.clone().map(drop));
             fetch
         };
-        let fetch = self.fetches.lock().entry(key).or_insert_with(start_fetch).clone();
+        let fetch = {
+            // A fetch with a lower priority may wait for as long as higher ones use the budget.
+            let mut fetches = self.fetches.lock();
+            let urgent = fetches.range((key.0, key.1, Priority::Control)..=key).next();
+            let joined = urgent.map(|(_, fetch)| fetch.clone());
+            joined.unwrap_or_else(|| fetches.entry(key).or_insert_with(start_fetch).clone())
+        };
         fetch.await
     }
 
@@ -202,15 +209,20 @@ impl CachedObject {
         let Ok(cache) = self.get_cache() else { return };
         let guard = self.write_lock.lock();
         let file = self.file.load_full().map_or_else(|| self.open_file(&cache, None), Ok);
-        match file.and_then(|file| file.write_chunks(offset, bytes, self.chunk_size_bytes)) {
-            Ok(added_bytes) => drop(cache.size_bytes.fetch_add(added_bytes, Relaxed)),
-            Err(error) => tracing::debug!(self.name, %error, "cannot write to the cache"),
-        }
+        let outcome = file.and_then(|file| file.write_chunks(offset, bytes, self.chunk_size_bytes));
+        cache.size_bytes.fetch_add(*outcome.as_ref().unwrap_or(&0), Relaxed);
         drop(guard);
         self.is_used.store(true, Relaxed);
-        let capacity_bytes = cache.config.capacity_bytes;
-        if cache.size_bytes.load(Relaxed) > capacity_bytes + capacity_bytes / 50 {
-            cache.evict_objects();
+        match outcome {
+            Ok(_) if cache.is_over_limit() => cache.evict_objects(),
+            Ok(_) => {}
+            Err(error) => {
+                tracing::debug!(self.name, %error, "cannot write to the cache");
+                metrics::counter!("logkv_cache_write_errors_total").increment(1);
+                if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
+                    cache.free_disk_space();
+                }
+            }
         }
     }
 
@@ -219,6 +231,7 @@ impl CachedObject {
         let file =
             Arc::new(CacheFile::open(&cache.config.directory, &self.name, chunk_count, size)?);
         self.file.store(Some(file.clone()));
+        cache.file_count.fetch_add(1, Relaxed);
         Ok(file)
     }
 
@@ -234,6 +247,7 @@ impl CachedObject {
         let _guard = self.write_lock.lock();
         if let (Some(file), Ok(cache)) = (self.file.swap(None), self.get_cache()) {
             cache.size_bytes.fetch_sub(file.cached_size_bytes.load(Relaxed), Relaxed);
+            cache.file_count.fetch_sub(1, Relaxed);
             file.remove();
         }
     }

@@ -1,0 +1,172 @@
+//! The disk cache, on disks that are old, corrupt or full.
+
+use std::fs;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use logkv_storage::testing::TestBucket;
+use logkv_storage::{BucketClient, BucketError, CacheConfig, ObjectCache, Priority};
+use tempfile::TempDir;
+
+use crate::create_client;
+
+const OBJECT_BYTES: u64 = 4000;
+
+fn create_contents(name: &str) -> Vec<u8> {
+    name.bytes().chain(0..=250).cycle().take(OBJECT_BYTES as usize).collect()
+}
+
+struct Fixture {
+    client: BucketClient,
+    bucket: Arc<TestBucket>,
+    directory: TempDir,
+    cache: Arc<ObjectCache>,
+}
+
+fn open_cache(client: &BucketClient, directory: &TempDir) -> Arc<ObjectCache> {
+    let (directory, capacity_bytes) = (directory.path().join("cache"), 3 * OBJECT_BYTES);
+    ObjectCache::open(
+        client.clone(),
+        CacheConfig { directory, capacity_bytes, chunk_size_bytes: 1024 },
+    )
+}
+
+impl Fixture {
+    /// The bucket holds `index/a` to `index/e`, and the cache has room for three of them.
+    async fn new() -> Self {
+        let ((client, bucket), directory) = (create_client(true), TempDir::new().unwrap());
+        for name in ["a", "b", "c", "d", "e"] {
+            client.create(&format!("index/{name}"), create_contents(name).into()).await.unwrap();
+        }
+        Self { cache: open_cache(&client, &directory), client, bucket, directory }
+    }
+
+    fn get_path(&self, file_name: &str) -> std::path::PathBuf {
+        self.directory.path().join("cache").join(file_name)
+    }
+
+    /// Reads through a verifier that knows the right bytes, as a checksum does.
+    async fn read_range(&self, name: &str, range: Range<u64>) -> Result<(), BucketError> {
+        let expected = &create_contents(name)[range.start as usize..range.end as usize];
+        let object = self.cache.get_object(&format!("index/{name}"), OBJECT_BYTES);
+        object.read(range, Priority::Foreground, |bytes| (bytes == expected).then_some(())).await
+    }
+
+    /// Reads a whole object, and returns the number of GETs that it took.
+    async fn read_object(&self, name: &str) -> usize {
+        let request_count = self.bucket.count_requests("GET", "");
+        self.read_range(name, 0..OBJECT_BYTES).await.unwrap();
+        self.bucket.count_requests("GET", "") - request_count
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_misses_share_one_get_that_survives_a_cancellation() {
+    let fixture = Fixture::new().await;
+    assert!(fixture.read_range("a", 0..10).now_or_never().is_none());
+    let outcomes = join_all((0..50).map(|start| fixture.read_range("a", start..1000))).await;
+    assert_eq!(outcomes, vec![Ok(()); 50]);
+    assert_eq!(fixture.bucket.count_requests("GET", ""), 1);
+    assert_eq!(fixture.cache.get_statistics().size_bytes, 1024);
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_does_not_wait_behind_a_starved_prefetch() {
+    let fixture = Fixture::new().await;
+    fixture.client.set_request_budget(2.0);
+    let foreground = fixture.client.with_priority(Priority::Foreground);
+    join_all((0..34).map(|_| foreground.head("index/a"))).await;
+    let object = fixture.cache.get_object("index/a", OBJECT_BYTES);
+    assert!(object.prefetch(Priority::Background).now_or_never().is_none());
+    tokio::time::timeout(Duration::from_secs(2), fixture.read_object("a")).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_keeps_complete_objects_and_drops_partial_ones() {
+    let mut fixture = Fixture::new().await;
+    fixture.read_object("a").await;
+    fixture.read_range("b", 0..10).await.unwrap();
+    fixture.cache = open_cache(&fixture.client, &fixture.directory);
+    assert_eq!(fixture.cache.get_statistics().size_bytes, OBJECT_BYTES);
+    assert_eq!([fixture.read_object("a").await, fixture.read_object("b").await], [0, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_or_foreign_file_is_fetched_again_once() {
+    let mut fixture = Fixture::new().await;
+    let mut flipped = create_contents("a");
+    flipped[2000] ^= 1;
+    let damages = [flipped, create_contents("a")[..100].into(), vec![], create_contents("other")];
+    for (damaged, restarts) in damages.iter().flat_map(|bytes| [(bytes, false), (bytes, true)]) {
+        fixture.read_object("a").await;
+        fs::write(fixture.get_path("index+a.object"), damaged).unwrap();
+        if restarts {
+            fixture.cache = open_cache(&fixture.client, &fixture.directory);
+        }
+        assert_eq!([fixture.read_object("a").await, fixture.read_object("a").await], [1, 0]);
+        assert_eq!(fixture.cache.get_statistics().size_bytes, OBJECT_BYTES);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrupt_truncated_or_missing_bucket_object_is_a_named_error() {
+    let fixture = Fixture::new().await;
+    fixture.client.create("index/corrupt", create_contents("a").into()).await.unwrap();
+    fixture
+        .client
+        .create("index/short", create_contents("short")[..50].to_vec().into())
+        .await
+        .unwrap();
+    for name in ["corrupt", "short"] {
+        let error = fixture.read_range(name, 0..10).await.unwrap_err().to_string();
+        assert!(error.contains(&format!("index/{name} is corrupt")), "{error}");
+    }
+    let missing = fixture.read_range("absent", 0..10).await;
+    assert_eq!(missing, Err(BucketError::NotFound("index/absent".into())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn eviction_takes_the_least_recently_used_and_spares_resident_objects() {
+    let fixture = Fixture::new().await;
+    let resident = fixture.cache.get_object("index/a", OBJECT_BYTES);
+    resident.set_resident(true);
+    for name in ["a", "b", "c", "b", "d"] {
+        fixture.read_object(name).await;
+        fixture.cache.evict_objects();
+    }
+    let entries = fs::read_dir(fixture.get_path("")).unwrap();
+    let mut names: Vec<_> = entries.map(|entry| entry.unwrap().file_name()).collect();
+    names.sort();
+    assert_eq!(names, ["index+a.object", "index+b.object", "index+d.object"]);
+    resident.set_obsolete();
+    drop(resident);
+    fixture.cache.evict_objects();
+    assert_eq!(fixture.cache.get_statistics().size_bytes, 2 * OBJECT_BYTES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_or_unusable_directory_only_causes_misses() {
+    let fixture = Fixture::new().await;
+    fs::remove_dir_all(fixture.get_path("")).unwrap();
+    assert_eq!([fixture.read_object("a").await, fixture.read_object("a").await], [1, 0]);
+    fs::remove_dir_all(fixture.get_path("")).unwrap();
+    fs::write(fixture.directory.path().join("cache"), "a file").unwrap();
+    assert_eq!([fixture.read_object("b").await, fixture.read_object("b").await], [1, 1]);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(start_paused = true)]
+async fn full_disk_evicts_history_but_not_the_current_state() {
+    let fixture = Fixture::new().await;
+    let resident = fixture.cache.get_object("index/a", OBJECT_BYTES);
+    resident.set_resident(true);
+    fixture.read_object("a").await;
+    fixture.read_object("b").await;
+    // Every write to this file fails with ENOSPC.
+    std::os::unix::fs::symlink("/dev/full", fixture.get_path("index+c.partial")).unwrap();
+    assert_eq!(fixture.read_object("c").await, 1);
+    assert_eq!([fixture.read_object("a").await, fixture.read_object("b").await], [0, 1]);
+}

@@ -1,0 +1,115 @@
+//! Retries, hedging and the request limit. All times are virtual.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use logkv_storage::testing::{Fault, TestBucket};
+use logkv_storage::{BucketError, CreateOutcome, Priority};
+use tokio::time::{Instant, sleep};
+
+use crate::create_client;
+
+const PAYLOAD: Bytes = Bytes::from_static(b"payload");
+const STALL: Fault = Fault::Delay(Duration::from_secs(3600));
+
+fn script_faults(bucket: &TestBucket, faults: &[Fault]) {
+    let mut faults = Vec::from(faults).into_iter();
+    bucket.set_faults(move |_| faults.next());
+}
+
+#[tokio::test(start_paused = true)]
+async fn create_resolves_each_ambiguous_outcome() {
+    let (client, bucket) = create_client(true);
+    let faults = [Fault::DropResponse, Fault::Conflict, Fault::Fail, STALL];
+    for (index, fault) in faults.into_iter().enumerate() {
+        let (name, start) = (index.to_string(), Instant::now());
+        script_faults(&bucket, &[fault]);
+        assert_eq!(client.create(&name, PAYLOAD).await, Ok(CreateOutcome::Created), "{fault:?}");
+        assert!(start.elapsed() < Duration::from_millis(700), "{fault:?}");
+        assert_eq!(client.get(&name, 0).await, Ok(PAYLOAD));
+        assert_eq!(
+            client.create(&name, "other".into()).await,
+            Ok(CreateOutcome::Occupied(PAYLOAD))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn healthy_bucket_gets_no_duplicates_and_a_missing_object_no_retry() {
+    let (client, bucket) = create_client(true);
+    for index in 0..200 {
+        client.create(&index.to_string(), PAYLOAD).await.unwrap();
+    }
+    assert_eq!(client.get("absent", 0).await, Err(BucketError::NotFound("absent".into())));
+    assert_eq!((bucket.count_requests("PUT", ""), bucket.count_requests("GET", "")), (200, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn failing_or_silent_bucket_gives_a_transient_error_after_bounded_attempts() {
+    for fault in [Fault::Fail, STALL] {
+        let (client, bucket) = create_client(true);
+        bucket.set_faults(move |_| Some(fault));
+        assert!(matches!(client.get("name", 0).await, Err(BucketError::Transient(_))));
+        assert!((8..=10).contains(&bucket.count_requests("GET", "")), "{fault:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn listing_and_deleting_span_pages() {
+    let (client, bucket) = create_client(false);
+    let names: Vec<_> = (0..2500).map(|index| format!("p/{index:04}")).collect();
+    for name in names.iter().map(String::as_str).chain(["o", "q"]) {
+        client.create(name, PAYLOAD).await.unwrap();
+    }
+    let listed =
+        client.list_while("p/", "p/0099", |object| *object.name < *"p/2400").await.unwrap();
+    assert!(listed.iter().map(|object| &object.name).eq(&names[100..2400]));
+    script_faults(&bucket, &[Fault::Fail]);
+    client.delete(&names).await.unwrap();
+    assert_eq!(client.list_while("", "", |_| true).await.unwrap().len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn budget_goes_to_higher_priorities_first_and_never_delays_control() {
+    let (client, bucket) = create_client(false);
+    client.set_request_budget(10.0);
+    for (priority, name) in [(Priority::Background, "low"), (Priority::Foreground, "high")] {
+        let client = client.with_priority(priority);
+        tokio::spawn(async move { join_all((0..150).map(|_| client.head(name))).await });
+    }
+    sleep(Duration::from_secs(10)).await;
+    let count_requests = |name| bucket.count_requests("HEAD", name);
+    assert!((125..=133).contains(&count_requests("")), "{}", count_requests(""));
+    assert!(count_requests("low") <= 16, "{}", count_requests("low"));
+    join_all((0..100).map(|_| client.head("control"))).await;
+    assert!(count_requests("high") < 150);
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(["low", "high"].map(count_requests), [150, 150]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn failures_lower_the_request_rate_and_successes_restore_it() {
+    let (client, bucket) = create_client(false);
+    client.set_request_budget(200.0);
+    for _ in 0..20 {
+        let client = client.with_priority(Priority::Foreground);
+        tokio::spawn(async move {
+            loop {
+                drop(client.head("name").await);
+            }
+        });
+    }
+    let measure_rate = async || {
+        sleep(Duration::from_secs(10)).await;
+        let request_count = bucket.count_requests("HEAD", "");
+        sleep(Duration::from_secs(10)).await;
+        (bucket.count_requests("HEAD", "") - request_count) / 10
+    };
+    assert!((190..=210).contains(&measure_rate().await));
+    bucket.set_faults(|_| Some(Fault::Fail));
+    let failing_rate = measure_rate().await;
+    assert!(failing_rate <= 25, "{failing_rate}");
+    bucket.set_faults(|_| None);
+    assert!((190..=210).contains(&measure_rate().await));
+}
