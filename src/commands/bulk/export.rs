@@ -4,6 +4,7 @@
 //! names the last row that was saved. That row is read again and compared, so that a file is never
 //! continued from another store.
 
+use std::io::IsTerminal;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -213,7 +214,9 @@ pub async fn export_rows(connection: &Connection, arguments: ExportArguments) ->
         format!("exported {} {summary_format} {}", result.row_count, result.txid)
     };
     let Some(path) = output.filter(|path| path.as_os_str() != "-") else {
-        let result = copy_rows(connection, selection, None, |lines, _| print_json_text(lines));
+        let progress = ExportProgress::new(!std::io::stdout().is_terminal());
+        let result =
+            copy_rows(connection, selection, None, progress, |lines, _| print_json_text(lines));
         connection.print_notice(&format_result(&result.await?));
         return Ok(());
     };
@@ -225,7 +228,8 @@ pub async fn export_rows(connection: &Connection, arguments: ExportArguments) ->
         connection.print_notice(&format!("resuming after {} row(s)", checkpoint.row_count));
     }
     let write_lines = |lines: &[u8], checkpoint| file.append_lines(lines, checkpoint);
-    let result = copy_rows(connection, selection, checkpoint, write_lines).await?;
+    let progress = ExportProgress::new(true);
+    let result = copy_rows(connection, selection, checkpoint, progress, write_lines).await?;
     file.publish_file()?;
     connection.print_result(&result, &format_result(&result))
 }
@@ -235,12 +239,12 @@ async fn copy_rows(
     connection: &Connection,
     selection: Selection,
     start: Option<Checkpoint>,
+    mut progress: ExportProgress,
     mut write_lines: impl FnMut(&[u8], Option<Checkpoint>) -> Result<()>,
 ) -> Result<ExportResult> {
     let resumed_count = start.as_ref().map_or(0, |start| start.row_count);
     let mut result = ExportResult { row_count: resumed_count, resumed_count, txid: 0 };
     let mut chunks = read_chunks(connection, selection.clone(), start.map(|start| start.position));
-    let mut progress = ExportProgress::new();
     while let Some(chunk) = chunks.try_next().await? {
         (result.row_count, result.txid) =
             (result.row_count + chunk.row_count as u64, chunk.end_txid);
@@ -267,8 +271,10 @@ struct ExportProgress {
 }
 
 impl ExportProgress {
-    fn new() -> Self {
-        let bar = create_progress(None, "{msg}").with_message("0 rows");
+    /// `is_visible` is false when the rows themselves go to the terminal.
+    fn new(is_visible: bool) -> Self {
+        let bar = if is_visible { create_progress(None, "{msg}") } else { ProgressBar::hidden() };
+        bar.set_message("0 rows");
         Self { bar, start_txid: None, size_bytes: 0 }
     }
 

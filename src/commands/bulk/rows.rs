@@ -86,7 +86,10 @@ fn parse_line(line: &[u8]) -> Result<Option<v1::Mutation>, Error> {
     }
     let Row { key, value, value_base64 } = serde_json::from_slice(line).map_err(|error| {
         // The parser saw only this line, so its own line number is always 1.
-        Error::invalid_argument(error.to_string().replace(" at line 1 column ", " at column "))
+        let message = error.to_string().replace(" at line 1 column ", " at column ");
+        let hint =
+            if line.contains(&b'\r') { "; lines must end with LF or CRLF, not CR" } else { "" };
+        Error::invalid_argument(message + hint)
     })?;
     let put = json::Mutation { op: json::Operation::Put, key, value, value_base64 }.try_into()?;
     validate_transaction(&[], std::slice::from_ref(&put))?;

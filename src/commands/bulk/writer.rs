@@ -1,6 +1,6 @@
 //! Commits batches concurrently, and those that share a key in order.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use foldhash::HashSet;
@@ -11,11 +11,9 @@ use tokio::task::JoinSet;
 
 use super::batch::{Batch, hash_key};
 use super::journal::Journal;
+use super::window::SendWindow;
 use crate::commands::connection::Connection;
 
-/// At a commit latency of 0.2 s, these bounds allow 640,000 keys/s and 160 MiB/s.
-const MAX_IN_FLIGHT_COUNT: usize = 128;
-const MAX_IN_FLIGHT_BYTES: usize = 32 << 20;
 /// The requests, each with the client's own retries, before an unavailable cluster is an error.
 const MAX_FAILED_REQUEST_COUNT: u32 = 3;
 const MIN_THROTTLE_DELAY: Duration = Duration::from_millis(100);
@@ -58,13 +56,19 @@ struct PendingBatch {
     key_hashes: Vec<u64>,
 }
 
+struct Response {
+    pending: PendingBatch,
+    result: logkv_client::Result<v1::WriteResponse>,
+    latency: Duration,
+}
+
 pub struct BulkWriter<'a> {
     connection: &'a Connection,
     progress: ProgressBar,
     /// Records each request ID before it is sent.
     journal: Option<&'a mut Journal>,
-    in_flight: JoinSet<(PendingBatch, logkv_client::Result<v1::WriteResponse>)>,
-    in_flight_bytes: usize,
+    in_flight: JoinSet<Response>,
+    window: SendWindow,
     /// Invariant: no two batches in flight share a key hash.
     in_flight_key_hashes: HashSet<u64>,
     batch_count: usize,
@@ -82,7 +86,7 @@ impl<'a> BulkWriter<'a> {
             progress,
             journal,
             in_flight: JoinSet::new(),
-            in_flight_bytes: 0,
+            window: SendWindow::default(),
             in_flight_key_hashes: HashSet::default(),
             batch_count: 0,
             summary: WriteSummary::default(),
@@ -103,13 +107,12 @@ impl<'a> BulkWriter<'a> {
             return Ok(());
         }
         let key_hashes: Vec<u64> = batch.mutations.iter().map(hash_key).collect();
-        while self.in_flight.len() >= MAX_IN_FLIGHT_COUNT
-            || self.in_flight_bytes >= MAX_IN_FLIGHT_BYTES
+        while self.window.is_full()
             || key_hashes.iter().any(|hash| self.in_flight_key_hashes.contains(hash))
         {
             self.wait_for_response().await?;
         }
-        self.in_flight_bytes += batch.size_bytes;
+        self.window.add_batch(batch.size_bytes);
         self.in_flight_key_hashes.extend(&key_hashes);
         let pending = PendingBatch { index, batch, key_hashes };
         self.send_batch(pending, attempt.map(|attempt| attempt.request_id))
@@ -131,14 +134,16 @@ impl<'a> BulkWriter<'a> {
         }
         let tenant = self.connection.tenant.clone();
         self.in_flight.spawn(async move {
+            let start = Instant::now();
             let result = commit_batch(&client, &tenant, &pending.batch, request_id).await;
-            (pending, result)
+            Response { pending, result, latency: start.elapsed() }
         });
         Ok(())
     }
 
     async fn wait_for_response(&mut self) -> Result<()> {
-        let (pending, result) = self.in_flight.join_next().await.expect("a batch is in flight")?;
+        let Response { pending, result, latency } =
+            self.in_flight.join_next().await.expect("a batch is in flight")?;
         let txid = match result {
             // No attempt with the old ID can commit any more, and later versions of these keys are
             // still waiting, so a new ID at worst writes the same values twice in a row.
@@ -147,7 +152,7 @@ impl<'a> BulkWriter<'a> {
             }
             result => result?.txid,
         };
-        self.in_flight_bytes -= pending.batch.size_bytes;
+        self.window.remove_batch(pending.batch.size_bytes, latency);
         for hash in &pending.key_hashes {
             self.in_flight_key_hashes.remove(hash);
         }

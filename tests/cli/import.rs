@@ -1,0 +1,193 @@
+//! `import`.
+
+use std::io::Write;
+
+use logkv_protocol::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use serde_json::json;
+
+use crate::runner::{Cli, create_rows, format_rows};
+use crate::support::wait_until;
+
+/// The rows that an import reads before it writes any.
+const CHUNK_ROWS: usize = 50_000;
+const ROW_COUNT: usize = CHUNK_ROWS + 5000;
+
+#[tokio::test]
+async fn spellings_of_one_file_give_the_same_keys() {
+    let cli = Cli::start().await;
+    let clean = "{\"key\": \"é\", \"value\": \"a\\r\\n\"}\n{\"key\":\"b\",\"value_base64\":\"/w==\",\"txid\":9}\n";
+    let utf16 = format!("\u{feff}{clean}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let variants: [Vec<u8>; 6] = [
+        clean.into(),
+        clean.trim_end().into(),
+        format!("\u{feff}{}", clean.replace('\n', "\r\n")).into(),
+        format!("\n{}", clean.replace('\n', " \n\t\r\n\n")).into(),
+        clean.replace('{', "\u{feff}{").into(),
+        utf16,
+    ];
+    for (index, variant) in variants.into_iter().enumerate() {
+        cli.run_with_input(&format!("import --tenant t{index}"), variant).expect_success();
+        assert_eq!(cli.read_text(&format!("scan --tenant t{index}")), "b\t\\xff\né\ta\\r\\n\n");
+    }
+    assert_eq!(cli.import_rows("")["row_count"], 0);
+}
+
+#[tokio::test]
+async fn invalid_line_is_named_and_nothing_is_written() {
+    let cli = Cli::start().await;
+    let create_row = |key_bytes, value_bytes| {
+        json!({"key": "k".repeat(key_bytes), "value": "v".repeat(value_bytes)}).to_string()
+    };
+    let cases: [(&[u8], &str); 12] = [
+        (br#"{"key": "a", "value": "1""#, "EOF while parsing"),
+        (br#"{"value": "1"}"#, "missing field `key`"),
+        (br#"{"key": "a"}"#, "exactly one of value and value_base64"),
+        (br#"{"key": "a", "value": 1}"#, "expected a string"),
+        (br#"{"key": "a", "value_base64": "*"}"#, "Base64"),
+        (br#"["a", "1", null]"#, "one JSON object per line"),
+        (b"{\"key\": \"a\", \"value\": \"\xe9\"}", "invalid unicode"),
+        (b"{\"key\": \"a\", \"value\": \"\"}\r{}", "not CR"),
+        (&create_row(0, 1).into_bytes(), "key is empty"),
+        (&create_row(MAX_KEY_BYTES + 1, 1).into_bytes(), "key has 1025 bytes"),
+        (&create_row(1, MAX_VALUE_BYTES + 1).into_bytes(), "value has 1048577 bytes"),
+        (&create_row(1, 9 * MAX_VALUE_BYTES).into_bytes(), "the line is longer"),
+    ];
+    for (line, expected_message) in cases {
+        cli.write_file("rows.jsonl", [create_rows(0..1, "v").as_bytes(), b"\n", line].concat());
+        for command in ["import rows.jsonl", "import rows.jsonl --dry-run"] {
+            let outcome = cli.run(command);
+            outcome.expect_failure(2, "line 3 of rows.jsonl");
+            outcome.expect_failure(2, expected_message);
+        }
+    }
+    let dry_run = cli.run_with_input("import --dry-run", create_rows(0..3, "v"));
+    assert_eq!(dry_run.expect_success(), "dry run: 3 rows are valid\n");
+    assert_eq!(cli.read_text("history"), "");
+}
+
+#[tokio::test]
+async fn repeated_keys_keep_their_order() {
+    let cli = Cli::start().await;
+    let rows: String = (0..3).map(|round| create_rows(0..40_000, &format!("r{round}-"))).collect();
+    let result = cli.import_rows(&rows);
+    assert!(cli.read_text("scan") == format_rows(0..40_000, "r2-"));
+    let last_txid = cli.run("status --json").parse_json()["committed_txid"].clone();
+    assert_eq!((&result["row_count"], &result["last_txid"]), (&json!(120_000), &last_txid));
+
+    let versions: String = (0..20).map(|round| create_rows(0..3, &format!("r{round}-"))).collect();
+    cli.run_with_input("import --keep-versions --tenant all", versions).expect_success();
+    let history = cli.read_text("history --key row/0000001 --tenant all");
+    let values = history.lines().map(|line| line.rsplit('\t').next().unwrap());
+    assert!(values.eq((0..20).map(|round| format!("r{round}-1"))), "{history}");
+}
+
+/// Sends `rows` to an import without ending its input, and kills it once `is_due` returns true.
+async fn interrupt_import(cli: &Cli, options: &str, rows: &str, is_due: impl Fn() -> bool) {
+    let mut import = cli.spawn(&format!("import {options}"));
+    import.stdin.as_mut().unwrap().write_all(rows.as_bytes()).unwrap();
+    wait_until("the import reaches the point of interruption", async || is_due()).await;
+    import.interrupt_process();
+}
+
+fn count_journal_lines(cli: &Cli) -> usize {
+    let journals = std::fs::read_dir(cli.get_path("state")).into_iter().flatten();
+    journals
+        .map(|entry| std::fs::read_to_string(entry.unwrap().path()).unwrap().lines().count())
+        .sum()
+}
+
+fn assert_each_row_is_written_once(cli: &Cli) {
+    assert!(cli.read_text("scan") == format_rows(0..ROW_COUNT, "v"));
+    assert_eq!(cli.read_text("history").lines().count(), ROW_COUNT);
+    assert_eq!(count_journal_lines(cli), 0);
+}
+
+#[tokio::test]
+async fn killed_import_resumes_with_a_prefix_token() {
+    let cli = Cli::start().await;
+    let token = cli.read_text("token create --scope write --prefix row/");
+    let (options, rows) = (format!("--token {token}"), create_rows(0..ROW_COUNT, "v"));
+    interrupt_import(&cli, &options, &rows, || cli.count_keys() == CHUNK_ROWS).await;
+    cli.write_file("rows.jsonl", rows);
+    let result = cli.run(&format!("import rows.jsonl --json {options}")).parse_json();
+    assert_eq!(result["resumed_count"], CHUNK_ROWS);
+    assert_each_row_is_written_once(&cli);
+}
+
+#[tokio::test]
+async fn transactions_in_flight_at_the_kill_are_not_repeated() {
+    let cli = Cli::start().await;
+    let rows = create_rows(0..ROW_COUNT, "v");
+    let delay = json!({"method": "PUT", "prefix": "log/", "action": "delay", "delay_ms": 1500});
+    cli.cluster.set_faults(json!([delay])).await;
+    interrupt_import(&cli, "", &rows, || count_journal_lines(&cli) > 16).await;
+    cli.cluster.set_faults(json!([])).await;
+    cli.import_rows(&rows);
+    assert_each_row_is_written_once(&cli);
+}
+
+/// Imports the first chunk, and stops at an invalid last line.
+fn import_first_chunk(cli: &Cli) {
+    let outcome = cli.run_with_input("import", create_rows(0..ROW_COUNT - 1, "v") + "{");
+    outcome.expect_failure(2, &format!("line {ROW_COUNT} of standard input"));
+    outcome.expect_failure(2, &format!("only the first {CHUNK_ROWS} lines were imported"));
+}
+
+#[tokio::test]
+async fn corrected_input_resumes() {
+    let cli = Cli::start().await;
+    import_first_chunk(&cli);
+    assert_eq!(cli.import_rows(create_rows(0..ROW_COUNT, "v"))["resumed_count"], CHUNK_ROWS);
+    assert_each_row_is_written_once(&cli);
+}
+
+#[tokio::test]
+async fn resumed_import_rewrites_what_was_changed_since() {
+    let cli = Cli::start().await;
+    let rows = create_rows(0..ROW_COUNT, "v");
+    import_first_chunk(&cli);
+    cli.commit("delete row/0020500");
+    assert_eq!(cli.import_rows(&rows)["resumed_count"], 20_000);
+    assert!(cli.read_text("scan") == format_rows(0..ROW_COUNT, "v"));
+
+    import_first_chunk(&cli);
+    assert_eq!(
+        cli.run_with_input("import --restart --json", &rows).parse_json()["resumed_count"],
+        0
+    );
+}
+
+#[tokio::test]
+async fn journal_of_another_store_or_input_skips_nothing() {
+    let (cli, other) = (Cli::start().await, Cli::start().await);
+    let rows = create_rows(0..ROW_COUNT, "v");
+    import_first_chunk(&cli);
+    let command = format!("import --state-dir {:?}", cli.get_path("state"));
+    other.run_with_input(&command, &rows).expect_success();
+    assert_each_row_is_written_once(&other);
+
+    for changed_rows in [rows.replace("\"v30000\"", "\"changed\""), create_rows(0..2000, "v")] {
+        import_first_chunk(&cli);
+        cli.write_file("rows.jsonl", changed_rows);
+        cli.run("import rows.jsonl").expect_failure(1, "the input differs");
+        assert_eq!(cli.run("import rows.jsonl --json").parse_json()["resumed_count"], 0);
+    }
+}
+
+#[tokio::test]
+async fn import_waits_while_it_is_throttled() {
+    let cli = Cli::start().await;
+    cli.run("tenant limits default --writes-per-s 0").expect_success();
+    cli.write_file("rows.jsonl", create_rows(0..ROW_COUNT, "v"));
+    let mut import = cli.spawn("import rows.jsonl --timeout 2s");
+    wait_until("the import has sent its first window", async || count_journal_lines(&cli) > 16)
+        .await;
+    // Together these outlast the import's own timeout.
+    for _ in 0..2 {
+        cli.run("put probe 1 --timeout 2s").expect_failure(7, "throttled");
+    }
+    assert!(import.try_wait().unwrap().is_none());
+    cli.run("tenant limits default --writes-per-s unlimited").expect_success();
+    import.wait_for_exit().expect_success();
+    assert_each_row_is_written_once(&cli);
+}

@@ -1,0 +1,13 @@
+//! Runs every client command of the real binary against `logkv up`.
+
+mod admin;
+mod export;
+mod git_history;
+mod import;
+mod keys;
+mod listings;
+mod output;
+mod restore;
+mod runner;
+#[path = "../support/mod.rs"]
+mod support;

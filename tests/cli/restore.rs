@@ -1,0 +1,70 @@
+//! `restore` and `delete --prefix`.
+
+use serde_json::json;
+
+use crate::runner::{Cli, create_rows, format_rows};
+use crate::support::wait_until;
+
+#[tokio::test]
+async fn restore_reverts_a_prefix_and_can_be_undone() {
+    let cli = Cli::start().await;
+    let txid = cli.commit("txn --put p/changed 1 --put p/removed '' --put p/same 3 --put q 4");
+    cli.commit("txn --put p/added 5 --put p/changed 6 --delete p/removed --put q 7");
+    let (deployed, command) =
+        (cli.read_text("scan"), format!("restore --prefix p/ --as-of {txid}"));
+    let expected = format!(
+        "delete\tp/added\nput\tp/changed\t1\nput\tp/removed\t\n\
+         dry run: would write 2 put(s) and 1 delete(s) to restore txid {txid}\n"
+    );
+    assert_eq!(cli.read_text(&format!("{command} --dry-run")), expected);
+    assert_eq!(cli.read_text("scan"), deployed);
+
+    let result = cli.run(&format!("{command} --json")).parse_json();
+    assert_eq!(cli.read_text("scan"), "p/changed\t1\np/removed\t\np/same\t3\nq\t7\n");
+    assert_eq!(cli.run(&format!("{command} --json")).parse_json()["transaction_count"], 0);
+    cli.run(&format!("restore --prefix p/ --as-of {}", result["read_txid"])).expect_success();
+    assert_eq!(cli.read_text("scan"), deployed);
+    cli.run("restore --prefix p/ --as-of -1h").expect_success();
+    assert_eq!(cli.read_text("scan"), "q\t7\n");
+}
+
+#[tokio::test]
+async fn delete_with_a_prefix_spares_other_keys() {
+    let cli = Cli::start().await;
+    cli.commit("txn --put p 1 --put p/a 2 --put p/b 3 --put q 4");
+    let lines = cli.run("delete --prefix p/ --dry-run --json").parse_json_lines();
+    assert_eq!(lines[..2], ["p/a", "p/b"].map(|key| json!({"op": "delete", "key": key})));
+    assert_eq!(lines[2]["delete_count"], 2);
+    cli.run("delete p --dry-run").expect_failure(2, "--dry-run");
+    cli.run("delete").expect_failure(2, "KEY");
+    assert_eq!(cli.count_keys(), 4);
+    cli.run("delete --prefix p/").expect_success();
+    assert_eq!(cli.read_text("scan"), "p\t1\nq\t4\n");
+}
+
+/// Kills `command` after its first commit, while a write limit holds back the others.
+async fn interrupt_command(cli: &Cli, command: &str) {
+    let initial_key_count = cli.count_keys();
+    cli.run("tenant limits default --writes-per-s 1").expect_success();
+    let child = cli.spawn(command);
+    wait_until("a transaction commits", async || cli.count_keys() != initial_key_count).await;
+    child.interrupt_process();
+    cli.run("tenant limits default --writes-per-s unlimited").expect_success();
+}
+
+#[tokio::test]
+async fn killed_commands_continue_with_the_remaining_keys() {
+    const ROW_COUNT: usize = 25_000;
+    let cli = Cli::start().await;
+    let txid = cli.import_rows(create_rows(0..ROW_COUNT, "v"))["last_txid"].clone();
+    let restore = format!("restore --prefix row/ --as-of {txid} --json");
+    for (command, count_field, expected) in [
+        ("delete --prefix row/ --json", "delete_count", String::new()),
+        (&restore, "put_count", format_rows(0..ROW_COUNT, "v")),
+    ] {
+        interrupt_command(&cli, command).await;
+        let remaining_count = cli.run(command).parse_json()[count_field].as_u64().unwrap();
+        assert!((1..ROW_COUNT as u64).contains(&remaining_count), "{command}: {remaining_count}");
+        assert!(cli.read_text("scan") == expected, "{command}");
+    }
+}
