@@ -70,6 +70,9 @@ pub struct LoadArguments {
     /// Replace the workload's duration, which excludes the load phase
     #[arg(long, value_parser = parse_run_duration)]
     pub duration: Option<Duration>,
+    /// Replace the workload's idle time between the load phase and the run
+    #[arg(long, value_name = "DURATION", value_parser = parse_run_duration)]
+    pub settle_time: Option<Duration>,
     /// Add the faults and limits of this file to the workload or trace
     #[arg(long, value_name = "FILE")]
     pub faults: Option<PathBuf>,
@@ -91,10 +94,10 @@ pub struct LoadArguments {
     /// The tenants whose history is checked [default: all with --history, else the workload's]
     #[arg(long, value_name = "N")]
     pub history_tenants: Option<u32>,
-    /// Repeat an earlier run's requests [default: a fresh seed]
+    /// Repeat an earlier run's requests, given the same --threads [default: a fresh seed]
     #[arg(long)]
     pub seed: Option<u64>,
-    /// Generator threads [default: one per 200,000 requests and events a second]
+    /// Generator threads [default: one per 100,000 requests a second of the peak mix]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub threads: Option<u16>,
     /// The period at which each thread sends the requests that are due; latency includes the wait

@@ -1,12 +1,14 @@
 //! The mapping between a tenant's keys and their indexes.
 
 use logkv_client::KeySelector;
+use smallvec::SmallVec;
 
 use super::{Selection, mix_bits};
 
 pub const DIRECTORY_KEY_COUNT: u32 = 128;
 /// The size of `0000001/7f-`.
 pub const MIN_KEY_SIZE_BYTES: usize = 11;
+const SHARED_PREFIX_BYTE: u8 = b'p';
 const DIRECTORY_SIZE_BYTES: usize = 8;
 
 pub enum KeySpace {
@@ -18,37 +20,28 @@ pub enum KeySpace {
 
 impl KeySpace {
     pub fn get_key(&self, index: u32) -> String {
-        let (shared_prefix_bytes, size_bytes) = match *self {
+        match *self {
             Self::Generated { shared_prefix_bytes, size_bytes } => {
-                (shared_prefix_bytes, size_bytes)
+                let mut key = vec![SHARED_PREFIX_BYTE; size_bytes];
+                write_path(index, &mut key[shared_prefix_bytes..]);
+                String::from_utf8(key).expect("a generated key is ASCII")
             }
-            Self::Listed(ref keys) => return keys[index as usize].clone(),
-        };
-        let mut key = Vec::with_capacity(size_bytes + 16);
-        key.resize(shared_prefix_bytes, b'p');
-        key.extend_from_slice(&encode_hex(index / DIRECTORY_KEY_COUNT)[1..]);
-        key.push(b'/');
-        key.extend_from_slice(&encode_hex(index % DIRECTORY_KEY_COUNT)[6..]);
-        key.push(b'-');
-        let mut bits = !u64::from(index);
-        while key.len() < size_bytes {
-            bits = mix_bits(bits);
-            key.extend_from_slice(&encode_hex(bits as u32));
-            key.extend_from_slice(&encode_hex((bits >> 32) as u32));
+            Self::Listed(ref keys) => keys[index as usize].clone(),
         }
-        key.truncate(size_bytes);
-        String::from_utf8(key).expect("a generated key is ASCII")
     }
 
     /// Returns `None` unless `key` is exactly the key of an index.
     pub fn find_index(&self, key: &str) -> Option<u32> {
         match self {
-            Self::Generated { shared_prefix_bytes, .. } => {
-                let path = key.get(*shared_prefix_bytes..)?;
+            Self::Generated { shared_prefix_bytes, size_bytes } => {
+                let (prefix, path) = key.split_at_checked(*shared_prefix_bytes)?;
                 let directory = u32::from_str_radix(path.get(..7)?, 16).ok()?;
                 let offset = u32::from_str_radix(path.get(8..10)?, 16).ok()?;
                 let index = directory.checked_mul(DIRECTORY_KEY_COUNT)?.checked_add(offset)?;
-                (self.get_key(index) == key).then_some(index)
+                let mut expected = SmallVec::<[u8; 64]>::from_elem(0, size_bytes - prefix.len());
+                write_path(index, &mut expected);
+                let has_prefix = prefix.bytes().all(|byte| byte == SHARED_PREFIX_BYTE);
+                (has_prefix && *expected == *path.as_bytes()).then_some(index)
             }
             Self::Listed(keys) => {
                 keys.binary_search_by(|other| other.as_str().cmp(key)).ok().map(|i| i as u32)
@@ -73,6 +66,20 @@ impl KeySpace {
             keys: first..first + DIRECTORY_KEY_COUNT,
         }
     }
+}
+
+/// Fills `path`, the part of a generated key after the shared prefix.
+fn write_path(index: u32, path: &mut [u8]) {
+    let (name, suffix) = path.split_at_mut(MIN_KEY_SIZE_BYTES);
+    name[..7].copy_from_slice(&encode_hex(index / DIRECTORY_KEY_COUNT)[1..]);
+    name[8..10].copy_from_slice(&encode_hex(index % DIRECTORY_KEY_COUNT)[6..]);
+    (name[7], name[10]) = (b'/', b'-');
+    let get_digits = |position: usize| {
+        encode_hex(mix_bits(u64::from(index) << 16 | position as u64 | 1 << 63) as u32)
+    };
+    let (words, rest) = suffix.as_chunks_mut();
+    words.iter_mut().enumerate().for_each(|(position, word)| *word = get_digits(position));
+    rest.iter_mut().zip(get_digits(words.len())).for_each(|(byte, digit)| *byte = digit);
 }
 
 /// Returns the eight digits of `bits`, computed in one register.

@@ -25,8 +25,10 @@ const LOAD_WINDOW_BYTES: usize = 128 << 20;
 const MAX_LOAD_BATCH_COUNT: usize = 256;
 /// The load phase fails after its writes have done so for this long.
 const LOAD_TIMEOUT_US: u64 = 60 * SECOND_US;
-/// A thread that is behind sends at most this much of its schedule per tick, and so still reads.
-const MAX_TICK_SPAN_US: u64 = 20_000;
+/// A thread that is behind sends about this many requests per tick, in slices of its schedule. The
+/// client handles as many responses between two ticks, so that they do not queue without bound.
+const MAX_TICK_STEP_COUNT: usize = 512;
+const SLICE_US: u64 = 1000;
 /// How long streams get to open before the run, and to deliver the last changes after it.
 const STREAM_TIMEOUT_US: u64 = 20 * SECOND_US;
 /// The watches that a thread opens at a time before the run.
@@ -217,13 +219,15 @@ impl Driver {
     }
 
     async fn run_schedule(&mut self, mut schedule: Box<dyn Schedule>, start_us: u64) -> Result<()> {
-        self.tick_until(|_, now_us| Ok(now_us + MAX_TICK_SPAN_US >= start_us)).await?;
+        self.tick_until(|_, now_us| Ok(now_us + SLICE_US >= start_us)).await?;
         let (duration_us, first) = (self.settings.duration_us, get_cpu_times());
         let (mut steps, mut sent_us) = (Vec::new(), 0);
         let result = self.tick_until(|state, now_us| {
             let Some(elapsed_us) = now_us.checked_sub(start_us) else { return Ok(false) };
-            sent_us = elapsed_us.min(sent_us + MAX_TICK_SPAN_US).min(duration_us);
-            schedule.take_steps(sent_us, &mut steps);
+            while sent_us < elapsed_us.min(duration_us) && steps.len() < MAX_TICK_STEP_COUNT {
+                sent_us = elapsed_us.min(duration_us).min(sent_us + SLICE_US);
+                schedule.take_steps(sent_us, &mut steps);
+            }
             steps.drain(..).for_each(|step| state.begin_run_step(step, now_us));
             Ok(sent_us == duration_us)
         });

@@ -75,15 +75,17 @@ struct Source {
     mean_gap_us: f64,
     next_us: f64,
     end_us: f64,
+    /// With one generator per source, the requests do not depend on the timing of the ticks.
+    random: SmallRng,
 }
 
 impl Source {
     /// Draws the next arrival. The gap is exponential, so it may be drawn again wherever the rate
     /// changes.
-    fn advance(&mut self, random: &mut SmallRng) {
+    fn draw_arrival(&mut self) {
         loop {
             let (factor, change_us) = self.get_rate_factor();
-            let gap: f64 = Exp1.sample(random);
+            let gap: f64 = Exp1.sample(&mut self.random);
             self.next_us = change_us.min(self.next_us + gap * self.mean_gap_us / factor);
             if self.next_us < change_us {
                 return;
@@ -132,16 +134,16 @@ impl Arrivals {
             mean_gap_us: 1e6 / rate_per_s,
             next_us: convert_to_us(group.from) as f64,
             end_us: group.until.map_or(f64::INFINITY, |until| convert_to_us(until) as f64),
+            random: SmallRng::from_rng(&mut self.random),
         };
-        source.advance(&mut self.random);
+        source.draw_arrival();
         self.sources.push(source);
     }
 
     fn draw_step(&mut self, source_index: usize) -> Step {
-        let Self { sources, populations, keys, random } = self;
-        let source = &sources[source_index];
-        let (group, scheduled_us) = (&source.group, source.next_us as u64);
-        let tenant = source.tenants.sample(random);
+        let Self { sources, populations, keys, .. } = self;
+        let Source { group, metric, tenants, next_us, random, .. } = &mut sources[source_index];
+        let (tenant, scheduled_us) = (tenants.sample(random), *next_us as u64);
         let population = &mut populations[tenant];
         let key_count = (group.max_key_count)
             .map_or(group.key_count, |max_count| random.random_range(group.key_count..=max_count));
@@ -171,7 +173,7 @@ impl Arrivals {
             OperationKind::Update => Action::Update { key, is_conditional: false },
             OperationKind::ConditionalUpdate => Action::Update { key, is_conditional: true },
         };
-        Step { scheduled_us, tenant: tenant as u32, metric: source.metric, action }
+        Step { scheduled_us, tenant: tenant as u32, metric: *metric, action }
     }
 }
 
@@ -195,7 +197,7 @@ impl Schedule for Arrivals {
             let end_us = self.sources[index].end_us.min(until_us as f64);
             while self.sources[index].next_us < end_us {
                 steps.push(self.draw_step(index));
-                self.sources[index].advance(&mut self.random);
+                self.sources[index].draw_arrival();
             }
         }
     }

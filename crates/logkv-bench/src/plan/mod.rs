@@ -17,7 +17,7 @@ use crate::measurement::{Metric, MetricNames};
 use crate::workload::Workload;
 
 /// The requests and events a second for which one more thread is started.
-const THREAD_RATE_PER_S: f64 = 200_000.0;
+const THREAD_RATE_PER_S: f64 = 130_000.0;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Step {

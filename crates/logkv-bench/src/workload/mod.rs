@@ -165,6 +165,7 @@ impl Workload {
             group.count = (f64::from(group.count) * watch_ratio).round() as u32;
         }
         self.duration = arguments.duration.unwrap_or(self.duration);
+        self.settle_time = arguments.settle_time.unwrap_or(self.settle_time);
         self.data.key_count = arguments.keys.unwrap_or(self.data.key_count);
         self.data.tenant_count = arguments.tenants.unwrap_or(self.data.tenant_count);
         self.data.value_size_bytes = arguments.value_size.unwrap_or(self.data.value_size_bytes);

@@ -1,0 +1,156 @@
+//! Runs `logkv bench` and `logkv check` against real processes.
+
+mod support;
+
+use std::path::Path;
+use std::process::Output;
+use std::time::{Duration, SystemTime};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use support::{Cluster, Process, create_command, run_with_timeout, send_signal, wait_until};
+
+/// Has no limit on speed.
+const WORKLOAD: &str = r#"
+duration = "3s"
+settle_time = "0s"
+operations = [
+    { kind = "write", rate_per_s = 200, delete_fraction = 0.1 },
+    { kind = "get", rate_per_s = 400 },
+    { kind = "get", rate_per_s = 50, age = "0s", max_age = "2s" },
+    { kind = "scan", rate_per_s = 20, key_count = 20 },
+]
+watches = [{ count = 20, tenants = "uniform" }]
+cluster = { bucket_profile = "instant" }
+data = { tenant_count = 20, key_count = 1000, value_size_bytes = 100 }
+"#;
+
+fn write_workload(directory: &Path, extra_fields: &str) -> String {
+    let path = directory.join("workload.toml");
+    std::fs::write(&path, format!("{WORKLOAD}{extra_fields}")).unwrap();
+    path.display().to_string()
+}
+
+async fn run_logkv(arguments: &[&str]) -> Output {
+    let mut command = tokio::process::Command::from(create_command(arguments));
+    run_with_timeout("the command ends", command.output()).await.unwrap()
+}
+
+#[track_caller]
+fn parse_passed_report(output: &Output) -> Value {
+    let (stdout, stderr) =
+        (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success(), "{stdout}\n{stderr}");
+    let report: Value = serde_json::from_str(&stdout).unwrap();
+    assert_eq!((&report["passed"], &report["violation_count"]), (&json!(true), &json!(0)));
+    report
+}
+
+#[tokio::test]
+async fn faults_cause_no_violation_and_an_altered_history_fails() {
+    let directory = tempfile::tempdir().unwrap();
+    let faults = r#"faults = [
+        { at = "1s", action = "kill", target = "active_sequencer" },
+        { at = "2s", action = "cold_restart", target = "compute_node" },
+        { at = "3s", action = "pause", target = "compute_node", duration = "1s" },
+        { at = "4s", action = "bucket", duration = "1s", bucket_faults = [{ method = "PUT", action = "drop_response", probability = 0.2 }] },
+    ]"#;
+    let workload = write_workload(directory.path(), faults);
+    let history = directory.path().join("history.jsonl").display().to_string();
+    let arguments =
+        ["bench", "--workload", &workload, "--duration=8", "--history", &history, "--json"];
+    let report = parse_passed_report(&run_logkv(&arguments).await);
+    assert_eq!(report["faults"].as_array().unwrap().len(), 4);
+    assert!(report["faults"][0]["recovery_ms"]["write"].is_u64());
+    assert_eq!(report["cluster"]["roles"]["compute"]["process_count"], 3);
+    assert!(!Path::new(report["cluster"]["data_directory"].as_str().unwrap()).exists());
+
+    let check = parse_passed_report(&run_logkv(&["check", &history, "--json"]).await);
+    assert_eq!(
+        (&check["tenant_count"], &check["record_count"]),
+        (&json!(20), &report["history"]["record_count"])
+    );
+    let text = std::fs::read_to_string(&history).unwrap();
+    std::fs::write(&history, text.replacen("\"value_hash\":\"", "\"value_hash\":\"altered", 1))
+        .unwrap();
+    let output = run_logkv(&["check", &history]).await;
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stdout).contains("FAILED"));
+}
+
+#[tokio::test]
+async fn generators_share_a_cluster_without_process_ids() {
+    let cluster = Cluster::start(&[]).await;
+    let description = cluster.read_description();
+    let nodes: Vec<_> =
+        description.compute_nodes.iter().map(|node| json!({"url": node.url})).collect();
+    let get_path = |name: &str| cluster.get_path(name).display().to_string();
+    let file = get_path("remote.json");
+    std::fs::write(
+        &file,
+        json!({"admin_token": description.admin_token, "compute_nodes": nodes}).to_string(),
+    )
+    .unwrap();
+    let workload = write_workload(&cluster.get_path(""), "");
+    let start_time =
+        humantime::format_rfc3339(SystemTime::now() + Duration::from_secs(15)).to_string();
+    let run_generator = async |index: &str| {
+        let measurement = get_path(&format!("{index}.json"));
+        let arguments = [
+            ["bench", "--json"],
+            ["--workload", &workload],
+            ["--cluster", &file],
+            ["--generator-count", "2"],
+            ["--generator-index", index],
+            ["--start-time", &start_time],
+            ["--measurement", &measurement],
+        ];
+        parse_passed_report(&run_logkv(arguments.as_flattened()).await)
+    };
+    let reports = tokio::join!(run_generator("0"), run_generator("1"));
+    let (first, second) = (get_path("0.json"), get_path("1.json"));
+    let merged =
+        parse_passed_report(&run_logkv(&["bench", "--json", "--merge", &first, &second]).await);
+    let count_gets =
+        |report: &Value| report["operations"]["get"]["success_count"].as_u64().unwrap();
+    assert_eq!(count_gets(&merged), count_gets(&reports.0) + count_gets(&reports.1));
+    assert_eq!(
+        (&merged["history"]["tenant_count"], &merged["cluster"]["roles"]),
+        (&json!(20), &json!({}))
+    );
+    for files in [&[first.as_str()][..], &[&first, &first]] {
+        assert!(!run_logkv(&[&["bench", "--merge"], files].concat()).await.status.success());
+    }
+
+    write_workload(
+        &cluster.get_path(""),
+        r#"faults = [{ at = "1s", action = "kill", target = "compute_node" }]"#,
+    );
+    let output = run_logkv(&["bench", "--workload", &workload, "--cluster", &file]).await;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("on this machine"));
+}
+
+#[tokio::test]
+async fn signal_stops_the_run_and_its_paused_cluster() {
+    let directory = tempfile::tempdir().unwrap();
+    let fault =
+        r#"faults = [{ at = "0s", action = "pause", target = "compute_node", duration = "1h" }]"#;
+    let (workload, data) = (write_workload(directory.path(), fault), directory.path().join("data"));
+    let arguments =
+        ["bench", "--workload", &workload, "--duration=1h", "--data-dir", data.to_str().unwrap()];
+    let mut bench =
+        Process::start(&mut create_command(&arguments), &directory.path().join("output"));
+    wait_until("the run has started", async || bench.read_output().contains("run: ")).await;
+    let file: Value =
+        serde_json::from_slice(&std::fs::read(data.join("cluster.json")).unwrap()).unwrap();
+    send_signal(bench.get_id(), Signal::TERM);
+    assert_eq!(bench.wait_for_exit().await.code(), Some(1));
+    assert!(
+        bench.read_output().contains("the run was stopped: received SIGTERM"),
+        "{}",
+        bench.read_output()
+    );
+    for node in file["compute_nodes"].as_array().unwrap() {
+        assert!(!support::is_running(node["pid"].as_u64().unwrap() as u32));
+    }
+}
