@@ -59,6 +59,18 @@ impl Term {
     }
 }
 
+/// Ends a term even if its future is dropped, and breaks the reference cycles through its state.
+struct TermGuard<'a>(&'a Process, &'a Term);
+
+impl Drop for TermGuard<'_> {
+    fn drop(&mut self) {
+        let Self(process, term) = self;
+        term.end.cancel();
+        process.term.send_replace(None);
+        term.active.send_replace(None);
+    }
+}
+
 /// Serves the epoch of `claim`, which this process has just created.
 pub(super) async fn run_term(
     process: &Arc<Process>,
@@ -75,6 +87,7 @@ pub(super) async fn run_term(
     });
     process.term.send_replace(Some(term.clone()));
     process.pending_claim.send_replace(None);
+    let _guard = TermGuard(process, &term);
     let _probes = process.environment.spawn_task(probes::run_probes(process.clone(), term.clone()));
     let reason = tokio::select! {
         biased;
@@ -83,8 +96,7 @@ pub(super) async fn run_term(
         Err(error) = serve_epoch(process, &term, claim, standby) => error.to_string(),
     };
     term.end_with(&reason);
-    process.term.send_replace(None);
-    let active = term.active.send_replace(None);
+    let active = term.active.borrow().clone();
     TermEnd {
         has_served_nodes: active.is_some_and(|active| active.cluster.lock().has_served_nodes),
     }
