@@ -34,8 +34,8 @@ pub(super) struct Cluster {
     clock_id: String,
     members: BTreeMap<NodeId, Member>,
     draining: BTreeSet<NodeId>,
-    /// The ID of each standby's connection, by its address.
-    standbys: BTreeMap<String, u64>,
+    /// By connection ID. A standby may have an abandoned connection beside its current one.
+    standbys: BTreeMap<u64, String>,
     placement: Placement,
     /// The nodes of the last [`Self::rebalance`].
     placed_nodes: Option<BTreeMap<NodeId, String>>,
@@ -72,13 +72,13 @@ impl Cluster {
     /// Adds a standby, and returns the ID of its connection.
     pub fn add_standby(&mut self, address: String) -> u64 {
         self.connection_count += 1;
-        self.standbys.insert(address, self.connection_count);
+        self.standbys.insert(self.connection_count, address);
         self.publish_view();
         self.connection_count
     }
 
     pub fn remove_standby(&mut self, connection_id: u64) {
-        self.standbys.retain(|_, id| *id != connection_id);
+        self.standbys.remove(&connection_id);
         self.publish_view();
     }
 
@@ -96,8 +96,13 @@ impl Cluster {
         self.connection_count
     }
 
+    /// Returns whether the node is a member through this connection.
+    pub fn has_connection(&self, id: NodeId, connection_id: u64) -> bool {
+        self.members.get(&id).is_some_and(|member| member.connection_id == connection_id)
+    }
+
     pub fn remove_node(&mut self, id: NodeId, connection_id: u64) {
-        if self.members.get(&id).is_some_and(|member| member.connection_id == connection_id) {
+        if self.has_connection(id, connection_id) {
             self.members.remove(&id);
             self.reports.remove(&id);
             self.draining.remove(&id);
@@ -161,7 +166,9 @@ impl Cluster {
             assigned: self.placement.get_assigned(shard.id),
             indexer: shard.indexer.map(|node| (node, shard.generation)),
         };
-        let addresses = [&self.config.address].into_iter().chain(self.standbys.keys());
+        let addresses = [&self.config.address]
+            .into_iter()
+            .chain(self.standbys.values().collect::<BTreeSet<_>>());
         let barrier_gap = Duration::from_secs(1) / self.config.max_barriers_per_s;
         let nodes = self.placed_nodes.clone().unwrap_or_default();
         let mut view = ClusterView {

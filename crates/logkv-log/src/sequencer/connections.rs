@@ -71,8 +71,14 @@ async fn serve_connection(process: Arc<Process>, connection: Connection) -> io::
                 let time = active.get_now().time;
                 let connection_id =
                     active.cluster.lock().add_node(node_id, url, sender.cast(), time);
-                let outcome =
-                    serve_node(&active, node_id, &clock_id, sender.cast(), receiver).await;
+                let outcome = serve_node(
+                    &active,
+                    (node_id, connection_id),
+                    &clock_id,
+                    sender.cast(),
+                    receiver,
+                )
+                .await;
                 active.cluster.lock().remove_node(node_id, connection_id);
                 outcome
             }
@@ -154,7 +160,7 @@ async fn serve_standby(
 
 async fn serve_node(
     active: &Arc<ActiveSequencer>,
-    node_id: NodeId,
+    (node_id, connection_id): (NodeId, u64),
     clock_id: &str,
     sender: Sender<SequencerMessage>,
     mut receiver: Receiver,
@@ -195,7 +201,17 @@ async fn serve_node(
                     None => answer_barrier_after_probe(active, id, sender.clone()),
                 }
             }
-            NodeMessage::Report(report) => active.cluster.lock().record_report(node_id, report),
+            NodeMessage::Report(report) => {
+                let mut cluster = active.cluster.lock();
+                // A connection that the node abandoned may be served after its current one, and
+                // replace it. The node then gets no more views, so it must connect again.
+                if !cluster.has_connection(node_id, connection_id) {
+                    return Err(io::Error::other(
+                        "another connection of the node replaced this one",
+                    ));
+                }
+                cluster.record_report(node_id, report);
+            }
             NodeMessage::Drain => active.cluster.lock().drain_node(node_id),
             NodeMessage::Call(id, call) => {
                 let (reply, sender) = (answer_call(active.clone(), call), sender.clone());
