@@ -142,6 +142,11 @@ impl Node {
         &self.get_state().environment
     }
 
+    /// Returns the sequencer's time, by which request IDs are judged.
+    pub fn get_time(&self) -> Timestamp {
+        self.get_state().get_time()
+    }
+
     /// Sets the gauges of the `metrics` recorder.
     pub fn update_metrics(&self) {
         self.get_state().update_gauges();

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use http::header::CONTENT_TYPE;
 use logkv_compute::Node;
-use logkv_protocol::{SERVER_TIME_HEADER, Timestamp};
+use logkv_protocol::SERVER_TIME_HEADER;
 use logkv_runtime::{Environment, Listener};
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
@@ -82,7 +82,7 @@ async fn handle_request(
         let Ok(response) = router.clone().oneshot(request).await;
         response
     };
-    let time = Timestamp::from(grpc.get_context().get_environment().get_wall_time());
+    let time = grpc.get_context().node.get_time();
     response.headers_mut().insert(SERVER_TIME_HEADER, time.0.into());
     response
 }

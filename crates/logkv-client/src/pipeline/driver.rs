@@ -16,7 +16,7 @@ use futures::future::{BoxFuture, Fuse, FusedFuture, FutureExt};
 use futures::stream::FuturesUnordered;
 use logkv_protocol::limits::BATCH_SIZE_BYTES;
 use logkv_protocol::v1::response::Outcome;
-use logkv_protocol::{Error, ErrorCode, Result, v1};
+use logkv_protocol::{Error, ErrorCode, Result, Timestamp, v1};
 use logkv_runtime::Backoff;
 
 use super::in_flight::InFlightRequests;
@@ -205,6 +205,9 @@ impl Driver {
 
     fn handle_batch(&mut self, batch: v1::ResponseBatch) {
         self.silent_tick_count = 0;
+        if batch.time_us > 0 {
+            self.router.connector.clock.set_time(Timestamp(batch.time_us));
+        }
         if !self.node.is_available() {
             self.node.set_available(true);
             self.connection_error = None;

@@ -90,7 +90,9 @@ impl Router {
     ) {
         let delay = retry::get_delay(&self.environment, request.retry_count.into(), &error);
         let retry_time = self.environment.get_instant() + delay;
-        if !request.record_error(&error) || retry_time >= request.deadline {
+        if !request.record_error(&error, self.connector.clock.get_time())
+            || retry_time >= request.deadline
+        {
             return request.fail(error, &self.budget);
         }
         let avoided = retry::is_node_failure(&error).then(|| node.clone());

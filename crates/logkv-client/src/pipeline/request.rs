@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use logkv_protocol::limits::{BATCH_SIZE_BYTES, MAX_MESSAGE_BYTES};
+use logkv_protocol::limits::{BATCH_SIZE_BYTES, MAX_MESSAGE_BYTES, MAX_REQUEST_ID_LEAD};
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
-use logkv_protocol::{Error, ErrorCode, RequestId, Result, TenantHash};
+use logkv_protocol::{Error, ErrorCode, RequestId, Result, TenantHash, Timestamp};
 use logkv_runtime::Instant;
 
 use super::{MemoryBudget, ResponseSink};
@@ -82,11 +82,20 @@ impl PendingRequest {
     }
 
     /// Records an attempt that failed with `error`, and returns whether another can succeed.
-    pub fn record_error(&mut self, error: &Error) -> bool {
+    pub fn record_error(&mut self, error: &Error, now: Timestamp) -> bool {
         self.retry_count = self.retry_count.saturating_add(1);
         self.may_be_applied |= error.get_code() == ErrorCode::OutcomeUnknown;
         let is_id_replaceable = self.is_id_generated && !self.may_be_applied;
-        if error.get_code() == ErrorCode::RequestIdExpired && is_id_replaceable {
+        let id =
+            get_request_id_field(&mut self.operation).and_then(|id| RequestId::from_slice(id).ok());
+        // The response has corrected the clock, which may have drifted while the client was idle.
+        let is_id_early =
+            id.is_some_and(|id| id.get_creation_time() > now + MAX_REQUEST_ID_LEAD / 2);
+        let is_id_refused = match error.get_code() {
+            ErrorCode::InvalidArgument => is_id_early,
+            code => code == ErrorCode::RequestIdExpired,
+        };
+        if is_id_refused && is_id_replaceable {
             // Every attempt with this ID was refused, so a new ID cannot apply the write twice.
             get_request_id_field(&mut self.operation).map(std::mem::take);
             return true;

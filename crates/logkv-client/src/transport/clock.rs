@@ -1,7 +1,7 @@
 //! An estimate of the nodes' wall clock.
 //!
 //! A request ID holds its creation time, and the cluster refuses an ID that is too old or too far
-//! in the future. Every response header carries the node's time, and the estimate advances from
+//! in the future. Every response header and batch carries that time, and the estimate advances from
 //! there on the local monotonic clock, so a wrong or jumping local wall clock has no effect.
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -32,12 +32,15 @@ impl ServerClock {
         }
     }
 
-    pub fn create_request_id(&self) -> RequestId {
-        let time_us = self.get_monotonic_us().wrapping_add(self.offset_us.load(Ordering::Relaxed));
-        RequestId::new(Timestamp(time_us), self.environment.get_random_u128())
+    pub fn get_time(&self) -> Timestamp {
+        Timestamp(self.get_monotonic_us().wrapping_add(self.offset_us.load(Ordering::Relaxed)))
     }
 
-    fn set_time(&self, time: Timestamp) {
+    pub fn create_request_id(&self) -> RequestId {
+        RequestId::new(self.get_time(), self.environment.get_random_u128())
+    }
+
+    pub fn set_time(&self, time: Timestamp) {
         self.offset_us.store(time.0.wrapping_sub(self.get_monotonic_us()), Ordering::Relaxed);
     }
 

@@ -60,7 +60,7 @@ impl Session {
             let _reader = &reader;
             receiver.poll_batch(context).map_ok(|responses| {
                 let topology_version = state.routing.get_table().topology.version;
-                v1::ResponseBatch { responses, topology_version }
+                v1::ResponseBatch { responses, topology_version, time_us: state.get_time().0 }
             })
         });
         responses.boxed()
