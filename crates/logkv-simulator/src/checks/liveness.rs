@@ -1,0 +1,155 @@
+//! What must happen once the faults have ended. The requests here are checked like all others.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+use logkv_client::v1::Status;
+use logkv_client::{Client, ErrorCode, KeySelector};
+
+use super::CommittedLog;
+use crate::Simulation;
+use crate::cluster::DiskState;
+use crate::workload::Snapshot;
+
+/// Above the longest delay of a late bucket request plus the longest backoff of a standby.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+/// The documented limit on deleting an expired segment, after the longest short retention.
+const EXPIRY_TIMEOUT: Duration = Duration::from_secs(60 + 20);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(crate) async fn check_liveness(simulation: &Simulation) -> Result<()> {
+    let (cluster, workload) = (&simulation.cluster, &simulation.workload);
+    simulation.wait_until_serving().await?;
+    let requests = cluster.world.run_with_timeout(RECOVERY_TIMEOUT * 2, workload.stop_requests());
+    requests.await.context("a request does not complete")?;
+    simulation.wait_until_serving().await?;
+    let watches = cluster.world.run_with_timeout(RECOVERY_TIMEOUT, workload.finish_watches());
+    watches.await.context("a watch does not reach the head")?;
+    let is_healthy = |status: &Status| {
+        status.tail_record_count == 0 && status.nodes.len() == cluster.settings.node_count
+    };
+    simulation
+        .wait_for_status("every node is connected and the tail is indexed", is_healthy)
+        .await?;
+    if cluster.settings.waits_for_expiry {
+        check_expiry(simulation).await?;
+    }
+    // Only the bucket can answer now.
+    simulation.restart_servers(DiskState::Empty, Duration::ZERO).await;
+    try_join_all(workload.tenants.iter().map(|tenant| read_tenant(simulation, tenant))).await?;
+    Ok(())
+}
+
+impl Simulation {
+    /// Repeats `attempt` until it succeeds. Fails with its last error after a minute.
+    pub async fn wait_until<T, E, F>(&self, description: &str, attempt: impl Fn() -> F) -> Result<T>
+    where
+        E: Into<anyhow::Error>,
+        F: Future<Output = Result<T, E>>,
+    {
+        self.retry_until_timeout(RECOVERY_TIMEOUT, description, attempt).await
+    }
+
+    async fn retry_until_timeout<T, E, F>(
+        &self,
+        timeout: Duration,
+        description: &str,
+        attempt: impl Fn() -> F,
+    ) -> Result<T>
+    where
+        E: Into<anyhow::Error>,
+        F: Future<Output = Result<T, E>>,
+    {
+        let world = &self.cluster.world;
+        let deadline = world.get_time() + timeout;
+        loop {
+            let error: anyhow::Error = match world.run_with_timeout(timeout, attempt()).await {
+                Some(Ok(output)) => return Ok(output),
+                Some(Err(error)) => error.into(),
+                None => bail!("timed out in one attempt at: {description}"),
+            };
+            if world.get_time() > deadline {
+                return Err(error.context(format!("timed out waiting until {description}")));
+            }
+            world.sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Waits until every client has written and read every tenant.
+    pub async fn wait_until_serving(&self) -> Result<()> {
+        let workload = &self.workload;
+        let check_client = |(client, tenant): (Client, String)| async move {
+            self.wait_until("a put succeeds", || workload.put_value(&client, &tenant, "c/0"))
+                .await?;
+            self.wait_until("a get succeeds", || {
+                workload.get_value(&client, &tenant, "c/0", Snapshot::Latest)
+            })
+            .await
+        };
+        let pairs = workload.clients.iter().flat_map(|client| {
+            workload.tenants.iter().map(|tenant| (client.clone(), tenant.clone()))
+        });
+        let checks: Vec<_> = pairs.map(check_client).collect();
+        try_join_all(checks).await.map(drop)
+    }
+
+    /// Waits for a status that satisfies `is_expected`.
+    pub async fn wait_for_status(
+        &self,
+        description: &str,
+        is_expected: impl Fn(&Status) -> bool,
+    ) -> Result<Status> {
+        self.wait_until(description, || async {
+            let status = self.workload.clients[0].get_status().await?;
+            ensure!(is_expected(&status), "the status is {status:?}");
+            Ok(status)
+        })
+        .await
+    }
+}
+
+/// Waits until every write has expired and its segment is deleted. Every node must then refuse a
+/// read below the floor.
+async fn check_expiry(simulation: &Simulation) -> Result<()> {
+    let (store, workload) = (&simulation.cluster.store, &simulation.workload);
+    let (txid, log) = (workload.get_committed_txid(), CommittedLog::read(&store.copy_archive())?);
+    let end =
+        log.links.iter().find(|link| link.last_txid.0 >= txid).context("the log is too short")?.end;
+    let name = end.epoch.get_position(end.slot - 1).get_object_name();
+    let check_deletion = || async {
+        ensure!(store.get_objects().head(&name).await.is_err(), "{name} exists");
+        Ok(())
+    };
+    simulation
+        .retry_until_timeout(EXPIRY_TIMEOUT, "expired segments are deleted", check_deletion)
+        .await?;
+    for client in &workload.clients {
+        simulation
+            .wait_until("a read below the floor is refused", || async {
+                let outcome = workload
+                    .get_value(client, &workload.tenants[0], "c/0", Snapshot::Txid(txid - 1))
+                    .await;
+                let is_expired = outcome
+                    .as_ref()
+                    .is_err_and(|error| error.get_code() == ErrorCode::HistoryExpired);
+                ensure!(is_expired, "the answer is {outcome:?}");
+                Ok(())
+            })
+            .await?;
+    }
+    Ok(())
+}
+
+/// Reads the current state, the state at the floor, and the history between them.
+async fn read_tenant(simulation: &Simulation, tenant: &str) -> Result<()> {
+    let (workload, client) = (&simulation.workload, &simulation.workload.clients[0]);
+    simulation
+        .wait_until("a tenant is readable after a restart", || async {
+            workload.scan_prefix(client, tenant, "", Snapshot::Latest).await?;
+            let floor = Snapshot::Txid(client.get_status().await?.retention_floor_txid);
+            workload.scan_prefix(client, tenant, "", floor).await?;
+            workload.replay_history(client, tenant, KeySelector::Prefix(String::new()), floor).await
+        })
+        .await
+}

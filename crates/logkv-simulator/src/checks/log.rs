@@ -1,0 +1,161 @@
+//! The reference: the committed log, read from every object that the bucket has ever held.
+//!
+//! It shares only the decoders with the production code, and includes expired segments.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use logkv_log::format::{LOG_PREFIX, Position, SEAL, Segment, SegmentHeader, SegmentLink};
+use logkv_log::record::iterate_transactions;
+use logkv_log::state::{ControlRecord, SettingsChange, TimeEntry};
+use logkv_protocol::v1::{Transaction, Version};
+use logkv_protocol::{HashRange, KeySelector, Timestamp};
+
+use crate::Summary;
+use crate::world::StoredObject;
+
+/// One advance of the retention floor.
+pub(crate) struct Floor {
+    pub entry: TimeEntry,
+    /// The true time at which the bucket stored its record.
+    pub storage_time: Timestamp,
+    /// The retention at that position of the log.
+    pub retention: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct CommittedLog {
+    /// Each tenant's transactions, in txid order.
+    pub tenants: BTreeMap<String, Vec<Transaction>>,
+    /// The end of each segment.
+    pub links: Vec<SegmentLink>,
+    pub floors: Vec<Floor>,
+    pub summary: Summary,
+    requests: BTreeMap<Bytes, Transaction>,
+    retention: Duration,
+}
+
+impl CommittedLog {
+    /// Follows the segments' links back from the end of the newest epoch that has a first segment.
+    pub fn read(archive: &BTreeMap<String, StoredObject>) -> Result<Self> {
+        let find_segment = |position: Position| {
+            archive.get(&position.get_object_name()).filter(|object| object.bytes != SEAL)
+        };
+        let positions = archive.keys().filter(|name| name.starts_with(LOG_PREFIX));
+        let mut positions = positions.filter_map(|name| Position::parse_object_name(name));
+        let mut end = positions
+            .rfind(|position| position.slot == 0 && find_segment(*position).is_some())
+            .unwrap_or_default();
+        while find_segment(end).is_some() {
+            end = end.get_next();
+        }
+        let mut segments = Vec::new();
+        while let Some(slot) = end.slot.checked_sub(1) {
+            let position = end.epoch.get_position(slot);
+            let object = find_segment(position)
+                .with_context(|| format!("the log has a gap at {position:?}"))?;
+            let header = SegmentHeader::parse(&position.get_object_name(), &object.bytes)?;
+            end = header.previous.end;
+            segments.push((Segment::verify(header.into(), object.bytes.clone())?, object));
+        }
+        let mut log = Self::default();
+        for (segment, object) in segments.into_iter().rev() {
+            log.add_segment(&segment, object)
+                .with_context(|| format!("in {:?}", segment.header.position))?;
+        }
+        Ok(log)
+    }
+
+    fn add_segment(&mut self, segment: &Segment, object: &StoredObject) -> Result<()> {
+        let (header, previous) = (&segment.header, self.links.last().copied().unwrap_or_default());
+        ensure!(
+            header.previous == previous,
+            "the link is {:?}; expected {previous:?}",
+            header.previous
+        );
+        ensure!(header.commit_time > previous.commit_time, "the commit time does not increase");
+        self.links.push(header.get_link());
+        self.summary.add_events("segments", 1);
+        self.summary.add_events("deleted segments", object.was_deleted.into());
+        self.summary.add_events("epochs", (header.position.slot == 0).into());
+        for view in iterate_transactions(&segment.get_slice(HashRange::ALL)) {
+            let view = view?;
+            let transaction = view
+                .select_changes(&KeySelector::Prefix(String::new()))
+                .context("a transaction is empty")?;
+            let txid = transaction.txid;
+            if let Some(first) =
+                self.requests.insert(transaction.request_id.clone(), transaction.clone())
+            {
+                anyhow::bail!("txids {} and {txid} have one request ID", first.txid);
+            }
+            self.tenants.entry(view.get_tenant().name.into()).or_default().push(transaction);
+        }
+        header.control_records.iter().for_each(|record| self.add_control_record(record, object));
+        Ok(())
+    }
+
+    fn add_control_record(&mut self, record: &ControlRecord, object: &StoredObject) {
+        match record {
+            ControlRecord::CreateStore { retention, .. }
+            | ControlRecord::ChangeSettings(SettingsChange::SetRetention(retention)) => {
+                self.retention = *retention
+            }
+            ControlRecord::AdvanceFloor(entry) => self.floors.push(Floor {
+                entry: *entry,
+                storage_time: object.creation_time.into(),
+                retention: self.retention,
+            }),
+            ControlRecord::CommitManifest(commit) => {
+                self.summary.add_events("manifests", 1);
+                self.summary.add_events("snapshots", commit.snapshot.is_some().into());
+            }
+            ControlRecord::SplitShard(..) => self.summary.add_events("splits", 1),
+            _ => {}
+        }
+    }
+
+    pub fn get_last_txid(&self) -> u64 {
+        self.links.last().map_or(0, |link| link.last_txid.0)
+    }
+
+    pub fn find_request(&self, request_id: &Bytes) -> Option<&Transaction> {
+        self.requests.get(request_id)
+    }
+
+    /// Returns the highest txid whose commit time is at most `time`.
+    pub fn resolve_time(&self, time: Timestamp) -> u64 {
+        self.links.iter().rfind(|link| link.commit_time <= time).map_or(0, |link| link.last_txid.0)
+    }
+
+    /// Returns the highest floor that the bucket had stored at the true time `time`.
+    pub fn get_floor(&self, time: Timestamp) -> TimeEntry {
+        self.floors
+            .iter()
+            .rfind(|floor| floor.storage_time <= time)
+            .map(|floor| floor.entry)
+            .unwrap_or_default()
+    }
+
+    /// Returns the keys under `prefix` that have a value at `txid`.
+    pub fn collect_state(
+        &self,
+        tenant: &str,
+        prefix: &str,
+        txid: u64,
+    ) -> BTreeMap<String, Version> {
+        let mut changes = BTreeMap::new();
+        let transactions = self.tenants.get(tenant).into_iter().flatten();
+        for transaction in transactions.take_while(|transaction| transaction.txid <= txid) {
+            let matches =
+                transaction.changes.iter().filter(|change| change.key.starts_with(prefix));
+            changes.extend(matches.map(|change| (&change.key, (&change.value, transaction.txid))));
+        }
+        let create_version = |(key, (value, txid)): (&String, (&Option<Bytes>, u64))| {
+            Some((key.clone(), Version { value: value.clone()?, txid }))
+        };
+        changes.into_iter().filter_map(create_version).collect()
+    }
+}

@@ -1,0 +1,160 @@
+//! The comparison of every answer with the committed log, and the invariants of the bucket.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use logkv_check::{End, Event, Operation, Outcome, Record, Rule, Stream};
+use logkv_log::format::{LOG_PREFIX, SEAL};
+use logkv_protocol::Timestamp;
+use logkv_protocol::v1::Transaction;
+use xxhash_rust::xxh3::Xxh3;
+
+use super::CommittedLog;
+use crate::workload::{History, compute_digest};
+use crate::world::StoredObject;
+use crate::{Simulation, Summary};
+
+/// How far a commit time may lag: the bucket truncates its clock to seconds, a host's wall clock is
+/// trusted within 2 s of that, and a monotonic clock drifts until the next checkpoint.
+const COMMIT_TIME_TOLERANCE: Duration = Duration::from_secs(4);
+
+/// Checks the history. Without `is_complete`, requests are still in progress and are not in it.
+pub(crate) async fn check_safety(simulation: &Simulation, is_complete: bool) -> Result<Summary> {
+    let (world, archive) = (&simulation.cluster.world, simulation.cluster.store.copy_archive());
+    check_fences(&archive)?;
+    let log = CommittedLog::read(&archive)?;
+    let History { mut records, unknown_writes, deferred_checks, mut summary, .. } =
+        std::mem::take(&mut *simulation.workload.history.lock());
+    for (index, request_id) in unknown_writes {
+        resolve_outcome(&mut records[index], log.find_request(&request_id), world.get_time_us());
+    }
+    let lost_time = simulation.lost_clock_time.try_lock().map_or(Duration::MAX / 2, |time| *time);
+    let start_time = Timestamp::from(world.get_wall_time() - world.get_time());
+    check_floors(&log, &records, start_time, COMMIT_TIME_TOLERANCE + lost_time)?;
+    let tenants = simulation.workload.tenants.iter();
+    records
+        .extend(tenants.map(|tenant| create_final_replay(&log, tenant, world.get_time_us() + 1)));
+    summary.digest = compute_run_digest(&records, &archive)?;
+    check_records(&records, is_complete)?;
+    for (time_us, check) in deferred_checks {
+        check(&log).with_context(|| format!("wrong answer at {:.6} s", time_us as f64 / 1e6))?;
+    }
+    summary.add_summary(&log.summary);
+    let deleted_layers =
+        archive.iter().filter(|(name, object)| name.starts_with("index/") && object.was_deleted);
+    summary.add_events("deleted index objects", deleted_layers.count() as u64);
+    summary.add_events("bucket requests", simulation.cluster.store.get_request_count());
+    summary.add_events("simulated seconds", world.get_time().as_secs());
+    Ok(summary)
+}
+
+/// Replaces the unknown outcome of a write by what the log shows at `time_us`. The request ID tells
+/// which of several equal deletes was applied, which the history checker could only guess.
+fn resolve_outcome(record: &mut Record, logged: Option<&Transaction>, time_us: u64) {
+    record.complete_us = Some(time_us);
+    record.outcome = if logged.is_some() { Outcome::Ok } else { Outcome::Refused };
+    if let Operation::Txn(transaction) = &mut record.operation {
+        transaction.txid = logged.map(|logged| logged.txid);
+    }
+}
+
+/// Claims and seals fence a sequencer for any length of pause only if they are never deleted.
+fn check_fences(archive: &BTreeMap<String, StoredObject>) -> Result<()> {
+    for (name, object) in archive.iter().filter(|(_, object)| object.was_deleted) {
+        let is_seal = name.starts_with(LOG_PREFIX) && object.bytes == SEAL;
+        ensure!(!is_seal && !name.starts_with("epochs/"), "the fence {name} was deleted");
+    }
+    Ok(())
+}
+
+/// Checks, in true time, that the floor passes no write before the retention is over.
+fn check_floors(
+    log: &CommittedLog,
+    records: &[Record],
+    start_time: Timestamp,
+    tolerance: Duration,
+) -> Result<()> {
+    for record in records {
+        let Operation::Txn(logkv_check::Transaction { txid: Some(txid), .. }) = record.operation
+        else {
+            continue;
+        };
+        let Some(floor) = log.floors.iter().find(|floor| floor.entry.last_txid.0 >= txid) else {
+            continue;
+        };
+        let age = floor.storage_time - (start_time + Duration::from_micros(record.invoke_us));
+        ensure!(
+            age + tolerance >= floor.retention,
+            "the floor reached txid {txid} after {age:?}; the retention is {:?}",
+            floor.retention
+        );
+    }
+    Ok(())
+}
+
+fn create_final_replay(log: &CommittedLog, tenant: &str, time_us: u64) -> Record {
+    let events = log.tenants.get(tenant).into_iter().flatten().flat_map(|transaction| {
+        transaction.changes.iter().map(|change| Event::Change {
+            txid: transaction.txid,
+            key: change.key.clone(),
+            value_hash: change.value.as_deref().map(compute_digest),
+            at_us: None,
+        })
+    });
+    let (end, through_txid) = (Some(End::Complete), Some(log.get_last_txid()));
+    Record {
+        operation: Operation::FinalReplay(Stream {
+            events: events.collect(),
+            end,
+            through_txid,
+            ..Stream::default()
+        }),
+        tenant: tenant.to_owned(),
+        invoke_us: time_us,
+        complete_us: Some(time_us),
+        outcome: Outcome::Ok,
+        reason: None,
+    }
+}
+
+fn check_records(records: &[Record], is_complete: bool) -> Result<()> {
+    let report = logkv_check::check_records(records.iter().cloned())?;
+    // These rules need every write, and one that is in progress is not recorded.
+    let needs_every_write = |rule| {
+        matches!(
+            rule,
+            Rule::UnexplainedWrite
+                | Rule::DuplicateWrite
+                | Rule::RefusedWriteApplied
+                | Rule::NotLinearizable
+        )
+    };
+    let mut violations = report.violations.iter();
+    if let Some(violation) =
+        violations.find(|violation| is_complete || !needs_every_write(violation.rule))
+    {
+        let mut record = serde_json::to_string(&records[violation.line as usize - 1])?;
+        record.truncate(600);
+        let mut message = format!("{violation}\n{record}\nviolations:");
+        report
+            .violation_counts
+            .iter()
+            .try_for_each(|(rule, count)| write!(message, " {count} {rule}"))?;
+        bail!(message);
+    }
+    ensure!(report.incomplete.is_empty(), "an answer is beyond the log: {:?}", report.incomplete);
+    Ok(())
+}
+
+fn compute_run_digest(records: &[Record], archive: &BTreeMap<String, StoredObject>) -> Result<u64> {
+    let mut hasher = Xxh3::new();
+    hasher.update(&serde_json::to_vec(records)?);
+    for (name, object) in archive {
+        hasher.update(name.as_bytes());
+        hasher.update(&object.bytes);
+        hasher.update(&Timestamp::from(object.creation_time).0.to_le_bytes());
+    }
+    Ok(hasher.digest())
+}

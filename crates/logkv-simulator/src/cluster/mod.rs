@@ -1,0 +1,202 @@
+//! The servers and the clients of a simulation.
+
+mod disk;
+mod programs;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use logkv_client::{Client, ClientConfig};
+use logkv_log::format::{Epoch, EpochClaim};
+use logkv_storage::BucketClient;
+use logkv_storage::envelope::Stored;
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tokio_util::sync::CancellationToken;
+
+use self::disk::Disk;
+pub use self::disk::DiskState;
+use crate::world::{EXACT_RATE_PPM, HostId, ObjectStore, ProcessId, Switch, World};
+use crate::{Random, Settings};
+
+const ADMIN_TOKEN: &str = "simulated-admin-token-0123456789abcdef";
+/// Two clocks then differ by less than the 5% that a successor allows for.
+const MAX_DRIFT_PPM: u64 = 20_000;
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+/// The program of a [`Server`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// An active or standby sequencer.
+    Sequencer,
+    /// A compute node with its gRPC server.
+    Node,
+}
+
+/// An address and a disk, which successive processes use.
+pub struct Server {
+    /// Its program.
+    pub role: Role,
+    /// Its host.
+    pub host: HostId,
+    /// Its name in logs.
+    pub name: String,
+    address: String,
+    disk: Mutex<Disk>,
+    /// The last process, and the token that stands for its SIGTERM.
+    process: Mutex<Option<(ProcessId, CancellationToken)>>,
+}
+
+impl Server {
+    fn get_url(&self) -> String {
+        format!("http://{}", self.address)
+    }
+
+    /// Returns the process that started last.
+    pub fn get_process(&self) -> ProcessId {
+        self.process.lock().as_ref().expect("a server starts with its cluster").0
+    }
+
+    /// Asks the process to exit, as SIGTERM does.
+    pub fn request_shutdown(&self) {
+        self.process.lock().iter().for_each(|(_, shutdown)| shutdown.cancel());
+    }
+}
+
+/// The hosts of one store.
+pub struct Cluster {
+    /// The executor.
+    pub world: World,
+    /// The network.
+    pub switch: Switch,
+    /// The bucket.
+    pub store: ObjectStore,
+    /// The settings.
+    pub settings: Settings,
+    /// The sequencers, then the nodes.
+    pub servers: Vec<Arc<Server>>,
+    /// Runs every client.
+    pub client_host: HostId,
+    random: Random,
+    _cache_directory: TempDir,
+}
+
+impl Cluster {
+    /// Starts every server on an empty bucket.
+    pub fn start(world: World, random: Random, settings: Settings) -> Result<Arc<Self>> {
+        // On tmpfs, whether a read of the cache would block does not depend on the page cache.
+        let cache_directory = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new())?;
+        let switch =
+            Switch::new(world.clone(), random.create_child(), settings.max_network_latency);
+        let latency_ms = settings.bucket_latency_ms.clone();
+        let mut servers = Vec::<Arc<Server>>::new();
+        let roles =
+            [(Role::Sequencer, settings.sequencer_count), (Role::Node, settings.node_count)];
+        for (role, index) in
+            roles.into_iter().flat_map(|(role, count)| (0..count).map(move |index| (role, index)))
+        {
+            let name = format!("{role:?}-{index}").to_lowercase();
+            let shares_host = settings.shares_host && (role, index) == (Role::Node, 0);
+            servers.push(Arc::new(Server {
+                role,
+                host: if shares_host { servers[0].host } else { create_host(&world, &random) },
+                address: format!("{name}:7000"),
+                disk: Mutex::new(Disk::new(cache_directory.path().join(&name))),
+                process: Mutex::default(),
+                name,
+            }));
+        }
+        let cluster = Arc::new(Self {
+            store: ObjectStore::new(switch.clone(), random.create_child(), latency_ms),
+            client_host: create_host(&world, &random),
+            _cache_directory: cache_directory,
+            world,
+            switch,
+            settings,
+            servers,
+            random,
+        });
+        cluster.servers.iter().for_each(|server| cluster.start_server(server, DiskState::Empty));
+        Ok(cluster)
+    }
+
+    /// Returns the sequencers.
+    pub fn get_sequencers(&self) -> &[Arc<Server>] {
+        &self.servers[..self.settings.sequencer_count]
+    }
+
+    /// Returns the compute nodes.
+    pub fn get_nodes(&self) -> &[Arc<Server>] {
+        &self.servers[self.settings.sequencer_count..]
+    }
+
+    /// Returns the server whose last process is `process`.
+    pub fn find_server(&self, process: ProcessId) -> Option<Arc<Server>> {
+        self.servers.iter().find(|server| server.get_process() == process).cloned()
+    }
+
+    /// Returns the newest epoch and its claimant.
+    pub async fn find_newest_claim(&self) -> Option<(Epoch, Arc<Server>)> {
+        let objects = self.store.get_objects();
+        let name = objects.list("epochs/", "", usize::MAX).await.ok()?.pop()?.name;
+        let claim = EpochClaim::decode(&name, &objects.get(&name, None).await.ok()?).ok()?;
+        let server = self.servers.iter().find(|server| server.address == claim.address)?;
+        Some((claim.epoch, server.clone()))
+    }
+
+    /// Starts a process for `server`, after killing its last one.
+    pub fn start_server(self: &Arc<Self>, server: &Arc<Server>, disk_state: DiskState) {
+        let process = self.world.create_process(server.host, &server.name);
+        let shutdown = CancellationToken::new();
+        let previous = server.process.lock().replace((process, shutdown.clone()));
+        previous.into_iter().for_each(|(process, _)| self.world.kill_process(process));
+        let prepared = server.disk.lock().prepare_start(disk_state, &self.random);
+        prepared.expect("the temporary directory must be writable");
+        let (cluster, server, bucket) = (self.clone(), server.clone(), self.create_bucket(process));
+        bucket.get_environment().clone().spawn(async move {
+            let run = || {
+                programs::run_program(&server, &cluster.settings, bucket.clone(), shutdown.clone())
+            };
+            while let Err(error) = run().await {
+                tracing::warn!(%error, "cannot start");
+                cluster.world.sleep(RESTART_DELAY).await;
+            }
+            cluster.world.kill_process(process);
+        });
+    }
+
+    /// Returns a bucket client that runs in `process`.
+    pub fn create_bucket(&self, process: ProcessId) -> BucketClient {
+        BucketClient::new(
+            self.switch.create_environment(process),
+            self.store.create_bucket(process),
+        )
+    }
+
+    /// Creates a client that contacts only `node`, or else one that routes among all nodes.
+    pub fn create_client(&self, node: Option<&Server>) -> Result<Client> {
+        let all_urls = || self.get_nodes().iter().map(|node| node.get_url()).collect();
+        let urls = node.map_or_else(all_urls, |node| vec![node.get_url()]);
+        let mut config = ClientConfig::new(urls, ADMIN_TOKEN.into());
+        config.timeout = self.settings.client_timeout;
+        config.is_direct = node.is_some();
+        config.use_unary = self.random.draw_bool(0.2);
+        let process = self.world.create_process(self.client_host, "client");
+        Ok(Client::connect(self.switch.create_environment(process), config)?)
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.store.clear_objects();
+    }
+}
+
+fn create_host(world: &World, random: &Random) -> HostId {
+    let host = world.create_host();
+    let rates_ppm = EXACT_RATE_PPM - MAX_DRIFT_PPM..=EXACT_RATE_PPM + MAX_DRIFT_PPM;
+    world.replace_clock_rate(host, random.draw_integer(rates_ppm));
+    world.set_wall_offset(host, random.draw_integer(0..=40) as i64 - 20);
+    host
+}

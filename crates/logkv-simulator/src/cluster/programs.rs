@@ -1,0 +1,40 @@
+//! What each kind of server process runs: the production entry points.
+
+use anyhow::Result;
+use logkv_compute::{Node, NodeConfig};
+use logkv_log::sequencer::{SequencerConfig, run_sequencer};
+use logkv_server::ServerConfig;
+use logkv_storage::{BucketClient, CacheConfig};
+use tokio_util::sync::CancellationToken;
+
+use super::{ADMIN_TOKEN, Role, Server};
+use crate::Settings;
+
+/// Runs `server` until `shutdown` is cancelled and it has exited, or until it cannot start.
+pub(super) async fn run_program(
+    server: &Server,
+    settings: &Settings,
+    bucket: BucketClient,
+    shutdown: CancellationToken,
+) -> Result<()> {
+    let network = bucket.get_environment().get_network().clone();
+    let listener = network.listen(&server.address).await?;
+    if server.role == Role::Sequencer {
+        let config =
+            SequencerConfig { address: server.address.clone(), ..settings.sequencer.clone() };
+        return Ok(run_sequencer(bucket, listener, config, shutdown).await?);
+    }
+    let cache = CacheConfig {
+        directory: server.disk.lock().directory.clone(),
+        capacity_bytes: settings.cache_capacity_bytes,
+        chunk_size_bytes: settings.cache_chunk_size_bytes,
+    };
+    let mut config = NodeConfig::new(server.get_url(), cache);
+    config.index = settings.index.clone();
+    config.watch_buffer_bytes = settings.watch_buffer_bytes;
+    config.admin_token = Some(ADMIN_TOKEN.into());
+    if let Some(node) = shutdown.run_until_cancelled(Node::start(bucket, config)).await {
+        logkv_server::serve(node?, listener, ServerConfig::default(), shutdown).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,23 @@
+//! Runs the production sequencer, compute node, indexer, server and client in one thread on virtual
+//! time, injects faults, and checks every answer. A seed determines the whole run.
+//!
+//! A run has three phases:
+//! 1. Clients send a random workload while a script, or a random schedule, injects faults.
+//! 2. The faults end, and the cluster must recover (`checks::liveness`).
+//! 3. The log is read from the bucket's objects, and every answer is compared with it.
+
+mod checks;
+pub mod cluster;
+pub mod faults;
+mod logging;
+mod random;
+mod schedule;
+mod settings;
+mod simulation;
+pub mod workload;
+pub mod world;
+
+pub use logging::install_logger;
+pub use random::Random;
+pub use settings::Settings;
+pub use simulation::{Simulation, Summary, run_script, run_seed};

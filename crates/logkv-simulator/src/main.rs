@@ -1,0 +1,67 @@
+//! Runs a range of seeds.
+
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::thread;
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use logkv_simulator::{Summary, install_logger, run_seed};
+use parking_lot::Mutex;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Simulates a logkv cluster under faults, and checks its guarantees.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    #[arg(default_value_t = 0)]
+    seed: u64,
+    /// The number of consecutive seeds.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// The number of seeds that run at once.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    threads: u16,
+    /// Runs each seed twice, and fails if the runs differ.
+    #[arg(long)]
+    check_determinism: bool,
+    /// Prints the log of every process. `info` shows faults; `debug` adds every request.
+    #[arg(long, value_name = "FILTER", conflicts_with = "threads")]
+    log: Option<String>,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    arguments.log.as_deref().into_iter().for_each(install_logger);
+    let (started_count, failure_count) = (AtomicU64::new(0), AtomicU64::new(0));
+    let total = Mutex::new(Summary::default());
+    let run_seeds = || {
+        while let Ok(index) = started_count
+            .fetch_update(Relaxed, Relaxed, |count| (count < arguments.count).then_some(count + 1))
+        {
+            match check_seed(arguments.seed.wrapping_add(index), arguments.check_determinism) {
+                Ok(summary) => total.lock().add_summary(&summary),
+                Err(error) => {
+                    println!("{error:#}");
+                    failure_count.fetch_add(1, Relaxed);
+                }
+            }
+        }
+    };
+    thread::scope(|scope| (0..arguments.threads).for_each(|_| drop(scope.spawn(run_seeds))));
+    total.into_inner().event_counts.iter().for_each(|(name, count)| println!("{count:12} {name}"));
+    let failure_count = failure_count.into_inner();
+    println!("{failure_count} of {} seeds failed", arguments.count);
+    if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn check_seed(seed: u64, checks_determinism: bool) -> Result<Summary> {
+    let summary = run_seed(seed)?;
+    ensure!(
+        !checks_determinism || run_seed(seed)? == summary,
+        "seed {seed} failed: two runs differ"
+    );
+    Ok(summary)
+}

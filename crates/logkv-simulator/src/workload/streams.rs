@@ -1,0 +1,201 @@
+//! Watches and replays.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use logkv_check::{End, Event, Operation, Stream};
+use logkv_client::v1::{ChangeBatch, HistoryRequest, Transaction, WatchRequest};
+use logkv_client::{Client, Error, ErrorCode, KeySelector, Result};
+
+use super::history::Invocation;
+use super::{Snapshot, Workload, compute_digest};
+
+/// One connection of a watch or a replay, and what it has delivered.
+struct Connection<'a> {
+    workload: &'a Workload,
+    tenant: &'a str,
+    invocation: Invocation,
+    /// The start, and from the first batch on the resume token.
+    position: Snapshot,
+    record: Stream,
+    batches: BoxStream<'static, Result<ChangeBatch>>,
+    error: Option<Error>,
+}
+
+impl<'a> Connection<'a> {
+    fn new(
+        workload: &'a Workload,
+        (tenant, selector): (&'a str, &KeySelector),
+        position: Snapshot,
+        batches: BoxStream<'static, Result<ChangeBatch>>,
+    ) -> Self {
+        let (key, prefix) = match selector.clone() {
+            KeySelector::Key(key) => (Some(key), None),
+            KeySelector::Prefix(prefix) => (None, Some(prefix)),
+        };
+        let record = Stream { key, prefix, end: Some(End::Closed), ..Stream::default() };
+        let invocation = workload.create_invocation();
+        Self { workload, tenant, invocation, position, record, batches, error: None }
+    }
+
+    /// Records the next item. Returns false at the end of the stream.
+    async fn receive_batch(&mut self) -> bool {
+        match self.batches.next().await {
+            Some(Ok(batch)) => self.record_batch(batch),
+            Some(Err(error)) => {
+                self.workload.check_error(self.invocation, self.position, &error);
+                self.record.resume_txid = error.resume_txid;
+                self.position = error.resume_txid.map_or(self.position, Snapshot::Txid);
+                self.error = Some(error);
+            }
+            None => return false,
+        }
+        self.error.is_none()
+    }
+
+    fn record_batch(&mut self, batch: ChangeBatch) {
+        let (workload, at_us) = (self.workload, Some(self.workload.world.get_time_us()));
+        if self.record.events.is_empty() {
+            workload.check_snapshot(self.position, batch.resume_txid);
+            self.record.after_txid = self.position.get_recorded_txid(batch.resume_txid);
+        }
+        for Transaction { txid, commit_time_us, request_id, changes, .. } in batch.transactions {
+            workload.count_event("streamed transactions");
+            self.record.events.extend(changes.into_iter().map(|change| Event::Change {
+                txid,
+                key: change.key,
+                value_hash: change.value.as_deref().map(compute_digest),
+                at_us,
+            }));
+            workload.defer_check(move |log| {
+                let logged = log
+                    .find_request(&request_id)
+                    .map(|logged| (logged.txid, logged.commit_time_us));
+                ensure!(
+                    logged == Some((txid, commit_time_us)),
+                    "txid {txid} was delivered with the request ID or commit time of {logged:?}"
+                );
+                Ok(())
+            });
+        }
+        self.record.events.push(Event::Progress { progress_txid: batch.resume_txid, at_us });
+        self.record.through_txid = batch.through_txid;
+        self.position = Snapshot::Txid(batch.resume_txid);
+        workload.observe_txid(batch.resume_txid);
+    }
+
+    /// Adds the connection to the history, and returns its resume token and its error.
+    fn finish(self, create_operation: fn(Stream) -> Operation) -> (Snapshot, Option<Error>) {
+        let operation = create_operation(self.record);
+        self.workload.add_record(self.tenant, self.invocation, operation, self.error.as_ref());
+        (self.position, self.error)
+    }
+}
+
+impl Workload {
+    /// Replays `selector` from `after`, or with [`Snapshot::Latest`] from the retention floor.
+    pub async fn replay_history(
+        &self,
+        client: &Client,
+        tenant: &str,
+        selector: KeySelector,
+        after: Snapshot,
+    ) -> Result<()> {
+        let batches = client.history(HistoryRequest {
+            tenant: tenant.into(),
+            selector: Some(selector.clone().into()),
+            after: after.to_point(),
+            through: None,
+        });
+        let mut connection = Connection::new(self, (tenant, &selector), after, batches);
+        while connection.receive_batch().await {}
+        if connection.error.is_none() {
+            self.count_event("replays");
+            connection.record.end = Some(End::Complete);
+        }
+        connection.finish(Operation::Replay).1.map_or(Ok(()), Err)
+    }
+
+    /// Runs one subscription after another, until one reaches the final txid.
+    pub(super) async fn run_watches(self: Arc<Self>, index: usize) {
+        for serial in 0.. {
+            let (tenant, selector) = (self.choose_tenant(), self.choose_selector());
+            let mut position = self.choose_snapshot();
+            loop {
+                let name = format!("{index}-{serial}");
+                let error;
+                (position, error) =
+                    self.run_watch_connection((tenant, &selector), position, name).await;
+                if has_reached(position, *self.final_txid.borrow()) {
+                    return;
+                }
+                self.world
+                    .sleep(self.random.draw_duration(self.random.choose_item(&[
+                        0..=50,
+                        0..=50,
+                        0..=3000,
+                    ])))
+                    .await;
+                let is_refused = |error: Error| {
+                    matches!(
+                        error.get_code(),
+                        ErrorCode::HistoryExpired
+                            | ErrorCode::FutureTxid
+                            | ErrorCode::InvalidArgument
+                    )
+                };
+                if error.is_some_and(is_refused) || self.random.draw_bool(0.15) {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Follows a watch through any client, until it fails or its caller closes it.
+    async fn run_watch_connection(
+        &self,
+        (tenant, selector): (&str, &KeySelector),
+        after: Snapshot,
+        subscription: String,
+    ) -> (Snapshot, Option<Error>) {
+        let (random, client) = (&self.random, self.random.choose_item(&self.clients));
+        let request = WatchRequest {
+            tenant: tenant.into(),
+            selector: Some(selector.clone().into()),
+            after: after.to_point(),
+        };
+        let batches =
+            if random.draw_bool(0.5) { client.watch(request) } else { client.watch_once(request) };
+        let mut connection = Connection::new(self, (tenant, selector), after, batches);
+        connection.record.subscription = Some(subscription);
+        // Some connections stay open to the end, which shows whether one can stall for good.
+        let lifetime = random.draw_duration(random.choose_item(&[
+            0..=1000,
+            0..=8000,
+            0..=8000,
+            900_000..=900_000,
+        ]));
+        let read_delay = Duration::from_millis(random.choose_item(&[0, 0, 0, 50, 5000]));
+        let receive_batches = async {
+            let mut final_txids = self.final_txid.subscribe();
+            loop {
+                let position = connection.position;
+                tokio::select! {
+                    biased;
+                    _ = final_txids.wait_for(|final_txid| has_reached(position, *final_txid)) => return,
+                    is_open = connection.receive_batch() => if !is_open { return },
+                }
+                self.stop.run_until_cancelled(self.world.sleep(read_delay)).await;
+            }
+        };
+        self.world.run_with_timeout(lifetime, receive_batches).await;
+        connection.finish(Operation::Watch)
+    }
+}
+
+fn has_reached(position: Snapshot, final_txid: Option<u64>) -> bool {
+    matches!(position, Snapshot::Txid(txid) if final_txid.is_some_and(|last| txid >= last))
+}

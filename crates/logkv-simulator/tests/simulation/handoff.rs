@@ -1,0 +1,219 @@
+//! Fencing: nothing from a replaced sequencer is acknowledged or visible, and nothing is lost.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use logkv_simulator::cluster::DiskState;
+use logkv_simulator::faults::{Direction, Fault, Peers};
+use logkv_simulator::world::{Effect, Method};
+
+use crate::support::{Scenario, run_scenario, use_short_retention};
+
+/// Pauses the sequencer while uploads are in flight that land shortly before it resumes.
+async fn pause_with_late_uploads(scenario: Scenario, duration: Duration) -> anyhow::Result<()> {
+    let (active, _) = scenario.get_sequencers().await?;
+    let effect = Effect::DelayRequest(duration - Duration::from_secs(1));
+    scenario.affect_requests(Some(&active), (Method::Create, "log/"), effect, 1000);
+    scenario.sleep_ms(700).await;
+    scenario.require_write_during(scenario.inject_fault(&active, Fault::Pause, duration)).await
+}
+
+#[test]
+fn late_uploads_of_paused_sequencer_are_fenced() {
+    run_scenario(|_| {}, |scenario| pause_with_late_uploads(scenario, Duration::from_secs(10)));
+}
+
+#[test]
+fn pause_longer_than_retention_is_fenced() {
+    let script = |scenario| pause_with_late_uploads(scenario, Duration::from_secs(30));
+    assert!(run_scenario(use_short_retention, script).get_count("deleted segments") > 0);
+}
+
+#[test]
+fn segment_after_missing_one_is_never_visible() {
+    run_scenario(
+        |_| {},
+        |scenario| async move {
+            let (active, _) = scenario.get_sequencers().await?;
+            // The upload and its hedged duplicates are delayed, and some later uploads are not.
+            for _ in 0..5 {
+                let effect = Effect::DelayRequest(Duration::from_secs(5));
+                scenario.affect_requests(Some(&active), (Method::Create, "log/"), effect, 500);
+                scenario.sleep_ms(600).await;
+            }
+            scenario
+                .inject_fault(&active, Fault::Kill(DiskState::Kept), Duration::from_secs(6))
+                .await;
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn live_sequencer_that_misses_the_claim_is_sealed() {
+    run_scenario(
+        |settings| settings.requests_per_s = 200,
+        |scenario| async move {
+            let (active, standby) = scenario.get_sequencers().await?;
+            scenario.affect_requests(Some(&active), (Method::Get, "epochs/"), Effect::Fail, 3000);
+            let partition = Fault::Partition(Peers::Hosts(vec![active.host]), Direction::Both);
+            scenario.inject_fault(&standby, partition, Duration::from_secs(3)).await;
+            Ok(())
+        },
+    );
+}
+
+/// The successor lists the checkpoints, and only then does its predecessor store a newer one.
+#[test]
+fn predecessor_deletes_no_segment_that_successor_needs() {
+    run_scenario(use_short_retention, |scenario| async move {
+        let (active, standby) = scenario.get_sequencers().await?;
+        let checkpoints = (Method::Create, "checkpoints/state");
+        scenario.affect_requests(Some(&active), checkpoints, Effect::Fail, 20_000);
+        scenario.affect_requests(
+            Some(&active),
+            checkpoints,
+            Effect::DelayRequest(Duration::from_millis(1000)),
+            28_000,
+        );
+        // A restarted standby has no state in memory that is newer than the checkpoint.
+        scenario.cluster.world.kill_process(standby.get_process());
+        scenario.sleep_ms(20_000).await;
+        scenario.wait_for_request(checkpoints.0, checkpoints.1).await?;
+        scenario.affect_requests(Some(&active), (Method::Get, "epochs/"), Effect::Fail, 3000);
+        scenario.affect_requests(
+            Some(&standby),
+            (Method::List, "log/"),
+            Effect::DelayRequest(Duration::from_secs(3)),
+            3000,
+        );
+        scenario.block_links(
+            standby.host,
+            Peers::Hosts(vec![active.host]),
+            Direction::Both,
+            Duration::from_secs(5),
+        );
+        scenario.cluster.start_server(&standby, DiskState::Kept);
+        scenario.sleep_ms(8000).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn chain_of_failed_takeovers_loses_nothing() {
+    run_scenario(
+        |settings| settings.sequencer_count = 3,
+        |scenario| async move {
+            let (mut claimant, _) = scenario.get_sequencers().await?;
+            let steps = [
+                (Method::Head, "epochs/"),
+                (Method::List, "log/"),
+                (Method::Create, "/000000000000"),
+            ];
+            for (method, name_part) in steps.into_iter().cycle().take(8) {
+                if scenario.random.draw_bool(0.5) {
+                    scenario
+                        .cluster
+                        .world
+                        .pause_process(claimant.get_process(), Duration::from_secs(12));
+                } else {
+                    scenario.cluster.start_server(&claimant, DiskState::Kept);
+                }
+                claimant = scenario.wait_for_request(method, name_part).await?;
+            }
+            ensure!(scenario.get_epoch().await? > 4, "the takeovers did not fail");
+            scenario.sleep_ms(12_000).await;
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn one_of_two_simultaneous_claimants_takes_over() {
+    run_scenario(
+        |settings| settings.sequencer_count = 3,
+        |scenario| async move {
+            let ((active, _), epoch) =
+                (scenario.get_sequencers().await?, scenario.get_epoch().await?);
+            let kill = scenario.inject_fault(
+                &active,
+                Fault::Kill(DiskState::Kept),
+                Duration::from_secs(3),
+            );
+            scenario.require_write_during(kill).await?;
+            ensure!(scenario.get_epoch().await? == epoch + 1, "the loser claimed another epoch");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn sequencer_that_is_cut_off_is_replaced() {
+    run_scenario(
+        |_| {},
+        |scenario| async move {
+            for peers in [Peers::Bucket, Peers::Servers] {
+                for direction in [Direction::Incoming, Direction::Outgoing, Direction::Both] {
+                    let ((active, _), fault) = (
+                        scenario.get_sequencers().await?,
+                        Fault::Partition(peers.clone(), direction),
+                    );
+                    scenario
+                        .require_write_during(scenario.inject_fault(
+                            &active,
+                            fault,
+                            Duration::from_secs(8),
+                        ))
+                        .await?;
+                    scenario
+                        .wait_for_status("a standby is connected", |status| {
+                            !status.standby_addresses.is_empty()
+                        })
+                        .await?;
+                }
+            }
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn standby_that_is_cut_off_causes_few_takeovers() {
+    run_scenario(
+        |settings| settings.requests_per_s = 5,
+        |scenario| async move {
+            let ((_, standby), epoch) =
+                (scenario.get_sequencers().await?, scenario.get_epoch().await?);
+            let partition = Fault::Partition(Peers::Servers, Direction::Both);
+            scenario.inject_fault(&standby, partition, Duration::from_secs(90)).await;
+            let takeover_count = scenario.get_epoch().await? - epoch;
+            ensure!(takeover_count <= 12, "there were {takeover_count} takeovers in 90 s");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn requested_handoff_and_sigterm_fail_no_request() {
+    let summary = run_scenario(
+        |_| {},
+        |scenario| async move {
+            let epoch = scenario.get_epoch().await?;
+            ensure!(scenario.workload.clients[0].request_handoff().await?.epoch == epoch + 1);
+            scenario
+                .wait_for_status("a standby is connected", |status| {
+                    !status.standby_addresses.is_empty()
+                })
+                .await?;
+            let (active, _) = scenario.get_sequencers().await?;
+            scenario
+                .require_write_during(scenario.inject_fault(
+                    &active,
+                    Fault::Shutdown,
+                    Duration::from_secs(3),
+                ))
+                .await
+        },
+    );
+    assert_eq!(summary.get_count("outcome_unknown"), 0);
+}

@@ -1,0 +1,85 @@
+//! Latest reads through a sequencer that has been replaced and does not know it.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use logkv_simulator::Settings;
+use logkv_simulator::faults::{Direction, Fault, Peers};
+use logkv_simulator::workload::Snapshot;
+
+use crate::support::{Scenario, run_scenario};
+
+/// A successor then serves before a node gives up on a silent sequencer.
+fn use_fast_takeover(settings: &mut Settings) {
+    settings.sequencer.lease = Duration::from_millis(300);
+    settings.sequencer.takeover_timeout = Duration::from_millis(100);
+}
+
+/// The first node stays with the old sequencer, and the second writes through the successor. Each
+/// acknowledgement is followed by a latest read on the first node.
+async fn read_through_old_sequencer(
+    scenario: Scenario,
+    sequencer_fault: Option<Fault>,
+    node_fault: Option<Fault>,
+) -> Result<()> {
+    let ((active, standby), nodes) =
+        (scenario.get_sequencers().await?, scenario.cluster.get_nodes());
+    let (workload, duration) = (&scenario.workload, Duration::from_secs(4));
+    scenario.block_links(nodes[1].host, Peers::Hosts(vec![active.host]), Direction::Both, duration);
+    scenario.sleep_ms(1000).await;
+    scenario.block_links(active.host, Peers::Bucket, Direction::Both, duration);
+    scenario.block_links(active.host, Peers::Hosts(vec![standby.host]), Direction::Both, duration);
+    let inject_fault = async |server, fault: Option<Fault>, duration_ms| {
+        if let Some(fault) = fault {
+            scenario.inject_fault(server, fault, Duration::from_millis(duration_ms)).await;
+        }
+    };
+    let write_and_read = async {
+        let txid = scenario.put_value(2, "c/1").await?;
+        let read =
+            workload.get_value(&workload.clients[1], &workload.tenants[0], "c/1", Snapshot::Latest);
+        ensure!(read.await?.txid == txid, "the read is stale");
+        Ok(())
+    };
+    let (outcome, ..) = futures::join!(
+        write_and_read,
+        inject_fault(&active, sequencer_fault, 650),
+        inject_fault(&nodes[0], node_fault, 650),
+        scenario.sleep_ms(4000),
+    );
+    outcome
+}
+
+#[test]
+fn successor_waits_for_the_lease_of_its_predecessor() {
+    run_scenario(use_fast_takeover, |scenario| read_through_old_sequencer(scenario, None, None));
+}
+
+#[test]
+fn frozen_clock_of_sequencer_causes_no_stale_read() {
+    run_scenario(use_fast_takeover, |scenario| {
+        read_through_old_sequencer(scenario, Some(Fault::Suspend), None)
+    });
+}
+
+#[test]
+fn frozen_clock_of_node_causes_no_stale_read() {
+    run_scenario(use_fast_takeover, |scenario| {
+        read_through_old_sequencer(scenario, None, Some(Fault::Suspend))
+    });
+}
+
+#[test]
+fn frozen_clock_that_sequencer_and_node_share_causes_no_stale_read() {
+    let configure = |settings: &mut Settings| {
+        use_fast_takeover(settings);
+        settings.shares_host = true;
+    };
+    run_scenario(configure, |scenario| async move {
+        if scenario.get_sequencers().await?.0.host != scenario.cluster.get_nodes()[0].host {
+            scenario.workload.clients[0].request_handoff().await?;
+            scenario.sleep_ms(4000).await;
+        }
+        read_through_old_sequencer(scenario, Some(Fault::Suspend), None).await
+    });
+}

@@ -1,0 +1,10 @@
+//! Fixed seeds and scripted scenarios. Each runs under the random workload and ends with every
+//! safety and liveness check, so a script asserts only what is specific to it.
+
+mod at_most_once;
+mod handoff;
+mod index;
+mod leases;
+mod retention;
+mod seeds;
+mod support;

@@ -1,0 +1,125 @@
+//! What the scenarios share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use logkv_simulator::cluster::Server;
+use logkv_simulator::world::{BucketFault, Effect, Method, RequestFilter};
+use logkv_simulator::{Settings, Simulation, Summary, install_logger, run_script};
+
+const SEED_COUNT: u64 = 4;
+
+/// Runs `script` on a cluster that is serving, with several seeds, and returns their event counts.
+pub fn run_scenario<F: Future<Output = Result<()>> + Send + 'static>(
+    configure: impl Fn(&mut Settings),
+    script: impl Fn(Scenario) -> F + Copy + Send + 'static,
+) -> Summary {
+    let configure = |settings: &mut Settings| {
+        (settings.sequencer_count, settings.node_count, settings.shares_host) = (2, 2, false);
+        settings.sequencer = logkv_log::sequencer::SequencerConfig {
+            shard_count: settings.sequencer.shard_count,
+            ..logkv_log::sequencer::SequencerConfig::new(String::new())
+        };
+        (settings.bucket_latency_ms, settings.stall_probability) = (2..=10, 0.0);
+        settings.max_network_latency = Duration::from_millis(1);
+        (settings.client_timeout, settings.waits_for_expiry) = (Duration::from_secs(15), false);
+        configure(settings);
+    };
+    std::env::var("RUST_LOG").iter().for_each(|filter| install_logger(filter));
+    let mut total = Summary::default();
+    for seed in 0..SEED_COUNT {
+        let summary = run_script(seed, configure, move |simulation| async move {
+            simulation.wait_until_serving().await?;
+            let scenario = Scenario(simulation);
+            scenario.sleep_ms(2000).await;
+            script(scenario).await
+        });
+        total.add_summary(&summary.unwrap_or_else(|error| panic!("{error:#}")));
+    }
+    total
+}
+
+pub fn use_short_retention(settings: &mut Settings) {
+    settings.sequencer.retention = Duration::from_secs(5);
+    settings.index.min_snapshot_interval = Duration::from_secs(2);
+    settings.index.flush_interval = Duration::from_millis(500);
+    settings.index.deletion_delay = Duration::from_millis(500);
+}
+
+pub struct Scenario(Arc<Simulation>);
+
+impl std::ops::Deref for Scenario {
+    type Target = Simulation;
+
+    fn deref(&self) -> &Simulation {
+        &self.0
+    }
+}
+
+impl Scenario {
+    pub async fn sleep_ms(&self, duration_ms: u64) {
+        self.cluster.world.sleep(Duration::from_millis(duration_ms)).await;
+    }
+
+    pub async fn get_epoch(&self) -> Result<u64> {
+        Ok(self.cluster.find_newest_claim().await.context("no epoch is claimed")?.0.0)
+    }
+
+    /// Returns the active sequencer and a standby.
+    pub async fn get_sequencers(&self) -> Result<(Arc<Server>, Arc<Server>)> {
+        let (_, active) = self.cluster.find_newest_claim().await.context("no epoch is claimed")?;
+        let standby = self.cluster.get_sequencers().iter().find(|other| other.name != active.name);
+        Ok((active, standby.context("there is no standby")?.clone()))
+    }
+
+    /// Applies `effect` to every selected request of `server`, or else of every host.
+    pub fn affect_requests(
+        &self,
+        server: Option<&Server>,
+        (method, name_part): (Method, &'static str),
+        effect: Effect,
+        duration_ms: u64,
+    ) {
+        let filter = RequestFilter {
+            host: server.map(|server| server.host),
+            method: Some(method),
+            name_part,
+        };
+        let fault = BucketFault { filter, probability: 1.0, effect };
+        self.cluster.store.add_fault(fault, Duration::from_millis(duration_ms));
+    }
+
+    /// Returns the next server that sends a request with `method` and `name_part`.
+    pub async fn wait_for_request(
+        &self,
+        method: Method,
+        name_part: &'static str,
+    ) -> Result<Arc<Server>> {
+        let request = self.cluster.store.wait_for_request(RequestFilter::new(method, name_part));
+        let process = self.cluster.world.run_with_timeout(Duration::from_secs(60), request).await;
+        let server = process.and_then(|process| self.cluster.find_server(process));
+        server.with_context(|| format!("no server sent {method:?} {name_part:?}"))
+    }
+
+    /// Writes the first tenant's key `key` through the client at `client_index`.
+    pub async fn put_value(&self, client_index: usize, key: &str) -> logkv_client::Result<u64> {
+        let workload = &self.workload;
+        workload.put_value(&workload.clients[client_index], &workload.tenants[0], key).await
+    }
+
+    /// Runs `fault`, and fails unless a write that starts just after it succeeds before its end.
+    pub async fn require_write_during(&self, fault: impl Future<Output = ()>) -> Result<()> {
+        let write = async {
+            self.sleep_ms(10).await;
+            self.put_value(0, "a/0").await.map(|_| self.cluster.world.get_time())
+        };
+        let fault = async {
+            fault.await;
+            self.cluster.world.get_time()
+        };
+        let (end_time, write_time) = futures::join!(fault, write);
+        anyhow::ensure!(write_time? < end_time, "the write waited for the end of the fault");
+        Ok(())
+    }
+}
