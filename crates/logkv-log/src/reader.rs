@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use logkv_protocol::HashRange;
 use logkv_storage::envelope::{Preamble, Stored};
 use logkv_storage::{BucketClient, BucketError};
 use parking_lot::Mutex;
@@ -53,7 +52,7 @@ impl LogReader {
 
     /// Reads and verifies the segment that `header` describes.
     pub async fn read_segment(&self, header: &Arc<SegmentHeader>) -> Result<Segment, BucketError> {
-        let size_bytes = header.find_slice(HashRange::ALL).end as u64;
+        let size_bytes = header.get_segment_size() as u64;
         let bytes = self.bucket.get(&header.position.get_object_name(), size_bytes).await?;
         Segment::verify(header.clone(), bytes)
     }
@@ -217,7 +216,7 @@ impl SegmentCache {
             return cell.clone();
         }
         contents.evict_while(|_, size_bytes| size_bytes > self.capacity_bytes);
-        let (cell, size_bytes) = (Arc::new(OnceCell::new()), header.find_slice(HashRange::ALL).end);
+        let (cell, size_bytes) = (Arc::new(OnceCell::new()), header.get_segment_size());
         contents.segments.insert(header.position, (cell.clone(), size_bytes));
         contents.size_bytes += size_bytes;
         cell

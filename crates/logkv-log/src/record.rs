@@ -86,13 +86,19 @@ pub fn encode_transaction(
 /// Sets the txid and the commit time of the transaction at the start of `record`, which has been
 /// parsed, and returns its new checksum. A checksum that was wrong stays wrong.
 pub fn stamp_transaction(record: &mut [u8], txid: Txid, commit_time: Timestamp) -> u64 {
-    let body_checksum = (&record[CHECKSUM]).get_u64_le() ^ xxh3_64(&record[STAMP]);
-    let mut stamp = &mut record[STAMP];
-    stamp.put_u64_le(txid.0);
-    stamp.put_u64_le(commit_time.0);
-    let checksum = body_checksum ^ xxh3_64(&record[STAMP]);
-    record[CHECKSUM].copy_from_slice(&checksum.to_le_bytes());
+    let checksum = TransactionView { bytes: record }.compute_stamped_checksum(txid, commit_time);
+    write_stamp(record, txid, commit_time, checksum);
     checksum
+}
+
+/// Like [`stamp_transaction`], with the result of [`TransactionView::compute_stamped_checksum`].
+pub(crate) fn write_stamp(record: &mut [u8], txid: Txid, commit_time: Timestamp, checksum: u64) {
+    record[CHECKSUM].copy_from_slice(&checksum.to_le_bytes());
+    record[STAMP].copy_from_slice(&encode_stamp(txid, commit_time));
+}
+
+fn encode_stamp(txid: Txid, commit_time: Timestamp) -> [u8; 16] {
+    (u128::from(commit_time.0) << 64 | u128::from(txid.0)).to_le_bytes()
 }
 
 fn compute_checksum(record: &[u8]) -> u64 {
@@ -149,6 +155,13 @@ impl<'a> TransactionView<'a> {
         self.read_u64(CHECKSUM.start)
     }
 
+    /// Returns the checksum that the transaction has with this txid and commit time.
+    pub(crate) fn compute_stamped_checksum(self, txid: Txid, commit_time: Timestamp) -> u64 {
+        self.get_checksum()
+            ^ xxh3_64(&self.bytes[STAMP])
+            ^ xxh3_64(&encode_stamp(txid, commit_time))
+    }
+
     /// Returns the txid.
     pub fn get_txid(self) -> Txid {
         Txid(self.read_u64(STAMP.start))
@@ -166,8 +179,12 @@ impl<'a> TransactionView<'a> {
 
     /// Returns the tenant. The name is empty if it is not UTF-8, which the checksum rules out.
     pub fn get_tenant(self) -> Tenant<'a> {
-        let name = str::from_utf8(&self.bytes[TENANT_OFFSET..self.get_writer_offset()]);
+        let name = str::from_utf8(self.get_tenant_name());
         Tenant { hash: self.get_tenant_hash(), name: name.unwrap_or_default() }
+    }
+
+    pub(crate) fn get_tenant_name(self) -> &'a [u8] {
+        &self.bytes[TENANT_OFFSET..self.get_writer_offset()]
     }
 
     /// Returns the request ID.

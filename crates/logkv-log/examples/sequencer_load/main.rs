@@ -92,7 +92,7 @@ async fn measure_load(arguments: Arguments, objects: Arc<MemoryBucket>, relays: 
             tokio::spawn(node::request_barriers(client.clone(), relay, statistics.clone()));
         }
     }
-    tokio::time::sleep(Duration::from_secs(2)).await;
+    tokio::time::sleep(node::RAMP_DURATION + Duration::from_secs(1)).await;
     statistics.reset();
     let (before, start) = (Reading::take(), Instant::now());
     tokio::time::sleep(Duration::from_secs(arguments.seconds)).await;

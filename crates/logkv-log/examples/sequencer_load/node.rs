@@ -18,6 +18,8 @@ use tokio::time::sleep;
 
 use super::{Arguments, relay};
 
+/// The rate rises over this time, in which the processes touch their memory for the first time.
+pub const RAMP_DURATION: Duration = Duration::from_secs(5);
 const TENANT_COUNT: f64 = 40_000.0;
 
 pub struct Statistics {
@@ -64,10 +66,13 @@ pub async fn send_writes(client: Arc<LogClient>, arguments: Arguments, sink: Arc
     let environment = Environment::from_system();
     let mutations = [Mutation::put("k".repeat(48), vec![7; arguments.value_size])];
     let gap_us = 1e6 * arguments.nodes as f64 / arguments.writes_per_s as f64;
+    let start_us = sink.get_time_us() as f64;
     let mut next_us = sink.get_time_us() as f64 + gap_us * environment.get_random_fraction();
     loop {
         sleep(Duration::from_secs_f64((next_us - sink.get_time_us() as f64).max(0.0) / 1e6)).await;
         let (now_us, time) = (sink.get_time_us() as f64, environment.get_wall_time().into());
+        let gap_us =
+            gap_us * ((RAMP_DURATION.as_micros() as f64) / (now_us - start_us)).clamp(1.0, 10.0);
         let write_count = (((now_us - next_us) / gap_us).ceil() as usize).min(1000);
         let mut batch = WriteBatch::with_capacity(write_count * (arguments.value_size + 128));
         for _ in 0..write_count {

@@ -1,15 +1,15 @@
 //! The log's objects in the bucket. `docs/storage-format.md` describes them.
 
+mod builder;
 mod claim;
 mod position;
 mod segment;
 mod store;
 
+pub use builder::{PendingTransaction, SegmentPlan};
 pub use claim::EpochClaim;
 pub use position::{Epoch, Position};
-pub use segment::{
-    DirectoryEntry, PendingTransaction, RequestIdentity, SEAL, Segment, SegmentHeader, SegmentLink,
-};
+pub use segment::{DirectoryEntry, RequestIdentity, SEAL, Segment, SegmentHeader, SegmentLink};
 pub use store::StoreDescriptor;
 
 /// The prefix of segments and seals.

@@ -13,16 +13,16 @@ use logkv_protocol::{HashRange, RequestId, TenantHash, Timestamp, Txid};
 use logkv_storage::BucketError;
 use logkv_storage::envelope::{Preamble, Stored};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Position;
-use crate::record::{self, TransactionView};
+use crate::record;
 use crate::state::ControlRecord;
 
 /// The object that ends an epoch. It is shorter than any segment, so a listing tells them apart.
 pub const SEAL: &[u8] = b"LKSEAL1";
 
-const ENTRY_BYTES: usize = 52;
+pub(super) const ENTRY_BYTES: usize = 52;
 
 /// What deduplication knows of a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,7 +61,7 @@ pub struct DirectoryEntry {
 }
 
 impl DirectoryEntry {
-    fn encode(&self, buffer: &mut Vec<u8>) {
+    pub(super) fn encode(&self, buffer: &mut Vec<u8>) {
         let RequestIdentity { key, content_hash, creation_time } = self.request;
         for field in [self.tenant_hash.0, self.checksum, key, content_hash, creation_time.0] {
             buffer.put_u64_le(field);
@@ -169,6 +169,20 @@ impl SegmentHeader {
                 .is_sorted_by(|a, b| a.tenant_hash <= b.tenant_hash && a.end_offset < b.end_offset)
     }
 
+    /// Sets the directory, and returns the header's encoding.
+    pub(super) fn finish_directory(&mut self, directory: Bytes) -> Bytes {
+        self.directory = directory;
+        let bytes = self.encode();
+        let preamble = Preamble::parse::<Self>("", &bytes).expect("it was just encoded");
+        (self.checksum, self.size_bytes) = (preamble.checksum, preamble.size_bytes);
+        bytes.into()
+    }
+
+    /// Returns the length of the whole object.
+    pub fn get_segment_size(&self) -> usize {
+        self.get_offset(self.get_entries().len())
+    }
+
     /// Returns the log's end after this segment.
     pub fn get_link(&self) -> SegmentLink {
         let last_txid = Txid(self.previous.last_txid.0 + self.get_entries().len() as u64);
@@ -188,13 +202,15 @@ impl SegmentHeader {
 
     /// Returns the bytes of the object that hold the tenants in `range`.
     pub fn find_slice(&self, range: HashRange) -> Range<usize> {
-        let get_offset = |index: usize| {
-            let previous = index.checked_sub(1).map(|index| &self.get_entries()[index]);
-            self.size_bytes
-                + previous.map_or(0, |entry| DirectoryEntry::decode(entry).end_offset as usize)
-        };
         let entries = self.find_entries(range);
-        get_offset(entries.start)..get_offset(entries.end)
+        self.get_offset(entries.start)..self.get_offset(entries.end)
+    }
+
+    /// Returns where the transaction at `index` starts in the object.
+    fn get_offset(&self, index: usize) -> usize {
+        let previous = index.checked_sub(1).map(|index| &self.get_entries()[index]);
+        self.size_bytes
+            + previous.map_or(0, |entry| DirectoryEntry::decode(entry).end_offset as usize)
     }
 
     fn find_entries(&self, range: HashRange) -> Range<usize> {
@@ -209,17 +225,6 @@ impl SegmentHeader {
     }
 }
 
-/// A transaction that has a txid and waits for the next segment.
-#[derive(Clone, Debug)]
-pub struct PendingTransaction {
-    /// One well-formed transaction.
-    pub record: Bytes,
-    /// The hash in `record`.
-    pub tenant_hash: TenantHash,
-    /// The write.
-    pub request: RequestIdentity,
-}
-
 /// A whole segment.
 #[derive(Clone, Debug)]
 pub struct Segment {
@@ -230,47 +235,6 @@ pub struct Segment {
 }
 
 impl Segment {
-    /// Builds the segment that gives `transactions` consecutive txids after `header.previous`.
-    pub fn build(mut header: SegmentHeader, transactions: &[PendingTransaction]) -> Self {
-        let parse = |index: u32| {
-            TransactionView::parse(&transactions[index as usize].record)
-                .expect("a pending transaction must be well-formed")
-        };
-        let mut order: Vec<_> =
-            transactions.iter().map(|pending| pending.tenant_hash).zip(0..).collect();
-        // Names are compared only for equal hashes, which almost always belong to one tenant.
-        order.sort_by(|a, b| {
-            a.0.cmp(&b.0).then_with(|| parse(a.1).get_tenant().cmp(&parse(b.1).get_tenant()))
-        });
-        header.directory = vec![0; order.len() * ENTRY_BYTES].into();
-        let size_bytes = header.encode().len();
-        let body_size_bytes: usize = transactions.iter().map(|pending| pending.record.len()).sum();
-        let mut bytes = Vec::with_capacity(size_bytes + body_size_bytes);
-        bytes.resize(size_bytes, 0);
-        let mut directory = Vec::with_capacity(header.directory.len());
-        for (tenant_hash, txid_offset) in order {
-            let (start, view) = (bytes.len(), parse(txid_offset));
-            bytes.extend_from_slice(view.as_bytes());
-            let mut entry = DirectoryEntry {
-                tenant_hash,
-                checksum: 0,
-                request: transactions[txid_offset as usize].request,
-                txid_offset,
-                end_offset: (bytes.len() - size_bytes) as u32,
-                change_count: view.get_change_count() as u32,
-            };
-            let txid = header.get_txid(&entry);
-            entry.checksum =
-                record::stamp_transaction(&mut bytes[start..], txid, header.commit_time);
-            entry.encode(&mut directory);
-        }
-        header.directory = directory.into();
-        bytes[..size_bytes].copy_from_slice(&header.encode());
-        header.checksum = xxh3_64(&bytes[logkv_storage::envelope::PREAMBLE_BYTES..size_bytes]);
-        header.size_bytes = size_bytes;
-        Self { header: Arc::new(header), bytes: bytes.into() }
-    }
-
     /// Checks that `bytes` are the segment that `header` describes.
     pub fn verify(header: Arc<SegmentHeader>, bytes: Bytes) -> Result<Self, BucketError> {
         let name = header.position.get_object_name();
@@ -289,11 +253,6 @@ impl Segment {
             return Err(BucketError::corrupt(&name, "its transactions do not match its header"));
         }
         Ok(Self { header, bytes })
-    }
-
-    /// Returns the encoded header, in an allocation of its own.
-    pub fn copy_header_bytes(&self) -> Bytes {
-        Bytes::copy_from_slice(&self.bytes[..self.header.size_bytes])
     }
 
     /// Returns the transactions of the tenants in `range`, without copying them.

@@ -1,34 +1,40 @@
 //! The driver of the [`Appender`]: it uploads segments, publishes commits and sends replies.
+//!
+//! One task feeds the appender, so its lock is hardly contended. Connections verify writes before they
+//! queue them, and upload tasks copy them, both in parallel with that task.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use logkv_protocol::{Timestamp, Txid};
-use logkv_runtime::Instant;
 use logkv_storage::CreateOutcome;
-use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{Notify, broadcast, watch};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, broadcast, mpsc, watch};
 
 use super::Process;
-use super::appender::{Appender, Now, Write};
+use super::appender::{Appender, Now, Upload, Write};
 use super::clock::CommitClock;
 use super::cluster::Cluster;
+use super::feed::{FeedState, SharedSegment};
 use super::term::Term;
 use super::times::ChunkCache;
 use crate::format::{Position, SEAL, Segment};
 use crate::reader::SegmentCache;
 use crate::state::{ControlRecord, LogState};
-use crate::wire::{Head, Sender, WriteReply};
+use crate::wire::{Head, Sender, WriteOutcome, WriteReply};
 
 /// A sequencer that cannot commit a segment for this long lets another take over.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(8);
-/// Slices wait at most this long to be sent together, which is far less than their upload takes.
-const FEED_INTERVAL: Duration = Duration::from_millis(25);
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_QUEUED_STANDBY_HEADERS: usize = 1024;
+/// Beyond this, TCP holds the nodes back.
+const MAX_QUEUED_MESSAGES: usize = 64;
 
-/// The connection that a write came from, and the write's ID on it.
-pub(super) type Waiter = (Arc<Sender<Vec<WriteReply>>>, u64);
+/// The ID of the connection that a write came from, and the write's ID on it.
+pub(super) type Waiter = (u64, u64);
 
 /// The committed state that is readable without the appender's lock.
 #[derive(Clone, Debug, Default)]
@@ -41,56 +47,63 @@ pub(super) struct CommittedHead {
 pub(super) struct ActiveSequencer {
     pub process: Arc<Process>,
     pub term: Arc<Term>,
-    /// Lock order: `appender`, then `cluster`.
+    /// Lock order: `appender`, then `cluster` or `feed`.
     pub appender: Mutex<Appender<Waiter>>,
     pub cluster: Mutex<Cluster>,
     pub clock: Mutex<CommitClock>,
     /// Invariant: advances before any acknowledgement or commit mark is sent.
     pub head: watch::Sender<CommittedHead>,
-    /// Changes when subscriptions have something to send; the value is when it last did.
-    pub feed_signal: watch::Sender<Instant>,
+    pub feed: watch::Sender<FeedState>,
     pub committed_headers: broadcast::Sender<Bytes>,
     pub segments: SegmentCache,
     pub time_chunks: ChunkCache,
-    deadline_changed: Notify,
+    /// Each message's writes.
+    pub writes: mpsc::Sender<Vec<Write<Waiter>>>,
+    /// By connection ID.
+    pub writers: Mutex<BTreeMap<u64, Sender<Vec<WriteReply>>>>,
+    durable_positions: Mutex<Vec<Position>>,
+    /// Wakes [`Self::run_appender`].
+    signal: Notify,
 }
 
 impl ActiveSequencer {
-    pub fn new(
+    /// Starts appending to `state`, until the term ends.
+    pub fn start(
         process: Arc<Process>,
         term: Arc<Term>,
         state: LogState,
         clock: CommitClock,
     ) -> Arc<Self> {
-        let config = process.config.clone();
-        Arc::new(Self {
+        let (config, (writes, queue)) =
+            (process.config.clone(), mpsc::channel(MAX_QUEUED_MESSAGES));
+        let active = Arc::new(Self {
             segments: SegmentCache::new(process.reader.clone(), config.cache_size_bytes),
             cluster: Mutex::new(Cluster::new(
                 &process,
                 term.epoch,
                 state.committed.control.clone(),
             )),
+            feed: watch::Sender::new(FeedState::new(&state)),
             appender: Mutex::new(Appender::new(config, process.store_id, term.epoch, state)),
             clock: Mutex::new(clock),
             head: watch::Sender::default(),
-            feed_signal: watch::Sender::default(),
             committed_headers: broadcast::Sender::new(MAX_QUEUED_STANDBY_HEADERS),
             time_chunks: ChunkCache::default(),
-            deadline_changed: Notify::new(),
+            writes,
+            writers: Mutex::default(),
+            durable_positions: Mutex::default(),
+            signal: Notify::new(),
             process,
             term,
-        })
+        });
+        active.spawn(active.clone().run_appender(queue));
+        active
     }
 
     pub fn get_now(&self) -> Now {
-        let instant = self.process.environment.get_instant();
-        Now {
-            instant,
-            time: self
-                .clock
-                .lock()
-                .get_time(instant, self.process.environment.get_wall_time().into()),
-        }
+        let environment = &self.process.environment;
+        let (instant, wall_time) = (environment.get_instant(), environment.get_wall_time().into());
+        Now { instant, time: self.clock.lock().get_time(instant, wall_time) }
     }
 
     /// Runs `future` until it completes or the term ends.
@@ -101,18 +114,16 @@ impl ActiveSequencer {
         });
     }
 
-    pub fn submit_writes(self: &Arc<Self>, writes: Vec<Write<Waiter>>) {
-        self.update_appender(|appender, now| {
-            for write in writes {
-                appender.submit_write(write, now);
-                self.start_due_upload(appender, now);
-            }
-        });
+    /// Calls `update`, which may make a segment due.
+    pub fn update_appender<T>(&self, update: impl FnOnce(&mut Appender<Waiter>) -> T) -> T {
+        let output = update(&mut self.appender.lock());
+        self.signal.notify_one();
+        output
     }
 
     /// Adds `record` to the log, or says why it is invalid. It does not wait for the commit.
-    pub fn propose_record(self: &Arc<Self>, record: ControlRecord) -> Result<(), String> {
-        self.update_appender(|appender, _| appender.propose_record(record))
+    pub fn propose_record(&self, record: ControlRecord) -> Result<(), String> {
+        self.update_appender(|appender| appender.propose_record(record))
     }
 
     /// Waits until every write and record that was accepted before this call is committed.
@@ -121,64 +132,85 @@ impl ActiveSequencer {
         drop(self.head.subscribe().wait_for(|head| head.end >= end).await);
     }
 
-    /// Cuts segments by age, releases delayed writes, and detects an upload that does not finish.
-    pub async fn run_timer(self: Arc<Self>) {
+    async fn run_appender(self: Arc<Self>, mut queue: mpsc::Receiver<Vec<Write<Waiter>>>) {
         let environment = &self.process.environment;
+        let mut timer_deadline = environment.get_instant();
+        let mut timer = environment.sleep_until(timer_deadline);
         loop {
-            let (deadline, oldest_upload, now) = self.update_appender(|appender, now| {
-                while appender.release_delayed_write(now) {
-                    self.start_due_upload(appender, now);
+            let writes = tokio::select! {
+                biased;
+                Some(writes) = queue.recv() => writes,
+                () = self.signal.notified() => Vec::new(),
+                () = &mut timer => {
+                    timer_deadline = environment.get_instant() + IDLE_INTERVAL;
+                    timer = environment.sleep_until(timer_deadline);
+                    Vec::new()
                 }
-                self.start_due_upload(appender, now);
-                (appender.get_deadline(), appender.get_oldest_upload_instant(), now.instant)
-            });
-            if oldest_upload.is_some_and(|instant| now - instant > COMMIT_TIMEOUT) {
-                return self.term.end_with("a segment upload does not finish");
+            };
+            let (deadline, replies) = {
+                let mut appender = self.appender.lock();
+                self.advance_appender(&mut appender, writes);
+                (appender.get_deadline(), std::mem::take(&mut appender.replies))
+            };
+            self.send_replies(replies);
+            if let Some(deadline) = deadline.filter(|deadline| *deadline < timer_deadline) {
+                (timer_deadline, timer) = (deadline, environment.sleep_until(deadline));
             }
-            let deadline = deadline.unwrap_or(now + Duration::from_secs(1));
-            environment.timeout_at(deadline, self.deadline_changed.notified()).await.ok();
+            if !queue.is_empty() {
+                // The task that was woken last runs on this thread, and no other thread can take it.
+                tokio::task::yield_now().await;
+            }
         }
     }
 
-    /// Calls `update`, then performs what it caused.
-    pub fn update_appender<T>(
+    /// Commits what is durable, accepts `writes` and the delayed writes that are due, and cuts segments.
+    fn advance_appender(
         self: &Arc<Self>,
-        update: impl FnOnce(&mut Appender<Waiter>, Now) -> T,
-    ) -> T {
-        let mut appender = self.appender.lock();
-        let (now, previous_deadline) = (self.get_now(), appender.get_deadline());
-        let output = update(&mut appender, now);
-        self.start_due_upload(&mut appender, now);
-        if appender
-            .get_deadline()
-            .is_some_and(|deadline| previous_deadline.is_none_or(|previous| deadline < previous))
-        {
-            self.deadline_changed.notify_one();
+        appender: &mut Appender<Waiter>,
+        writes: Vec<Write<Waiter>>,
+    ) {
+        let now = self.get_now();
+        let positions = std::mem::take(&mut *self.durable_positions.lock());
+        positions.into_iter().for_each(|position| appender.mark_durable(position));
+        let committed = appender.commit_segments();
+        if !committed.is_empty() {
+            self.publish_commit(&appender.state, committed, now);
         }
-        send_replies(appender);
-        output
+        while appender.release_delayed_write(now) {
+            self.start_due_upload(appender, now);
+        }
+        for write in writes {
+            appender.submit_write(write, now);
+            self.start_due_upload(appender, now);
+        }
+        self.start_due_upload(appender, now);
+        if appender
+            .get_oldest_upload_instant()
+            .is_some_and(|start| now.instant - start > COMMIT_TIMEOUT)
+        {
+            self.term.end_with("a segment upload does not finish");
+        }
     }
 
     fn start_due_upload(self: &Arc<Self>, appender: &mut Appender<Waiter>, now: Now) {
-        let Some(segment) = appender.cut_segment(now) else { return };
-        self.segments.insert_segment(segment.clone());
-        self.spawn(self.clone().upload_segment(segment));
-        if now.instant - *self.feed_signal.borrow() >= FEED_INTERVAL {
-            self.feed_signal.send_replace(now.instant);
-        }
+        let Some(plan) = appender.cut_segment(now) else { return };
+        let header = plan.header.clone();
+        let segment = async { plan.assemble_segment() }.boxed().shared();
+        self.spawn(self.clone().upload_segment(segment.clone()));
+        self.feed.send_if_modified(|feed| feed.add_segment(header, segment, now.instant));
     }
 
-    async fn upload_segment(self: Arc<Self>, Segment { header, bytes }: Segment) {
+    async fn upload_segment(self: Arc<Self>, segment: SharedSegment) {
+        let segment = segment.await;
+        self.segments.insert_segment(segment.clone());
+        let Segment { header, bytes } = segment;
         let name = header.position.get_object_name();
         metrics::counter!("logkv_log_bytes_total").increment(bytes.len() as u64);
         match self.process.bucket.create_until_resolved(&name, bytes).await {
-            CreateOutcome::Created => self.update_appender(|appender, now| {
-                appender.mark_durable(header.position);
-                let segments = appender.commit_segments();
-                if !segments.is_empty() {
-                    self.publish_commit(appender, &segments, now);
-                }
-            }),
+            CreateOutcome::Created => {
+                self.durable_positions.lock().push(header.position);
+                self.signal.notify_one();
+            }
             CreateOutcome::Occupied(bytes) if bytes == SEAL => {
                 self.term.end_with("a successor has sealed the epoch")
             }
@@ -188,49 +220,48 @@ impl ActiveSequencer {
         }
     }
 
-    fn publish_commit(&self, appender: &Appender<Waiter>, segments: &[Segment], now: Now) {
-        let committed = &appender.state.committed;
-        let head = Head {
-            committed_txid: committed.head.last_txid,
-            floor_txid: committed.control.get_floor().last_txid,
-        };
-        let records = || segments.iter().flat_map(|segment| &segment.header.control_records);
-        if records().next().is_some() {
+    fn publish_commit(&self, state: &LogState, uploads: Vec<Upload>, now: Now) {
+        let (link, control) = (state.committed.head, &state.committed.control);
+        let records = || uploads.iter().flat_map(|upload| &upload.header.control_records);
+        let has_records = records().next().is_some();
+        if has_records {
             // Nodes get new settings before the head moves, and so before any later barrier reply.
-            self.cluster.lock().apply_control_state(&committed.control, records());
-            let oldest = appender
-                .state
-                .tails
-                .iter()
-                .filter_map(|tail| tail.iterate_headers(Txid::ZERO).next());
-            self.segments
-                .trim(oldest.map(|header| header.position).min().unwrap_or(committed.head.end));
+            self.cluster.lock().apply_control_state(control, records());
+            let oldest =
+                state.tails.iter().filter_map(|tail| tail.iterate_headers(Txid::ZERO).next());
+            self.segments.trim(oldest.map(|header| header.position).min().unwrap_or(link.end));
         }
-        self.head.send_replace(CommittedHead {
-            end: committed.head.end,
-            head,
-            commit_time: committed.head.commit_time,
-        });
-        self.feed_signal.send_replace(now.instant);
-        for segment in segments {
+        let (end, head, commit_time) = (link.end, state.get_head(), link.commit_time);
+        self.head.send_replace(CommittedHead { end, head, commit_time });
+        self.feed.send_modify(|feed| feed.record_commit(state, has_records, now.instant));
+        metrics::counter!("logkv_log_segments_total").increment(uploads.len() as u64);
+        let durations = metrics::histogram!("logkv_log_commit_duration_seconds");
+        for upload in uploads {
+            durations.record(now.instant - upload.cut_instant);
             // It fails only when there is no standby.
-            drop(self.committed_headers.send(segment.copy_header_bytes()));
+            drop(self.committed_headers.send(upload.header_bytes));
         }
     }
-}
 
-/// Releases the lock, then sends each connection's replies in one message.
-fn send_replies(mut appender: MutexGuard<'_, Appender<Waiter>>) {
-    let replies = std::mem::take(&mut appender.replies);
-    drop(appender);
-    let mut messages: Vec<(Arc<Sender<_>>, Vec<WriteReply>)> = Vec::new();
-    let mut indexes = logkv_runtime::HashMap::default();
-    for ((sender, id), outcome) in replies {
-        let index = *indexes.entry(Arc::as_ptr(&sender)).or_insert_with(|| {
-            messages.push((sender, Vec::new()));
-            messages.len() - 1
-        });
-        messages[index].1.push((id, outcome));
+    /// Sends each connection's replies in one message.
+    fn send_replies(&self, replies: Vec<(Waiter, WriteOutcome)>) {
+        let mut messages = BTreeMap::<u64, Vec<WriteReply>>::new();
+        let (mut replies, mut refused_count) = (replies.into_iter().peekable(), 0);
+        while let Some(&((connection_id, _), _)) = replies.peek() {
+            let message = messages.entry(connection_id).or_default();
+            while let Some(((_, id), outcome)) =
+                replies.next_if(|((other, _), _)| *other == connection_id)
+            {
+                refused_count += u64::from(matches!(outcome, WriteOutcome::Failed(_)));
+                message.push((id, outcome));
+            }
+        }
+        if refused_count > 0 {
+            metrics::counter!("logkv_log_refused_writes_total").increment(refused_count);
+        }
+        for (connection_id, message) in messages {
+            let sender = self.writers.lock().get(&connection_id).cloned();
+            sender.inspect(|sender| sender.send(&message));
+        }
     }
-    messages.iter().for_each(|(sender, replies)| sender.send(replies));
 }

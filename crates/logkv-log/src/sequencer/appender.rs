@@ -21,10 +21,10 @@ use super::admission::{Admission, Verdict};
 use super::conflicts::ConflictWindow;
 use super::weights::WriteQuotas;
 use crate::format::{
-    Epoch, PendingTransaction, Position, RequestIdentity, Segment, SegmentHeader, SegmentLink,
+    Epoch, PendingTransaction, Position, RequestIdentity, SegmentHeader, SegmentLink, SegmentPlan,
 };
 use crate::record::TransactionView;
-use crate::state::{ControlRecord, ControlState, LogState, TailSize};
+use crate::state::{ControlRecord, ControlState, LogState, RequestMatch, TailSize};
 use crate::wire::{Commit, ReadSet, WriteOutcome};
 
 const MAX_SEGMENTS_IN_FLIGHT: usize = 384;
@@ -50,9 +50,10 @@ pub(super) struct Write<R> {
     pub waiter: R,
 }
 
-struct Upload {
-    segment: Segment,
-    cut_instant: Instant,
+pub(super) struct Upload {
+    pub header: Arc<SegmentHeader>,
+    pub header_bytes: Bytes,
+    pub cut_instant: Instant,
     is_durable: bool,
 }
 
@@ -129,11 +130,6 @@ impl<R> Appender<R> {
         appender
     }
 
-    /// Returns the end of the segments that were cut.
-    pub fn get_cut_head(&self) -> SegmentLink {
-        self.cut_head
-    }
-
     /// Returns the position that the committed log reaches with everything accepted so far.
     pub fn get_accepted_end(&self) -> Position {
         if self.has_batch() { self.next_position.get_next() } else { self.next_position }
@@ -172,17 +168,17 @@ impl<R> Appender<R> {
             return Err(Error::new(ErrorCode::RequestIdExpired, message));
         }
         match self.state.requests.find_request(request) {
-            Some((txid, content_hash)) if content_hash == request.content_hash => Ok(Some(txid)),
-            Some(_) => {
+            RequestMatch::Same(txid) => Ok(Some(txid)),
+            RequestMatch::Different => {
                 Err(Error::invalid_argument("request_id was already used for a different write"))
             }
-            None if creation_time > commit_time + MAX_REQUEST_ID_LEAD => {
+            RequestMatch::Absent if creation_time > commit_time + MAX_REQUEST_ID_LEAD => {
                 self.is_clock_suspect = true;
                 Err(Error::invalid_argument(format!(
                     "request_id was created at {creation_time}, over {MAX_REQUEST_ID_LEAD:?} after {commit_time}"
                 )))
             }
-            None => Ok(None),
+            RequestMatch::Absent => Ok(None),
         }
     }
 
@@ -335,7 +331,7 @@ impl<R> Appender<R> {
     }
 
     /// Returns the next segment to upload, if one is due.
-    pub fn cut_segment(&mut self, now: Now) -> Option<Segment> {
+    pub fn cut_segment(&mut self, now: Now) -> Option<SegmentPlan> {
         self.get_cut_instant().filter(|instant| *instant <= now.instant)?;
         self.min_commit_time = self.advance_time(now.time);
         let mut header = SegmentHeader::new(
@@ -345,20 +341,22 @@ impl<R> Appender<R> {
             self.min_commit_time,
         );
         header.control_records = std::mem::take(&mut self.batch_records);
-        let segment = Segment::build(header, &self.batch);
-        self.batch.clear();
+        let next_batch = Vec::with_capacity(self.batch.len() + self.batch.len() / 4);
+        let plan = SegmentPlan::new(header, std::mem::replace(&mut self.batch, next_batch));
+        let (header, header_bytes) = (plan.header.clone(), plan.header_bytes.clone());
         (self.batch_size, self.is_segment_required) = (TailSize::default(), false);
-        self.upload_size_bytes += segment.bytes.len();
-        self.cut_head = segment.header.get_link();
+        self.upload_size_bytes += header.get_segment_size();
+        self.cut_head = header.get_link();
         (self.next_position, self.last_cut_instant) = (self.cut_head.end, now.instant);
-        self.state.append_segment(&segment.header);
+        self.state.append_segment(&header);
         self.uploads.push_back(Upload {
-            segment: segment.clone(),
+            header,
+            header_bytes,
             cut_instant: now.instant,
             is_durable: false,
         });
         self.update_pressures();
-        Some(segment)
+        Some(plan)
     }
 
     /// Records that the bucket holds this process's segment at `position`.
@@ -368,22 +366,25 @@ impl<R> Appender<R> {
     }
 
     /// Commits the contiguous durable prefix, and returns its segments.
-    pub fn commit_segments(&mut self) -> Vec<Segment> {
-        let (mut segments, settings) = (Vec::new(), self.state.committed.control.settings.clone());
-        while let Some(Upload { segment, .. }) =
-            self.uploads.pop_front_if(|upload| upload.is_durable)
-        {
+    pub fn commit_segments(&mut self) -> Vec<Upload> {
+        let durable_count = self.uploads.iter().take_while(|upload| upload.is_durable).count();
+        if durable_count == 0 {
+            return Vec::new();
+        }
+        let segments: Vec<_> = self.uploads.drain(..durable_count).collect();
+        let settings = self.state.committed.control.settings.clone();
+        for Upload { header, .. } in &segments {
             self.state
-                .commit_segment(&segment.header)
+                .commit_segment(header)
                 .expect("a proposed record must be valid at its commit");
             let SegmentLink { last_txid, commit_time: time, .. } = self.state.committed.head;
-            while let Some((txid, waiter)) =
-                self.waiters.pop_front_if(|(txid, _)| *txid <= last_txid)
-            {
-                self.replies.push((waiter, WriteOutcome::Committed(Commit { txid, time })));
-            }
-            self.upload_size_bytes -= segment.bytes.len();
-            segments.push(segment);
+            let waiters =
+                self.waiters.drain(..self.waiters.partition_point(|(txid, _)| *txid <= last_txid));
+            self.replies
+                .extend(waiters.map(|(txid, waiter)| {
+                    (waiter, WriteOutcome::Committed(Commit { txid, time }))
+                }));
+            self.upload_size_bytes -= header.get_segment_size();
         }
         if !Arc::ptr_eq(&settings, &self.state.committed.control.settings) {
             self.quotas.update_limits(&self.state.committed.control.settings);

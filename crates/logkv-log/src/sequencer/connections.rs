@@ -5,8 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
-use logkv_protocol::Txid;
 use logkv_runtime::{Connection, Listener};
 use tokio::sync::broadcast::error::RecvError;
 
@@ -14,22 +12,22 @@ use super::Process;
 use super::active::ActiveSequencer;
 use super::appender::Write;
 use super::calls::answer_call;
+use super::feed::send_shard;
 use super::lease::EchoTracker;
 use super::term::Term;
 use crate::format::Epoch;
-use crate::record::iterate_transactions;
-use crate::shard::{NodeId, ShardId, ShardState};
+use crate::record::{RecordError, iterate_transactions};
+use crate::shard::NodeId;
 use crate::wire::{
-    LeaseProof, NodeMessage, Purpose, Receiver, Sender, SequencerMessage, ShardMessage,
-    WriteHeader, WriteReply, accept_connection,
+    LeaseProof, NodeMessage, Purpose, Receiver, Sender, SequencerMessage, WriteHeader,
+    accept_connection,
 };
 
 const STANDBY_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
 /// A node that is silent for this long loses its shards.
 const NODE_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 const WAITING_NODE_INTERVAL: Duration = Duration::from_millis(250);
-const CONCURRENT_SEGMENT_READS: usize = 32;
-const MAX_QUEUED_SLICE_BYTES: usize = 4 << 20;
+const MAX_QUEUED_HEADER_BYTES: usize = 4 << 20;
 
 pub(super) async fn accept_connections(process: Arc<Process>, mut listener: Box<dyn Listener>) {
     loop {
@@ -90,7 +88,13 @@ async fn serve_connection(process: Arc<Process>, connection: Connection) -> io::
                     error = receiver.wait_until_closed() => Err(error),
                 }
             }
-            _ => receive_writes(&active, sender.cast(), receiver).await,
+            _ => {
+                let connection_id = process.environment.get_random_u64();
+                active.writers.lock().insert(connection_id, sender.cast());
+                let outcome = receive_writes(&active, connection_id, receiver).await;
+                active.writers.lock().remove(&connection_id);
+                outcome
+            }
         }
     };
     term.end.run_until_cancelled(served).await.unwrap_or(Ok(()))
@@ -145,7 +149,7 @@ async fn serve_standby(
                 Err(RecvError::Lagged(_)) => {}
                 Err(RecvError::Closed) => return,
             }
-            sender.wait_until_drained(MAX_QUEUED_SLICE_BYTES).await;
+            sender.wait_until_drained(MAX_QUEUED_HEADER_BYTES).await;
         }
     };
     let outcome = tokio::select! {
@@ -235,10 +239,9 @@ fn answer_barrier_after_probe(active: &ActiveSequencer, id: u64, sender: Sender<
 
 async fn receive_writes(
     active: &Arc<ActiveSequencer>,
-    sender: Sender<Vec<WriteReply>>,
+    connection_id: u64,
     mut receiver: Receiver,
 ) -> io::Result<()> {
-    let sender = Arc::new(sender);
     loop {
         let (headers, payload): (Vec<WriteHeader>, _) = receiver.receive().await?;
         if active.term.handoff.is_cancelled() {
@@ -246,73 +249,16 @@ async fn receive_writes(
             continue;
         }
         let mut writes = Vec::with_capacity(headers.len());
-        for (WriteHeader { id, content_hash, read_set }, transaction) in
-            headers.into_iter().zip(iterate_transactions(&payload))
-        {
+        let mut transactions = iterate_transactions(&payload);
+        for WriteHeader { id, content_hash, read_set } in headers {
             // A record that was damaged on its way would make its segment unreadable for good.
+            let transaction = transactions.next().unwrap_or(Err(RecordError::Malformed));
             let transaction = transaction
                 .and_then(|view| view.verify().map(|()| view))
                 .map_err(io::Error::other)?;
             let record = payload.slice_ref(transaction.as_bytes());
-            writes.push(Write { record, content_hash, read_set, waiter: (sender.clone(), id) });
+            writes.push(Write { record, content_hash, read_set, waiter: (connection_id, id) });
         }
-        active.submit_writes(writes);
+        active.writes.send(writes).await.map_err(|_| io::Error::other("the epoch has ended"))?;
     }
-}
-
-/// Sends a shard's slices, commit marks and states. The sequencer never waits for it: a node that
-/// falls behind the shard's watermark is reset to the manifest.
-async fn send_shard(
-    active: &ActiveSequencer,
-    shard_id: ShardId,
-    mut sent_txid: Option<Txid>,
-    sender: &Sender<ShardMessage>,
-) -> io::Result<()> {
-    let mut signal = active.feed_signal.subscribe();
-    let mut marked_txid = sent_txid.unwrap_or_default();
-    let mut sent_state: Option<ShardState> = None;
-    loop {
-        signal.mark_unchanged();
-        let (state, headers, cut_txid, head) = {
-            let appender = active.appender.lock();
-            let Some((state, tail)) = appender.state.find_shard(shard_id) else { break };
-            let headers: Vec<_> =
-                tail.iterate_headers(sent_txid.unwrap_or_default()).cloned().collect();
-            (state.clone(), headers, appender.get_cut_head().last_txid, active.head.borrow().head)
-        };
-        if sent_txid.is_none_or(|txid| txid < state.watermark) {
-            sender.send(&ShardMessage::Reset(state.clone(), head.floor_txid));
-            (sent_txid, marked_txid) = (Some(state.watermark), state.watermark);
-        }
-        let mut send_mark = |complete_txid: Txid| {
-            let txid = complete_txid.min(head.committed_txid);
-            if txid > marked_txid {
-                sender.send(&ShardMessage::Commit(txid));
-                marked_txid = txid;
-            }
-        };
-        let reads = headers
-            .into_iter()
-            .map(|header| async move { active.segments.get_segment(&header).await });
-        let mut segments = stream::iter(reads).buffered(CONCURRENT_SEGMENT_READS);
-        while let Some(segment) = segments.next().await {
-            let segment = segment
-                .inspect_err(|error| tracing::warn!(%error, "cannot read the tail"))
-                .map_err(io::Error::other)?;
-            // Reads wait for marks, so a mark goes ahead of the slices that it does not cover.
-            send_mark(segment.header.previous.last_txid);
-            sender.send_with_payload(&ShardMessage::Slice, segment.get_slice(state.range));
-            sender.wait_until_drained(MAX_QUEUED_SLICE_BYTES).await;
-        }
-        send_mark(cut_txid);
-        sent_txid = sent_txid.max(Some(cut_txid));
-        if sent_state.as_ref().is_none_or(|sent| sent.manifest_name != state.manifest_name) {
-            sender.send(&ShardMessage::State(state.clone(), head.floor_txid));
-            sent_state = Some(state);
-        }
-        sender.wait_until_drained(MAX_QUEUED_SLICE_BYTES).await;
-        signal.changed().await.map_err(io::Error::other)?;
-    }
-    sender.send(&ShardMessage::End);
-    Ok(())
 }

@@ -17,6 +17,7 @@ mod conflicts;
 mod connections;
 mod coordinator;
 mod election;
+mod feed;
 mod gauges;
 mod lease;
 mod maintenance;

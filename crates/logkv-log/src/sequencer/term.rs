@@ -138,8 +138,7 @@ async fn serve_epoch(
         process.bucket.head(&claim_name),
     )?;
     let clock = CommitClock::new(claim_object.last_modified.into(), claim_instant);
-    let active = ActiveSequencer::new(process.clone(), term.clone(), state, clock);
-    let _timer = environment.spawn_task(active.clone().run_timer());
+    let active = ActiveSequencer::start(process.clone(), term.clone(), state, clock);
     active.wait_until_accepted_is_committed().await;
     environment.sleep_until(claim_instant + lease_wait).await;
     let retention = active.cluster.lock().view.settings.retention;

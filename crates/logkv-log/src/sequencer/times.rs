@@ -78,7 +78,7 @@ pub(super) async fn resolve_time(active: &Arc<ActiveSequencer>, time: Timestamp)
             return Err(Error::invalid_argument(message));
         }
         active.process.environment.sleep(time - now).await;
-        active.update_appender(|appender, _| appender.close_time(time));
+        active.update_appender(|appender| appender.close_time(time));
         drop(active.head.subscribe().wait_for(|head| head.commit_time >= time).await);
     }
     let floor_txid = || active.head.borrow().head.floor_txid;

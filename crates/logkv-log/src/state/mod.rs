@@ -18,11 +18,12 @@ use logkv_storage::envelope::Stored;
 use serde::{Deserialize, Serialize};
 
 pub use self::control::{ControlRecord, ControlState, SettingsChange, StoreSettings};
-pub use self::requests::RequestTable;
+pub use self::requests::{RequestMatch, RequestTable};
 pub use self::tail::{ShardTail, TailSize};
 pub use self::times::{TimeChunk, TimeEntry};
 use crate::format::{Position, SegmentHeader, SegmentLink};
 use crate::shard::{ShardId, ShardState};
+use crate::wire::Head;
 
 /// The part of a [`LogState`] that is stored. The rest is rebuilt from the headers that it names.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -90,6 +91,11 @@ impl LogState {
         Checkpoint { tail_positions, ..self.committed.clone() }
     }
 
+    pub(crate) fn get_head(&self) -> Head {
+        let floor_txid = self.committed.control.get_floor().last_txid;
+        Head { committed_txid: self.committed.head.last_txid, floor_txid }
+    }
+
     /// Returns a shard and its tail.
     pub fn find_shard(&self, id: ShardId) -> Option<(&ShardState, &ShardTail)> {
         self.iterate_shards().find(|(shard, _)| shard.id == id)
@@ -119,7 +125,9 @@ impl LogState {
     /// Adds the request IDs and the slices of a segment.
     pub fn restore_segment(&mut self, header: &Arc<SegmentHeader>) {
         for entry in header.iterate_entries(HashRange::ALL) {
-            self.requests.insert_request(&entry.request, header.get_txid(&entry));
+            if entry.request.creation_time >= self.committed.request_horizon {
+                self.requests.insert_request(&entry.request, header.get_txid(&entry));
+            }
         }
         self.append_segment(header);
     }

@@ -1,7 +1,7 @@
 //! The table of recent request IDs, which makes a write apply at most once.
 //!
-//! Entries are grouped by the creation time in their ID. A lookup therefore touches one small map,
-//! no map grows large enough for its rehash to stall writes, and expiry drops whole maps.
+//! Entries are grouped by the creation time in their ID. A lookup therefore touches one map that fits
+//! in the processor's cache, no rehash stalls writes, and expiry drops whole maps.
 
 use std::collections::BTreeMap;
 
@@ -10,24 +10,49 @@ use logkv_runtime::HashMap;
 
 use crate::format::RequestIdentity;
 
-const GROUP_WIDTH_US: u64 = 64_000;
+const GROUP_WIDTH_US: u64 = 8000;
+
+/// The low halves of a write's txid and of its content hash.
+type Entry = (u32, u32);
+
+/// What the table knows of a request ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestMatch {
+    /// No recent write has it.
+    Absent,
+    /// An earlier attempt of the same write got this txid.
+    Same(Txid),
+    /// A write with other contents has it.
+    Different,
+}
 
 /// The txid and the content hash of each recent write.
 #[derive(Debug, Default)]
 pub struct RequestTable {
-    groups: BTreeMap<u64, HashMap<u64, (Txid, u64)>>,
+    groups: BTreeMap<u64, HashMap<u64, Entry>>,
+    /// Invariant: less than 2^32 above every txid in the table, which would otherwise take 64 GiB.
+    last_txid: Txid,
 }
 
 impl RequestTable {
-    /// Returns the txid and the content hash of the write with this tenant and request ID.
-    pub fn find_request(&self, request: &RequestIdentity) -> Option<(Txid, u64)> {
-        self.groups.get(&(request.creation_time.0 / GROUP_WIDTH_US))?.get(&request.key).copied()
+    /// Looks up the write with this tenant and request ID.
+    pub fn find_request(&self, request: &RequestIdentity) -> RequestMatch {
+        let group = self.groups.get(&(request.creation_time.0 / GROUP_WIDTH_US));
+        match group.and_then(|group| group.get(&request.key)) {
+            None => RequestMatch::Absent,
+            Some((_, hash)) if *hash != request.content_hash as u32 => RequestMatch::Different,
+            Some((txid, _)) => {
+                let distance = (self.last_txid.0 as u32).wrapping_sub(*txid);
+                RequestMatch::Same(Txid(self.last_txid.0 - u64::from(distance)))
+            }
+        }
     }
 
     /// Records a write.
     pub fn insert_request(&mut self, request: &RequestIdentity, txid: Txid) {
         let group = self.groups.entry(request.creation_time.0 / GROUP_WIDTH_US).or_default();
-        group.insert(request.key, (txid, request.content_hash));
+        group.insert(request.key, (txid.0 as u32, request.content_hash as u32));
+        self.last_txid = self.last_txid.max(txid);
     }
 
     /// Forgets IDs that were created before `horizon`, and none that were created later.
@@ -37,5 +62,23 @@ impl RequestTable {
         {
             group.remove();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn txids_are_restored_across_a_multiple_of_two_to_the_32() {
+        let (mut table, txids) = (RequestTable::default(), (5 << 32) - 3..(5 << 32) + 3);
+        let create = |key| RequestIdentity { key, content_hash: 7, creation_time: Timestamp(9000) };
+        txids.clone().for_each(|txid| table.insert_request(&create(txid), Txid(txid)));
+        table.expire_requests(Timestamp(9000));
+        for txid in txids {
+            assert_eq!(table.find_request(&create(txid)), RequestMatch::Same(Txid(txid)));
+        }
+        table.expire_requests(Timestamp(16_000));
+        assert_eq!(table.find_request(&create(5 << 32)), RequestMatch::Absent);
     }
 }
