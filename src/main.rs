@@ -1,5 +1,6 @@
 //! The `logkv` binary. Each command builds the Tokio runtime that suits it.
 
+mod allocator;
 mod commands;
 mod roles;
 mod up;
@@ -7,9 +8,6 @@ mod up;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A versioned key-value store on one ordered write log in object storage.
 #[derive(Parser)]
@@ -68,6 +66,7 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {
 }
 
 fn main() -> ExitCode {
+    allocator::retain_freed_memory();
     run_command(Arguments::parse().command)
         .unwrap_or_else(|error| commands::report_error(&error, false))
 }

@@ -19,6 +19,8 @@ use super::storage::StorageArguments;
 
 /// A miss of this size adds 3 ms of transfer to a request that takes 20 to 200 ms.
 const CACHE_CHUNK_SIZE_BYTES: u64 = 256 << 10;
+/// Rows, blocks and filters save more per byte than whole layers, so they get their memory first.
+const MIN_INDEX_MEMORY_BYTES: u64 = 1 << 30;
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The arguments of `logkv compute`.
@@ -38,7 +40,7 @@ pub struct ComputeArguments {
     #[arg(long, env = "LOGKV_CACHE_SIZE", value_name = "SIZE")]
     cache_size: Option<ByteSize>,
 
-    /// Memory for index blocks and filters [default: a quarter of the memory]
+    /// Memory for cached layers, rows, index blocks and filters [default: half of the memory]
     #[arg(long, env = "LOGKV_MEMORY_SIZE", value_name = "SIZE")]
     memory_size: Option<ByteSize>,
 
@@ -97,10 +99,18 @@ fn create_config(arguments: &ComputeArguments, url: String) -> Result<NodeConfig
     let capacity_bytes = arguments
         .cache_size
         .map_or_else(|| machine::get_default_cache_size(&directory), |size| Ok(size.0))?;
-    let cache = CacheConfig { directory, capacity_bytes, chunk_size_bytes: CACHE_CHUNK_SIZE_BYTES };
+    let memory_size_bytes =
+        arguments.memory_size.map_or(machine::get_memory_size() / 2, |size| size.0);
+    let index_size_bytes =
+        (memory_size_bytes / 4).max(memory_size_bytes.min(MIN_INDEX_MEMORY_BYTES));
+    let cache = CacheConfig {
+        directory,
+        capacity_bytes,
+        memory_capacity_bytes: memory_size_bytes - index_size_bytes,
+        chunk_size_bytes: CACHE_CHUNK_SIZE_BYTES,
+    };
     let mut config = NodeConfig::new(url, cache);
-    config.index.memory_size_bytes =
-        arguments.memory_size.map_or(machine::get_memory_size() / 4, |size| size.0);
+    config.index.memory_size_bytes = index_size_bytes;
     config.admin_token = std::env::var("LOGKV_ADMIN_TOKEN")
         .ok()
         .map(|token| token.trim().to_owned())

@@ -68,12 +68,12 @@ impl NodeState {
     }
 
     pub fn get_cache_status(&self) -> v1::CacheStatus {
-        let disk = self.cache.get_statistics();
+        let objects = self.cache.get_statistics();
         v1::CacheStatus {
-            memory_size_bytes: self.index_context.get_memory_size(),
-            disk_size_bytes: disk.size_bytes,
-            hit_count: self.statistics.read_count.load(Relaxed).saturating_sub(disk.miss_count),
-            miss_count: disk.miss_count,
+            memory_size_bytes: self.index_context.get_memory_size() + objects.memory_size_bytes,
+            disk_size_bytes: objects.size_bytes,
+            hit_count: self.statistics.read_count.load(Relaxed).saturating_sub(objects.miss_count),
+            miss_count: objects.miss_count,
         }
     }
 

@@ -37,10 +37,10 @@ impl RoutingTable {
     /// `hash`, so a tenant stays on one node's cache. With no such node, returns one that queues
     /// the request until a node is available.
     pub fn select_index(&self, hash: Option<TenantHash>, avoided: Option<&Node>) -> usize {
-        let replicas = hash.map_or(&[][..], |hash| self.get_replicas(hash));
+        let (replicas, replica_offset) = hash.map_or((&[][..], 0), |hash| self.get_replicas(hash));
         let offset = hash.map_or(0, |hash| hash.0 as usize);
         let mut fallback = None;
-        let mut candidates = rotate_range(0..replicas.len(), offset)
+        let mut candidates = rotate_range(0..replicas.len(), replica_offset)
             .map(|position| replicas[position])
             .chain(rotate_range(0..self.seed_count, offset))
             .chain(rotate_range(self.seed_count..self.nodes.len(), offset))
@@ -52,9 +52,14 @@ impl RoutingTable {
         preferred.or(fallback).unwrap_or_else(|| offset % self.seed_count)
     }
 
-    fn get_replicas(&self, hash: TenantHash) -> &[usize] {
+    /// Returns the replicas of `hash`, and the position of its own among them. Each replica takes a
+    /// contiguous part of the shard, so it reads, and keeps cached, only some of the shard's files.
+    fn get_replicas(&self, hash: TenantHash) -> (&[usize], usize) {
         let end = self.routes.partition_point(|route| route.first_hash <= hash.0);
-        self.routes[..end].last().map_or(&[], |route| &route.replicas)
+        let Some(route) = self.routes[..end].last() else { return (&[], 0) };
+        let last_hash = self.routes.get(end).map_or(u64::MAX, |next| next.first_hash - 1);
+        let part_length = (last_hash - route.first_hash) / route.replicas.len().max(1) as u64;
+        (&route.replicas, ((hash.0 - route.first_hash) / part_length.saturating_add(1)) as usize)
     }
 
     /// Returns the table for `topology`. It shares the nodes that remain; the others are retired.
@@ -113,7 +118,7 @@ mod tests {
     #[test]
     fn replicas_precede_seeds_and_seeds_precede_other_nodes() {
         let table = create_table("seed:1", &["other:1", "a:1", "b:1"], vec![1, 2]);
-        for expected in ["b:1", "a:1", "seed:1", "other:1", "seed:1"] {
+        for expected in ["a:1", "b:1", "seed:1", "other:1", "seed:1"] {
             assert_eq!(select_address(&table), expected);
             table.nodes[table.select_index(Some(TenantHash(1)), None)].set_available(false);
         }

@@ -93,6 +93,7 @@ impl Scenario {
         let chunk_size_bytes = self.random.random_range(50..5000);
         let cache = CacheConfig {
             chunk_size_bytes,
+            memory_capacity_bytes: *[0, 20_000, 1 << 30].choose(&mut self.random).unwrap(),
             ..create_cache_config(directory.path(), capacity_bytes)
         };
         let node = Node::start(&self.store, cache, create_tiny_config(&mut self.random));

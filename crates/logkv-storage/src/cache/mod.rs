@@ -1,8 +1,12 @@
-//! A bounded cache of immutable bucket objects on local disk.
+//! A bounded cache of immutable bucket objects, in memory and on local disk.
 //!
-//! Each object is a sparse file that is filled in chunks. A hit is one `pread` of exactly the bytes
-//! that the caller needs. Whole objects are evicted, least recently used first, and objects that a
-//! replica marks as resident go last.
+//! A whole object enters the memory tier as the buffer that was uploaded or downloaded, and a hit is
+//! a slice of it. It is also written to disk while that stays below a modest rate, and otherwise only
+//! if it is evicted from memory while it is in use. So a layer that compaction soon replaces costs no
+//! copy and no disk write.
+//!
+//! On disk an object is a sparse file that is filled in chunks, and a hit is one `pread`. Both tiers
+//! evict whole objects, least recently used first, and objects that a replica marks as resident last.
 //!
 //! The cache does not trust its disk and has no checksums of its own: every read passes a verifier,
 //! and bytes that fail it are fetched again. A disk error only turns hits into misses.
@@ -14,7 +18,9 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
+use logkv_runtime::Instant;
 use parking_lot::Mutex;
 
 pub use self::object::CachedObject;
@@ -22,14 +28,23 @@ use crate::BucketClient;
 
 /// Each cached object holds a file descriptor.
 const MAX_CACHED_OBJECTS: usize = 8192;
+/// An object that is larger than this share of the memory tier goes to disk.
+const MIN_OBJECTS_IN_MEMORY: u64 = 8;
+/// The rate at which objects in memory are copied to disk for the next process.
+const WRITE_THROUGH_BYTES_PER_S: f64 = 16e6;
+const WRITE_THROUGH_BURST: Duration = Duration::from_secs(8);
+/// History that was not read for this long is dropped from memory without a copy on disk.
+const IDLE_TIME: Duration = Duration::from_secs(2);
 
 /// The location and the limits of an [`ObjectCache`].
 #[derive(Clone, Debug)]
 pub struct CacheConfig {
     /// Used by one process and one store. The cache deletes `*.partial` and `*.object` files in it.
     pub directory: PathBuf,
-    /// The limit on cached bytes.
+    /// The limit on bytes on disk.
     pub capacity_bytes: u64,
+    /// The limit on bytes in memory.
+    pub memory_capacity_bytes: u64,
     /// The unit in which a miss is fetched.
     pub chunk_size_bytes: u64,
 }
@@ -39,6 +54,8 @@ pub struct CacheConfig {
 pub struct CacheStatistics {
     /// Bytes on disk.
     pub size_bytes: u64,
+    /// Bytes in memory.
+    pub memory_size_bytes: u64,
     /// Reads that waited for the bucket.
     pub miss_count: u64,
 }
@@ -52,16 +69,29 @@ pub struct ObjectCache {
     size_bytes: AtomicU64,
     file_count: AtomicUsize,
     miss_count: AtomicU64,
-    /// Advances with each eviction pass; an object records it when it is read.
-    clock: AtomicU64,
+    memory_size_bytes: AtomicU64,
+    /// When the copies to disk so far would end at their rate.
+    write_schedule: Mutex<Instant>,
+    /// Concurrent passes would each evict the same excess.
+    eviction_lock: Mutex<()>,
 }
 
 impl ObjectCache {
     /// Opens the cache, and adopts the complete objects of an earlier process.
     pub fn open(bucket: BucketClient, config: CacheConfig) -> Arc<Self> {
-        let (objects, size_bytes, file_count, miss_count, clock) = Default::default();
-        let cache =
-            Arc::new(Self { config, bucket, objects, size_bytes, file_count, miss_count, clock });
+        let (objects, size_bytes, memory_size_bytes, file_count, miss_count) = Default::default();
+        let (write_schedule, eviction_lock) = Default::default();
+        let cache = Arc::new(Self {
+            config,
+            bucket,
+            objects,
+            size_bytes,
+            memory_size_bytes,
+            file_count,
+            miss_count,
+            write_schedule,
+            eviction_lock,
+        });
         match file::list_complete_files(&cache.config.directory) {
             Ok(files) => {
                 for (name, size_bytes) in files.into_iter() {
@@ -92,7 +122,11 @@ impl ObjectCache {
     pub fn get_statistics(&self) -> CacheStatistics {
         let (size_bytes, miss_count) =
             (self.size_bytes.load(Relaxed), self.miss_count.load(Relaxed));
-        CacheStatistics { size_bytes, miss_count }
+        CacheStatistics {
+            size_bytes,
+            memory_size_bytes: self.memory_size_bytes.load(Relaxed),
+            miss_count,
+        }
     }
 
     /// Returns whether prefetching `size_bytes` leaves room for the misses of reads.
@@ -100,7 +134,8 @@ impl ObjectCache {
         let objects = self.objects.lock();
         let resident = objects.values().filter(|object| object.is_resident());
         let resident_bytes: u64 = resident.map(|object| object.get_cached_size()).sum();
-        resident_bytes + size_bytes <= self.config.capacity_bytes / 10 * 8
+        resident_bytes + size_bytes
+            <= self.config.capacity_bytes.max(self.config.memory_capacity_bytes) / 10 * 8
     }
 
     /// Forgets unused objects, and discards files until the cache is within its limits. Blocks.
@@ -110,7 +145,9 @@ impl ObjectCache {
 
     /// The margins make one eviction pass serve many writes.
     fn is_over_limit(&self) -> bool {
-        self.size_bytes.load(Relaxed) > self.config.capacity_bytes + self.config.capacity_bytes / 50
+        let is_over = |size: &AtomicU64, limit: u64| size.load(Relaxed) > limit + limit / 50;
+        is_over(&self.size_bytes, self.config.capacity_bytes)
+            || is_over(&self.memory_size_bytes, self.config.memory_capacity_bytes)
             || self.file_count.load(Relaxed) > MAX_CACHED_OBJECTS + MAX_CACHED_OBJECTS / 50
     }
 
@@ -121,24 +158,63 @@ impl ObjectCache {
     }
 
     fn evict_down_to(&self, limit_bytes: u64, keeps_resident: bool) {
-        self.clock.fetch_add(1, Relaxed);
-        let (mut candidates, mut unused) = (Vec::new(), Vec::new());
-        self.objects.lock().retain(|_, object| {
-            let is_held = Arc::strong_count(object) > 1;
-            if object.has_file() && !is_held && object.is_obsolete() {
-                unused.push(object.clone());
-            } else if object.has_file() {
-                candidates.push(object.clone());
+        let _guard = self.eviction_lock.lock();
+        let now_ms = self.get_instant().since_origin().as_millis() as u64;
+        let mut candidates = self.remove_unused_objects();
+        candidates.sort_by_cached_key(|object| std::cmp::Reverse(object.get_eviction_rank(now_ms)));
+        for object in candidates.iter().rev() {
+            if self.memory_size_bytes.load(Relaxed) <= self.config.memory_capacity_bytes {
+                break;
             }
-            is_held || object.has_file()
-        });
-        unused.iter().for_each(|object| object.discard_file());
-        candidates.sort_by_cached_key(|object| std::cmp::Reverse(object.get_eviction_rank()));
+            let (is_resident, last_use_ms) = object.get_eviction_rank(now_ms);
+            let is_in_use = now_ms - last_use_ms < IDLE_TIME.as_millis() as u64;
+            object.evict_from_memory(self, is_resident || is_in_use);
+        }
+        candidates.retain(|object| object.has_file());
         while (self.size_bytes.load(Relaxed) > limit_bytes || candidates.len() > MAX_CACHED_OBJECTS)
             && let Some(object) = candidates.pop()
             && !(keeps_resident && object.is_resident())
         {
             object.discard_file();
         }
+    }
+
+    /// Discards the obsolete objects that have no handle, and returns the other cached ones.
+    fn remove_unused_objects(&self) -> Vec<Arc<CachedObject>> {
+        let (mut cached, mut unused) = (Vec::new(), Vec::new());
+        self.objects.lock().retain(|_, object| {
+            let is_held = Arc::strong_count(object) > 1;
+            let is_cached = object.has_file() || object.is_in_memory();
+            if is_cached && !is_held && object.is_obsolete() {
+                unused.push(object.clone());
+            } else if is_cached {
+                cached.push(object.clone());
+            }
+            is_held || is_cached
+        });
+        for object in unused {
+            object.discard_memory();
+            object.discard_file();
+        }
+        cached
+    }
+
+    fn fits_in_memory(&self, size_bytes: u64) -> bool {
+        size_bytes <= self.config.memory_capacity_bytes / MIN_OBJECTS_IN_MEMORY
+    }
+
+    fn get_instant(&self) -> Instant {
+        self.bucket.get_environment().get_instant()
+    }
+
+    /// Returns whether an object in memory may be written to disk too.
+    fn take_write_budget(&self, size_bytes: u64) -> bool {
+        let (now, mut schedule) = (self.get_instant(), self.write_schedule.lock());
+        let is_allowed = *schedule - now < WRITE_THROUGH_BURST;
+        if is_allowed {
+            let duration = Duration::from_secs_f64(size_bytes as f64 / WRITE_THROUGH_BYTES_PER_S);
+            *schedule = now.max(*schedule) + duration;
+        }
+        is_allowed
     }
 }

@@ -1,7 +1,7 @@
 //! Reads of one object through the cache.
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -19,6 +19,9 @@ use crate::{BucketError, Priority};
 /// The size of one request when a whole object is fetched.
 const PREFETCH_RANGE_BYTES: u64 = 8 << 20;
 
+/// More than one tenant's replay causes in one object.
+const MAX_RANGE_MISSES: u64 = 8;
+
 type Fetch = Shared<BoxFuture<'static, Result<Bytes, BucketError>>>;
 
 /// The handle of an immutable object, which stays valid when its bytes are evicted.
@@ -27,6 +30,8 @@ pub struct CachedObject {
     name: String,
     size_bytes: u64,
     chunk_size_bytes: u64,
+    /// The whole object, if it is in memory.
+    memory: ArcSwapOption<Bytes>,
     file: ArcSwapOption<CacheFile>,
     /// Serializes changes of `file` and of the cache's size.
     write_lock: Mutex<()>,
@@ -34,9 +39,12 @@ pub struct CachedObject {
     fetches: Mutex<BTreeMap<(usize, usize, Priority), Fetch>>,
     is_resident: AtomicBool,
     is_obsolete: AtomicBool,
-    /// Set by a read, and moved into `last_use` by an eviction pass.
+    /// Set by a read, and moved into `last_use_ms` by an eviction pass.
     is_used: AtomicBool,
-    last_use: AtomicU64,
+    /// In milliseconds of the monotonic clock.
+    last_use_ms: AtomicU64,
+    /// The misses of [`Self::read_once`].
+    range_miss_count: AtomicU64,
 }
 
 impl CachedObject {
@@ -46,13 +54,15 @@ impl CachedObject {
             name: name.to_owned(),
             size_bytes,
             chunk_size_bytes: cache.config.chunk_size_bytes,
+            memory: ArcSwapOption::empty(),
             file: ArcSwapOption::empty(),
             write_lock: Mutex::default(),
             fetches: Mutex::default(),
             is_resident: false.into(),
             is_obsolete: false.into(),
             is_used: true.into(),
-            last_use: 0.into(),
+            last_use_ms: 0.into(),
+            range_miss_count: 0.into(),
         }
     }
 
@@ -84,7 +94,7 @@ impl CachedObject {
     }
 
     /// Reads `range` and returns what `decode` makes of it. `decode` returns `None` for bytes that
-    /// fail their checksum. The future is ready at once if the bytes are in the page cache.
+    /// fail their checksum. The future is ready at once if the bytes are in memory or the page cache.
     pub async fn read<T>(
         self: &Arc<Self>,
         range: Range<u64>,
@@ -97,9 +107,10 @@ impl CachedObject {
         }
     }
 
-    /// Like [`Self::read`], but a miss fetches exactly `range` and evicts nothing.
+    /// Like [`Self::read`], but a miss fetches exactly `range` and evicts nothing. Many misses
+    /// in the current state, as when watches resume on a new replica, share its prefetch instead.
     pub async fn read_once<T>(
-        &self,
+        self: &Arc<Self>,
         range: Range<u64>,
         priority: Priority,
         decode: impl Fn(Bytes) -> Option<T>,
@@ -107,7 +118,15 @@ impl CachedObject {
         if let Some(value) = self.read_cached(&range).and_then(&decode) {
             return Ok(value);
         }
-        let bucket = self.get_cache()?.bucket.with_priority(priority);
+        let cache = self.get_cache()?;
+        let is_popular = self.range_miss_count.fetch_add(1, Relaxed) >= MAX_RANGE_MISSES;
+        if is_popular && self.is_resident() && cache.has_room(self.size_bytes) {
+            self.prefetch(priority).await?;
+        }
+        if self.is_complete() {
+            return self.read_slowly(range, priority, decode).await;
+        }
+        let bucket = cache.bucket.with_priority(priority);
         let bytes = bucket.get_range(&self.name, range.clone()).await?;
         decode(bytes).ok_or_else(|| self.describe_corruption(&range))
     }
@@ -115,7 +134,12 @@ impl CachedObject {
     /// Caches the whole object.
     pub async fn prefetch(self: &Arc<Self>, priority: Priority) -> Result<(), BucketError> {
         let chunk_count = self.get_chunks(&(0..self.size_bytes)).end;
-        let step = PREFETCH_RANGE_BYTES.div_ceil(self.chunk_size_bytes) as usize;
+        if self.is_complete() {
+            return Ok(());
+        }
+        let fits_in_memory = self.get_cache()?.fits_in_memory(self.size_bytes);
+        let range_bytes = if fits_in_memory { self.size_bytes } else { PREFETCH_RANGE_BYTES };
+        let step = range_bytes.div_ceil(self.chunk_size_bytes) as usize;
         let ranges =
             (0..chunk_count).step_by(step).map(|first| first..chunk_count.min(first + step));
         let missing = ranges.filter(|chunks| self.find_file(chunks.clone()).is_none());
@@ -123,19 +147,28 @@ impl CachedObject {
     }
 
     /// Caches an object that this process is uploading. Blocks.
-    pub fn insert(&self, payload: &[u8]) {
+    pub fn insert(&self, payload: &Bytes) {
         assert_eq!(payload.len() as u64, self.size_bytes, "payload must be the whole object");
         self.store_chunks(0, payload);
     }
 
     fn read_cached(&self, range: &Range<u64>) -> Option<Bytes> {
-        let file = self.file.load();
-        let file = file.as_ref().filter(|_| range.end <= self.size_bytes)?;
+        if range.end > self.size_bytes {
+            return None;
+        }
         // Reading first keeps the cache line shared between the threads that use this object.
         if !self.is_used.load(Relaxed) {
             self.is_used.store(true, Relaxed);
         }
-        file.has_chunks(self.get_chunks(range)).then(|| file.read_without_waiting(range.clone()))?
+        self.read_memory(range).or_else(|| {
+            let file = self.file.load();
+            let file = file.as_ref().filter(|file| file.has_chunks(self.get_chunks(range)))?;
+            file.read_without_waiting(range.clone())
+        })
+    }
+
+    fn read_memory(&self, range: &Range<u64>) -> Option<Bytes> {
+        Some(self.memory.load().as_ref()?.slice(range.start as usize..range.end as usize))
     }
 
     async fn read_slowly<T>(
@@ -148,6 +181,12 @@ impl CachedObject {
             return Err(self.describe_corruption(&range));
         }
         let (cache, chunks) = (self.get_cache()?, self.get_chunks(&range));
+        if let Some(bytes) = self.read_memory(&range) {
+            if let Some(value) = decode(bytes) {
+                return Ok(value);
+            }
+            self.discard_memory();
+        }
         if let Some(file) = self.find_file(chunks.clone()) {
             let file_range = range.clone();
             let read = cache.bucket.get_environment().run_blocking(move || file.read(file_range));
@@ -205,28 +244,57 @@ impl CachedObject {
         fetch.await
     }
 
-    fn store_chunks(&self, offset: u64, bytes: &[u8]) {
+    fn store_chunks(&self, offset: u64, bytes: &Bytes) {
         let Ok(cache) = self.get_cache() else { return };
-        let guard = self.write_lock.lock();
-        let file = self.file.load_full().map_or_else(|| self.open_file(&cache, None), Ok);
-        let outcome = file.and_then(|file| file.write_chunks(offset, bytes, self.chunk_size_bytes));
-        cache.size_bytes.fetch_add(*outcome.as_ref().unwrap_or(&0), Relaxed);
-        drop(guard);
-        self.is_used.store(true, Relaxed);
-        match outcome {
-            Ok(_) if cache.is_over_limit() => cache.evict_objects(),
-            Ok(_) => {}
-            Err(error) => {
-                tracing::debug!(self.name, %error, "cannot write to the cache");
-                metrics::counter!("logkv_cache_write_errors_total").increment(1);
-                if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
-                    cache.free_disk_space();
-                }
+        let size_bytes = bytes.len() as u64;
+        let is_in_memory = size_bytes == self.size_bytes && cache.fits_in_memory(size_bytes);
+        if is_in_memory {
+            // Adding first keeps the counter from going below zero.
+            cache.memory_size_bytes.fetch_add(size_bytes, Relaxed);
+            if self.memory.swap(Some(Arc::new(bytes.clone()))).is_some() {
+                cache.memory_size_bytes.fetch_sub(size_bytes, Relaxed);
             }
+        }
+        self.is_used.store(true, Relaxed);
+        let is_written = !is_in_memory || cache.take_write_budget(size_bytes);
+        if is_written && self.write_chunks(&cache, offset, bytes).is_err_and(is_disk_full) {
+            cache.free_disk_space();
+        } else if cache.is_over_limit() {
+            cache.evict_objects();
         }
     }
 
-    fn open_file(&self, cache: &ObjectCache, size: Option<u64>) -> std::io::Result<Arc<CacheFile>> {
+    fn write_chunks(&self, cache: &ObjectCache, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let _guard = self.write_lock.lock();
+        let file = self.file.load_full().map_or_else(|| self.open_file(cache, None), Ok);
+        let outcome = file.and_then(|file| file.write_chunks(offset, bytes, self.chunk_size_bytes));
+        let added_bytes = outcome.inspect_err(|error| {
+            tracing::debug!(self.name, %error, "cannot write to the cache");
+            metrics::counter!("logkv_cache_write_errors_total").increment(1);
+        })?;
+        cache.size_bytes.fetch_add(added_bytes, Relaxed);
+        Ok(())
+    }
+
+    /// Removes the object from memory. With `keeps_copy`, it is written to disk first. Blocks.
+    pub(super) fn evict_from_memory(&self, cache: &ObjectCache, keeps_copy: bool) {
+        if let Some(bytes) = self.memory.load_full()
+            && keeps_copy
+            && self.get_file_size() < self.size_bytes
+        {
+            // After a failure, the next read is a miss.
+            drop(self.write_chunks(cache, 0, &bytes));
+        }
+        self.discard_memory();
+    }
+
+    pub(super) fn discard_memory(&self) {
+        if let (Some(_), Ok(cache)) = (self.memory.swap(None), self.get_cache()) {
+            cache.memory_size_bytes.fetch_sub(self.size_bytes, Relaxed);
+        }
+    }
+
+    fn open_file(&self, cache: &ObjectCache, size: Option<u64>) -> io::Result<Arc<CacheFile>> {
         let chunk_count = self.get_chunks(&(0..self.size_bytes)).end;
         let file =
             Arc::new(CacheFile::open(&cache.config.directory, &self.name, chunk_count, size)?);
@@ -256,6 +324,10 @@ impl CachedObject {
         self.file.load().is_some()
     }
 
+    pub(super) fn is_in_memory(&self) -> bool {
+        self.memory.load().is_some()
+    }
+
     pub(super) fn is_resident(&self) -> bool {
         self.is_resident.load(Relaxed)
     }
@@ -265,17 +337,19 @@ impl CachedObject {
     }
 
     pub(super) fn get_cached_size(&self) -> u64 {
+        if self.is_in_memory() { self.size_bytes } else { self.get_file_size() }
+    }
+
+    fn get_file_size(&self) -> u64 {
         self.file.load().as_ref().map_or(0, |file| file.cached_size_bytes.load(Relaxed))
     }
 
     /// The object with the lowest rank is evicted first.
-    pub(super) fn get_eviction_rank(&self) -> (bool, u64) {
-        if self.is_used.swap(false, Relaxed)
-            && let Ok(cache) = self.get_cache()
-        {
-            self.last_use.store(cache.clock.load(Relaxed), Relaxed);
+    pub(super) fn get_eviction_rank(&self, now_ms: u64) -> (bool, u64) {
+        if self.is_used.swap(false, Relaxed) {
+            self.last_use_ms.store(now_ms, Relaxed);
         }
-        (self.is_resident(), self.last_use.load(Relaxed))
+        (self.is_resident(), self.last_use_ms.load(Relaxed))
     }
 
     fn find_file(&self, chunks: Range<usize>) -> Option<Arc<CacheFile>> {
@@ -294,4 +368,8 @@ impl CachedObject {
     fn describe_corruption(&self, range: &Range<u64>) -> BucketError {
         BucketError::corrupt(&self.name, format!("bytes {range:?} do not match their checksum"))
     }
+}
+
+fn is_disk_full(error: io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }

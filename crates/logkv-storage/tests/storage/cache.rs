@@ -30,7 +30,7 @@ fn open_cache(client: &BucketClient, directory: &TempDir) -> Arc<ObjectCache> {
     let (directory, capacity_bytes) = (directory.path().join("cache"), 3 * OBJECT_BYTES);
     ObjectCache::open(
         client.clone(),
-        CacheConfig { directory, capacity_bytes, chunk_size_bytes: 1024 },
+        CacheConfig { directory, capacity_bytes, memory_capacity_bytes: 0, chunk_size_bytes: 1024 },
     )
 }
 
@@ -169,4 +169,35 @@ async fn full_disk_evicts_history_but_not_the_current_state() {
     std::os::unix::fs::symlink("/dev/full", fixture.get_path("index+c.partial")).unwrap();
     assert_eq!(fixture.read_object("c").await, 1);
     assert_eq!([fixture.read_object("a").await, fixture.read_object("b").await], [0, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn memory_tier_is_bounded_and_keeps_only_resident_objects_on_disk() {
+    const SIZE_BYTES: u64 = 16 << 20;
+    let ((client, bucket), directory) = (create_client(true), TempDir::new().unwrap());
+    let config = CacheConfig {
+        directory: directory.path().into(),
+        capacity_bytes: 100 * SIZE_BYTES,
+        memory_capacity_bytes: 8 * SIZE_BYTES,
+        chunk_size_bytes: 1 << 20,
+    };
+    let (cache, payload) = (ObjectCache::open(client, config), vec![7; SIZE_BYTES as usize].into());
+    let objects: Vec<_> =
+        (0..30).map(|index| cache.get_object(&format!("index/{index}"), SIZE_BYTES)).collect();
+    // The first eight use up the budget for copies to disk.
+    objects[..16].iter().for_each(|object| object.insert(&payload));
+    assert_eq!(cache.get_statistics().size_bytes, 8 * SIZE_BYTES);
+    // A pass records the time of each use.
+    cache.evict_objects();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    for object in &objects[16..] {
+        object.set_resident(true);
+        object.insert(&payload);
+    }
+    assert_eq!(cache.get_statistics().memory_size_bytes, 8 * SIZE_BYTES);
+    assert!(!objects[8..16].iter().any(|object| object.is_complete()));
+    for object in &objects[16..] {
+        assert_eq!(object.read(5..7, Priority::Foreground, Some).await.unwrap(), [7, 7][..]);
+    }
+    assert_eq!(bucket.count_requests("GET", ""), 0);
 }

@@ -204,7 +204,12 @@ pub struct Node {
 }
 
 pub fn create_cache_config(directory: &Path, capacity_bytes: u64) -> CacheConfig {
-    CacheConfig { directory: directory.into(), capacity_bytes, chunk_size_bytes: 64 << 10 }
+    CacheConfig {
+        directory: directory.into(),
+        capacity_bytes,
+        memory_capacity_bytes: 0,
+        chunk_size_bytes: 64 << 10,
+    }
 }
 
 impl Node {

@@ -151,8 +151,12 @@ impl Cluster {
         Process::start(&config.network, |environment, listener, shutdown| {
             let (address, server) = (listener.get_address(), config.server.clone());
             let directory = cache_directory.path().join(&address);
-            let cache =
-                CacheConfig { directory, capacity_bytes: 1 << 30, chunk_size_bytes: 64 << 10 };
+            let cache = CacheConfig {
+                directory,
+                capacity_bytes: 1 << 30,
+                memory_capacity_bytes: 64 << 20,
+                chunk_size_bytes: 64 << 10,
+            };
             let mut settings = NodeConfig::new(format_url(&environment, &address), cache);
             settings.admin_token = Some(ADMIN_TOKEN.into());
             (config.configure_node)(&mut settings);
