@@ -6,7 +6,8 @@ use anyhow::{Context, Result};
 use clap::Args;
 use logkv_log::format::StoreDescriptor;
 use logkv_runtime::Environment;
-use logkv_storage::{BucketClient, BucketError, S3Bucket};
+use logkv_storage::{Bucket, BucketClient, BucketError, S3Bucket, StripedBucket};
+use object_store::aws::AmazonS3Builder;
 
 use super::process::build_runtime;
 
@@ -19,6 +20,13 @@ pub struct StorageArguments {
     /// AWS_ALLOW_HTTP, AWS_REGION, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or an IAM role.
     #[arg(long, env = "LOGKV_BUCKET_URL", value_name = "URL")]
     bucket_url: String,
+
+    /// Stripe the store over several `logkv bucket` processes, instead of using AWS_ENDPOINT_URL
+    ///
+    /// For benchmarks that one bucket machine would limit. The list and its order cannot change.
+    // Off by default because S3 scales by itself; see journal/bucket-stand-in.md.
+    #[arg(long, env = "LOGKV_BUCKET_STRIPES", value_name = "URL,...", value_delimiter = ',')]
+    bucket_stripes: Vec<String>,
 }
 
 impl StorageArguments {
@@ -31,10 +39,21 @@ impl StorageArguments {
         // Leaked because it serves until the process exits, and async code may not drop a runtime.
         let runtime =
             Box::leak(Box::new(build_runtime("transfer", worker_thread_count.div_ceil(2))?));
-        let bucket = S3Bucket::from_environment(&self.bucket_url, runtime.handle().clone());
+        let open_endpoint = |builder| {
+            let bucket = S3Bucket::new(&self.bucket_url, builder, runtime.handle().clone());
+            anyhow::Ok(Arc::new(bucket.with_context(|| self.describe_failure())?) as Arc<dyn Bucket>)
+        };
+        let builder = AmazonS3Builder::from_env();
+        if self.bucket_stripes.is_empty() {
+            return Ok(BucketClient::new(environment, open_endpoint(builder)?));
+        }
+        let stripes = self
+            .bucket_stripes
+            .iter()
+            .map(|url| open_endpoint(builder.clone().with_endpoint(url.trim())));
         Ok(BucketClient::new(
             environment,
-            Arc::new(bucket.with_context(|| self.describe_failure())?),
+            Arc::new(StripedBucket::new(stripes.collect::<Result<_>>()?)),
         ))
     }
 

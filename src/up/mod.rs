@@ -1,6 +1,7 @@
 //! `logkv up`: a whole cluster on this machine, as child processes of one supervisor.
 
 mod cluster_file;
+mod demo;
 mod plan;
 mod supervisor;
 
@@ -22,6 +23,13 @@ use crate::roles::process::watch_shutdown_signals;
 use crate::roles::sequencer::StoreArguments;
 
 const DEFAULT_DATA_DIRECTORY: &str = "logkv-data";
+const EXAMPLE_COMMANDS: &[&str] = &[
+    "put greeting hello",
+    "get greeting",
+    "history --key greeting",
+    "watch --prefix greet",
+    "status",
+];
 
 /// The arguments of `logkv up`.
 #[derive(Args)]
@@ -41,6 +49,10 @@ pub struct UpArguments {
     /// Number of sequencers; one is active and the others stand by
     #[arg(long, default_value_t = 2, value_name = "N", value_parser = value_parser!(u16).range(1..=16))]
     sequencers: u16,
+
+    /// Seed the tenants shop, fleet and config with history, and keep writing to them
+    #[arg(long)]
+    demo: bool,
 
     /// Latency and failures of the bucket: reference, single-prefix, degraded or instant
     #[arg(long, default_value_t, value_name = "NAME")]
@@ -87,20 +99,22 @@ pub fn run_up(arguments: UpArguments) -> Result<ExitCode> {
         let shutdown = watch_shutdown_signals()?;
         let plan = ClusterPlan::new(&arguments, directory)?;
         let mut supervisor = Supervisor::default();
-        let result = shutdown.run_until_cancelled(run_cluster(&plan, &mut supervisor)).await;
+        let result =
+            shutdown.run_until_cancelled(run_cluster(&plan, &mut supervisor, arguments.demo)).await;
         supervisor.stop_processes().await;
         result.transpose().map(|_| ExitCode::SUCCESS)
     })
 }
 
 /// Starts the processes, and keeps `cluster.json` current. Returns only on failure.
-async fn run_cluster(plan: &ClusterPlan, supervisor: &mut Supervisor) -> Result<()> {
+async fn run_cluster(plan: &ClusterPlan, supervisor: &mut Supervisor, is_demo: bool) -> Result<()> {
     let (buckets, others) = plan.processes.iter().partition(|process| process.role == Role::Bucket);
     supervisor.start_processes(buckets).await?;
     supervisor.start_processes(others).await?;
+    let _demo_traffic = if is_demo { Some(demo::start_demo(plan).await?) } else { None };
     cluster_file::write_cluster_file(plan, &supervisor.take_process_ids())?;
     // A closed stdout must not stop the cluster.
-    drop(std::io::stdout().write_all(describe_cluster(plan)?.as_bytes()));
+    drop(std::io::stdout().write_all(describe_cluster(plan, is_demo)?.as_bytes()));
     loop {
         supervisor.wait_for_restart().await;
         if let Err(error) = cluster_file::write_cluster_file(plan, &supervisor.take_process_ids()) {
@@ -109,11 +123,11 @@ async fn run_cluster(plan: &ClusterPlan, supervisor: &mut Supervisor) -> Result<
     }
 }
 
-fn describe_cluster(plan: &ClusterPlan) -> Result<String> {
+fn describe_cluster(plan: &ClusterPlan, is_demo: bool) -> Result<String> {
     let directory = plan.directory.display();
     let count_processes = |role| plan.get_processes(role).count();
     let mut text = format!(
-        "logkv is ready: {} sequencers and {} compute nodes. Ctrl-C stops it.\n\n  \
+        "logkv is ready (sequencers: {}, compute nodes: {}). Ctrl-C stops it.\n\n  \
          Addresses and admin token  {directory}/cluster.json\n  \
          Logs                       {directory}/logs\n",
         count_processes(Role::Sequencer),
@@ -137,13 +151,8 @@ fn describe_cluster(plan: &ClusterPlan) -> Result<String> {
     } else {
         program
     });
-    for command in [
-        "put greeting hello",
-        "get greeting",
-        "history --key greeting",
-        "watch --prefix greet",
-        "status",
-    ] {
+    for command in EXAMPLE_COMMANDS.iter().chain(if is_demo { demo::EXAMPLE_COMMANDS } else { &[] })
+    {
         text += &format!("  {program} {command}\n");
     }
     Ok(text

@@ -13,6 +13,8 @@ use crate::roles::bucket::bind_socket;
 use crate::roles::machine;
 
 const STAND_IN_BUCKET_URL: &str = "s3://logkv";
+/// Variables with these prefixes cannot apply to every child alike.
+const PER_PROCESS_VARIABLES: [&str; 3] = ["LOGKV_ADVERTISE", "LOGKV_METRICS_LISTEN", "LOGKV_TLS"];
 const MAX_SEQUENCER_MEMORY_BYTES: u64 = 2 << 30;
 
 /// In the order in which processes are stopped.
@@ -187,11 +189,12 @@ impl ClusterPlan {
         let uses_stand_in = !self.bucket_variables.is_empty();
         let inherited = std::env::vars_os().filter(|(name, _)| {
             let name = name.to_string_lossy().to_uppercase();
-            let redirects_bucket = name.starts_with("AWS_") || name.ends_with("_PROXY");
-            !(uses_stand_in && redirects_bucket
-                || name.starts_with("LOGKV_ADVERTISE")
-                || name == "LOGKV_METRICS_LISTEN"
-                || name.starts_with("LOGKV_TLS"))
+            let redirects_bucket = name.starts_with("AWS_")
+                || name.starts_with("LOGKV_BUCKET")
+                || name.ends_with("_PROXY");
+            let is_per_process =
+                PER_PROCESS_VARIABLES.iter().any(|prefix| name.starts_with(prefix));
+            !(uses_stand_in && redirects_bucket || is_per_process)
         });
         let own = self
             .bucket_variables

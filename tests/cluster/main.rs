@@ -6,5 +6,9 @@
 mod handoff;
 mod nodes;
 mod restart;
+mod retention;
+mod stand_in;
 #[path = "../support/mod.rs"]
 mod support;
+mod transactions;
+mod watches;

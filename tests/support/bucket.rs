@@ -17,15 +17,21 @@ use super::Cluster;
 /// loopback. Its bucket is `logkv`, its access key `logkv` and its secret `LOGKV_TEST_S3_SECRET`.
 pub(super) fn get_external_store() -> Option<(String, BTreeMap<String, String>)> {
     let port = std::env::var("LOGKV_TEST_S3_PORT").ok()?;
-    let variables = [
-        ("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{port}")),
-        ("AWS_ALLOW_HTTP", "true".into()),
-        ("AWS_REGION", "us-east-1".into()),
-        ("AWS_ACCESS_KEY_ID", "logkv".into()),
-        ("AWS_SECRET_ACCESS_KEY", std::env::var("LOGKV_TEST_S3_SECRET").unwrap()),
-    ];
+    let secret = std::env::var("LOGKV_TEST_S3_SECRET").unwrap();
     let url = format!("s3://logkv/stores/{:x}", rand::random::<u64>());
-    Some((url, variables.map(|(name, value)| (name.to_owned(), value)).into()))
+    Some((url, create_bucket_variables(&format!("http://127.0.0.1:{port}"), &secret)))
+}
+
+/// Returns the `AWS_*` variables of an S3 server whose access key is `logkv`.
+pub fn create_bucket_variables(endpoint_url: &str, secret: &str) -> BTreeMap<String, String> {
+    let variables = [
+        ("AWS_ENDPOINT_URL", endpoint_url),
+        ("AWS_ALLOW_HTTP", "true"),
+        ("AWS_REGION", "us-east-1"),
+        ("AWS_ACCESS_KEY_ID", "logkv"),
+        ("AWS_SECRET_ACCESS_KEY", secret),
+    ];
+    variables.map(|(name, value)| (name.to_owned(), value.to_owned())).into()
 }
 
 impl Cluster {

@@ -73,11 +73,28 @@ impl Cluster {
     }
 
     pub async fn start_with_profile(profile: &str, options: &[&str]) -> Self {
+        match get_external_store() {
+            Some((url, variables)) => {
+                Self::start_on_bucket(format!("--bucket-url={url}"), variables, options).await
+            }
+            None => {
+                Self::start_on_bucket(
+                    format!("--bucket-profile={profile}"),
+                    BTreeMap::new(),
+                    options,
+                )
+                .await
+            }
+        }
+    }
+
+    /// `bucket_option` sets `--bucket-profile`, or `--bucket-url` for a bucket with `external_variables`.
+    pub async fn start_on_bucket(
+        bucket_option: String,
+        external_variables: BTreeMap<String, String>,
+        options: &[&str],
+    ) -> Self {
         let directory = TempDir::with_prefix_in("cluster-", env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let (bucket_option, external_variables) = match get_external_store() {
-            Some((url, variables)) => (format!("--bucket-url={url}"), variables),
-            None => (format!("--bucket-profile={profile}"), BTreeMap::new()),
-        };
         let options: Vec<_> =
             options.iter().map(ToString::to_string).chain([bucket_option]).collect();
         let supervisor = start_supervisor(directory.path(), &options, &external_variables);
@@ -239,6 +256,18 @@ impl Cluster {
             [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
         assert!(output.status.success(), "{arguments:?} failed:\n{stdout}{stderr}");
         stdout.into_owned()
+    }
+
+    /// Runs a command that must fail, with `expected` and without the admin token in its output.
+    pub async fn assert_failure(&self, command: &mut Command, expected: &str) {
+        let directory = tempfile::tempdir().unwrap();
+        let mut process = Process::start(command, &directory.path().join("output"));
+        let (status, output) = (process.wait_for_exit().await, process.read_output());
+        assert!(
+            !status.success() && output.contains(expected),
+            "expected {expected:?}; got {status}: {output}"
+        );
+        assert!(!output.contains(&self.read_description().admin_token));
     }
 
     /// Returns the name and the text of each process's log.

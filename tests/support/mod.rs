@@ -9,10 +9,13 @@ mod workload;
 
 use std::time::{Duration, Instant};
 
-pub use self::cluster::Cluster;
+pub use self::bucket::create_bucket_variables;
+pub use self::cluster::{Cluster, Description};
 pub use self::process::{Process, create_command, is_running, send_signal};
 pub use self::proxy::Proxy;
-pub use self::workload::{Ledger, Workload, create_get_request, read_history, read_snapshot};
+pub use self::workload::{
+    Ledger, Workload, create_get_request, read_history, read_snapshot, require_retryable,
+};
 
 /// Bounds every wait, so that a test fails instead of hanging. It is not a speed requirement.
 pub const TIMEOUT: Duration = Duration::from_secs(90);

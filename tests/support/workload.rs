@@ -295,7 +295,8 @@ async fn run_watch(client: Client, writer: Arc<Mutex<Writer>>) {
     }
 }
 
-fn require_retryable(error: Error) -> Error {
+/// Returns `error`, which must be one that a fault may cause.
+pub fn require_retryable(error: Error) -> Error {
     use ErrorCode::{OutcomeUnknown, Throttled, Unavailable};
     assert!(
         matches!(error.get_code(), OutcomeUnknown | Throttled | Unavailable),

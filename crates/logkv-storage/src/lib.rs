@@ -8,6 +8,7 @@ pub mod envelope;
 mod limiter;
 mod memory;
 mod s3;
+mod striped;
 #[cfg(feature = "testing")]
 pub mod testing;
 
@@ -17,3 +18,4 @@ pub use client::{BucketClient, CreateOutcome};
 pub use limiter::Priority;
 pub use memory::MemoryBucket;
 pub use s3::S3Bucket;
+pub use striped::StripedBucket;

@@ -51,6 +51,8 @@ struct ShardLoad {
 #[derive(Clone, Copy)]
 struct ShardPressure {
     pressure: f64,
+    /// The tail's share of the store-wide bound.
+    share: f64,
     min_weight: f64,
 }
 
@@ -94,7 +96,7 @@ impl Admission {
         let total_share = self.total_size.get_share(self.max_tail_size);
         let shares = || loads.iter().map(|load| load.tail.get_share(self.max_tail_size));
         let compute_pressure = |(load, share): (&ShardLoad, f64)| {
-            let room_pressure = share / (FREE_ROOM_MULTIPLE * (1.0 - total_share).max(1e-9));
+            let room_pressure = compute_room_pressure(share, total_share);
             let mut pressure = room_pressure.max(load.count_share).max(upload_share);
             // The sum is quadratic in the shards, so it is skipped where it cannot matter.
             if load.age > LAGGING_AGE && total_share + share / 2.0 > SOFT_PRESSURE {
@@ -104,6 +106,7 @@ impl Admission {
             let is_stalled = load.age > STALLED_AGE || load.count_share > SOFT_PRESSURE;
             ShardPressure {
                 pressure,
+                share,
                 min_weight: if is_stalled { STALLED_MIN_WEIGHT } else { 0.0 },
             }
         };
@@ -118,10 +121,12 @@ impl Admission {
         {
             return Verdict::Refuse;
         }
-        let ShardPressure { pressure, min_weight } = self.shards[shard_index];
+        let ShardPressure { pressure, share, min_weight } = self.shards[shard_index];
         if pressure <= SOFT_PRESSURE {
             return Verdict::Admit;
         }
+        // A burst of delayed writes must not take the other shards' room before the next update.
+        let pressure = pressure.max(compute_room_pressure(share, total.get_share(limit)));
         match pressure * self.weights.get_weight(tenant).max(min_weight) {
             ..=SOFT_PRESSURE => Verdict::Admit,
             1.0.. => Verdict::Refuse,
@@ -137,6 +142,10 @@ impl Admission {
         self.total_size.add(size);
         self.weights.record_write(tenant, size, now);
     }
+}
+
+fn compute_room_pressure(share: f64, total_share: f64) -> f64 {
+    share / (FREE_ROOM_MULTIPLE * (1.0 - total_share).max(1e-9))
 }
 
 #[cfg(test)]

@@ -1,0 +1,157 @@
+//! One store on several bucket stand-ins, so that no single machine limits a benchmark.
+//!
+//! Each name belongs to one stripe, so a create is as atomic as on that stripe. A merged listing is
+//! not a snapshot, like any listing of several pages. The small objects whose newest one is found
+//! with a single LIST therefore stay together on the first stripe.
+//!
+//! With a different list of stripes, objects would appear to be missing. So each stripe records its
+//! index and the stripe count, under the name of the store's descriptor: opening one stripe as a
+//! whole store then fails, and so does opening a whole store as a stripe.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use tokio::sync::OnceCell;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Bucket, BucketError, ObjectInfo};
+
+const LABEL_NAME: &str = "store";
+/// Where the descriptor is stored instead.
+const MOVED_DESCRIPTOR_NAME: &str = "store-descriptor";
+const UNSTRIPED_PREFIXES: [&str; 4] = ["store", "epochs/", "checkpoints/", "snapshots/log/"];
+
+/// A [`Bucket`] whose objects are spread over others by the hash of their names.
+pub struct StripedBucket {
+    stripes: Vec<Arc<dyn Bucket>>,
+    /// Set once every stripe's label has been checked.
+    label_check: OnceCell<()>,
+}
+
+impl StripedBucket {
+    /// Every process of a store must pass the same `stripes`, in the same order.
+    pub fn new(stripes: Vec<Arc<dyn Bucket>>) -> Self {
+        assert!(!stripes.is_empty(), "stripes must not be empty");
+        Self { stripes, label_check: OnceCell::new() }
+    }
+
+    async fn get_stripes(&self) -> Result<&[Arc<dyn Bucket>], BucketError> {
+        self.label_check.get_or_try_init(|| self.check_labels()).await?;
+        Ok(&self.stripes)
+    }
+
+    /// The first stripe is labelled last, so once it has a label, a missing one is a lost stripe.
+    async fn check_labels(&self) -> Result<(), BucketError> {
+        let is_new = match self.check_label(0, false).await {
+            Err(BucketError::NotFound(_)) => true,
+            result => result.map(|()| false)?,
+        };
+        let checks = (1..self.stripes.len()).map(|index| self.check_label(index, is_new));
+        match try_join_all(checks).await {
+            Err(BucketError::NotFound(_)) => {
+                Err(BucketError::Refused("a stripe is empty, but the first one is not".into()))
+            }
+            Ok(_) if is_new => self.label_first_stripe().await,
+            result => result.map(drop),
+        }
+    }
+
+    /// Refuses if another stripe has segments: the first was then lost, not new.
+    async fn label_first_stripe(&self) -> Result<(), BucketError> {
+        let listings =
+            try_join_all(self.stripes.iter().map(|stripe| stripe.list("log/", "", 1))).await?;
+        // A process that labelled the first stripe meanwhile may have written those segments.
+        match self.check_label(0, listings.concat().is_empty()).await {
+            Err(BucketError::NotFound(_)) => {
+                Err(BucketError::Refused("the first stripe is empty, but another is not".into()))
+            }
+            result => result,
+        }
+    }
+
+    async fn check_label(&self, index: usize, may_create: bool) -> Result<(), BucketError> {
+        let (stripe, label) =
+            (&self.stripes[index], format!("stripe {} of {}", index + 1, self.stripes.len()));
+        if may_create {
+            match stripe.create(LABEL_NAME, label.clone().into()).await {
+                Err(BucketError::Conflict(_)) => {}
+                result => return result,
+            }
+        }
+        let stored = stripe.get(LABEL_NAME, None).await?;
+        // A whole store's descriptor holds a secret, so it is not printed.
+        let actual = str::from_utf8(&stored).ok().filter(|text| text.starts_with("stripe "));
+        if actual == Some(&label) {
+            return Ok(());
+        }
+        let actual = actual.unwrap_or("a store without stripes");
+        Err(BucketError::Refused(format!("an endpoint holds {actual}; expected {label}")))
+    }
+
+    fn get_stripe_index(&self, name: &str) -> usize {
+        if is_unstriped(name) {
+            0
+        } else {
+            (xxh3_64(name.as_bytes()) % self.stripes.len() as u64) as usize
+        }
+    }
+
+    async fn get_stripe(&self, name: &str) -> Result<&dyn Bucket, BucketError> {
+        Ok(&*self.get_stripes().await?[self.get_stripe_index(name)])
+    }
+}
+
+fn is_unstriped(name: &str) -> bool {
+    UNSTRIPED_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+}
+
+fn get_stored_name(name: &str) -> &str {
+    if name == LABEL_NAME { MOVED_DESCRIPTOR_NAME } else { name }
+}
+
+#[async_trait]
+impl Bucket for StripedBucket {
+    async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError> {
+        self.get_stripe(name).await?.create(get_stored_name(name), payload).await
+    }
+
+    async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        self.get_stripe(name).await?.get(get_stored_name(name), range).await
+    }
+
+    async fn head(&self, name: &str) -> Result<ObjectInfo, BucketError> {
+        self.get_stripe(name).await?.head(get_stored_name(name)).await
+    }
+
+    async fn list(
+        &self,
+        prefix: &str,
+        start_after: &str,
+        limit: usize,
+    ) -> Result<Vec<ObjectInfo>, BucketError> {
+        let stripe_count = if is_unstriped(prefix) { 1 } else { self.stripes.len() };
+        let stripes = self.get_stripes().await?[..stripe_count].iter();
+        let mut objects =
+            try_join_all(stripes.map(|stripe| stripe.list(prefix, start_after, limit)))
+                .await?
+                .concat();
+        objects.sort_by(|left, right| left.name.cmp(&right.name));
+        objects.truncate(limit);
+        Ok(objects)
+    }
+
+    async fn delete(&self, names: &[String]) -> Result<(), BucketError> {
+        let mut groups = vec![Vec::new(); self.stripes.len()];
+        for name in names {
+            groups[self.get_stripe_index(name)].push(get_stored_name(name).to_owned());
+        }
+        let stripes = self.get_stripes().await?.iter().zip(&groups);
+        let deletions = stripes
+            .filter(|(_, names)| !names.is_empty())
+            .map(|(stripe, names)| stripe.delete(names));
+        try_join_all(deletions).await.map(drop)
+    }
+}

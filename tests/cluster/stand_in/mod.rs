@@ -1,0 +1,7 @@
+//! Tests that need the bucket stand-in.
+
+mod backpressure;
+mod bucket_faults;
+mod request_counts;
+mod stripes;
+mod supervisor;
