@@ -7,6 +7,8 @@
 //! - A latest read takes a barrier, waits until the replica has applied it, and reads the index.
 //! - A watch subscribes to a topic, replays the gap up to the subscription, then follows the topic.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod access;
 mod admin;
 mod changes;

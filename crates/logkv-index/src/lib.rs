@@ -8,6 +8,8 @@
 //!
 //! Most merges of deltas rewrite their entries and not their values. `docs/index.md` has the design.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod context;
 mod indexer;
 mod layer;

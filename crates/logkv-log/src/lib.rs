@@ -7,6 +7,8 @@
 //! - [`sequencer`] claims an epoch and appends.
 //! - [`feed`] is a compute node's connection to the sequencer.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 pub mod feed;
 pub mod format;
 pub mod reader;

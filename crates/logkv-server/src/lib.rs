@@ -4,6 +4,8 @@
 //! authorizes and executes every operation. It also bounds what a connection may cost before a
 //! request is complete: see [`ServerConfig`].
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod body;
 mod config;
 mod connections;

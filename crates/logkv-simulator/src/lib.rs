@@ -6,6 +6,8 @@
 //! 2. The faults end, and the cluster must recover (`checks::liveness`).
 //! 3. The log is read from the bucket's objects, and every answer is compared with it.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod checks;
 pub mod cluster;
 pub mod faults;

@@ -1,6 +1,8 @@
 //! Access to the bucket: single attempts ([`Bucket`]), retries, hedging and request limits
 //! ([`BucketClient`]), and a local disk cache of immutable objects ([`ObjectCache`]).
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod bucket;
 mod cache;
 mod client;
