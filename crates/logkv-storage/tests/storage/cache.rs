@@ -185,10 +185,13 @@ async fn memory_tier_is_bounded_and_keeps_only_resident_objects_on_disk() {
     let objects: Vec<_> =
         (0..30).map(|index| cache.get_object(&format!("index/{index}"), SIZE_BYTES)).collect();
     // The first eight use up the budget for copies to disk.
-    objects[..16].iter().for_each(|object| object.insert(&payload));
+    for object in &objects[..16] {
+        object.insert(&payload);
+        // A pass records the time of each use.
+        cache.evict_objects();
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
     assert_eq!(cache.get_statistics().size_bytes, 8 * SIZE_BYTES);
-    // A pass records the time of each use.
-    cache.evict_objects();
     tokio::time::sleep(Duration::from_secs(3)).await;
     for object in &objects[16..] {
         object.set_resident(true);
