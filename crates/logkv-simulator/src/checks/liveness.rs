@@ -7,6 +7,10 @@ use futures::future::try_join_all;
 use logkv_client::v1::Status;
 use logkv_client::{Client, ErrorCode, KeySelector};
 
+use logkv_log::format::CHECKPOINT_PREFIX;
+use logkv_log::state::Checkpoint;
+use logkv_storage::envelope::Stored;
+
 use super::CommittedLog;
 use crate::Simulation;
 use crate::cluster::DiskState;
@@ -118,7 +122,17 @@ async fn check_expiry(simulation: &Simulation) -> Result<()> {
         log.links.iter().find(|link| link.last_txid.0 >= txid).context("the log is too short")?.end;
     let name = end.epoch.get_position(end.slot - 1).get_object_name();
     let check_deletion = || async {
-        ensure!(store.get_objects().head(&name).await.is_err(), "{name} exists");
+        let objects = store.get_objects();
+        if objects.head(&name).await.is_ok() {
+            let newest =
+                objects.list(CHECKPOINT_PREFIX, "", 1).await?.pop().context("no checkpoint")?;
+            let checkpoint =
+                Checkpoint::decode(&newest.name, &objects.get(&newest.name, None).await?)?;
+            bail!(
+                "{name} exists; it ends at txid {txid}, and the state is {:?}",
+                checkpoint.control
+            );
+        }
         Ok(())
     };
     simulation
