@@ -3,6 +3,7 @@
 use std::io::Write;
 
 use logkv_protocol::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use rustix::process::Signal;
 use serde_json::json;
 
 use crate::runner::{Cli, create_rows, format_rows};
@@ -188,6 +189,26 @@ async fn import_waits_while_it_is_throttled() {
     }
     assert!(import.try_wait().unwrap().is_none());
     cli.run("tenant limits default --writes-per-s unlimited").expect_success();
+    import.wait_for_exit().expect_success();
+    assert_each_row_is_written_once(&cli);
+}
+
+#[tokio::test]
+async fn import_continues_while_the_sequencer_and_the_nodes_are_killed() {
+    let cli = Cli::start().await;
+    cli.cluster.wait_for_standby().await;
+    let delay = json!({"method": "PUT", "prefix": "log/", "action": "delay", "delay_ms": 1500});
+    cli.cluster.set_faults(json!([delay])).await;
+    cli.write_file("rows.jsonl", create_rows(0..ROW_COUNT, "v"));
+    let mut import = cli.spawn("import rows.jsonl");
+    wait_until("the import has sent its first window", async || count_journal_lines(&cli) > 16)
+        .await;
+    let sequencer_id = cli.cluster.get_active_sequencer().await.pid;
+    assert!(import.try_wait().unwrap().is_none());
+    for process_id in [cli.cluster.get_node(0).pid, cli.cluster.get_node(1).pid, sequencer_id] {
+        cli.cluster.restart_process(process_id, Signal::KILL).await;
+    }
+    cli.cluster.set_faults(json!([])).await;
     import.wait_for_exit().expect_success();
     assert_each_row_is_written_once(&cli);
 }
