@@ -10,5 +10,6 @@ mod retention;
 mod stand_in;
 #[path = "../support/mod.rs"]
 mod support;
+mod tls;
 mod transactions;
 mod watches;

@@ -18,6 +18,9 @@ pub struct ClientConfig {
     /// Sends each request as a unary call, and only liveness probes on the pipeline. This costs
     /// several times the CPU (journal/client-pipeline.md); set it to test the unary calls.
     pub use_unary: bool,
+    /// Retries a read or a write that is `throttled`, after the delay that the error names. Clear
+    /// it to pass the refusal on, as a node that forwards requests does.
+    pub retry_throttled: bool,
     /// The certificate authorities that `https` trusts instead of the system's.
     pub ca_certificate_pem: Option<Vec<u8>>,
     /// The limit on the memory of incomplete requests. A request beyond it fails with `throttled`.
@@ -34,6 +37,7 @@ impl ClientConfig {
             timeout: Duration::from_secs(15),
             is_direct: false,
             use_unary: false,
+            retry_throttled: true,
             ca_certificate_pem: None,
             // About two seconds of 500,000 writes/s of 1 KiB.
             max_pending_bytes: 1 << 30,
@@ -50,6 +54,7 @@ impl fmt::Debug for ClientConfig {
             .field("timeout", &self.timeout)
             .field("is_direct", &self.is_direct)
             .field("use_unary", &self.use_unary)
+            .field("retry_throttled", &self.retry_throttled)
             .field("max_pending_bytes", &self.max_pending_bytes)
             .finish_non_exhaustive()
     }

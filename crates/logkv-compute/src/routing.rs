@@ -68,6 +68,7 @@ impl Routing {
         let peer_config = ClientConfig {
             timeout: AVAILABILITY_TIMEOUT,
             is_direct: true,
+            retry_throttled: false,
             max_pending_bytes: 64 << 20,
             ..ClientConfig::new(vec![config.url.clone()], node_token.to_owned())
         };

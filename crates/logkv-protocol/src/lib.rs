@@ -27,6 +27,6 @@ pub mod v1 {
     pub const FILE_DESCRIPTOR_SET: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 }
 
-/// The response metadata key that holds the node's wall clock, in microseconds since the Unix
+/// The response metadata key that holds the sequencer's clock, in microseconds since the Unix
 /// epoch. Clients use it to create request IDs when their own clock is wrong.
 pub const SERVER_TIME_HEADER: &str = "logkv-time-us";

@@ -20,7 +20,7 @@ pub(crate) use budget::MemoryBudget;
 use driver::Driver;
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
-use logkv_protocol::{Error, Result};
+use logkv_protocol::{Error, ErrorCode, Result};
 pub(crate) use queue::RequestQueue;
 use request::PendingRequest;
 
@@ -90,7 +90,9 @@ impl Router {
     ) {
         let delay = retry::get_delay(&self.environment, request.retry_count.into(), &error);
         let retry_time = self.environment.get_instant() + delay;
+        let is_final = error.get_code() == ErrorCode::Throttled && !self.config.retry_throttled;
         if !request.record_error(&error, self.connector.clock.get_time())
+            || is_final
             || retry_time >= request.deadline
         {
             return request.fail(error, &self.budget);
