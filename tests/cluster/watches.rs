@@ -50,6 +50,13 @@ async fn write_values(
 #[tokio::test]
 async fn unread_watches_are_cut_off_with_a_token_and_delay_nothing_else() {
     let cluster = Cluster::start(&[]).await;
+    // A watch whose shard moves is catching up, and is then paced instead of being cut off.
+    let is_balanced = |status: &v1::Status| {
+        status.nodes.len() == 3
+            && status.nodes.iter().all(|node| (10..=11).contains(&node.shard_count))
+            && status.shards.iter().all(|shard| shard.replica_urls.len() == 2)
+    };
+    cluster.wait_for_status("the shards are balanced", is_balanced).await;
     for client in cluster.create_node_clients() {
         let start_txid = client.put("acme", "start", "").await.unwrap().txid;
         let mut watches: Vec<_> =
