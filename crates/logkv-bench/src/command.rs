@@ -12,7 +12,7 @@ use crate::check::print_report;
 use crate::cluster::{Cluster, LocalCluster};
 use crate::measurement::Measurement;
 use crate::run::{Run, Target, wait_for_signal};
-use crate::store::{ClientStore, Connector};
+use crate::store::{ClientStore, ExternalStore};
 use crate::{BenchArguments, LoadArguments, Report};
 
 const MAX_REPLAY_PERIOD: Duration = Duration::from_secs(20);
@@ -34,18 +34,16 @@ pub async fn run_bench(arguments: BenchArguments) -> Result<ExitCode> {
     Ok(exit_code)
 }
 
-/// Runs a workload against any store, without samples or faults. `initial_txid` is committed.
-pub async fn measure_store(
-    arguments: &LoadArguments,
-    connector: Connector,
-    initial_txid: u64,
-) -> Result<Report> {
+/// Runs a workload against any store, without samples or faults.
+pub async fn measure_store(arguments: &LoadArguments, store: ExternalStore) -> Result<Report> {
+    let ExternalStore { connector, initial_txid, process_ids } = store;
     let run = Run::prepare(arguments)?;
     let target = Target {
         connector,
         initial_txid,
         replay_period: MAX_REPLAY_PERIOD,
         cluster: None,
+        process_ids,
         directories: Vec::new(),
     };
     Ok(Report::build(&run.execute(target).await?))
@@ -109,6 +107,7 @@ async fn measure_cluster(arguments: &BenchArguments) -> Result<Measurement> {
         initial_txid: status.committed_txid,
         replay_period: MAX_REPLAY_PERIOD.min(Duration::from_millis(status.retention_ms / 4)),
         cluster: Some(cluster).filter(|_| arguments.load.generator_index == 0),
+        process_ids: Vec::new(),
         directories: vec![file_path],
     };
     let mut measurement = run.execute(target).await?;

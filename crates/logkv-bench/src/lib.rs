@@ -30,4 +30,4 @@ pub use arguments::{BenchArguments, LoadArguments};
 pub use check::{CheckArguments, run_check};
 pub use command::{measure_store, run_bench};
 pub use report::Report;
-pub use store::{Connector, Store};
+pub use store::{Connector, ExternalStore, Store};

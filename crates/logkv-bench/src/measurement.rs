@@ -13,6 +13,8 @@ use crate::workload::{TenantGroup, Workload};
 /// The resolution of the time until recovery.
 const SLOT_US: u64 = 10_000;
 const SLOT_COUNT: usize = (SECOND_US / SLOT_US) as usize;
+/// An outage may begin this long after its fault: a lease still holds, or a process drains.
+const RECOVERY_WINDOW_SLOT_COUNT: usize = 2 * SLOT_COUNT;
 /// The number of violations that are described. All are counted.
 const MAX_DESCRIPTION_COUNT: usize = 20;
 
@@ -243,17 +245,24 @@ impl Timeline {
         sum
     }
 
-    /// Returns the time from `fault_us` until the first success of an operation scheduled later.
+    /// Returns the longest time, from any instant in the window after `fault_us`, until the first
+    /// success of an operation scheduled after that instant. `None` means that there was none.
     pub fn find_recovery_ms(&self, metric: Metric, fault_us: u64) -> Option<u64> {
+        let get_first_ms = |slot: usize| {
+            let interval = self.find_interval(slot / SLOT_COUNT, metric)?;
+            let time_ms = *interval.first_success_ms.get(slot % SLOT_COUNT)?;
+            (time_ms != u32::MAX).then_some(u64::from(time_ms))
+        };
         let first_slot = fault_us.div_ceil(SLOT_US) as usize;
-        let first_ms = (first_slot..self.0.len() * SLOT_COUNT)
-            .filter_map(|slot| {
-                let interval = self.find_interval(slot / SLOT_COUNT, metric)?;
-                interval.first_success_ms.get(slot % SLOT_COUNT).copied()
-            })
-            .min()
-            .filter(|&time_ms| time_ms != u32::MAX)?;
-        Some(u64::from(first_ms).saturating_sub(fault_us / 1000))
+        let (mut earliest_ms, mut longest_ms) = (None, None);
+        for slot in (first_slot..self.0.len() * SLOT_COUNT).rev() {
+            earliest_ms = earliest_ms.into_iter().chain(get_first_ms(slot)).min();
+            if slot < first_slot + RECOVERY_WINDOW_SLOT_COUNT {
+                let start_us = if slot == first_slot { fault_us } else { slot as u64 * SLOT_US };
+                longest_ms = longest_ms.max(earliest_ms.map(|time_ms| time_ms.saturating_sub(start_us / 1000)));
+            }
+        }
+        longest_ms
     }
 }
 
@@ -316,6 +325,9 @@ pub struct GeneratorUsage {
     pub load_request_count: u64,
     /// Of the process during the run, the client library's included.
     pub cpu_time_s: f64,
+    /// Of the processes of a store that is not a logkv cluster.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub external_cpu_time_s: Option<f64>,
     /// Excludes the replays and the history check, which have other threads.
     pub thread_cpu_times_s: Vec<f64>,
 }
@@ -362,5 +374,22 @@ impl Measurement {
         self.cluster = self.cluster.take().or(other.cluster);
         self.faults.extend(other.faults);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn recovery_is_the_outage_even_if_it_begins_after_the_fault() {
+        let (mut timeline, metric) = (Timeline::default(), Metric(9));
+        for scheduled_us in (0..5 * SECOND_US).step_by(1000) {
+            let is_blocked = (1_500_000..2_400_000).contains(&scheduled_us);
+            let latency_us = if is_blocked { 2_400_000 - scheduled_us } else { 2000 };
+            timeline.record_success(Origin { metric, is_least_active: false, scheduled_us }, latency_us, 0);
+        }
+        let times_ms = [1, 2, 3, 5].map(|second| timeline.find_recovery_ms(metric, second * SECOND_US));
+        assert_eq!(times_ms, [Some(900), Some(400), Some(2), None]);
     }
 }

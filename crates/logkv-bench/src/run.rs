@@ -11,7 +11,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::LoadArguments;
 use crate::clock::{Clock, SECOND_US, convert_to_us};
-use crate::cluster::{Cluster, FaultInjector, Monitor, ResourceGuard};
+use crate::cluster::{Cluster, FaultInjector, Monitor, ResourceGuard, measure_cpu_time};
 use crate::generator::{CpuTimes, ReplayRuntime, Settings, Shared, ThreadResult, spawn_thread};
 use crate::history::HistoryThread;
 use crate::measurement::{Findings, GeneratorUsage, HistoryCoverage, Measurement};
@@ -40,6 +40,8 @@ pub struct Target {
     pub replay_period: Duration,
     /// `Some` if this generator samples it and injects the faults.
     pub cluster: Option<Cluster>,
+    /// The processes of a store that is not a logkv cluster.
+    pub process_ids: Vec<u32>,
     /// Paths on the file systems that must not fill up.
     pub directories: Vec<PathBuf>,
 }
@@ -83,7 +85,7 @@ impl<'a> Run<'a> {
             thread_count: threads.len(),
             ..Default::default()
         };
-        let control = self.control_run(&mut usage, monitor.as_mut(), injector.as_ref());
+        let control = self.control_run(&mut usage, monitor.as_mut(), injector.as_ref(), &target.process_ids);
         self.supervise_threads(&threads, guard, control).await;
         let mut measurement = self.collect_results(threads, usage)?;
         if let (Some(monitor), Some(injector)) = (monitor, injector) {
@@ -120,6 +122,7 @@ impl<'a> Run<'a> {
         usage: &mut GeneratorUsage,
         monitor: Option<&mut Monitor>,
         injector: Option<&FaultInjector>,
+        process_ids: &[u32],
     ) -> Result<()> {
         let load_start_us = self.clock.get_time_us();
         while self.shared.ready_thread_count.load(Ordering::Acquire) < usage.thread_count {
@@ -134,6 +137,13 @@ impl<'a> Run<'a> {
             None => self.workload.settle_time.max(START_DELAY),
         };
         let start_us = *self.shared.start_us.get_or_init(|| now_us + convert_to_us(delay));
+        if !process_ids.is_empty() {
+            self.clock.sleep_until(start_us).await;
+            let first_time = measure_cpu_time(process_ids)?;
+            self.clock.sleep_until(start_us + convert_to_us(self.workload.duration)).await;
+            let time = measure_cpu_time(process_ids)?.saturating_sub(first_time);
+            usage.external_cpu_time_s = Some(time.as_secs_f64());
+        }
         let (Some(monitor), Some(injector)) = (monitor, injector) else { return Ok(()) };
         let sample = async {
             monitor.sample_run(self.clock, start_us, self.count_seconds()).await;

@@ -29,6 +29,16 @@ pub trait Store: Send + Sync {
 /// Opens a [`Store`]. It is called once on each thread, inside that thread's runtime.
 pub type Connector = Arc<dyn Fn() -> Result<Arc<dyn Store>> + Send + Sync>;
 
+/// A system under test that the caller has started.
+pub struct ExternalStore {
+    /// Opens its connections.
+    pub connector: Connector,
+    /// A txid that is committed already.
+    pub initial_txid: u64,
+    /// Its processes on this machine, whose CPU time is reported.
+    pub process_ids: Vec<u32>,
+}
+
 /// The public Rust client.
 pub struct ClientStore {
     client: Client,

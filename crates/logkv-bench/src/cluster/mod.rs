@@ -14,7 +14,7 @@ pub use faults::{FaultEvent, FaultInjector};
 pub use launcher::LocalCluster;
 use logkv_client::{Client, ClientConfig, Environment};
 pub use monitor::{CacheUsage, ClusterMeasurement, Monitor, Sample};
-pub use processes::{ResourceGuard, Role};
+pub use processes::{ResourceGuard, Role, measure_cpu_time};
 use serde::{Deserialize, Deserializer};
 
 /// `cluster.json`. Only `admin_token` and the compute nodes' URLs are required.

@@ -93,7 +93,7 @@ struct Series {
 struct FaultReport {
     #[serde(flatten)]
     event: FaultEvent,
-    /// By operation, the time until the first success of a request scheduled after the fault.
+    /// By operation, the longest time without a success of a new request; null if none followed.
     recovery_ms: BTreeMap<String, Option<u64>>,
 }
 

@@ -110,6 +110,10 @@ impl Report {
                 usage.seed, usage.load_duration_s
             )?;
         }
+        for time_s in generator.processes.iter().filter_map(|usage| usage.external_cpu_time_s) {
+            let cores = time_s / self.duration_s;
+            writeln!(output, "servers    {cores:.2} cores, {:.2} µs per request", cores * 1e6 / self.total_rate_per_s)?;
+        }
         if generator.is_behind {
             writeln!(
                 output,
@@ -143,7 +147,7 @@ fn write_fault(
         None => format!("{name} never"),
     };
     let times: Vec<_> = recovery_ms.iter().map(describe).collect();
-    writeln!(output, "; first success: {}", times.join(", "))
+    writeln!(output, "; recovery: {}", times.join(", "))
 }
 
 fn write_cluster(output: &mut Formatter<'_>, cluster: &ClusterReport) -> Result {

@@ -25,7 +25,7 @@ pub struct Limit {
     pub min_success_ratio: Option<f64>,
     /// Successes of all tenants, at multiple 1.
     pub min_rate_per_s: Option<f64>,
-    /// The time from a fault until the first success of an operation scheduled after it.
+    /// The longest time after a fault in which no new operation succeeds.
     #[serde(with = "humantime_serde")]
     pub median_recovery: Option<Duration>,
     #[serde(with = "humantime_serde")]

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use clap::Parser;
-use logkv_bench::{LoadArguments, measure_store};
+use logkv_bench::{ExternalStore, LoadArguments, measure_store};
 use memory_store::{Defect, MemoryStore};
 use serde_json::{Value, json};
 
@@ -53,7 +53,8 @@ async fn run_file(
     let arguments = [&["bench", option, path.to_str().unwrap(), "--threads=2"], options].concat();
     let store = Arc::new(MemoryStore::new(defect));
     let connector = Arc::new(move || Ok(store.clone() as _));
-    let report = measure_store(&Command::try_parse_from(arguments)?.load, connector, 0).await?;
+    let store = ExternalStore { connector, initial_txid: 0, process_ids: Vec::new() };
+    let report = measure_store(&Command::try_parse_from(arguments)?.load, store).await?;
     Ok(serde_json::to_value(report)?)
 }
 
