@@ -259,7 +259,8 @@ impl Timeline {
             earliest_ms = earliest_ms.into_iter().chain(get_first_ms(slot)).min();
             if slot < first_slot + RECOVERY_WINDOW_SLOT_COUNT {
                 let start_us = if slot == first_slot { fault_us } else { slot as u64 * SLOT_US };
-                longest_ms = longest_ms.max(earliest_ms.map(|time_ms| time_ms.saturating_sub(start_us / 1000)));
+                longest_ms = longest_ms
+                    .max(earliest_ms.map(|time_ms| time_ms.saturating_sub(start_us / 1000)));
             }
         }
         longest_ms
@@ -387,9 +388,14 @@ mod tests {
         for scheduled_us in (0..5 * SECOND_US).step_by(1000) {
             let is_blocked = (1_500_000..2_400_000).contains(&scheduled_us);
             let latency_us = if is_blocked { 2_400_000 - scheduled_us } else { 2000 };
-            timeline.record_success(Origin { metric, is_least_active: false, scheduled_us }, latency_us, 0);
+            timeline.record_success(
+                Origin { metric, is_least_active: false, scheduled_us },
+                latency_us,
+                0,
+            );
         }
-        let times_ms = [1, 2, 3, 5].map(|second| timeline.find_recovery_ms(metric, second * SECOND_US));
+        let times_ms =
+            [1, 2, 3, 5].map(|second| timeline.find_recovery_ms(metric, second * SECOND_US));
         assert_eq!(times_ms, [Some(900), Some(400), Some(2), None]);
     }
 }

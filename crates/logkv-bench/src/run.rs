@@ -85,7 +85,8 @@ impl<'a> Run<'a> {
             thread_count: threads.len(),
             ..Default::default()
         };
-        let control = self.control_run(&mut usage, monitor.as_mut(), injector.as_ref(), &target.process_ids);
+        let control =
+            self.control_run(&mut usage, monitor.as_mut(), injector.as_ref(), &target.process_ids);
         self.supervise_threads(&threads, guard, control).await;
         let mut measurement = self.collect_results(threads, usage)?;
         if let (Some(monitor), Some(injector)) = (monitor, injector) {

@@ -89,7 +89,8 @@ impl ProcessTable {
 /// Returns the total CPU time of the processes that still run.
 pub fn measure_cpu_time(process_ids: &[u32]) -> Result<Duration> {
     let pids: Vec<_> = process_ids.iter().copied().map(Pid::from_u32).collect();
-    let (mut system, details) = (System::new()?, ProcessRefreshKind::nothing().without_tasks().with_cpu());
+    let (mut system, details) =
+        (System::new()?, ProcessRefreshKind::nothing().without_tasks().with_cpu());
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&pids), true, details);
     Ok(Duration::from_millis(system.processes().values().map(Process::accumulated_cpu_time).sum()))
 }

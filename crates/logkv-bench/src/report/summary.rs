@@ -112,7 +112,11 @@ impl Report {
         }
         for time_s in generator.processes.iter().filter_map(|usage| usage.external_cpu_time_s) {
             let cores = time_s / self.duration_s;
-            writeln!(output, "servers    {cores:.2} cores, {:.2} µs per request", cores * 1e6 / self.total_rate_per_s)?;
+            writeln!(
+                output,
+                "servers    {cores:.2} cores, {:.2} µs per request",
+                cores * 1e6 / self.total_rate_per_s
+            )?;
         }
         if generator.is_behind {
             writeln!(
