@@ -37,7 +37,13 @@ pub trait Stored: Serialize + DeserializeOwned {
         let body = bytes.get(PREAMBLE_BYTES..preamble.size_bytes);
         let body = body.filter(|body| xxh3_64(body) == preamble.checksum);
         let body = body.ok_or_else(|| BucketError::corrupt(name, "checksum mismatch"))?;
-        postcard::from_bytes(body).map_err(|error| BucketError::corrupt(name, error))
+        match postcard::take_from_bytes(body) {
+            Ok((value, [])) => Ok(value),
+            Ok((_, rest)) => {
+                Err(BucketError::corrupt(name, format!("{} bytes are unused", rest.len())))
+            }
+            Err(error) => Err(BucketError::corrupt(name, error)),
+        }
     }
 }
 

@@ -60,9 +60,7 @@ impl Shared {
         if id != channel.barriers.sent_id {
             return;
         }
-        // The sequencer's clock may have stood still, so the lease is checked on this one too.
-        if matches!(proof, LeaseProof::Leased(echo) if now - Instant::from_origin(echo) >= view.lease)
-        {
+        if !proof.is_valid(now, view.lease) {
             return self.send_barrier(&mut channel, true);
         }
         let delay = channel.barriers.send_instant + view.barrier_interval - now;

@@ -238,8 +238,12 @@ impl Segment {
     /// Checks that `bytes` are the segment that `header` describes.
     pub fn verify(header: Arc<SegmentHeader>, bytes: Bytes) -> Result<Self, BucketError> {
         let name = header.position.get_object_name();
-        let body = bytes.get(header.find_slice(HashRange::ALL));
-        let body = body.ok_or_else(|| BucketError::corrupt(&name, "it is truncated"))?;
+        if bytes.len() != header.get_segment_size() {
+            let cause =
+                format!("it has {} bytes; expected {}", bytes.len(), header.get_segment_size());
+            return Err(BucketError::corrupt(&name, cause));
+        }
+        let body = &bytes[header.size_bytes..];
         record::verify_slice(body).map_err(|error| BucketError::corrupt(&name, error))?;
         let mut end_offset = 0;
         let actual = record::iterate_transactions(body).flatten().map(|view| {

@@ -20,6 +20,7 @@ use super::SequencerConfig;
 use super::admission::{Admission, Verdict};
 use super::conflicts::ConflictWindow;
 use super::weights::WriteQuotas;
+use super::window::CommitWindow;
 use crate::format::{
     Epoch, PendingTransaction, Position, RequestIdentity, SegmentHeader, SegmentLink, SegmentPlan,
 };
@@ -54,7 +55,6 @@ pub(super) struct Upload {
     pub header: Arc<SegmentHeader>,
     pub header_bytes: Bytes,
     pub cut_instant: Instant,
-    is_durable: bool,
 }
 
 pub(super) struct Appender<R> {
@@ -78,8 +78,7 @@ pub(super) struct Appender<R> {
     /// Whether the open batch is cut even if it is empty.
     is_segment_required: bool,
     upload_size_bytes: usize,
-    /// In slot order.
-    uploads: VecDeque<Upload>,
+    uploads: CommitWindow<Upload>,
     /// In txid order.
     waiters: VecDeque<(Txid, R)>,
     /// Writes that are answered with a conflict once the txid is committed, so that they do not spin.
@@ -111,7 +110,7 @@ impl<R> Appender<R> {
             // It records the predecessor's end.
             is_segment_required: true,
             upload_size_bytes: 0,
-            uploads: VecDeque::new(),
+            uploads: CommitWindow::new(),
             waiters: VecDeque::new(),
             conflict_waiters: BTreeMap::new(),
             delayed_writes: BTreeMap::new(),
@@ -137,7 +136,7 @@ impl<R> Appender<R> {
 
     /// Returns when the oldest uncommitted segment was cut.
     pub fn get_oldest_upload_instant(&self) -> Option<Instant> {
-        self.uploads.front().map(|upload| upload.cut_instant)
+        self.uploads.get_oldest().map(|upload| upload.cut_instant)
     }
 
     /// Returns the commit time that a segment cut now would get, and promises no earlier one.
@@ -319,7 +318,7 @@ impl<R> Appender<R> {
     fn get_cut_instant(&self) -> Option<Instant> {
         let is_full = self.batch_size.size_bytes >= self.config.segment_size_bytes as u64;
         let interval = if is_full { Duration::ZERO } else { self.config.segment_interval };
-        (self.has_batch() && self.uploads.len() < MAX_SEGMENTS_IN_FLIGHT)
+        (self.has_batch() && self.uploads.get_segment_count() < MAX_SEGMENTS_IN_FLIGHT)
             .then(|| self.last_cut_instant + interval)
     }
 
@@ -349,29 +348,22 @@ impl<R> Appender<R> {
         self.cut_head = header.get_link();
         (self.next_position, self.last_cut_instant) = (self.cut_head.end, now.instant);
         self.state.append_segment(&header);
-        self.uploads.push_back(Upload {
-            header,
-            header_bytes,
-            cut_instant: now.instant,
-            is_durable: false,
-        });
+        self.uploads.push_segment(Upload { header, header_bytes, cut_instant: now.instant });
         self.update_pressures();
         Some(plan)
     }
 
     /// Records that the bucket holds this process's segment at `position`.
     pub fn mark_durable(&mut self, position: Position) {
-        let index = self.uploads.len() - (self.next_position.slot - position.slot) as usize;
-        self.uploads[index].is_durable = true;
+        self.uploads.mark_durable(position.slot);
     }
 
     /// Commits the contiguous durable prefix, and returns its segments.
     pub fn commit_segments(&mut self) -> Vec<Upload> {
-        let durable_count = self.uploads.iter().take_while(|upload| upload.is_durable).count();
-        if durable_count == 0 {
-            return Vec::new();
+        let segments = self.uploads.take_committed();
+        if segments.is_empty() {
+            return segments;
         }
-        let segments: Vec<_> = self.uploads.drain(..durable_count).collect();
         let settings = self.state.committed.control.settings.clone();
         for Upload { header, .. } in &segments {
             self.state

@@ -15,7 +15,7 @@ use crate::wire::NodeTime;
 const MAX_UNCONFIRMED_MESSAGES: usize = 64;
 
 /// The progress of an epoch's probes, which are numbered from 1 in the order of their starts.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct LeaseState {
     pub started_count: u64,
     /// The highest probe that found no successor.
@@ -31,13 +31,18 @@ impl LeaseState {
         }
     }
 
+    /// Returns whether a probe that started after the state `earlier` found no successor.
+    pub fn is_confirmed_since(&self, earlier: &Self) -> bool {
+        self.confirmed_number > earlier.started_count
+    }
+
     pub fn is_valid(&self, now: Instant, lease: Duration) -> bool {
         self.confirmed_number > 0 && now - self.confirmed_start < lease
     }
 }
 
 /// Finds a node's newest message that preceded a successful probe, without using a clock.
-#[derive(Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct EchoTracker {
     /// The newest message for each count of probes that had started at its arrival.
     messages: VecDeque<(u64, NodeTime)>,

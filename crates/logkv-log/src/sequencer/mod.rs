@@ -21,6 +21,8 @@ mod feed;
 mod gauges;
 mod lease;
 mod maintenance;
+#[cfg(test)]
+mod model;
 mod placement;
 mod probes;
 mod standby;
@@ -28,6 +30,7 @@ mod takeover;
 mod term;
 mod times;
 mod weights;
+mod window;
 
 use std::sync::Arc;
 use std::time::Duration;

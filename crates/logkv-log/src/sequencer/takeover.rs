@@ -6,16 +6,17 @@
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::try_join_all;
-use futures::stream::FuturesOrdered;
+use futures::stream::FuturesUnordered;
 use logkv_storage::{BucketClient, BucketError, CreateOutcome};
 
+use super::window::SealSearch;
 use crate::format::{Epoch, Position, SEAL};
 use crate::reader::LogReader;
 use crate::state::LogState;
 
-const INITIAL_SEAL_COUNT: u64 = 4;
+const INITIAL_SEAL_COUNT: usize = 4;
 /// Above the upload window, so that sealing outruns a predecessor that is still writing.
-const MAX_SEAL_COUNT: u64 = 512;
+const MAX_SEAL_COUNT: usize = 512;
 
 /// Seals every epoch below `epoch`, which this process has claimed, and returns the state at the end
 /// of the log.
@@ -27,6 +28,10 @@ pub(super) async fn recover_log(
 ) -> Result<LogState, BucketError> {
     // This lists the checkpoints after the claim, so no slot that is sealed below was deleted.
     let mut state = reader.load_state(known_state, true).await?;
+    // Sealing at a successor's checkpoint would fence that successor.
+    if state.committed.head.end.epoch >= epoch {
+        return Err(BucketError::Conflict(epoch.get_position(0).get_object_name()));
+    }
     loop {
         let durable_end =
             reader.find_durable_end(state.committed.head.end, Epoch(epoch.0 - 1)).await?;
@@ -44,22 +49,20 @@ pub(super) async fn recover_log(
 }
 
 /// Returns the lowest seal from `end` on, below which every slot holds a segment.
-async fn seal_epoch(bucket: &BucketClient, mut end: Position) -> Result<Position, BucketError> {
+async fn seal_epoch(bucket: &BucketClient, end: Position) -> Result<Position, BucketError> {
     if end == Position::default() {
         return Ok(end);
     }
-    let mut seal_count = INITIAL_SEAL_COUNT;
+    let mut search = SealSearch::new(end.slot, INITIAL_SEAL_COUNT, MAX_SEAL_COUNT);
     loop {
-        let positions = (end.slot..end.slot + seal_count).map(|slot| end.epoch.get_position(slot));
-        let mut outcomes: FuturesOrdered<_> =
-            positions.map(|position| seal_slot(bucket, position)).collect();
-        while let Some(is_sealed) = outcomes.next().await {
-            if is_sealed? {
-                return Ok(end);
+        let seal =
+            |slot| async move { (slot, seal_slot(bucket, end.epoch.get_position(slot)).await) };
+        let mut outcomes: FuturesUnordered<_> = search.get_round().map(seal).collect();
+        while let Some((slot, is_sealed)) = outcomes.next().await {
+            if let Some(slot) = search.record_outcome(slot, is_sealed?) {
+                return Ok(end.epoch.get_position(slot));
             }
-            end = end.get_next();
         }
-        seal_count = (seal_count * 16).min(MAX_SEAL_COUNT);
     }
 }
 

@@ -46,9 +46,9 @@ impl Term {
     /// Waits for a probe that starts after this call and finds no successor.
     pub fn confirm_leadership(&self) -> impl Future<Output = ()> + use<> {
         let mut lease = self.lease.subscribe();
-        let started_count = lease.borrow().started_count;
+        let earlier = *lease.borrow();
         async move {
-            if lease.wait_for(|lease| lease.confirmed_number > started_count).await.is_err() {
+            if lease.wait_for(|lease| lease.is_confirmed_since(&earlier)).await.is_err() {
                 std::future::pending().await
             }
         }

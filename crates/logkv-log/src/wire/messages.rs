@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use logkv_protocol::v1::Status;
 use logkv_protocol::{Error, HashRange, Timestamp, Txid};
+use logkv_runtime::Instant;
 use serde::{Deserialize, Serialize};
 
 use crate::format::{Epoch, RequestIdentity};
@@ -65,13 +66,23 @@ pub struct Head {
 }
 
 /// Why no successor had acknowledged a write when a barrier was answered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum LeaseProof {
     /// A probe that started after the barrier arrived found no successor. This needs no clock.
     Probed,
     /// The node's message with this time preceded a successful probe, whose lease is valid on the
     /// sequencer's clock. The node checks it on its own.
     Leased(NodeTime),
+}
+
+impl LeaseProof {
+    /// Checks the proof on the node's clock, since the sequencer's may have stood still.
+    pub fn is_valid(self, now: Instant, lease: Duration) -> bool {
+        match self {
+            Self::Probed => true,
+            Self::Leased(echo) => now - Instant::from_origin(echo) < lease,
+        }
+    }
 }
 
 /// What a node tells the sequencer every second.

@@ -7,6 +7,8 @@ mod channel;
 mod handshake;
 mod messages;
 mod sender;
+#[cfg(test)]
+mod tests;
 
 pub use channel::Receiver;
 pub use handshake::{Credentials, accept_connection, open_connection};

@@ -4,6 +4,7 @@
 mod backpressure;
 mod failover;
 mod feed;
+mod formats;
 mod placement;
 mod retention;
 mod support;

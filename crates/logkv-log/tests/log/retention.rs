@@ -177,3 +177,25 @@ async fn idle_store_writes_only_for_retention() {
         [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
     }
 }
+
+/// The claimant resumes after its successor has written checkpoints and deleted segments.
+#[tokio::test(start_paused = true)]
+async fn claimant_that_is_paused_during_its_takeover_disturbs_nothing() {
+    for pause_after_ms in (150..900).step_by(75) {
+        let store = create_store(5);
+        let (active, claimant, node) = store.start_cluster().await;
+        let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+        node.put_keys("first", 100).await;
+        active.host.kill_process();
+        sleep_ms(pause_after_ms).await;
+        claimant.host.pause_process();
+        let successor = store.start_sequencer("c");
+        node.put_keys("second", 100).await;
+        sleep_ms(40_000).await;
+        let epoch = node.client.get_view().epoch;
+        claimant.host.resume_process(Duration::ZERO);
+        assert_eq!(node.put_keys("third", 300).await.last().unwrap().0, Txid(500));
+        assert_eq!(node.client.get_view().epoch, epoch, "paused after {pause_after_ms} ms");
+        [claimant.host, successor.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}

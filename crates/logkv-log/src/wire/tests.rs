@@ -1,0 +1,119 @@
+//! Framing and authentication, with arbitrary messages and arbitrary bytes.
+
+use std::io;
+
+use bytes::{BufMut, Bytes};
+use logkv_runtime::Environment;
+use logkv_runtime::testing::TestNetwork;
+use logkv_storage::{BucketClient, MemoryBucket};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use serde::de::DeserializeOwned;
+use tokio::io::AsyncWriteExt;
+
+use super::channel::create_channel;
+use super::*;
+use crate::format::{Epoch, StoreDescriptor};
+
+fn run_test<T>(test: impl AsyncFnOnce(Environment) -> T) -> T {
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+    runtime
+        .unwrap()
+        .block_on(async { test(TestNetwork::new(0).create_host("a").get_environment()).await })
+}
+
+/// Returns the number of messages that decode before the error that every input ends with.
+async fn count_messages<T: DeserializeOwned>(
+    environment: &Environment,
+    bytes: &[u8],
+) -> (usize, io::Error) {
+    let (mut peer, connection) = tokio::io::duplex(bytes.len() + 1);
+    peer.write_all(bytes).await.unwrap();
+    let ((_, mut receiver), mut count) = (create_channel(environment, Box::new(connection)), 0);
+    loop {
+        match receiver.receive::<T>().await {
+            Ok(_) => count += 1,
+            Err(error) => return (count, error),
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn frames_arrive_in_order_through_any_socket_buffer(
+        messages in vec((any::<String>(), vec(any::<u8>(), 0..40), any::<bool>()), 0..400),
+        buffer_bytes in 1..5000usize,
+    ) {
+        run_test(async |environment| {
+            let (first, second) = tokio::io::duplex(buffer_bytes);
+            let (sender, _open) = create_channel(&environment, Box::new(first));
+            let (_, mut receiver) = create_channel(&environment, Box::new(second));
+            for (text, payload, is_shared) in &messages {
+                match is_shared {
+                    true => sender.cast().send_frame(&Frame::new(text)),
+                    false => sender.cast().send_with_payload(text, payload.clone().into()),
+                }
+            }
+            for (text, payload, is_shared) in messages {
+                let payload = if is_shared { Bytes::new() } else { payload.into() };
+                assert_eq!(receiver.receive::<String>().await.unwrap(), (text, payload));
+            }
+        });
+    }
+
+    /// Small bytes are valid tags and lengths, so they reach deep into each message type.
+    #[test]
+    fn arbitrary_frames_decode_or_fail_without_a_panic(
+        bodies in vec(vec(prop_oneof![4 => 0..4u8, 1 => any::<u8>()], 1..200), 1..4),
+        trailer in vec(any::<u8>(), 0..20),
+    ) {
+        let mut bytes = Vec::new();
+        for body in &bodies {
+            bytes.put_u64_le(body.len() as u64);
+            bytes.put_slice(body);
+        }
+        bytes.extend(trailer);
+        run_test(async |environment| {
+            let counts = [
+                count_messages::<Purpose>(&environment, &bytes).await,
+                count_messages::<NodeMessage>(&environment, &bytes).await,
+                count_messages::<SequencerMessage>(&environment, &bytes).await,
+                count_messages::<ShardMessage>(&environment, &bytes).await,
+                count_messages::<Vec<WriteHeader>>(&environment, &bytes).await,
+                count_messages::<Vec<WriteReply>>(&environment, &bytes).await,
+            ];
+            assert!(counts.iter().all(|(count, _)| *count <= bodies.len()));
+        });
+    }
+}
+
+#[test]
+fn oversized_frame_and_silence_are_errors() {
+    run_test(async |environment| {
+        let (_, error) = count_messages::<u8>(&environment, b"GET / HTTP/1.1\r\n").await;
+        assert_eq!(error.to_string(), "frame is over 4096 bytes");
+        let (_, error) = count_messages::<u8>(&environment, &[0; 20]).await;
+        assert_eq!(error.kind(), io::ErrorKind::TimedOut);
+    });
+}
+
+#[test]
+fn only_a_peer_of_the_same_store_is_accepted() {
+    run_test(async |environment| {
+        let create_credentials = async || {
+            let bucket = std::sync::Arc::new(MemoryBucket::new(environment.clone()));
+            let bucket = BucketClient::new(environment.clone(), bucket);
+            Credentials::new(&StoreDescriptor::read_or_create(&bucket).await.unwrap())
+        };
+        let (own, foreign) = (create_credentials().await, create_credentials().await);
+        let mut listener = environment.get_network().listen("").await.unwrap();
+        for (credentials, is_accepted) in [(&own, true), (&foreign, false)] {
+            let (client, server) = futures::join!(
+                open_connection::<()>(&environment, credentials, "a", Purpose::Writes(Epoch(1))),
+                async { accept_connection(&environment, &own, listener.accept().await?).await },
+            );
+            assert_eq!((client.is_ok(), server.is_ok()), (is_accepted, is_accepted));
+        }
+    });
+}
