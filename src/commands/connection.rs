@@ -121,6 +121,11 @@ fn resolve_credentials(
              set it, or run `logkv up` in this directory"
         ))
     })?;
+    if is_cluster_stopped(cluster_path) {
+        let message =
+            format!("the cluster in {path_text} is not running; start it with `logkv up`");
+        return Err(Error::unavailable(message));
+    }
     let node_urls: Vec<String> = cluster.compute_nodes.into_iter().map(|node| node.url).collect();
     if endpoints.is_empty() {
         return Ok((node_urls, token.unwrap_or(cluster.admin_token)));
@@ -133,6 +138,13 @@ fn resolve_credentials(
         ))),
         None => Ok((endpoints, cluster.admin_token)),
     }
+}
+
+/// `logkv up` locks its directory while it runs. Without this check a command would retry until
+/// its timeout, and send the admin token to any program that has taken over a node's port.
+fn is_cluster_stopped(cluster_path: &Path) -> bool {
+    let lock_file = std::fs::File::open(cluster_path.with_file_name("lock"));
+    lock_file.is_ok_and(|file| file.try_lock_shared().is_ok())
 }
 
 fn read_cluster_file(path: &Path) -> Result<ClusterFile> {

@@ -110,6 +110,13 @@ async fn cluster_file_supplies_only_its_own_nodes() {
 }
 
 #[tokio::test]
+async fn stopped_cluster_is_named_as_the_cause() {
+    let mut cli = Cli::start().await;
+    cli.cluster.stop_processes().await;
+    cli.run("status").expect_failure(7, "is not running; start it with `logkv up`");
+}
+
+#[tokio::test]
 async fn help_hides_the_token_and_completions_name_the_commands() {
     let cli = Cli::start().await;
     let child =
