@@ -86,15 +86,20 @@ pub fn encode_transaction(
 /// Sets the txid and the commit time of the transaction at the start of `record`, which has been
 /// parsed, and returns its new checksum. A checksum that was wrong stays wrong.
 pub fn stamp_transaction(record: &mut [u8], txid: Txid, commit_time: Timestamp) -> u64 {
-    let checksum = TransactionView { bytes: record }.compute_stamped_checksum(txid, commit_time);
+    let checksum =
+        TransactionView { bytes: record }.compute_body_checksum() ^ hash_stamp(txid, commit_time);
     write_stamp(record, txid, commit_time, checksum);
     checksum
 }
 
-/// Like [`stamp_transaction`], with the result of [`TransactionView::compute_stamped_checksum`].
+/// Like [`stamp_transaction`], with a `checksum` that is already computed.
 pub(crate) fn write_stamp(record: &mut [u8], txid: Txid, commit_time: Timestamp, checksum: u64) {
     record[CHECKSUM].copy_from_slice(&checksum.to_le_bytes());
     record[STAMP].copy_from_slice(&encode_stamp(txid, commit_time));
+}
+
+pub(crate) fn hash_stamp(txid: Txid, commit_time: Timestamp) -> u64 {
+    xxh3_64(&encode_stamp(txid, commit_time))
 }
 
 fn encode_stamp(txid: Txid, commit_time: Timestamp) -> [u8; 16] {
@@ -155,11 +160,9 @@ impl<'a> TransactionView<'a> {
         self.read_u64(CHECKSUM.start)
     }
 
-    /// Returns the checksum that the transaction has with this txid and commit time.
-    pub(crate) fn compute_stamped_checksum(self, txid: Txid, commit_time: Timestamp) -> u64 {
-        self.get_checksum()
-            ^ xxh3_64(&self.bytes[STAMP])
-            ^ xxh3_64(&encode_stamp(txid, commit_time))
+    /// Returns the stored checksum without the txid and the commit time.
+    pub(crate) fn compute_body_checksum(self) -> u64 {
+        self.get_checksum() ^ xxh3_64(&self.bytes[STAMP])
     }
 
     /// Returns the txid.

@@ -1,12 +1,13 @@
 //! Builds a segment in two steps.
 //!
-//! The header, which the next segment's header depends on, needs only the first bytes of each
-//! transaction. Copying the values takes longer, and can then run on any thread.
+//! The header, which the next segment's header depends on, needs only a summary of each
+//! transaction, which is taken while its bytes are in the processor's cache. Copying the values takes longer, and can then run on any thread.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use logkv_protocol::TenantHash;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::segment::ENTRY_BYTES;
 use super::{DirectoryEntry, RequestIdentity, Segment, SegmentHeader};
@@ -23,33 +24,59 @@ pub struct PendingTransaction {
     pub request: RequestIdentity,
 }
 
-impl PendingTransaction {
-    fn get_view(&self) -> TransactionView<'_> {
-        TransactionView::parse(&self.record).expect("a pending transaction must be well-formed")
+/// A transaction, with everything that a header needs of it.
+pub(crate) struct SummarizedTransaction {
+    pub record: Bytes,
+    pub tenant_hash: TenantHash,
+    pub request: RequestIdentity,
+    pub change_count: u32,
+    body_checksum: u64,
+    /// Tells apart tenants with one hash.
+    name_hash: u64,
+}
+
+impl SummarizedTransaction {
+    /// Summarizes the well-formed `record`. `seed` is secret, and equal within a segment.
+    pub fn new(record: Bytes, request: RequestIdentity, seed: u64) -> Self {
+        let view = TransactionView::parse(&record).expect("record must be well-formed");
+        Self {
+            tenant_hash: view.get_tenant_hash(),
+            request,
+            change_count: view.get_change_count() as u32,
+            body_checksum: view.compute_body_checksum(),
+            name_hash: xxh3_64_with_seed(view.get_tenant_name(), seed),
+            record,
+        }
+    }
+
+    pub fn get_view(&self) -> TransactionView<'_> {
+        TransactionView::parse(&self.record).expect("record was parsed before")
     }
 }
 
 /// A segment whose header is final.
-pub struct SegmentPlan {
+pub(crate) struct SegmentPlan {
     /// The header.
     pub header: Arc<SegmentHeader>,
     /// Its encoding.
     pub header_bytes: Bytes,
     /// In txid order.
-    transactions: Vec<PendingTransaction>,
+    transactions: Vec<SummarizedTransaction>,
 }
 
 /// Returns the hash and the index of each transaction, in (tenant, txid) order.
-fn sort_transactions(transactions: &[PendingTransaction]) -> Vec<(TenantHash, u32)> {
+fn sort_transactions(transactions: &[SummarizedTransaction]) -> Vec<(TenantHash, u32)> {
     let mut order: Vec<_> =
         transactions.iter().map(|pending| pending.tenant_hash).zip(0..).collect();
     order.sort_unstable();
-    let get_name =
-        |(_, index): &(_, u32)| transactions[*index as usize].get_view().get_tenant_name();
+    let get_transaction = |(_, index): &(_, u32)| &transactions[*index as usize];
     for run in order.chunk_by_mut(|a, b| a.0 == b.0) {
         // Equal hashes almost always belong to one tenant.
-        if run[1..].iter().any(|entry| get_name(entry) != get_name(&run[0])) {
-            run.sort_by_key(get_name);
+        if run[1..]
+            .iter()
+            .any(|entry| get_transaction(entry).name_hash != get_transaction(&run[0]).name_hash)
+        {
+            run.sort_by_key(|entry| get_transaction(entry).get_view().get_tenant_name());
         }
     }
     order
@@ -57,14 +84,13 @@ fn sort_transactions(transactions: &[PendingTransaction]) -> Vec<(TenantHash, u3
 
 impl SegmentPlan {
     /// Gives `transactions` consecutive txids after `header.previous`.
-    pub fn new(mut header: SegmentHeader, transactions: Vec<PendingTransaction>) -> Self {
+    pub fn new(mut header: SegmentHeader, transactions: Vec<SummarizedTransaction>) -> Self {
         let mut directory = Vec::with_capacity(transactions.len() * ENTRY_BYTES);
         let mut end_offset = 0;
         for (tenant_hash, txid_offset) in sort_transactions(&transactions) {
-            let pending = &transactions[txid_offset as usize];
-            let (view, request) = (pending.get_view(), pending.request);
-            end_offset += view.as_bytes().len() as u32;
-            let change_count = view.get_change_count() as u32;
+            let transaction = &transactions[txid_offset as usize];
+            let (request, change_count) = (transaction.request, transaction.change_count);
+            end_offset += transaction.record.len() as u32;
             let mut entry = DirectoryEntry {
                 tenant_hash,
                 checksum: 0,
@@ -73,8 +99,8 @@ impl SegmentPlan {
                 end_offset,
                 change_count,
             };
-            entry.checksum =
-                view.compute_stamped_checksum(header.get_txid(&entry), header.commit_time);
+            entry.checksum = transaction.body_checksum
+                ^ record::hash_stamp(header.get_txid(&entry), header.commit_time);
             entry.encode(&mut directory);
         }
         let header_bytes = header.finish_directory(directory.into());
@@ -99,6 +125,14 @@ impl SegmentPlan {
 impl Segment {
     /// Performs both steps at once.
     pub fn build(header: SegmentHeader, transactions: &[PendingTransaction]) -> Self {
-        SegmentPlan::new(header, transactions.to_vec()).assemble_segment()
+        let summarize = |pending: &PendingTransaction| {
+            SummarizedTransaction::new(
+                pending.record.clone(),
+                pending.request,
+                header.store_id as u64,
+            )
+        };
+        let transactions = transactions.iter().map(summarize).collect();
+        SegmentPlan::new(header, transactions).assemble_segment()
     }
 }

@@ -6,7 +6,8 @@ mod position;
 mod segment;
 mod store;
 
-pub use builder::{PendingTransaction, SegmentPlan};
+pub use builder::PendingTransaction;
+pub(crate) use builder::{SegmentPlan, SummarizedTransaction};
 pub use claim::EpochClaim;
 pub use position::{Epoch, Position};
 pub use segment::{DirectoryEntry, RequestIdentity, SEAL, Segment, SegmentHeader, SegmentLink};

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use logkv_protocol::{Timestamp, Txid};
 use logkv_storage::CreateOutcome;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, broadcast, mpsc, watch};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, broadcast, mpsc, watch};
 
 use super::Process;
 use super::appender::{Appender, Now, Upload, Write};
@@ -31,10 +31,15 @@ const COMMIT_TIMEOUT: Duration = Duration::from_secs(8);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_QUEUED_STANDBY_HEADERS: usize = 1024;
 /// Beyond this, TCP holds the nodes back.
-const MAX_QUEUED_MESSAGES: usize = 64;
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// Bounds how long the appender's lock is held, and so how long a commit waits.
+const MAX_WRITES_PER_TURN: usize = 4096;
 
 /// The ID of the connection that a write came from, and the write's ID on it.
 pub(super) type Waiter = (u64, u64);
+
+/// The writes of one message, and its room in the queue.
+type WriteMessage = (Vec<Write<Waiter>>, OwnedSemaphorePermit);
 
 /// The committed state that is readable without the appender's lock.
 #[derive(Clone, Debug, Default)]
@@ -57,8 +62,10 @@ pub(super) struct ActiveSequencer {
     pub committed_headers: broadcast::Sender<Bytes>,
     pub segments: SegmentCache,
     pub time_chunks: ChunkCache,
-    /// Each message's writes.
-    pub writes: mpsc::Sender<Vec<Write<Waiter>>>,
+    /// See [`crate::format::SummarizedTransaction::new`].
+    pub name_seed: u64,
+    writes: mpsc::UnboundedSender<WriteMessage>,
+    queue_room: Arc<Semaphore>,
     /// By connection ID.
     pub writers: Mutex<BTreeMap<u64, Sender<Vec<WriteReply>>>>,
     durable_positions: Mutex<Vec<Position>>,
@@ -74,8 +81,7 @@ impl ActiveSequencer {
         state: LogState,
         clock: CommitClock,
     ) -> Arc<Self> {
-        let (config, (writes, queue)) =
-            (process.config.clone(), mpsc::channel(MAX_QUEUED_MESSAGES));
+        let (config, (writes, queue)) = (process.config.clone(), mpsc::unbounded_channel());
         let active = Arc::new(Self {
             segments: SegmentCache::new(process.reader.clone(), config.cache_size_bytes),
             cluster: Mutex::new(Cluster::new(
@@ -89,7 +95,9 @@ impl ActiveSequencer {
             head: watch::Sender::default(),
             committed_headers: broadcast::Sender::new(MAX_QUEUED_STANDBY_HEADERS),
             time_chunks: ChunkCache::default(),
+            name_seed: process.environment.get_random_u64(),
             writes,
+            queue_room: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
             writers: Mutex::default(),
             durable_positions: Mutex::default(),
             signal: Notify::new(),
@@ -114,6 +122,14 @@ impl ActiveSequencer {
         });
     }
 
+    /// Queues the writes of a message of `size_bytes`, once there is room.
+    pub async fn submit_writes(&self, writes: Vec<Write<Waiter>>, size_bytes: usize) {
+        let room =
+            self.queue_room.clone().acquire_many_owned(size_bytes.min(MAX_QUEUED_BYTES) as u32);
+        // It fails only when the term has ended, which closes the connection.
+        drop(self.writes.send((writes, room.await.expect("the semaphore is never closed"))));
+    }
+
     /// Calls `update`, which may make a segment due.
     pub fn update_appender<T>(&self, update: impl FnOnce(&mut Appender<Waiter>) -> T) -> T {
         let output = update(&mut self.appender.lock());
@@ -132,14 +148,14 @@ impl ActiveSequencer {
         drop(self.head.subscribe().wait_for(|head| head.end >= end).await);
     }
 
-    async fn run_appender(self: Arc<Self>, mut queue: mpsc::Receiver<Vec<Write<Waiter>>>) {
+    async fn run_appender(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<WriteMessage>) {
         let environment = &self.process.environment;
         let mut timer_deadline = environment.get_instant();
         let mut timer = environment.sleep_until(timer_deadline);
         loop {
-            let writes = tokio::select! {
+            let mut messages = tokio::select! {
                 biased;
-                Some(writes) = queue.recv() => writes,
+                Some(message) = queue.recv() => vec![message],
                 () = self.signal.notified() => Vec::new(),
                 () = &mut timer => {
                     timer_deadline = environment.get_instant() + IDLE_INTERVAL;
@@ -147,9 +163,16 @@ impl ActiveSequencer {
                     Vec::new()
                 }
             };
+            let mut write_count = 0;
+            while write_count < MAX_WRITES_PER_TURN
+                && let Ok(message) = queue.try_recv()
+            {
+                write_count += message.0.len();
+                messages.push(message);
+            }
             let (deadline, replies) = {
                 let mut appender = self.appender.lock();
-                self.advance_appender(&mut appender, writes);
+                self.advance_appender(&mut appender, messages);
                 (appender.get_deadline(), std::mem::take(&mut appender.replies))
             };
             self.send_replies(replies);
@@ -163,11 +186,11 @@ impl ActiveSequencer {
         }
     }
 
-    /// Commits what is durable, accepts `writes` and the delayed writes that are due, and cuts segments.
+    /// Commits what is durable, accepts `messages` and the delayed writes that are due, and cuts segments.
     fn advance_appender(
         self: &Arc<Self>,
         appender: &mut Appender<Waiter>,
-        writes: Vec<Write<Waiter>>,
+        messages: Vec<WriteMessage>,
     ) {
         let now = self.get_now();
         let positions = std::mem::take(&mut *self.durable_positions.lock());
@@ -179,7 +202,7 @@ impl ActiveSequencer {
         while appender.release_delayed_write(now) {
             self.start_due_upload(appender, now);
         }
-        for write in writes {
+        for write in messages.into_iter().flat_map(|(writes, _)| writes) {
             appender.submit_write(write, now);
             self.start_due_upload(appender, now);
         }

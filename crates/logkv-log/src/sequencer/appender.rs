@@ -22,9 +22,9 @@ use super::conflicts::ConflictWindow;
 use super::weights::WriteQuotas;
 use super::window::CommitWindow;
 use crate::format::{
-    Epoch, PendingTransaction, Position, RequestIdentity, SegmentHeader, SegmentLink, SegmentPlan,
+    Epoch, Position, RequestIdentity, SegmentHeader, SegmentLink, SegmentPlan,
+    SummarizedTransaction,
 };
-use crate::record::TransactionView;
 use crate::state::{ControlRecord, ControlState, LogState, RequestMatch, TailSize};
 use crate::wire::{Commit, ReadSet, WriteOutcome};
 
@@ -44,9 +44,8 @@ pub(super) struct Now {
 }
 
 pub(super) struct Write<R> {
-    /// One verified transaction.
-    pub record: Bytes,
-    pub content_hash: u64,
+    /// Verified.
+    pub transaction: SummarizedTransaction,
     pub read_set: Option<Box<ReadSet>>,
     pub waiter: R,
 }
@@ -72,7 +71,7 @@ pub(super) struct Appender<R> {
     /// Invariant: every later segment has a commit time above this.
     min_commit_time: Timestamp,
     last_cut_instant: Instant,
-    batch: Vec<PendingTransaction>,
+    batch: Vec<SummarizedTransaction>,
     batch_records: Vec<ControlRecord>,
     batch_size: TailSize,
     /// Whether the open batch is cut even if it is empty.
@@ -196,23 +195,23 @@ impl<R> Appender<R> {
     }
 
     fn judge_write(&mut self, write: Write<R>, now: Now, may_delay: bool) {
-        let view =
-            TransactionView::parse(&write.record).expect("a submitted write must be verified");
-        let tenant_hash = view.get_tenant_hash();
-        let request = RequestIdentity::new(tenant_hash, view.get_request_id(), write.content_hash);
+        let SummarizedTransaction { tenant_hash, request, change_count, .. } = write.transaction;
         match self.find_request(&request, now) {
             Ok(None) => {}
             Ok(Some(txid)) => return self.wait_for_commit(txid, write.waiter),
             Err(error) => return self.replies.push((write.waiter, WriteOutcome::Failed(error))),
         }
         let size = TailSize {
-            record_count: view.get_change_count() as u64,
-            size_bytes: write.record.len() as u64,
+            record_count: change_count.into(),
+            size_bytes: write.transaction.record.len() as u64,
         };
         if may_delay
             && !self.quotas.is_empty()
-            && let Err(error) =
-                self.quotas.charge_writes(view.get_tenant(), size.record_count, now.instant)
+            && let Err(error) = self.quotas.charge_writes(
+                write.transaction.get_view().get_tenant(),
+                size.record_count,
+                now.instant,
+            )
         {
             return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
         }
@@ -235,11 +234,11 @@ impl<R> Appender<R> {
             return self.answer_conflicts();
         }
         let txid = Txid(last_txid.0 + 1);
-        self.conflicts.record_write(view, txid);
+        self.conflicts.record_write(&write.transaction, txid);
         self.admission.record_write(tenant_hash, size, now.instant);
         self.state.requests.insert_request(&request, txid);
         self.waiters.push_back((txid, write.waiter));
-        self.batch.push(PendingTransaction { record: write.record, tenant_hash, request });
+        self.batch.push(write.transaction);
         self.batch_size.add(size);
     }
 
@@ -268,9 +267,9 @@ impl<R> Appender<R> {
 
     fn delay_write(&mut self, mut write: Write<R>, release_instant: Instant) {
         // A copy, so that the write does not keep its whole frame in memory.
-        write.record = Bytes::copy_from_slice(&write.record);
+        write.transaction.record = Bytes::copy_from_slice(&write.transaction.record);
         self.delayed_write_count += 1;
-        self.delayed_size_bytes += write.record.len();
+        self.delayed_size_bytes += write.transaction.record.len();
         self.delayed_writes.insert((release_instant, self.delayed_write_count), write);
     }
 
@@ -278,7 +277,7 @@ impl<R> Appender<R> {
     pub fn release_delayed_write(&mut self, now: Now) -> bool {
         let entry = self.delayed_writes.first_entry().filter(|entry| entry.key().0 <= now.instant);
         let Some(write) = entry.map(|entry| entry.remove()) else { return false };
-        self.delayed_size_bytes -= write.record.len();
+        self.delayed_size_bytes -= write.transaction.record.len();
         self.judge_write(write, now, false);
         true
     }

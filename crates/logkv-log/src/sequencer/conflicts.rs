@@ -7,7 +7,7 @@ use logkv_protocol::{TenantHash, Txid};
 use logkv_runtime::HashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::record::TransactionView;
+use crate::format::SummarizedTransaction;
 use crate::wire::ReadSet;
 
 const KEYS_PER_GENERATION: usize = 400_000;
@@ -48,12 +48,12 @@ impl ConflictWindow {
         txids.max().filter(|txid| *txid > read_set.snapshot_txid)
     }
 
-    pub fn record_write(&mut self, transaction: TransactionView<'_>, txid: Txid) {
+    pub fn record_write(&mut self, transaction: &SummarizedTransaction, txid: Txid) {
         let Some([older, newer]) = &mut self.generations else { return };
-        for change in transaction.iterate_changes() {
+        for change in transaction.get_view().iterate_changes() {
             newer
                 .last_writes
-                .insert(xxh3_64_with_seed(change.key, transaction.get_tenant_hash().0), txid);
+                .insert(xxh3_64_with_seed(change.key, transaction.tenant_hash.0), txid);
         }
         if newer.last_writes.len() >= KEYS_PER_GENERATION {
             std::mem::swap(older, newer);

@@ -15,7 +15,7 @@ use super::calls::answer_call;
 use super::feed::send_shard;
 use super::lease::EchoTracker;
 use super::term::Term;
-use crate::format::Epoch;
+use crate::format::{Epoch, RequestIdentity, SummarizedTransaction};
 use crate::record::{RecordError, iterate_transactions};
 use crate::shard::NodeId;
 use crate::wire::{
@@ -257,8 +257,14 @@ async fn receive_writes(
                 .and_then(|view| view.verify().map(|()| view))
                 .map_err(io::Error::other)?;
             let record = payload.slice_ref(transaction.as_bytes());
-            writes.push(Write { record, content_hash, read_set, waiter: (connection_id, id) });
+            let request = RequestIdentity::new(
+                transaction.get_tenant_hash(),
+                transaction.get_request_id(),
+                content_hash,
+            );
+            let transaction = SummarizedTransaction::new(record, request, active.name_seed);
+            writes.push(Write { transaction, read_set, waiter: (connection_id, id) });
         }
-        active.writes.send(writes).await.map_err(|_| io::Error::other("the epoch has ended"))?;
+        active.submit_writes(writes, payload.len()).await;
     }
 }
