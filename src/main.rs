@@ -2,6 +2,7 @@
 
 mod allocator;
 mod commands;
+mod maintenance;
 mod roles;
 mod up;
 
@@ -30,6 +31,10 @@ enum Command {
     Bucket(roles::bucket::BucketArguments),
     #[command(flatten)]
     Client(commands::ClientCommand),
+    /// Check the log's checksum chain, and the index against the log
+    Verify(maintenance::MaintenanceArguments),
+    /// Recreate the index and the checkpoints from the snapshots and the log
+    RebuildIndex(maintenance::MaintenanceArguments),
     /// Measure a cluster under a workload, and check every answer
     Bench(logkv_bench::BenchArguments),
     /// Check a recorded client history against the guarantees
@@ -49,6 +54,8 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Sequencer(arguments) => roles::sequencer::run_sequencer(arguments),
         Command::Bucket(arguments) => roles::bucket::run_bucket(arguments),
         Command::Client(command) => Ok(commands::run_client_command(command)),
+        Command::Verify(arguments) => Ok(maintenance::run_verify(&arguments)),
+        Command::RebuildIndex(arguments) => Ok(maintenance::run_rebuild_index(&arguments)),
         Command::Bench(arguments) => {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             runtime.block_on(logkv_bench::run_bench(arguments))

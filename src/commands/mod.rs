@@ -14,10 +14,11 @@ mod status;
 
 use std::process::ExitCode;
 
+pub use bulk::create_progress;
 use clap::{Args, Subcommand};
 use connection::{Connection, ConnectionArguments};
 pub use failure::report_error;
-pub use output::print_bytes;
+pub use output::{escape_text, print_bytes, print_json, print_line};
 
 /// The threads that run the client's connections. The command itself runs on the main thread, so
 /// it may block on its input and output without stalling them.

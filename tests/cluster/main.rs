@@ -4,6 +4,7 @@
 //! on another S3 server: see `scripts/test-minio`.
 
 mod handoff;
+mod maintenance;
 mod nodes;
 mod restart;
 mod retention;

@@ -13,6 +13,7 @@
 mod context;
 mod indexer;
 mod layer;
+mod maintenance;
 mod manifest;
 mod memory;
 mod read;
@@ -20,5 +21,6 @@ mod shard;
 
 pub use context::{IndexConfig, IndexContext};
 pub use indexer::{IndexLog, planner, run_garbage_collector, run_indexer};
+pub use maintenance::{Progress, RebuildReport, VerifyReport, rebuild_index, verify_store};
 pub use read::{DiffPage, HistoryPage, HistoryQuery, RangeQuery, ScanPage, Version};
 pub use shard::ShardIndex;

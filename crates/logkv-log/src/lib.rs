@@ -4,11 +4,13 @@
 //! - [`format`] defines the objects in the bucket.
 //! - [`state`] is what replaying segment headers produces, on a sequencer, a standby or a reader.
 //! - [`reader`] replays the log from the bucket.
+//! - [`audit`] reads all of it, to verify it or to rebuild what is derived from it.
 //! - [`sequencer`] claims an epoch and appends.
 //! - [`feed`] is a compute node's connection to the sequencer.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
+pub mod audit;
 pub mod feed;
 pub mod format;
 pub mod reader;

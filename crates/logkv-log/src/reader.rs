@@ -42,7 +42,22 @@ impl LogReader {
         if size_bytes > bytes.len() {
             bytes = self.bucket.get_range(&name, 0..size_bytes as u64).await?;
         }
-        let header = SegmentHeader::parse(&name, &bytes)?;
+        self.parse_header(position, &bytes)
+    }
+
+    /// Reads and verifies the segment at `position`, with one request.
+    pub async fn read_segment_at(&self, position: Position) -> Result<Segment, BucketError> {
+        let bytes = self.bucket.get(&position.get_object_name(), 0).await?;
+        Segment::verify(self.parse_header(position, &bytes)?, bytes)
+    }
+
+    fn parse_header(
+        &self,
+        position: Position,
+        bytes: &[u8],
+    ) -> Result<Arc<SegmentHeader>, BucketError> {
+        let name = position.get_object_name();
+        let header = SegmentHeader::parse(&name, bytes)?;
         if (header.store_id, header.position) != (self.store_id, position) {
             let cause = format!("it is {:?} of store {:x}", header.position, header.store_id);
             return Err(BucketError::corrupt(&name, cause));
@@ -61,9 +76,18 @@ impl LogReader {
     pub async fn read_headers(
         &self,
         start: Position,
-        mut end: Position,
+        end: Position,
     ) -> Result<impl Stream<Item = Result<Arc<SegmentHeader>, BucketError>> + use<>, BucketError>
     {
+        Ok(self.read_in_order(self.list_positions(start, end).await?))
+    }
+
+    /// Returns the positions of those headers.
+    pub async fn list_positions(
+        &self,
+        start: Position,
+        mut end: Position,
+    ) -> Result<impl Iterator<Item = Position> + use<>, BucketError> {
         let mut epochs = Vec::new();
         while end.epoch > start.epoch {
             epochs.push((end.epoch, 0..end.slot));
@@ -72,17 +96,13 @@ impl LogReader {
         }
         epochs.push((start.epoch, start.slot..end.slot));
         let positions = epochs.into_iter().rev();
-        Ok(self.read_in_order(
-            positions
-                .flat_map(|(epoch, slots)| slots.map(move |slot| epoch.get_position(slot)))
-                .collect(),
-        ))
+        Ok(positions.flat_map(|(epoch, slots)| slots.map(move |slot| epoch.get_position(slot))))
     }
 
-    fn read_in_order(
+    fn read_in_order<I: IntoIterator<Item = Position>>(
         &self,
-        positions: Vec<Position>,
-    ) -> impl Stream<Item = Result<Arc<SegmentHeader>, BucketError>> + use<> {
+        positions: I,
+    ) -> impl Stream<Item = Result<Arc<SegmentHeader>, BucketError>> + use<I> {
         let reader = self.clone();
         let read = move |position| {
             let reader = reader.clone();
@@ -135,7 +155,7 @@ impl LogReader {
         includes_requests: bool,
     ) -> Result<LogState, BucketError> {
         let positions = checkpoint.list_required_segments(includes_requests);
-        let mut headers = self.read_in_order(positions.into_iter().collect());
+        let mut headers = self.read_in_order(positions);
         let mut state = LogState::from_checkpoint(checkpoint);
         while let Some(header) = headers.try_next().await? {
             state.restore_segment(&header);

@@ -19,7 +19,7 @@ use tokio_stream::wrappers::ReceiverStream;
 
 /// Creates a progress display on standard error, which is hidden unless that is a terminal. It is a
 /// bar if `length` is known, and it shows the fields of `template`.
-fn create_progress(length: Option<u64>, template: &str) -> ProgressBar {
+pub fn create_progress(length: Option<u64>, template: &str) -> ProgressBar {
     let progress = length.map_or_else(ProgressBar::no_length, ProgressBar::new);
     set_progress_style(&progress, template);
     if !progress.is_hidden() {

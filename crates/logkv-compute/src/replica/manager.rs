@@ -5,13 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use logkv_index::{IndexLog, ShardIndex, run_garbage_collector, run_indexer};
-use logkv_log::feed::{ClusterView, LogClient, NodeReport, ShardReport, ShardRoute};
-use logkv_log::shard::{Generation, ManifestCommit, ShardId};
-use logkv_log::state::ControlState;
+use logkv_log::feed::{ClusterView, NodeReport, ShardReport, ShardRoute};
+use logkv_log::shard::{Generation, ShardId};
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
-use logkv_protocol::{Error, Result, Txid};
+use logkv_protocol::{Error, Txid};
 use logkv_runtime::{Instant, Task};
 
 use super::Replica;
@@ -25,27 +23,6 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const DEMAND_TIMEOUT: Duration = Duration::from_secs(5);
 /// The ticks between two progress marks of an idle watch, unless the retention is very short.
 const PROGRESS_TICK_COUNT: u64 = 20;
-
-struct IndexerLog(Arc<LogClient>);
-
-#[async_trait]
-impl IndexLog for IndexerLog {
-    async fn commit_manifest(&self, commit: ManifestCommit) -> Result<()> {
-        self.0.commit_manifest(commit).await
-    }
-
-    async fn get_control_state(&self) -> Result<ControlState> {
-        self.0.get_control_state().await
-    }
-
-    fn get_floor_txid(&self) -> Txid {
-        self.0.get_floor_txid()
-    }
-
-    fn get_retention(&self) -> Duration {
-        self.0.get_view().settings.retention
-    }
-}
 
 struct ManagedReplica {
     replica: Arc<Replica>,
@@ -78,7 +55,7 @@ struct Manager {
 pub(crate) async fn run_replica_manager(state: Arc<NodeState>) {
     let (environment, mut views) = (&state.environment, state.log.watch_view());
     let mut manager = Manager {
-        log: Arc::new(IndexerLog(state.log.clone())),
+        log: state.log.clone(),
         state: state.clone(),
         replicas: BTreeMap::new(),
         view: Arc::default(),

@@ -8,8 +8,9 @@ use std::time::Duration;
 use logkv_index::{HistoryQuery, IndexConfig, RangeQuery, ShardIndex};
 use logkv_protocol::{KeySelector, Tenant, Txid};
 
+use crate::support::node::{Node, create_cache_config};
 use crate::support::reads::replay_all;
-use crate::support::store::{Node, Store, create_cache_config};
+use crate::support::store::Store;
 
 const LATENCY: Duration = Duration::from_millis(63);
 

@@ -12,8 +12,9 @@ use rand::Rng;
 
 use crate::file_bucket::FileBucket;
 use crate::support::bucket::get_stored_size;
+use crate::support::node::{Node, create_cache_config};
 use crate::support::platform::{BACKGROUND_CPU_TIME, get_cpu_time};
-use crate::support::store::{Node, Store, create_cache_config};
+use crate::support::store::Store;
 use crate::workload::Workload;
 
 const SHARD_COUNT: u64 = 16;

@@ -14,8 +14,9 @@ use rand::Rng;
 use crate::cold::ColdReader;
 use crate::file_bucket::FileBucket;
 use crate::support::bucket::get_stored_size;
+use crate::support::node::{Node, create_cache_config};
 use crate::support::platform::get_cpu_time;
-use crate::support::store::{Node, Store, Write, create_cache_config};
+use crate::support::store::{Store, Write};
 use crate::workload::{Workload, format_key};
 
 const SAMPLE_COUNT: usize = 40;

@@ -120,4 +120,14 @@ impl Jobs {
             self.retry_instant = environment.get_instant() + self.backoff.take_delay(environment)
         })
     }
+
+    /// Runs merges until the planner has none left.
+    pub async fn finish_merges(&mut self, edit: &mut ManifestEdit<'_>) -> Result<(), BucketError> {
+        self.start_merges(&edit.manifest.open_window);
+        while let Some((_, job)) = self.merges.pop() {
+            edit.replace_deltas(job.await?);
+            self.start_merges(&edit.manifest.open_window);
+        }
+        Ok(())
+    }
 }

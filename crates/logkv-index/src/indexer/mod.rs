@@ -17,6 +17,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
+use logkv_log::feed::LogClient;
 use logkv_log::shard::{Generation, ManifestCommit, ShardState};
 use logkv_log::state::ControlState;
 use logkv_protocol::{ErrorCode, Result, Txid};
@@ -47,6 +48,25 @@ pub trait IndexLog: Send + Sync {
     fn get_retention(&self) -> Duration;
 }
 
+#[async_trait]
+impl IndexLog for LogClient {
+    async fn commit_manifest(&self, commit: ManifestCommit) -> Result<()> {
+        LogClient::commit_manifest(self, commit).await
+    }
+
+    async fn get_control_state(&self) -> Result<ControlState> {
+        LogClient::get_control_state(self).await
+    }
+
+    fn get_floor_txid(&self) -> Txid {
+        LogClient::get_floor_txid(self)
+    }
+
+    fn get_retention(&self) -> Duration {
+        self.get_view().settings.retention
+    }
+}
+
 /// Indexes `shard` under `generation` until the future is dropped.
 pub async fn run_indexer(shard: Arc<ShardIndex>, generation: Generation, log: Arc<dyn IndexLog>) {
     let context = shard.context.clone();
@@ -59,6 +79,10 @@ pub async fn run_indexer(shard: Arc<ShardIndex>, generation: Generation, log: Ar
     let mut deletions = Deletions::default();
     loop {
         let state = shard.state.borrow().clone();
+        if state.generation > generation {
+            // No commit can succeed, and the collector deletes what this generation left.
+            return std::future::pending().await;
+        }
         let error = match shard.read_manifest(state.manifest_name.as_deref()).await {
             Ok(manifest) => {
                 Indexer::new(&shard, &writer, &*log, &state, manifest).run(&mut deletions).await

@@ -9,12 +9,15 @@ mod key_file;
 mod merger;
 mod run;
 mod source;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use block::Block;
 pub(crate) use builder::{FileSink, KeyFileBuilder, NewFile, SourceBuilder, build_delta};
 pub(crate) use cursor::RunCursor;
 pub(crate) use entry::{
-    Entry, Extent, SortKey, ValueLocation, compare_positions, parse_sort_key, parse_tenant_hash,
+    Entry, Extent, SortKey, ValueLocation, compare_positions, compute_digest,
+    compute_value_checksum, parse_sort_key, parse_tenant_hash,
 };
 pub(crate) use key_file::KeyFileIndex;
 pub(crate) use merger::EntryMerger;

@@ -83,6 +83,11 @@ impl SourceFile {
         }
     }
 
+    /// Returns whether it belongs to a delta, as opposed to an image.
+    pub fn has_transactions(&self) -> bool {
+        self.footer_offset < self.object.get_size()
+    }
+
     /// Returns the chunks of the tenants in `range`.
     pub async fn load_chunks(
         &self,

@@ -86,7 +86,10 @@ impl ShardIndex {
         value: StoredValue<'a>,
     ) -> StoredValue<'a> {
         let find_row = || self.context.rows.find_version(&self.create_row_key(tenant, key), txid);
-        match matches!(value, StoredValue::InSource(_)).then(find_row).flatten() {
+        // An image's values are adjacent, so one read returns them all for less than their lookups.
+        let is_scattered =
+            matches!(value, StoredValue::InSource(read) if read.source.has_transactions());
+        match is_scattered.then(find_row).flatten() {
             Some((row_txid, Some(bytes))) if row_txid == txid => StoredValue::Loaded(bytes),
             _ => value,
         }

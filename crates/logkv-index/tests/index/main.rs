@@ -1,4 +1,8 @@
 //! Tests of the index through its public interface.
 
+mod cost;
+mod faults;
+mod fixture;
 mod properties;
+mod shapes;
 mod support;

@@ -6,22 +6,26 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use logkv_index::{HistoryQuery, IndexConfig, IndexLog, RangeQuery, run_garbage_collector};
+use logkv_index::{
+    HistoryQuery, IndexConfig, IndexLog, RangeQuery, rebuild_index, run_garbage_collector,
+    verify_store,
+};
 use logkv_log::record::iterate_transactions;
 use logkv_log::state::ControlRecord;
 use logkv_protocol::v1::Mutation;
 use logkv_protocol::{ErrorCode, HashRange, KeySelector, Result, Tenant, TenantHash, Txid};
 use logkv_runtime::Environment;
-use logkv_storage::{CacheConfig, MemoryBucket};
+use logkv_storage::CacheConfig;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
 use crate::support::model::Model;
+use crate::support::node::{Node, create_cache_config};
 use crate::support::platform::run_on_virtual_time;
 use crate::support::reads::{diff_all, replay_all, scan_all};
-use crate::support::store::{Node, Store, Write, create_cache_config};
+use crate::support::store::{Store, Write};
 
 const STEP_COUNT: usize = 600;
 const KEY_PARTS: [&str; 6] = ["a", "b", "/", "\0", "é", "ab/"];
@@ -37,7 +41,7 @@ struct Scenario {
 
 fn create_tiny_config(random: &mut StdRng) -> IndexConfig {
     IndexConfig {
-        memory_size_bytes: *[0, 20_000, 1 << 26].choose(random).unwrap(),
+        memory_size_bytes: *[0, 20_000, 1 << 26, 1 << 26].choose(random).unwrap(),
         block_size_bytes: random.random_range(1..400),
         key_file_entry_count: random.random_range(5..200),
         flush_file_size_bytes: random.random_range(200..4000),
@@ -74,11 +78,11 @@ fn corrupt_files(directory: &Path, random: &mut StdRng) {
 }
 
 impl Scenario {
-    fn new(environment: &Environment, seed: u64) -> Self {
+    async fn new(environment: &Environment, seed: u64) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let retention = Duration::from_secs(*[5, 20, 1000].choose(&mut random).unwrap());
-        let objects = Arc::new(MemoryBucket::new(environment.clone()));
-        let store = Store::new(environment, objects, random.random_range(1..3), retention);
+        let store =
+            Store::create_in_memory(environment, random.random_range(1..3), retention).await;
         *store.lost_response_share.lock() = 0.05;
         let (tenant_count, max_key_parts) = (random.random_range(1..9), random.random_range(1..5));
         let (nodes, model) = Default::default();
@@ -252,6 +256,17 @@ impl Scenario {
         assert_eq!(actual, self.model.0.keys().flat_map(summarize).collect::<Vec<_>>());
     }
 
+    /// Loses the index, and rebuilds it while the indexers run.
+    async fn rebuild_index(&mut self) {
+        self.store.delete_objects("index/").await;
+        rebuild_index(&self.nodes[0].0.context, &*self.store, &|_, _, _| {}).await.unwrap();
+    }
+
+    async fn check_store(&self) {
+        let report = verify_store(&self.nodes[1].0.context, &|_, _, _| {}).await.unwrap();
+        assert_eq!(report.problems, [""; 0]);
+    }
+
     async fn run_step(&mut self) {
         match self.random.random_range(0..200) {
             0 => self.split_shard(),
@@ -259,7 +274,10 @@ impl Scenario {
             2 => self.nodes[self.random.random_range(0..2)].0.start_indexers(),
             3..6 => self.discard_writes().await,
             6..8 => self.check_tenants().await,
-            8..16 => self.store.advance_floor(),
+            8..14 => self.store.advance_floor(),
+            14 => self.store.delete_expired_segments().await,
+            15 if self.random.random() => self.rebuild_index().await,
+            15 => self.check_store().await,
             16..90 => self.commit_writes(),
             90..160 => self.check_read().await,
             _ => self.store.environment.sleep(Duration::from_millis(300)).await,
@@ -274,7 +292,7 @@ fn reads_equal_a_replay_of_the_log() {
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
         run_on_virtual_time(seed, async |environment| {
-            let mut scenario = Scenario::new(&environment, seed);
+            let mut scenario = Scenario::new(&environment, seed).await;
             let collector_directory = TempDir::new().unwrap();
             let cache = create_cache_config(collector_directory.path(), 0);
             let config = create_tiny_config(&mut scenario.random);
@@ -284,9 +302,10 @@ fn reads_equal_a_replay_of_the_log() {
             for _ in 0..STEP_COUNT {
                 scenario.run_step().await;
             }
-            environment.sleep(Duration::from_secs(300)).await;
+            environment.sleep(Duration::from_secs(90)).await;
             let tail_size = scenario.store.log.lock().state.get_tail_size();
             assert_eq!(tail_size.record_count, 0, "every indexer must have flushed");
+            scenario.check_store().await;
             for _ in 0..50 {
                 scenario.check_read().await;
             }

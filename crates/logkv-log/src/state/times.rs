@@ -42,6 +42,22 @@ impl Default for TimeChunk {
 }
 
 impl TimeChunk {
+    /// Starts a chunk with the last entry of the previous one.
+    pub fn from_entry(entry: TimeEntry) -> Self {
+        Self { entries: [entry].into() }
+    }
+
+    /// Adds the entry of the next segment, and returns the number of entries.
+    pub fn push_entry(&mut self, entry: TimeEntry) -> usize {
+        self.entries.push_back(entry);
+        self.entries.len()
+    }
+
+    /// Returns the oldest entry.
+    pub fn get_first_entry(&self) -> TimeEntry {
+        self.entries.front().copied().unwrap_or_default()
+    }
+
     /// Returns the name that a chunk which ends at `time` has.
     pub fn get_object_name(time: Timestamp) -> String {
         format!("{TIME_INDEX_PREFIX}{:020}", time.0)

@@ -32,13 +32,21 @@ pub struct CountingBucket {
     objects: Arc<dyn Bucket>,
     /// The range from which the latency of each request is drawn.
     pub latency: Mutex<Range<Duration>>,
+    /// Added to each read of a snapshot.
+    pub snapshot_delay: Mutex<Duration>,
     counts: Mutex<RequestCounts>,
 }
 
 impl CountingBucket {
     pub fn new(environment: &Environment, objects: Arc<dyn Bucket>) -> Arc<Self> {
-        let (latency, counts) = Default::default();
-        Arc::new(Self { environment: environment.clone(), objects, latency, counts })
+        let (latency, snapshot_delay, counts) = Default::default();
+        Arc::new(Self {
+            environment: environment.clone(),
+            objects,
+            latency,
+            snapshot_delay,
+            counts,
+        })
     }
 
     pub fn take_counts(&self) -> RequestCounts {
@@ -69,6 +77,10 @@ impl Bucket for CountingBucket {
     async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
         self.counts.lock().get_count += 1;
         self.wait_for_latency().await;
+        let delay = *self.snapshot_delay.lock();
+        if name.starts_with("snapshots/") && !delay.is_zero() {
+            self.environment.sleep(delay).await;
+        }
         let bytes = self.objects.get(name, range).await?;
         self.counts.lock().read_bytes += bytes.len() as u64;
         if !self.latency.lock().end.is_zero() {

@@ -3,6 +3,7 @@
 
 pub mod bucket;
 pub mod model;
+pub mod node;
 pub mod platform;
 pub mod reads;
 pub mod store;

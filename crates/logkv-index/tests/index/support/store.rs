@@ -1,24 +1,27 @@
-//! A log that commits at once, with the real control state, and nodes that follow it.
+//! A log that commits at once, with the real control state.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::path::Path;
+use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use logkv_index::{IndexConfig, IndexContext, IndexLog, ShardIndex, run_indexer};
-use logkv_log::format::{Epoch, PendingTransaction, RequestIdentity, Segment, SegmentHeader};
+use futures::FutureExt;
+use logkv_index::{IndexContext, IndexLog, ShardIndex};
+use logkv_log::audit::get_retained_start;
+use logkv_log::format::{
+    BOUNDARY_PREFIX, Epoch, EpochClaim, LOG_PREFIX, PendingTransaction, RequestIdentity, Segment,
+    SegmentHeader, StoreDescriptor,
+};
 use logkv_log::record::encode_transaction;
-use logkv_log::shard::{ManifestCommit, NodeId, ShardId, ShardState};
+use logkv_log::shard::{ManifestCommit, ShardState};
 use logkv_log::state::{ControlRecord, ControlState, LogState};
 use logkv_protocol::v1::Mutation;
 use logkv_protocol::{Error, RequestId, Result, Tenant, Timestamp, Txid};
-use logkv_runtime::{Environment, Task};
-use logkv_storage::{Bucket, BucketClient, CacheConfig, ObjectCache};
+use logkv_runtime::Environment;
+use logkv_storage::envelope::Stored;
+use logkv_storage::{Bucket, BucketClient, MemoryBucket};
 use parking_lot::Mutex;
-
-use super::bucket::CountingBucket;
 
 /// A tenant and the mutations of one of its transactions.
 pub type Write = (String, Vec<Mutation>);
@@ -39,20 +42,95 @@ pub struct Store {
     pub commit_gate: tokio::sync::Mutex<()>,
     /// The share of manifest commits that are applied but report an unknown outcome.
     pub lost_response_share: Mutex<f64>,
+    /// Whether a flush must match the log, as it must with a real sequencer.
+    pub checks_flushes: Mutex<bool>,
+    /// Present if segments are stored in the bucket.
+    store_id: Option<u128>,
 }
 
 impl Store {
+    /// Creates a store whose segments are not kept.
     pub fn new(
         environment: &Environment,
         objects: Arc<dyn Bucket>,
         shard_count: u64,
         retention: Duration,
     ) -> Arc<Self> {
+        Self::create(
+            environment,
+            objects,
+            None,
+            ControlRecord::CreateStore { shard_count, retention },
+        )
+    }
+
+    /// Creates a store in memory, with its log in the bucket.
+    pub async fn create_in_memory(
+        environment: &Environment,
+        shard_count: u64,
+        retention: Duration,
+    ) -> Arc<Self> {
+        let objects = Arc::new(MemoryBucket::new(environment.clone()));
+        let client = BucketClient::new(environment.clone(), objects.clone());
+        let store_id = StoreDescriptor::read_or_create(&client).await.unwrap().store_id;
+        let claim = EpochClaim {
+            epoch: Epoch(1),
+            claimant_id: 1,
+            address: String::new(),
+            max_lease: Duration::ZERO,
+        };
+        objects
+            .create(&EpochClaim::get_object_name(claim.epoch), claim.encode().into())
+            .await
+            .unwrap();
+        Self::create(
+            environment,
+            objects,
+            Some(store_id),
+            ControlRecord::CreateStore { shard_count, retention },
+        )
+    }
+
+    fn create(
+        environment: &Environment,
+        objects: Arc<dyn Bucket>,
+        store_id: Option<u128>,
+        record: ControlRecord,
+    ) -> Arc<Self> {
         let (log, commit_gate, lost_response_share) = Default::default();
         let environment = environment.clone();
-        let store = Self { environment, objects, log, commit_gate, lost_response_share };
-        store.commit_record(ControlRecord::CreateStore { shard_count, retention }).unwrap();
+        let store = Self {
+            environment,
+            objects,
+            log,
+            commit_gate,
+            lost_response_share,
+            checks_flushes: true.into(),
+            store_id,
+        };
+        store.commit_record(record).unwrap();
         Arc::new(store)
+    }
+
+    pub async fn list_names(&self, prefix: &str) -> Vec<String> {
+        let objects = self.objects.list(prefix, "", usize::MAX).await.unwrap();
+        objects.into_iter().map(|object| object.name).collect()
+    }
+
+    pub async fn delete_objects(&self, prefix: &str) {
+        self.objects.delete(&self.list_names(prefix).await).await.unwrap();
+    }
+
+    /// Deletes the segments that snapshots cover, as the sequencer does.
+    pub async fn delete_expired_segments(&self) {
+        let checkpoint = self.log.lock().state.create_checkpoint();
+        let end = get_retained_start(&checkpoint.control).get_object_name();
+        let name = checkpoint.head.end.get_descending_name(BOUNDARY_PREFIX);
+        self.delete_objects(BOUNDARY_PREFIX).await;
+        self.objects.create(&name, checkpoint.encode().into()).await.unwrap();
+        let mut names = self.list_names(LOG_PREFIX).await;
+        names.retain(|name| *name < end);
+        self.objects.delete(&names).await.unwrap();
     }
 
     pub fn get_control(&self) -> ControlState {
@@ -71,7 +149,12 @@ impl Store {
     pub fn build_segment(&self, writes: &[Write], records: Vec<ControlRecord>) -> Segment {
         let head = self.log.lock().state.committed.head;
         let time = self.get_time().max(Timestamp(head.commit_time.0 + 1));
-        let mut header = SegmentHeader::new(1, head.end.max(Epoch(1).get_position(0)), head, time);
+        let mut header = SegmentHeader::new(
+            self.store_id.unwrap_or_default(),
+            head.end.max(Epoch(1).get_position(0)),
+            head,
+            time,
+        );
         header.control_records = records;
         let encode = |(name, mutations): &Write| {
             let (tenant, mut record) = (Tenant::parse(name).unwrap(), Vec::new());
@@ -95,6 +178,10 @@ impl Store {
 
     /// Commits a segment whose slices have been sent.
     pub fn commit_segment(&self, segment: Segment) {
+        if self.store_id.is_some() {
+            let name = segment.header.position.get_object_name();
+            self.objects.create(&name, segment.bytes.clone()).now_or_never().unwrap().unwrap();
+        }
         let (replicas, mut log) = (self.list_replicas(), self.log.lock());
         log.state.apply_segment(&segment.header).unwrap();
         let (control, head) = (&log.state.committed.control, log.state.committed.head);
@@ -140,7 +227,7 @@ impl Store {
         replicas.iter().flat_map(|(shard, index)| Some((shard.clone(), index.upgrade()?))).collect()
     }
 
-    fn open_replica(&self, context: &Arc<IndexContext>, shard: &ShardState) -> Arc<ShardIndex> {
+    pub fn open_replica(&self, context: &Arc<IndexContext>, shard: &ShardState) -> Arc<ShardIndex> {
         let (index, mut log) = (ShardIndex::new(context.clone(), shard), self.log.lock());
         for segment in &log.segments {
             let slice = segment.get_slice(shard.range);
@@ -159,7 +246,7 @@ impl Store {
             if shard.manifest_name.as_ref() == Some(&commit.manifest_name) {
                 return Ok(());
             }
-            if shard.manifest_name == commit.previous_manifest_name {
+            if shard.manifest_name == commit.previous_manifest_name && *self.checks_flushes.lock() {
                 let expected = tail.sum_checksums(shard.watermark, commit.watermark);
                 assert_eq!(commit.flushed_checksum, expected, "{commit:?}");
             }
@@ -189,64 +276,5 @@ impl IndexLog for Store {
 
     fn get_retention(&self) -> Duration {
         self.log.lock().state.committed.control.settings.retention
-    }
-}
-
-/// A node with a replica of every shard.
-pub struct Node {
-    pub store: Arc<Store>,
-    pub bucket: Arc<CountingBucket>,
-    pub cache: Arc<ObjectCache>,
-    pub context: Arc<IndexContext>,
-    pub shards: BTreeMap<ShardId, Arc<ShardIndex>>,
-    /// An indexer keeps running after its generation ends, as on a node that is cut off.
-    pub indexers: Vec<Task>,
-}
-
-pub fn create_cache_config(directory: &Path, capacity_bytes: u64) -> CacheConfig {
-    CacheConfig {
-        directory: directory.into(),
-        capacity_bytes,
-        memory_capacity_bytes: 0,
-        chunk_size_bytes: 64 << 10,
-    }
-}
-
-impl Node {
-    pub fn start(store: &Arc<Store>, cache: CacheConfig, config: IndexConfig) -> Self {
-        let bucket = CountingBucket::new(&store.environment, store.objects.clone());
-        let client = BucketClient::new(store.environment.clone(), bucket.clone());
-        let cache = ObjectCache::open(client.clone(), cache);
-        let context = IndexContext::new(client, cache.clone(), config);
-        let (store, shards, indexers) = (store.clone(), BTreeMap::new(), Vec::new());
-        let mut node = Self { store, bucket, cache, context, shards, indexers };
-        node.open_shards();
-        node
-    }
-
-    /// Replaces the replicas of shards that were split.
-    pub fn open_shards(&mut self) {
-        let control = self.store.get_control();
-        self.shards.retain(|id, _| control.find_shard(*id).is_some());
-        for shard in &control.shards {
-            let open = || self.store.open_replica(&self.context, shard);
-            self.shards.entry(shard.id).or_insert_with(open);
-        }
-    }
-
-    pub fn start_indexer(&mut self, id: ShardId) {
-        self.store.commit_record(ControlRecord::AssignIndexer(id, NodeId(1))).unwrap();
-        let generation = self.store.get_control().find_shard(id).unwrap().generation;
-        let indexer = run_indexer(self.shards[&id].clone(), generation, self.store.clone());
-        self.indexers.push(self.store.environment.spawn_task(indexer));
-    }
-
-    pub fn start_indexers(&mut self) {
-        self.store.get_control().shards.iter().for_each(|shard| self.start_indexer(shard.id));
-    }
-
-    pub fn get_shard(&self, tenant: Tenant<'_>) -> &Arc<ShardIndex> {
-        let control = &self.store.log.lock().state.committed.control;
-        &self.shards[&control.shards[control.find_shard_index(tenant.hash)].id]
     }
 }

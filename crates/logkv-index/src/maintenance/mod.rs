@@ -1,0 +1,11 @@
+//! Verifying a store, and rebuilding its index. Both work while the cluster is running.
+
+mod digests;
+mod rebuild;
+mod verify;
+
+pub use rebuild::{RebuildReport, rebuild_index};
+pub use verify::{VerifyReport, verify_store};
+
+/// Receives a phase's name, the work that is done, and the phase's total.
+pub type Progress<'a> = &'a (dyn Fn(&'static str, u64, u64) + Sync);

@@ -1,0 +1,287 @@
+//! Recreating every shard's layers and manifest from its snapshots and the retained log.
+//!
+//! The snapshots become the images, and the log between them becomes the deltas. The new manifest ends
+//! at the shard's watermark and is committed under the shard's generation, like a compaction's. If the
+//! shard's indexer has committed meanwhile, the sequencer refuses it, and the next round catches up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use futures::future::{join_all, try_join_all};
+use logkv_log::audit::{RetainedLog, get_retained_start};
+use logkv_log::format::{Position, Segment};
+use logkv_log::shard::{ShardId, ShardState, SnapshotReference};
+use logkv_log::state::ControlState;
+use logkv_protocol::{Error, Result, Txid};
+use logkv_storage::{BucketError, Priority};
+use serde::Serialize;
+
+use super::Progress;
+use crate::indexer::{Jobs, LayerWriter, ManifestEdit, commit_until_resolved};
+use crate::manifest::{Manifest, RunMeta};
+use crate::shard::ReadError;
+use crate::{IndexContext, IndexLog};
+
+const MAX_ROUNDS: usize = 30;
+/// Bounds the memory of a batch of segments that are almost empty.
+const MAX_SEGMENTS_PER_BATCH: usize = 20_000;
+
+/// The result of [`rebuild_index`].
+#[derive(Debug, Default, Serialize)]
+pub struct RebuildReport {
+    /// The shards that got a new manifest.
+    pub shard_count: u64,
+    /// The segments that were read.
+    pub segment_count: u64,
+    /// Their bytes.
+    pub log_size_bytes: u64,
+}
+
+struct ShardRebuild {
+    writer: LayerWriter,
+    /// What the manifest must reach.
+    state: ShardState,
+    manifest: Manifest,
+    /// The snapshots that are images of `manifest`, or were before they expired.
+    snapshot_names: BTreeSet<String>,
+    /// No earlier segment has a transaction above the manifest's watermark.
+    next_position: Position,
+}
+
+fn iterate_snapshots(state: &ShardState) -> impl Iterator<Item = &SnapshotReference> {
+    state.snapshots.iter().flat_map(|coverage| &coverage.snapshot)
+}
+
+impl ShardRebuild {
+    /// Starts at the shard's oldest snapshot, which covers all of its deleted segments.
+    async fn start(context: &Arc<IndexContext>, state: &ShardState) -> Result<Self, BucketError> {
+        let ShardState { id: shard_id, range, generation, .. } = *state;
+        let writer = LayerWriter { context: context.clone(), shard_id, range, generation };
+        let (mut manifest, mut snapshot_names) = (Manifest::default(), BTreeSet::new());
+        if let Some(base) = state.snapshots.first().and_then(|coverage| coverage.snapshot.as_ref())
+        {
+            manifest.open_window.image = RunMeta::read(&context.bucket, &base.name).await?;
+            snapshot_names.insert(base.name.clone());
+        }
+        Ok(Self {
+            writer,
+            state: state.clone(),
+            manifest,
+            snapshot_names,
+            next_position: Position::default(),
+        })
+    }
+
+    /// Returns whether the work so far can be extended to `state`.
+    fn can_reach(&self, state: &ShardState) -> bool {
+        let watermark = self.manifest.get_watermark();
+        let base = state.snapshots.first().and_then(|coverage| coverage.snapshot.as_ref());
+        let is_usable = |snapshot: &SnapshotReference| {
+            snapshot.txid >= watermark || self.snapshot_names.contains(&snapshot.name)
+        };
+        // The objects of an ended generation may have been collected.
+        state.generation == self.writer.generation
+            && base.is_none_or(|base| base.txid <= watermark)
+            && iterate_snapshots(state).all(is_usable)
+    }
+
+    /// Extends the manifest by `segments`, which hold the rest of the log up to `end_txid`.
+    async fn add_segments(
+        &mut self,
+        segments: &[Segment],
+        end_txid: Txid,
+        floor_txid: Txid,
+    ) -> Result<(), BucketError> {
+        let (bucket, end_txid) = (&self.writer.context.bucket, end_txid.min(self.state.watermark));
+        let mut edit = ManifestEdit::new(&self.writer, self.manifest.clone());
+        for snapshot in iterate_snapshots(&self.state) {
+            if snapshot.txid <= end_txid && self.snapshot_names.insert(snapshot.name.clone()) {
+                extend_window(&self.writer, &mut edit, segments, snapshot.txid).await?;
+                edit.close_window(RunMeta::read(bucket, &snapshot.name).await?);
+                edit.group_closed_windows(floor_txid);
+            }
+        }
+        extend_window(&self.writer, &mut edit, segments, end_txid).await?;
+        edit.upload_objects().await;
+        let consumed =
+            segments.iter().rfind(|segment| segment.header.get_link().last_txid <= end_txid);
+        let next_position = consumed.map(|segment| segment.header.position.get_next());
+        self.next_position = self.next_position.max(next_position.unwrap_or_default());
+        self.manifest = edit.manifest;
+        bucket.delete(&edit.dropped_names).await
+    }
+
+    /// Returns whether the sequencer accepted the manifest.
+    async fn commit_manifest(&self, log: &dyn IndexLog) -> bool {
+        let mut edit = ManifestEdit::new(&self.writer, self.manifest.clone());
+        let commit = edit.prepare_commit(self.state.manifest_name.clone()).await;
+        let outcome = commit_until_resolved(&self.writer.context, log, commit).await;
+        outcome
+            .inspect_err(|error| tracing::debug!(%self.state.id, %error, "the shard has changed"))
+            .is_ok()
+    }
+}
+
+/// Adds a delta that ends at `through_txid`, unless the manifest reaches it, and runs the due merges.
+async fn extend_window(
+    writer: &LayerWriter,
+    edit: &mut ManifestEdit<'_>,
+    segments: &[Segment],
+    through_txid: Txid,
+) -> Result<(), BucketError> {
+    let watermark = edit.manifest.get_watermark();
+    if through_txid <= watermark {
+        return Ok(());
+    }
+    let is_included = |segment: &&Segment| {
+        (watermark.0 + 1..=through_txid.0).contains(&segment.header.get_link().last_txid.0)
+    };
+    let slices = segments.iter().filter(is_included).map(|segment| segment.get_slice(writer.range));
+    edit.add_flush(slices.collect(), through_txid).await;
+    edit.upload_objects().await;
+    Jobs::new(writer).finish_merges(edit).await
+}
+
+struct Rebuild<'a> {
+    context: &'a Arc<IndexContext>,
+    retained_log: RetainedLog,
+    pending: BTreeMap<ShardId, ShardRebuild>,
+    finished: BTreeSet<ShardId>,
+    report: RebuildReport,
+    progress: Progress<'a>,
+}
+
+impl Rebuild<'_> {
+    /// Brings every unfinished shard's manifest to its watermark in `control`.
+    async fn build_manifests(&mut self, control: &ControlState) -> Result<(), BucketError> {
+        let mut previous = std::mem::take(&mut self.pending);
+        for state in control
+            .shards
+            .iter()
+            .filter(|state| state.manifest_name.is_some() && !self.finished.contains(&state.id))
+        {
+            let shard = match previous.remove(&state.id).filter(|shard| shard.can_reach(state)) {
+                Some(shard) => ShardRebuild { state: state.clone(), ..shard },
+                None => ShardRebuild::start(self.context, state).await?,
+            };
+            self.pending.insert(state.id, shard);
+        }
+        let lagging = || {
+            self.pending
+                .values()
+                .filter(|shard| shard.manifest.get_watermark() < shard.state.watermark)
+        };
+        let end_txid = lagging().map(|shard| shard.state.watermark).max().unwrap_or_default();
+        let mut batch = Vec::new();
+        if let Some(start) = lagging().map(|shard| shard.next_position).min() {
+            batch =
+                self.read_log(start.max(get_retained_start(control)), end_txid, control).await?;
+        }
+        self.add_batch(&batch, Txid::MAX, control).await
+    }
+
+    /// Indexes the log from `start` to `end_txid` in batches, and returns the last, incomplete one.
+    async fn read_log(
+        &mut self,
+        start: Position,
+        end_txid: Txid,
+        control: &ControlState,
+    ) -> Result<Vec<Segment>, BucketError> {
+        let end = self.retained_log.find_end(start).await?;
+        let mut segments = self.retained_log.read_segments(start, end).await?;
+        let (mut batch, mut size_bytes) = (Vec::new(), 0);
+        let mut last_txid = control.get_deletion_boundary().unwrap_or_default().last_txid;
+        while last_txid < end_txid {
+            let Some(segment) = segments.try_next().await? else {
+                return Err(BucketError::NotFound(end.get_object_name()));
+            };
+            (last_txid, size_bytes) =
+                (segment.header.get_link().last_txid, size_bytes + segment.bytes.len() as u64);
+            self.report.segment_count += 1;
+            self.report.log_size_bytes += segment.bytes.len() as u64;
+            (self.progress)("txids", last_txid.0.min(end_txid.0), end_txid.0);
+            batch.push(segment);
+            if size_bytes >= self.context.config.flush_size_bytes / 2
+                || batch.len() == MAX_SEGMENTS_PER_BATCH
+            {
+                self.add_batch(&std::mem::take(&mut batch), last_txid, control).await?;
+                size_bytes = 0;
+            }
+        }
+        Ok(batch)
+    }
+
+    async fn add_batch(
+        &mut self,
+        segments: &[Segment],
+        end_txid: Txid,
+        control: &ControlState,
+    ) -> Result<(), BucketError> {
+        let floor_txid = control.get_floor().last_txid;
+        let additions: Vec<_> = self
+            .pending
+            .values_mut()
+            .map(|shard| shard.add_segments(segments, end_txid, floor_txid))
+            .collect();
+        // A failure leaves the others half done, so none of them is continued.
+        try_join_all(additions).await.inspect_err(|_| self.pending.clear())?;
+        self.context.cache.evict_objects();
+        Ok(())
+    }
+
+    async fn commit_manifests(&mut self, log: &dyn IndexLog) {
+        let commits: Vec<_> =
+            self.pending.values().map(|shard| shard.commit_manifest(log)).collect();
+        let mut outcomes = join_all(commits).await.into_iter();
+        let accepted = self.pending.extract_if(.., |_, _| outcomes.next() == Some(true));
+        self.finished.extend(accepted.map(|(id, _)| id));
+    }
+}
+
+/// Replaces every shard's index, and archives the time index again. It reads nothing under `index/`.
+pub async fn rebuild_index(
+    context: &Arc<IndexContext>,
+    log: &dyn IndexLog,
+    progress: Progress<'_>,
+) -> Result<RebuildReport> {
+    let retained_log = RetainedLog::open(context.bucket.with_priority(Priority::CatchUp))
+        .await
+        .map_err(ReadError::from)?;
+    let (pending, finished, report) = Default::default();
+    let mut rebuild = Rebuild { context, retained_log, pending, finished, report, progress };
+    let (mut previous_error, mut has_time_index) = (None, false);
+    for _ in 0..MAX_ROUNDS {
+        let control = log.get_control_state().await?;
+        let round = async {
+            if !has_time_index {
+                rebuild
+                    .retained_log
+                    .restore_time_index(&rebuild.retained_log.read_state().await?)
+                    .await?;
+                has_time_index = true;
+            }
+            rebuild.build_manifests(&control).await
+        };
+        match round.await {
+            Ok(()) => rebuild.commit_manifests(log).await,
+            // The object may have expired since `control`, in which case the next round skips it.
+            Err(error @ BucketError::NotFound(_)) if previous_error.as_ref() != Some(&error) => {
+                previous_error = Some(error);
+                continue;
+            }
+            Err(error) => return Err(ReadError::from(error).into()),
+        }
+        if rebuild.pending.is_empty() {
+            return Ok(RebuildReport {
+                shard_count: rebuild.finished.len() as u64,
+                ..rebuild.report
+            });
+        }
+    }
+    Err(Error::unavailable(format!(
+        "{} shards changed before their new index was committed, in each of {MAX_ROUNDS} rounds; \
+         reduce the writes or stop the compute nodes, and run the command again",
+        rebuild.pending.len()
+    )))
+}

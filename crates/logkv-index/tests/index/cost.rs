@@ -1,0 +1,182 @@
+//! Costs that must not grow with the keys or the history, and what must stay cached.
+
+use std::time::Duration;
+
+use logkv_index::IndexConfig;
+use logkv_protocol::v1::Mutation;
+use logkv_protocol::{KeySelector, Txid};
+
+use crate::fixture::{Fixture, TENANT, create_put, create_small_config, create_value, format_key};
+use crate::support::node::Node;
+use crate::support::platform::run_on_virtual_time;
+use crate::support::store::Write;
+
+fn overwrite_key(serial: u64) -> Write {
+    create_put(TENANT, format_key(serial * 7919 % 4000), create_value(serial, 500))
+}
+
+async fn read_current_keys(node: &Node, step: usize) {
+    for serial in (0..4000).step_by(step) {
+        let value = node.get_value(TENANT, &format_key(serial), node.store.get_head_txid()).await;
+        assert!(value.unwrap().is_some());
+    }
+}
+
+#[test]
+fn manifest_stays_small_after_a_thousand_windows() {
+    run_on_virtual_time(1, async |environment| {
+        let config = IndexConfig {
+            flush_record_count: 1,
+            min_window_size_bytes: 1,
+            window_list_length: 8,
+            min_snapshot_interval: Duration::ZERO,
+            ..IndexConfig::default()
+        };
+        let fixture =
+            Fixture::start_with_retention(&environment, config, Duration::from_secs(2000)).await;
+        for txid in 1..=4000 {
+            fixture.store.commit_writes(&[create_put(TENANT, "key", txid.to_string())]);
+            environment.sleep(Duration::from_millis(200)).await;
+        }
+        fixture.wait_until_indexed().await;
+        let names = fixture.store.list_names("index/").await;
+        let window_count = names.iter().filter(|name| name.ends_with(".window")).count();
+        assert!(window_count >= 1000, "{window_count} windows");
+        let name = fixture.store.get_control().shards[0].manifest_name.clone().unwrap();
+        let size_bytes = fixture.store.objects.head(&name).await.unwrap().size_bytes;
+        assert!(size_bytes < 4096, "{size_bytes} bytes");
+        let node = fixture.start_cold_node();
+        for txid in (1..=4000).step_by(37) {
+            assert_eq!(
+                node.get_value(TENANT, "key", Txid(txid)).await.unwrap().unwrap(),
+                txid.to_string()
+            );
+        }
+        fixture.advance_time(2200).await;
+        assert_eq!(fixture.store.list_names("index/").await.len(), 1, "only the manifest remains");
+        assert_eq!(node.get_value(TENANT, "key", Txid(4000)).await.unwrap().unwrap(), "4000");
+    });
+}
+
+#[test]
+fn manifest_names_a_run_with_many_files_instead_of_listing_them() {
+    run_on_virtual_time(2, async |environment| {
+        let config = IndexConfig {
+            key_file_entry_count: 100,
+            flush_record_count: 500,
+            max_inline_file_count: 8,
+            ..create_small_config()
+        };
+        let fixture = Fixture::start(&environment, config).await;
+        fixture
+            .write_range(0..32_000, |serial| create_put(TENANT, format_key(serial), "value"))
+            .await;
+        fixture.wait_until_indexed().await;
+        let name = fixture.store.get_control().shards[0].manifest_name.clone().unwrap();
+        let size_bytes = fixture.store.objects.head(&name).await.unwrap().size_bytes;
+        assert!(
+            fixture.store.list_names("index/").await.len() > 320 && size_bytes < 4096,
+            "{size_bytes} bytes"
+        );
+        let node = fixture.start_cold_node();
+        assert!(node.get_value(TENANT, &format_key(5), Txid(32_000)).await.unwrap().is_some());
+    });
+}
+
+#[test]
+fn memory_stays_within_its_setting_and_usage_is_estimated() {
+    run_on_virtual_time(3, async |environment| {
+        let fixture = Fixture::start(
+            &environment,
+            IndexConfig { memory_size_bytes: 1 << 20, ..create_small_config() },
+        )
+        .await;
+        fixture
+            .write_range(0..100_000, |serial| {
+                create_put(TENANT, format_key(serial % 80_000), create_value(serial, 20))
+            })
+            .await;
+        fixture
+            .write_range(0..20_000, |serial| {
+                (TENANT.into(), vec![Mutation::delete(format_key(serial * 4))])
+            })
+            .await;
+        fixture.store.commit_writes(&[create_put("other", "key", "value")]);
+        let (node, head) = (&fixture.indexer, fixture.store.get_head_txid());
+        for is_indexed in [false, true] {
+            if is_indexed {
+                fixture.wait_until_indexed().await;
+            }
+            let first = node.get_index(TENANT).find_next_tenant(None, head).await.unwrap().unwrap();
+            let previous = logkv_protocol::Tenant::parse(&first.tenant).ok();
+            let second =
+                node.get_index(TENANT).find_next_tenant(previous, head).await.unwrap().unwrap();
+            let summary = if first.tenant == TENANT { first } else { second };
+            assert!(summary.key_count.abs_diff(60_000) < 9000, "{summary:?}");
+            assert_eq!(
+                ((summary.size_bytes as f64 / summary.key_count as f64).round(), summary.last_txid),
+                (32.0, 120_000)
+            );
+        }
+        for serial in 0..80_000 {
+            assert_eq!(
+                node.get_value(TENANT, &format_key(serial), head).await.unwrap().is_some(),
+                serial % 4 != 0
+            );
+        }
+        assert!((1 << 19..=1 << 20).contains(&node.context.get_memory_size()));
+    });
+}
+
+#[test]
+fn warm_replica_never_waits_for_the_bucket_across_compactions() {
+    run_on_virtual_time(4, async |environment| {
+        let fixture = Fixture::start(&environment, create_small_config()).await;
+        // Without memory caches, every read needs its files.
+        let replica = fixture
+            .start_node(1 << 30, IndexConfig { memory_size_bytes: 0, ..create_small_config() });
+        // An image's download outlasts the time for which a manifest switch may wait.
+        *replica.bucket.latency.lock() = Duration::from_millis(500)..Duration::from_millis(501);
+        *replica.bucket.snapshot_delay.lock() = Duration::from_secs(4);
+        fixture.write_range(0..4000, overwrite_key).await;
+        for first in (4000..60_000).step_by(500) {
+            fixture.write_range(first..first + 500, overwrite_key).await;
+            environment.sleep(Duration::from_millis(400)).await;
+            read_current_keys(&replica, 97).await;
+        }
+        assert!(fixture.store.get_control().shards[0].snapshots.len() > 3);
+        assert_eq!(replica.cache.get_statistics().miss_count, 0);
+    });
+}
+
+#[test]
+fn replay_and_old_reads_do_not_evict_the_current_state() {
+    run_on_virtual_time(5, async |environment| {
+        let fixture = Fixture::start(&environment, create_small_config()).await;
+        fixture.write_range(0..100_000, overwrite_key).await;
+        fixture.wait_until_indexed().await;
+        let replica = fixture
+            .start_node(14 << 20, IndexConfig { memory_size_bytes: 0, ..create_small_config() });
+        fixture.advance_time(5).await;
+        assert_eq!(
+            replica
+                .replay_history(TENANT, KeySelector::Prefix(String::new()), Txid::ZERO)
+                .await
+                .unwrap()
+                .len(),
+            100_000
+        );
+        for txid in (4000..100_000).step_by(50) {
+            assert!(
+                replica
+                    .get_value(TENANT, &format_key(txid * 31 % 4000), Txid(txid))
+                    .await
+                    .unwrap()
+                    .is_some()
+            );
+        }
+        assert!(replica.bucket.take_counts().read_bytes > 5 * (14 << 20));
+        read_current_keys(&replica, 7).await;
+        assert_eq!(replica.bucket.take_counts().get_count, 0);
+    });
+}

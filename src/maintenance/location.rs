@@ -1,0 +1,131 @@
+//! Finds the bucket: from `--bucket-url`, from a running `logkv up`, or in a stopped one's directory.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use logkv_bucket::{BucketConfig, BucketServer, Profile};
+use logkv_storage::S3Bucket;
+use object_store::aws::AmazonS3Builder;
+use serde::Deserialize;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+const STAND_IN_NAME: &str = "logkv";
+
+/// The location of a store.
+#[derive(Args)]
+pub struct LocationArguments {
+    /// The store's location, as s3://BUCKET or s3://BUCKET/ROOT, with the usual AWS_* variables
+    /// [default: the bucket of `logkv up`]
+    #[arg(long, env = "LOGKV_BUCKET_URL", value_name = "URL")]
+    bucket_url: Option<String>,
+
+    /// The data directory of `logkv up`, which may be running or stopped [default: logkv-data]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+
+    /// The file of `logkv up`, instead of --data-dir
+    #[arg(
+        long,
+        env = "LOGKV_CLUSTER",
+        value_name = "FILE",
+        default_value = "logkv-data/cluster.json",
+        hide_default_value = true
+    )]
+    cluster: PathBuf,
+}
+
+#[derive(Deserialize)]
+struct ClusterFile {
+    bucket: BucketDescription,
+}
+
+#[derive(Deserialize)]
+struct BucketDescription {
+    /// `None` if the cluster was started with `--bucket-url`.
+    url: Option<String>,
+    store_url: String,
+    environment: BTreeMap<String, String>,
+}
+
+impl LocationArguments {
+    /// Returns the bucket, and the lock that keeps a stopped cluster from starting meanwhile.
+    pub async fn open_bucket(&self) -> Result<(S3Bucket, Option<File>)> {
+        if let (Some(url), None) = (&self.bucket_url, &self.data_dir) {
+            return Ok((S3Bucket::from_environment(url, Handle::current())?, None));
+        }
+        let path = self
+            .data_dir
+            .as_ref()
+            .map_or(self.cluster.clone(), |directory| directory.join("cluster.json"));
+        if let Some(bucket) = connect_to_cluster(&path).await? {
+            return Ok((bucket, None));
+        }
+        let path = std::path::absolute(&path)?;
+        let directory = path.parent().unwrap_or(&path);
+        ensure!(
+            directory.join("bucket").is_dir(),
+            "--bucket-url is not set, and {} is not a data directory of `logkv up`; pass --bucket-url or --data-dir",
+            directory.display()
+        );
+        let lock = logkv_bucket::lock_directory(directory)?;
+        Ok((start_stand_in(&directory.join("bucket")).await?, Some(lock)))
+    }
+}
+
+/// Returns the bucket that the file at `path` names, unless there is no file or its stand-in is stopped.
+async fn connect_to_cluster(path: &Path) -> Result<Option<S3Bucket>> {
+    let bytes = match std::fs::read(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
+        outcome => outcome.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    let ClusterFile { bucket } = serde_json::from_slice(&bytes)
+        .with_context(|| format!("cannot parse {}", path.display()))?;
+    let Some(url) = &bucket.url else {
+        return Ok(Some(S3Bucket::from_environment(&bucket.store_url, Handle::current())?));
+    };
+    if TcpStream::connect(url.trim_start_matches("http://")).await.is_err() {
+        return Ok(None);
+    }
+    let get_variable = |name: &str| {
+        bucket.environment.get(name).with_context(|| format!("{} has no {name}", path.display()))
+    };
+    let credentials =
+        (&**get_variable("AWS_ACCESS_KEY_ID")?, &**get_variable("AWS_SECRET_ACCESS_KEY")?);
+    connect_to_stand_in(&bucket.store_url, url, credentials).map(Some)
+}
+
+fn connect_to_stand_in(
+    store_url: &str,
+    endpoint: &str,
+    (key_id, secret): (&str, &str),
+) -> Result<S3Bucket> {
+    let builder = AmazonS3Builder::new()
+        .with_endpoint(endpoint)
+        .with_allow_http(true)
+        .with_access_key_id(key_id)
+        .with_secret_access_key(secret);
+    Ok(S3Bucket::new(store_url, builder, Handle::current())?)
+}
+
+/// Serves `directory` from this process, until it exits.
+async fn start_stand_in(directory: &Path) -> Result<S3Bucket> {
+    let secret = format!("{:032x}", rand::random::<u128>());
+    let server = BucketServer::open(BucketConfig {
+        directory: directory.into(),
+        bucket_name: STAND_IN_NAME.into(),
+        profile: Profile::Instant,
+        access_key_id: STAND_IN_NAME.into(),
+        secret_access_key: secret.clone(),
+        admin_token: secret.clone(),
+    });
+    let server = server.with_context(|| format!("cannot open {}", directory.display()))?;
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let endpoint = format!("http://{}", listener.local_addr()?);
+    tokio::spawn(server.serve_connections(listener, CancellationToken::new()));
+    connect_to_stand_in(&format!("s3://{STAND_IN_NAME}"), &endpoint, (STAND_IN_NAME, &secret))
+}

@@ -1,0 +1,162 @@
+//! `logkv verify` and `logkv rebuild-index`, which work on the bucket and need no token.
+
+mod location;
+mod sequencer;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use indicatif::{HumanBytes, HumanCount};
+use logkv_index::{IndexConfig, IndexContext, Progress, rebuild_index, verify_store};
+use logkv_log::audit::RetainedLog;
+use logkv_log::format::StoreDescriptor;
+use logkv_runtime::Environment;
+use logkv_storage::{BucketClient, BucketError, CacheConfig, ObjectCache};
+
+use self::location::LocationArguments;
+use self::sequencer::SequencerLink;
+use crate::commands::{create_progress, escape_text, print_json, print_line, report_error};
+use crate::roles::machine;
+use crate::roles::process::build_runtime;
+
+const MEMORY_SIZE_BYTES: u64 = 256 << 20;
+const MAX_CACHE_SIZE_BYTES: u64 = 8 << 30;
+const CACHE_CHUNK_SIZE_BYTES: u64 = 1 << 20;
+/// Leaves most of a prefix's request rate to a cluster that is running.
+const BUCKET_REQUESTS_PER_S: f64 = 1500.0;
+
+/// The arguments of both commands.
+#[derive(Args)]
+pub struct MaintenanceArguments {
+    #[command(flatten)]
+    location: LocationArguments,
+
+    /// Where up to 8 GiB of layers are cached while the command runs [default: the system's temporary directory]
+    #[arg(long, value_name = "DIR")]
+    temporary_dir: Option<PathBuf>,
+
+    /// Print the result and errors as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+struct OpenStore {
+    bucket: BucketClient,
+    descriptor: StoreDescriptor,
+    context: Arc<IndexContext>,
+}
+
+impl MaintenanceArguments {
+    fn run_command<T>(
+        &self,
+        command: impl AsyncFnOnce(OpenStore, Progress<'_>) -> Result<T>,
+    ) -> Result<T> {
+        machine::raise_open_file_limit();
+        let parent = self.temporary_dir.clone().unwrap_or_else(std::env::temp_dir);
+        let directory = tempfile::tempdir_in(&parent)
+            .with_context(|| format!("cannot create a directory in {}", parent.display()))?;
+        let capacity_bytes =
+            machine::get_default_cache_size(directory.path())?.min(MAX_CACHE_SIZE_BYTES);
+        let cache = CacheConfig {
+            directory: directory.path().into(),
+            capacity_bytes,
+            memory_capacity_bytes: 0,
+            chunk_size_bytes: CACHE_CHUNK_SIZE_BYTES,
+        };
+        let bar = create_progress(Some(0), "{wide_bar} {human_pos}/{human_len} {msg}");
+        let progress = |unit: &'static str, position, length| {
+            bar.set_message(unit);
+            bar.set_length(length);
+            bar.set_position(position);
+        };
+        let outcome = build_runtime("worker", machine::get_core_count())?.block_on(async {
+            let (bucket, _lock) = self.location.open_bucket().await?;
+            let store =
+                open_store(BucketClient::new(Environment::from_system(), Arc::new(bucket)), cache)
+                    .await?;
+            tokio::select! {
+                outcome = command(store, &progress) => outcome,
+                _ = tokio::signal::ctrl_c() => bail!("interrupted; the command may be run again"),
+            }
+        });
+        bar.finish_and_clear();
+        outcome
+    }
+}
+
+async fn open_store(bucket: BucketClient, cache: CacheConfig) -> Result<OpenStore> {
+    bucket.set_request_budget(BUCKET_REQUESTS_PER_S);
+    let descriptor = match StoreDescriptor::read(&bucket).await {
+        Err(error @ BucketError::NotFound(_)) => bail!("the bucket holds no store: {error}"),
+        outcome => outcome.context("cannot open the store")?,
+    };
+    let config = IndexConfig { memory_size_bytes: MEMORY_SIZE_BYTES, ..IndexConfig::default() };
+    let context =
+        IndexContext::new(bucket.clone(), ObjectCache::open(bucket.clone(), cache), config);
+    Ok(OpenStore { bucket, descriptor, context })
+}
+
+/// Exits with 1 if the store has a problem.
+pub fn run_verify(arguments: &MaintenanceArguments) -> ExitCode {
+    let outcome = arguments
+        .run_command(async |store, progress| Ok(verify_store(&store.context, progress).await?));
+    let outcome = outcome.and_then(|report| {
+        let is_intact = report.problems.is_empty();
+        if arguments.json {
+            print_json(&report)
+        } else {
+            print_line(&format_verify_report(&report))
+        }?;
+        Ok(if is_intact { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    });
+    outcome.unwrap_or_else(|error| report_error(&error, arguments.json))
+}
+
+fn format_verify_report(report: &logkv_index::VerifyReport) -> String {
+    let (segments, size) = (HumanCount(report.segment_count), HumanBytes(report.log_size_bytes));
+    let mut lines = vec![
+        format!(
+            "log: {segments} segments ({size}) are intact, up to txid {}",
+            report.verified_txid
+        ),
+        format!(
+            "index: {} images and {} deltas are intact; {} deltas are within the retained log and equal it",
+            report.image_count, report.delta_count, report.compared_delta_count
+        ),
+    ];
+    lines
+        .extend(report.problems.iter().map(|problem| format!("problem: {}", escape_text(problem))));
+    lines.push(match report.problems.len() {
+        0 => "no problems".into(),
+        count => format!(
+            "{count} problem(s); `logkv rebuild-index` repairs those under index/ and checkpoints/"
+        ),
+    });
+    lines.join("\n")
+}
+
+/// Rebuilds the index, through the running sequencer if there is one.
+pub fn run_rebuild_index(arguments: &MaintenanceArguments) -> ExitCode {
+    let outcome = arguments.run_command(async |store, progress| {
+        RetainedLog::open(store.bucket.clone()).await?.delete_corrupt_checkpoints().await?;
+        let sequencer = SequencerLink::open(&store.bucket, &store.descriptor).await?;
+        let report = rebuild_index(&store.context, &sequencer.log, progress).await?;
+        if report.shard_count > 0 {
+            sequencer.wait_for_checkpoint().await?;
+        }
+        Ok(report)
+    });
+    let outcome = outcome.and_then(|report| match arguments.json {
+        true => print_json(&report),
+        false => print_line(&format!(
+            "rebuilt {} shards from their snapshots and {} segments ({})",
+            report.shard_count,
+            HumanCount(report.segment_count),
+            HumanBytes(report.log_size_bytes)
+        )),
+    });
+    outcome.map_or_else(|error| report_error(&error, arguments.json), |()| ExitCode::SUCCESS)
+}

@@ -1,0 +1,80 @@
+//! Reaches the sequencer, or runs one for as long as the command if the store has none.
+
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use logkv_log::feed::LogClient;
+use logkv_log::format::{CHECKPOINT_PREFIX, Epoch, EpochClaim, StoreDescriptor};
+use logkv_log::sequencer::{SequencerConfig, run_sequencer};
+use logkv_runtime::Task;
+use logkv_storage::{BucketClient, BucketError};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Long enough for a standby to replace a sequencer that has just exited.
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(15);
+
+pub struct SequencerLink {
+    pub log: LogClient,
+    bucket: BucketClient,
+    /// The sequencer in this process.
+    own_sequencer: Option<Task<Result<(), BucketError>>>,
+}
+
+impl SequencerLink {
+    pub async fn open(bucket: &BucketClient, store: &StoreDescriptor) -> Result<Self> {
+        let (environment, log) =
+            (bucket.get_environment(), LogClient::start(bucket.clone(), store, String::new()));
+        let mut link = Self { log, bucket: bucket.clone(), own_sequencer: None };
+        if environment.timeout(TAKEOVER_TIMEOUT, link.wait_until_connected()).await.is_ok() {
+            return Ok(link);
+        }
+        // Only a refused connection shows that the process is gone. One that is merely out of this
+        // host's reach must not be deposed.
+        if let Some(EpochClaim { address, .. }) = EpochClaim::find_newest(bucket, Epoch(0)).await? {
+            match environment
+                .timeout(TAKEOVER_TIMEOUT, environment.get_network().connect(&address))
+                .await
+            {
+                Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => {}
+                // It is still recovering the log. Each call has its own timeout.
+                Ok(Ok(_)) => return Ok(link),
+                _ => bail!(
+                    "cannot reach the sequencer at {address}; run the command where it is reachable, \
+                     or start `logkv sequencer` if the store has none"
+                ),
+            }
+        }
+        let listener = environment.get_network().listen("127.0.0.1:0").await?;
+        let config = SequencerConfig::new(listener.get_address());
+        link.own_sequencer = Some(environment.spawn_task(run_sequencer(
+            bucket.clone(),
+            listener,
+            config,
+            Default::default(),
+        )));
+        Ok(link)
+    }
+
+    async fn wait_until_connected(&self) {
+        while !self.log.is_connected() {
+            self.bucket.get_environment().sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Waits until the sequencer has written a checkpoint, which it does after any commit.
+    pub async fn wait_for_checkpoint(&self) -> Result<()> {
+        let environment = self.bucket.get_environment();
+        let wait = async {
+            while self.bucket.find_first(CHECKPOINT_PREFIX, "").await?.is_none() {
+                environment.sleep(POLL_INTERVAL).await;
+            }
+            Ok(())
+        };
+        environment
+            .timeout(CHECKPOINT_TIMEOUT, wait)
+            .await
+            .context("the sequencer has not written a checkpoint")?
+    }
+}
