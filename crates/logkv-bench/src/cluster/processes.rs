@@ -173,7 +173,7 @@ mod tests {
             ["127.0.0.1:1", "http://localhost:2/store", "http://[::1]:3"].map(is_loopback)
                 == [true; 3]
         );
-        assert!(["node0:1", "http://10.0.0.1:2", ""].map(is_loopback) == [false; 3]);
+        assert!(["db.example:1", "http://10.0.0.1:2", ""].map(is_loopback) == [false; 3]);
     }
 
     #[test]
