@@ -222,8 +222,18 @@ impl Drop for Connected<'_> {
     }
 }
 
+/// Drops a lane's writes with its task, since their sinks may hold the client that holds the lane.
+struct Running<'a>(&'a WriteLane);
+
+impl Drop for Running<'_> {
+    fn drop(&mut self) {
+        let _batches = std::mem::take(&mut self.0.0.lock().batches);
+    }
+}
+
 pub(super) async fn run_lane(shared: Arc<Shared>, index: usize) {
     let lane = &shared.write_lanes[index];
+    let _running = Running(lane);
     let expire_batches = async {
         loop {
             shared.environment.sleep(EXPIRY_INTERVAL).await;

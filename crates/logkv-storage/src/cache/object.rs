@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, try_join_all};
+use futures::future::{BoxFuture, WeakShared, try_join_all};
 use parking_lot::Mutex;
 
 use super::ObjectCache;
@@ -22,7 +22,8 @@ const PREFETCH_RANGE_BYTES: u64 = 8 << 20;
 /// More than one tenant's replay causes in one object.
 const MAX_RANGE_MISSES: u64 = 8;
 
-type Fetch = Shared<BoxFuture<'static, Result<Bytes, BucketError>>>;
+/// Weak, because a fetch holds its object. Its task keeps it alive.
+type Fetch = WeakShared<BoxFuture<'static, Result<Bytes, BucketError>>>;
 
 /// The handle of an immutable object, which stays valid when its bytes are evicted.
 pub struct CachedObject {
@@ -238,8 +239,11 @@ impl CachedObject {
             // A fetch with a lower priority may wait for as long as higher ones use the budget.
             let mut fetches = self.fetches.lock();
             let urgent = fetches.range((key.0, key.1, Priority::Control)..=key).next();
-            let joined = urgent.map(|(_, fetch)| fetch.clone());
-            joined.unwrap_or_else(|| fetches.entry(key).or_insert_with(start_fetch).clone())
+            urgent.and_then(|(_, fetch)| fetch.upgrade()).unwrap_or_else(|| {
+                let fetch = start_fetch();
+                fetches.extend(fetch.downgrade().map(|fetch| (key, fetch)));
+                fetch
+            })
         };
         fetch.await
     }
