@@ -27,6 +27,8 @@ pub struct Settings {
     pub cache_capacity_bytes: u64,
     /// Of each node's disk cache.
     pub cache_chunk_size_bytes: u64,
+    /// Of the objects that each node holds in memory.
+    pub cache_memory_capacity_bytes: u64,
     /// Of each watch on a node.
     pub watch_buffer_bytes: usize,
     /// One way, between any two hosts.
@@ -64,6 +66,7 @@ impl Settings {
             index: draw_index_config(random),
             cache_capacity_bytes: random.choose_item(&[4 << 10, 64 << 10, 64 << 20]),
             cache_chunk_size_bytes: random.choose_item(&[256, 4 << 10, 256 << 10]),
+            cache_memory_capacity_bytes: random.choose_item(&[0, 16 << 10, 64 << 20]),
             watch_buffer_bytes: random.choose_item(&[500, 16 << 20]),
             max_network_latency: Duration::from_micros(random.choose_item(&[100, 2000, 15_000])),
             bucket_latency_ms: random.choose_item(&[0..=2, 2..=25, 10..=100]),
@@ -75,11 +78,13 @@ impl Settings {
             max_value_bytes: random.choose_item(&[10, 150, 1500]),
             watch_count: random.choose_item(&[1, 3, 6]),
         };
-        // With no cache, a compaction takes a round trip for each tiny block. On the slow bucket,
-        // that alone exceeds the deadlines of the liveness checks.
+        // A compaction takes a round trip for each tiny file or uncached block. On the slow bucket,
+        // that alone would exceed the deadlines of the liveness checks.
         if *settings.bucket_latency_ms.end() > 25 {
             settings.cache_capacity_bytes = settings.cache_capacity_bytes.max(256 << 10);
             settings.cache_chunk_size_bytes = settings.cache_chunk_size_bytes.max(4 << 10);
+            settings.index.block_size_bytes = settings.index.block_size_bytes.max(256);
+            settings.index.key_file_entry_count = settings.index.key_file_entry_count.max(16);
         }
         settings
     }
@@ -111,7 +116,7 @@ fn draw_index_config(random: &Random) -> IndexConfig {
         block_size_bytes: random.choose_item(&[32, 256, 8 << 10]),
         key_file_entry_count: random.choose_item(&[3, 16, 1000]),
         flush_file_size_bytes: random.choose_item(&[500, 64 << 10]),
-        file_size_bytes: random.choose_item(&[1000, 64 << 10]),
+        file_size_bytes: random.choose_item(&[6 << 10, 64 << 10]),
         inline_value_bytes: random.choose_item(&[0, 64]),
         flush_record_count: random.choose_item(&[6, 20, 50]),
         flush_interval: Duration::from_millis(random.choose_item(&[300, 1000, 5000])),

@@ -12,6 +12,7 @@ use logkv_log::format::{Epoch, EpochClaim};
 use logkv_storage::BucketClient;
 use logkv_storage::envelope::Stored;
 use parking_lot::Mutex;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
 
@@ -85,6 +86,9 @@ pub struct Cluster {
 impl Cluster {
     /// Starts every server on an empty bucket.
     pub fn start(world: World, random: Random, settings: Settings) -> Result<Arc<Self>> {
+        // Each cached object of each node holds a file descriptor.
+        let limit = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).ok();
         // On tmpfs, whether a read of the cache would block does not depend on the page cache.
         let cache_directory = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new())?;
         let switch =

@@ -27,7 +27,7 @@ pub(super) async fn run_program(
     let cache = CacheConfig {
         directory: server.disk.lock().directory.clone(),
         capacity_bytes: settings.cache_capacity_bytes,
-        memory_capacity_bytes: 0,
+        memory_capacity_bytes: settings.cache_memory_capacity_bytes,
         chunk_size_bytes: settings.cache_chunk_size_bytes,
     };
     let mut config = NodeConfig::new(server.get_url(), cache);

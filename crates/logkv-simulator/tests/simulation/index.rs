@@ -42,6 +42,7 @@ fn slow_read_is_exact_or_refused_when_its_layers_are_deleted() {
     let configure = |settings: &mut Settings| {
         use_short_retention(settings);
         (settings.cache_capacity_bytes, settings.index.memory_size_bytes) = (0, 1 << 10);
+        settings.cache_memory_capacity_bytes = 0;
     };
     let summary = run_scenario(configure, |scenario| async move {
         scenario.affect_requests(
