@@ -4,13 +4,16 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use logkv_client::ClientConfig;
+use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt};
+use logkv_client::{ClientConfig, v1};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::check::print_report;
 use crate::cluster::{Cluster, LocalCluster};
+use crate::dataset::Tenant;
 use crate::measurement::Measurement;
+use crate::plan::Plan;
 use crate::run::{Run, Target, wait_for_signal};
 use crate::store::{ClientStore, ExternalStore};
 use crate::{BenchArguments, LoadArguments, Report};
@@ -94,6 +97,11 @@ async fn measure_cluster(arguments: &BenchArguments) -> Result<Measurement> {
         arguments.ca_certificate.as_ref().map(read_certificate).transpose()?,
     )?;
     let status = cluster.admin.get_status().await.context("the cluster does not answer")?;
+    if arguments.load.trace.is_some()
+        && arguments.cluster.as_ref().or(arguments.data_dir.as_ref()).is_some()
+    {
+        require_unused_tenants(&cluster, &run.plan).await?;
+    }
     let config = ClientConfig {
         use_unary: arguments.unary,
         max_pending_bytes: cluster
@@ -115,4 +123,19 @@ async fn measure_cluster(arguments: &BenchArguments) -> Result<Measurement> {
         cluster.data_directory = local_cluster.map(|local| local.directory.display().to_string());
     }
     Ok(measurement)
+}
+
+/// A trace names its tenants, and the checks assume that the run is the only writer of each.
+async fn require_unused_tenants(cluster: &Cluster, plan: &Plan) -> Result<()> {
+    const CONCURRENT_SCAN_COUNT: usize = 256;
+    let check_tenant = async |tenant: &Tenant| {
+        let request =
+            v1::ScanRequest { tenant: tenant.name.clone(), limit: Some(1), ..Default::default() };
+        let page = cluster.admin.scan(request).await?;
+        let is_empty = page.items.is_empty() && page.next_cursor.is_empty();
+        ensure!(is_empty, "tenant {} of the trace already has keys in this cluster", tenant.name);
+        Ok(())
+    };
+    let tenants = futures::stream::iter(plan.threads.iter().flat_map(|thread| &thread.tenants));
+    tenants.map(Ok).try_for_each_concurrent(CONCURRENT_SCAN_COUNT, check_tenant).await
 }

@@ -211,8 +211,9 @@ impl<'a> Run<'a> {
             let result = thread.join().map_err(|_| anyhow!("a generator thread panicked"))?;
             measurement.findings.merge(result.findings);
             usage.load_request_count += result.load_request_count;
-            let CpuTimes { thread, process } = result.cpu_times;
+            let CpuTimes { thread, process, thread_wait } = result.cpu_times;
             usage.cpu_time_s = usage.cpu_time_s.max(process.as_secs_f64());
+            usage.core_wait_time_s = usage.core_wait_time_s.max(thread_wait.as_secs_f64());
             usage.thread_cpu_times_s.push(thread.as_secs_f64());
         }
         measurement.generators.push(usage);

@@ -73,6 +73,8 @@ impl Shared {
 pub struct CpuTimes {
     pub thread: Duration,
     pub process: Duration,
+    /// The time for which the thread was runnable but had no core. Only Linux reports it.
+    pub thread_wait: Duration,
 }
 
 #[derive(Default)]

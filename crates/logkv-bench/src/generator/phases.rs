@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use logkv_client::{ErrorCode, ResponseSink};
@@ -233,8 +234,11 @@ impl Driver {
         });
         let result = result.await;
         let last = get_cpu_times();
-        self.cpu_times =
-            CpuTimes { thread: last.thread - first.thread, process: last.process - first.process };
+        self.cpu_times = CpuTimes {
+            thread: last.thread - first.thread,
+            process: last.process - first.process,
+            thread_wait: last.thread_wait.saturating_sub(first.thread_wait),
+        };
         result
     }
 
@@ -285,8 +289,11 @@ impl Driver {
 
 fn get_cpu_times() -> CpuTimes {
     let read_clock = |clock| clock_gettime(clock).try_into().unwrap_or_default();
+    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    let wait_ns = statistics.split(' ').nth(1).and_then(|field| field.parse().ok());
     CpuTimes {
         thread: read_clock(ClockId::ThreadCPUTime),
         process: read_clock(ClockId::ProcessCPUTime),
+        thread_wait: Duration::from_nanos(wait_ns.unwrap_or(0)),
     }
 }

@@ -28,6 +28,8 @@ struct Planner<'a> {
     workload: &'a Workload,
     multiple: f64,
     seed: u64,
+    /// Is in every tenant's name, so that a run finds no data of an earlier one with its seed.
+    run_id: u32,
     /// Their sum is 1.
     weights: Vec<f64>,
     key_counts: Vec<u32>,
@@ -77,6 +79,7 @@ impl<'a> Planner<'a> {
             workload,
             multiple: arguments.multiple,
             seed,
+            run_id: rand::random(),
             key_counts: divide_total(workload.data.key_count, &weights),
             is_sampled: super::sample_tenants(weights.len(), workload.history_tenant_count),
             weights,
@@ -153,7 +156,7 @@ impl<'a> Planner<'a> {
     fn create_tenant(&self, rank: usize) -> Tenant {
         let salt = mix_bits(mix_bits(self.seed) ^ rank as u64);
         Tenant {
-            name: format!("t{:08x}-{rank}", mix_bits(self.seed) as u32),
+            name: format!("t{:08x}-{rank}", self.run_id),
             keys: create_key_space(&self.workload.data),
             salt,
             is_least_active: super::is_least_active(rank, self.weights.len()),

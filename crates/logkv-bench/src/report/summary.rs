@@ -119,9 +119,13 @@ impl Report {
             )?;
         }
         if generator.is_behind {
+            let wait_s =
+                generator.processes.iter().map(|usage| usage.core_wait_time_s).fold(0.0, f64::max);
             writeln!(
                 output,
-                "WARNING    the generator fell behind, and the latencies include its lag; it needs more --threads or idle cores"
+                "WARNING    the generator fell behind, and the latencies include its lag. A busy thread \
+                 needs more --threads;\n           one waited for a core {:.0}% of the time",
+                wait_s / self.duration_s * 100.0
             )?;
         }
         Ok(())
