@@ -61,6 +61,10 @@ pub struct StoreArguments {
     /// Unindexed records at which writes are refused [default: 1200000]
     #[arg(long, env = "LOGKV_MAX_TAIL_RECORDS", value_name = "N")]
     max_tail_records: Option<NonZeroU64>,
+
+    /// Upload each segment twice at once: lower write latency, for twice the log's PUTs and bandwidth
+    #[arg(long, env = "LOGKV_EAGER_HEDGING")]
+    eager_hedging: bool,
 }
 
 impl StoreArguments {
@@ -71,6 +75,7 @@ impl StoreArguments {
             self.replicas.map(|count| format!("--replicas={count}")),
             self.shards.map(|count| format!("--shards={count}")),
             self.max_tail_records.map(|count| format!("--max-tail-records={count}")),
+            self.eager_hedging.then(|| "--eager-hedging".to_owned()),
         ];
         arguments.into_iter().flatten().collect()
     }
@@ -80,6 +85,7 @@ impl StoreArguments {
         config.replica_count =
             self.replicas.map_or(config.replica_count, |count| count.get().into());
         config.shard_count = self.shards.map_or(config.shard_count, |count| count.get().into());
+        config.is_hedging_eager = self.eager_hedging;
         let record_count = &mut config.max_tail_size.record_count;
         *record_count = self.max_tail_records.map_or(*record_count, u64::from);
     }

@@ -2,7 +2,8 @@
 //!
 //! Every operation is idempotent, so one loop serves them all: it starts another attempt when one
 //! fails or is slower than the hedge delay, keeps the slow ones running, and returns the first
-//! definite outcome.
+//! definite outcome. A late log upload delays every later commit, so a control request repeats with two
+//! attempts at once (journal/commit-hedging.md).
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,7 +23,7 @@ const HEDGE_DELAY: Duration = Duration::from_millis(215);
 /// The rate of one connection, which extends the hedge delay and the timeout of large transfers.
 const TRANSFER_BYTES_PER_S: f64 = 80e6;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_CONCURRENT_ATTEMPTS: usize = 3;
+const MAX_CONCURRENT_ATTEMPTS: usize = 4;
 const MAX_FAILED_ATTEMPTS: usize = 8;
 const LIST_PAGE_OBJECTS: usize = 1000;
 
@@ -42,18 +43,24 @@ pub struct BucketClient {
     bucket: Arc<dyn Bucket>,
     limiter: Arc<Limiter>,
     priority: Priority,
+    is_eager: bool,
 }
 
 impl BucketClient {
     /// Creates a client with [`Priority::Control`].
     pub fn new(environment: Environment, bucket: Arc<dyn Bucket>) -> Self {
         let limiter = Arc::new(Limiter::new(environment.get_instant()));
-        Self { environment, bucket, limiter, priority: Priority::Control }
+        Self { environment, bucket, limiter, priority: Priority::Control, is_eager: false }
     }
 
     /// Returns a handle whose requests have `priority`, under the same limit.
     pub fn with_priority(&self, priority: Priority) -> Self {
         Self { priority, ..self.clone() }
+    }
+
+    /// Returns a handle that, if `is_eager`, starts each request with two attempts.
+    pub fn with_eager_hedging(&self, is_eager: bool) -> Self {
+        Self { is_eager, ..self.clone() }
     }
 
     /// Returns the environment.
@@ -159,6 +166,23 @@ impl BucketClient {
         futures::future::try_join_all(deletions).await.map(drop)
     }
 
+    /// Returns the number of attempts to start now, and accounts for them.
+    fn plan_attempts(&self, method: &'static str, is_first: bool) -> u64 {
+        let is_doubled = match is_first {
+            true => self.is_eager,
+            false => self.priority == Priority::Control && self.limiter.take_duplicate_token(),
+        };
+        let attempt_count = 1 + u64::from(is_doubled);
+        metrics::counter!("logkv_bucket_requests_total", "method" => method)
+            .increment(attempt_count);
+        if !is_first {
+            metrics::counter!("logkv_bucket_retries_total", "method" => method)
+                .increment(attempt_count);
+            self.limiter.charge_extra_attempt(self.priority);
+        }
+        attempt_count
+    }
+
     async fn run_attempts<T, F: Future<Output = Result<T, BucketError>>>(
         &self,
         method: &'static str,
@@ -179,15 +203,12 @@ impl BucketClient {
             let now = environment.get_instant();
             let has_capacity = attempts.len() < MAX_CONCURRENT_ATTEMPTS;
             if has_capacity && now >= next_start {
-                metrics::counter!("logkv_bucket_requests_total", "method" => method).increment(1);
-                if failure_count + attempts.len() > 0 {
-                    metrics::counter!("logkv_bucket_retries_total", "method" => method)
-                        .increment(1);
-                    self.limiter.charge_extra_attempt(self.priority);
+                let is_first = failure_count + attempts.len() == 0;
+                for _ in 0..self.plan_attempts(method, is_first) {
+                    attempts.push(
+                        environment.timeout(ATTEMPT_TIMEOUT + transfer_time * 10, start_attempt()),
+                    );
                 }
-                attempts.push(
-                    environment.timeout(ATTEMPT_TIMEOUT + transfer_time * 10, start_attempt()),
-                );
                 next_start = now + hedge_delay;
                 continue;
             }

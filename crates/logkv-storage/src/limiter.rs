@@ -18,6 +18,9 @@ const MIN_BUDGET_SHARE: f64 = 0.05;
 const DECREASE_INTERVAL: Duration = Duration::from_millis(500);
 /// Lets a cold read fetch from all its layers at once, however small the budget.
 const MIN_BURST_REQUESTS: f64 = 32.0;
+/// What each success earns towards doubled attempts, so that they add little to an overloaded bucket.
+const DUPLICATES_PER_SUCCESS: f64 = 0.05;
+const MAX_DUPLICATE_TOKENS: f64 = 16.0;
 const MAX_TOKEN_WAIT: Duration = Duration::from_millis(250);
 
 /// Who waits for a request. The most urgent sorts first.
@@ -52,6 +55,7 @@ struct Pace {
     /// From `MIN_BUDGET_SHARE` to 1.
     budget_share: f64,
     token_count: f64,
+    duplicate_token_count: f64,
     refill_time: Instant,
     decrease_time: Instant,
 }
@@ -79,6 +83,7 @@ impl Limiter {
                 budget_per_s: DEFAULT_REQUESTS_PER_S,
                 budget_share: 1.0,
                 token_count: MIN_BURST_REQUESTS,
+                duplicate_token_count: 0.0,
                 refill_time: now,
                 decrease_time: now,
             }),
@@ -129,10 +134,20 @@ impl Limiter {
         }
     }
 
+    /// Returns whether a repeated attempt may be doubled.
+    pub fn take_duplicate_token(&self) -> bool {
+        let mut pace = self.pace.lock();
+        let has_token = pace.duplicate_token_count >= 1.0;
+        pace.duplicate_token_count -= f64::from(has_token);
+        has_token
+    }
+
     pub fn record_outcome(&self, now: Instant, is_failure: bool) {
         let mut pace = self.pace.lock();
         if !is_failure {
             pace.budget_share = (pace.budget_share + 0.01).min(1.0);
+            pace.duplicate_token_count =
+                (pace.duplicate_token_count + DUPLICATES_PER_SUCCESS).min(MAX_DUPLICATE_TOKENS);
         } else if now - pace.decrease_time > DECREASE_INTERVAL {
             pace.budget_share = (pace.budget_share / 2.0).max(MIN_BUDGET_SHARE);
             pace.decrease_time = now;

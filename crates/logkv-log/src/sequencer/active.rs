@@ -229,7 +229,8 @@ impl ActiveSequencer {
         let Segment { header, bytes } = segment;
         let name = header.position.get_object_name();
         metrics::counter!("logkv_log_bytes_total").increment(bytes.len() as u64);
-        match self.process.bucket.create_until_resolved(&name, bytes).await {
+        let bucket = self.process.bucket.with_eager_hedging(self.process.config.is_hedging_eager);
+        match bucket.create_until_resolved(&name, bytes).await {
             CreateOutcome::Created => {
                 self.durable_positions.lock().push(header.position);
                 self.signal.notify_one();

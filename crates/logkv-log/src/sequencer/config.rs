@@ -27,6 +27,10 @@ pub struct SequencerConfig {
     pub segment_size_bytes: usize,
     /// The shortest time between two cuts of segments that are not full.
     pub segment_interval: Duration,
+    /// Uploads each segment twice at once. This lowers commit latency, most of all on a bucket with slow
+    /// requests, and is off because it doubles the log's PUTs and upload bandwidth. Turn it on when
+    /// latency matters more than both (journal/commit-hedging.md).
+    pub is_hedging_eager: bool,
     /// The bound on the sum of all tails, uncommitted writes included.
     pub max_tail_size: TailSize,
     /// The memory for the tail's segments, which nodes catch up from.
@@ -52,6 +56,7 @@ impl SequencerConfig {
             split_size_bytes: 8 << 30,
             segment_size_bytes: 1 << 20,
             segment_interval: Duration::from_millis(7),
+            is_hedging_eager: false,
             max_tail_size: TailSize { record_count: 1_200_000, size_bytes: 2 << 30 },
             cache_size_bytes: 2 << 30,
             lease: Duration::from_millis(550),

@@ -120,7 +120,7 @@ async fn wait_for_term(process: &Process, receiver: &mut Receiver) -> Option<Arc
 async fn find_term(process: &Process, epoch: Epoch) -> Option<Arc<Term>> {
     // A rival can read this process's claim before this process learns that it won.
     drop(process.pending_claim.subscribe().wait_for(|pending| *pending != Some(epoch)).await);
-    process.term.borrow().clone().filter(|term| term.epoch == epoch)
+    process.term.borrow().clone().filter(|term| term.epoch == epoch && !term.handoff.is_cancelled())
 }
 
 async fn serve_standby(
@@ -154,6 +154,8 @@ async fn serve_standby(
     };
     let outcome = tokio::select! {
         biased;
+        // The standby claims while the uploads in flight finish.
+        () = term.handoff.cancelled() => Ok(()),
         () = send_heartbeats => Ok(()),
         () = send_headers => Ok(()),
         error = receiver.wait_until_closed() => Err(error),

@@ -128,3 +128,35 @@ async fn tenant_limit_applies_to_its_tenant_only_and_survives_a_takeover() {
         node.put_key("k").await;
     }
 }
+
+/// The rate is a tenth of the bound per second, as the default bound is of 120,000 writes/s.
+#[tokio::test(start_paused = true)]
+async fn stall_of_every_shard_slows_then_refuses_and_recovers_without_oscillating() {
+    let mut store = create_store();
+    store.config.shard_count = 16;
+    let (_active, _standby, node) = store.start_cluster().await;
+    let tenants: Vec<_> = (0..200).map(|index| format!("t{index}")).collect();
+    let (mut indexers, mut seconds) = (Vec::new(), Vec::new());
+    for second in 0..40 {
+        if second == 30 {
+            let routes = node.client.get_view().shards.clone();
+            indexers.extend(routes.iter().map(|route| start_indexer(&node, route.id)));
+        }
+        let record_count = node.client.get_status().await.unwrap().tail_record_count;
+        let (node, tenants) = (node.clone(), tenants.clone());
+        let writes = tokio::spawn(async move { send_writes(&node, &tenants, 1000, 1).await });
+        seconds.push((record_count, writes));
+        sleep_ms(1000).await;
+    }
+    for (second, (record_count, writes)) in seconds.into_iter().enumerate() {
+        let outcomes = writes.await.unwrap();
+        println!("second {second}: tail {record_count}, {outcomes:?}");
+        assert!(record_count <= MAX_TAIL_RECORDS);
+        match second {
+            ..5 | 32.. => assert_eq!(outcomes.prompt, 1000),
+            7 => assert!(outcomes.delayed > 500 && outcomes.throttled == 0),
+            15..29 => assert_eq!(outcomes.throttled, 1000),
+            _ => {}
+        }
+    }
+}

@@ -5,6 +5,7 @@ mod backpressure;
 mod failover;
 mod feed;
 mod formats;
+mod latency;
 mod placement;
 mod retention;
 mod support;

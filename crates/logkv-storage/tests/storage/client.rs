@@ -51,7 +51,7 @@ async fn failing_or_silent_bucket_gives_a_transient_error_after_bounded_attempts
         let (client, bucket) = create_client(true);
         bucket.set_faults(move |_| Some(fault));
         assert!(matches!(client.get("name", 0).await, Err(BucketError::Transient(_))));
-        assert!((8..=10).contains(&bucket.count_requests("GET", "")), "{fault:?}");
+        assert!((8..=11).contains(&bucket.count_requests("GET", "")), "{fault:?}");
     }
 }
 

@@ -1,0 +1,81 @@
+//! What the protocol itself costs in time. The clock is virtual, so the results depend only on the
+//! seed. `--nocapture` prints them.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use logkv_storage::testing::Fault;
+use tokio::time::Instant;
+
+use crate::support::{Node, Store, sleep_ms};
+
+/// Starts a write every 5 ms, and returns the start and the end of each.
+async fn time_writes(node: &Node, write_count: usize) -> Vec<(Instant, Instant)> {
+    let mut writes = Vec::new();
+    for _ in 0..write_count {
+        let (node, start) = (node.clone(), Instant::now());
+        writes.push(tokio::spawn(async move {
+            node.put_key("k").await;
+            (start, Instant::now())
+        }));
+        sleep_ms(5).await;
+    }
+    join_all(writes).await.into_iter().map(Result::unwrap).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedging_bounds_the_commit_latency() {
+    for (is_degraded, is_eager, limit_ms) in
+        [(false, false, 225), (false, true, 225), (true, false, 450), (true, true, 250)]
+    {
+        let mut store = Store::new(1);
+        store.config.is_hedging_eager = is_eager;
+        let (active, standby, node) = store.start_cluster().await;
+        let environment = store.environment.clone();
+        active.bucket.set_faults(move |_| match environment.get_random_u64() % 1000 {
+            _ if !is_degraded => None,
+            0 => Some(Fault::DropResponse),
+            1..=10 => Some(Fault::Fail),
+            index @ 11..=20 => Some(Fault::Delay(Duration::from_millis(250 * (index - 9)))),
+            _ => None,
+        });
+        let writes = time_writes(&node, 12_000).await;
+        let mut latencies: Vec<_> =
+            writes.iter().map(|(start, end)| (*end - *start).as_millis()).collect();
+        latencies.sort();
+        let [p50, p99, p999] = [500, 990, 999].map(|rank| latencies[latencies.len() * rank / 1000]);
+        let put_count = active.bucket.count_requests("PUT", "log/");
+        let put_ratio = put_count as f64 / store.list_names("log/").await.len() as f64;
+        println!(
+            "degraded {is_degraded}, eager {is_eager}: {p50}, {p99}, {p999} ms; {put_ratio:.2} PUTs"
+        );
+        assert!(p99 <= limit_ms && (is_eager || put_ratio < 1.1));
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_resume_within_two_seconds_of_a_failure() {
+    for fault in ["kill", "pause", "handoff"] {
+        let mut gaps_ms = Vec::new();
+        for seed in 0..20 {
+            let store = Store::new(seed);
+            let (active, standby, node) = store.start_cluster().await;
+            let (writes, ()) = futures::join!(time_writes(&node, 600), async {
+                sleep_ms(2000).await;
+                match fault {
+                    "kill" => active.host.kill_process(),
+                    "pause" => active.host.pause_process(),
+                    _ => active.shutdown.cancel(),
+                }
+            });
+            let mut ends: Vec<_> = writes.into_iter().map(|(_, end)| end).collect();
+            ends.sort();
+            gaps_ms.extend(ends.windows(2).map(|pair| (pair[1] - pair[0]).as_millis()).max());
+            [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+        }
+        gaps_ms.sort();
+        println!("{fault}: median {} ms, maximum {} ms", gaps_ms[10], gaps_ms[19]);
+        assert!(gaps_ms[19] <= 2000);
+    }
+}
