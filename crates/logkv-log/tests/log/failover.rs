@@ -122,6 +122,9 @@ async fn frozen_clock_does_not_cause_a_stale_barrier() {
     let writer = store.start_node("writer").await;
     writer.put_key("old").await;
     sleep_ms(1000).await;
+    // The reply waits in the node's socket, so the node does not time out when it resumes.
+    drop(node.client.request_barrier());
+    sleep_ms(1).await;
     node.host.pause_process();
     sleep_ms(5).await;
     active.host.pause_process();

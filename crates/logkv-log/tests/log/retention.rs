@@ -5,6 +5,7 @@ use std::time::Duration;
 use logkv_log::feed::WriteOutcome;
 use logkv_log::state::SettingsChange;
 use logkv_protocol::{ErrorCode, Txid};
+use logkv_storage::testing::Fault;
 
 use crate::support::{Replica, Store, sleep_ms, start_indexer, wait_until};
 
@@ -181,7 +182,7 @@ async fn idle_store_writes_only_for_retention() {
 /// The claimant resumes after its successor has written checkpoints and deleted segments.
 #[tokio::test(start_paused = true)]
 async fn claimant_that_is_paused_during_its_takeover_disturbs_nothing() {
-    for pause_after_ms in (150..900).step_by(75) {
+    for pause_after_ms in (20..900).step_by(75) {
         let store = create_store(5);
         let (active, claimant, node) = store.start_cluster().await;
         let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
@@ -193,6 +194,10 @@ async fn claimant_that_is_paused_during_its_takeover_disturbs_nothing() {
         node.put_keys("second", 100).await;
         sleep_ms(40_000).await;
         let epoch = node.client.get_view().epoch;
+        // Its probes would end its term before it does any harm.
+        claimant
+            .bucket
+            .set_faults(|request| request.matches("GET", "epochs/").then_some(Fault::Fail));
         claimant.host.resume_process(Duration::ZERO);
         assert_eq!(node.put_keys("third", 300).await.last().unwrap().0, Txid(500));
         assert_eq!(node.client.get_view().epoch, epoch, "paused after {pause_after_ms} ms");
