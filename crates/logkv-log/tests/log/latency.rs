@@ -7,7 +7,7 @@ use futures::future::join_all;
 use logkv_storage::testing::Fault;
 use tokio::time::Instant;
 
-use crate::support::{Node, Store, sleep_ms};
+use crate::support::{Node, Store, sleep_ms, start_indexer};
 
 /// Starts a write every 5 ms, and returns the start and the end of each.
 async fn time_writes(node: &Node, write_count: usize) -> Vec<(Instant, Instant)> {
@@ -78,4 +78,20 @@ async fn writes_resume_within_two_seconds_of_a_failure() {
         println!("{fault}: median {} ms, maximum {} ms", gaps_ms[10], gaps_ms[19]);
         assert!(gaps_ms[19] <= 2000);
     }
+}
+
+/// The sequencer reads a header for each segment that may hold a request ID that is still valid.
+#[tokio::test(start_paused = true)]
+async fn restart_of_everything_reads_only_the_recent_headers() {
+    let store = Store::new(1);
+    let (active, standby, node) = store.start_cluster().await;
+    let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+    time_writes(&node, 20_000).await;
+    [active.host, standby.host].iter().for_each(|host| host.kill_process());
+    let (start, restarted) = (Instant::now(), store.start_sequencer("a"));
+    node.put_key("k").await;
+    let read_count = restarted.bucket.count_requests("GET", "log/");
+    let segment_count = store.list_names("log/").await.len();
+    println!("{read_count} GETs of {segment_count} segments in {:?}", start.elapsed());
+    assert!(read_count < segment_count * 7 / 10 && start.elapsed() < Duration::from_secs(6));
 }
