@@ -1,6 +1,7 @@
 //! Starts the child processes, restarts any that exits, and stops them in order.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::process::ExitStatusExt;
@@ -24,6 +25,7 @@ use super::plan::{ProcessPlan, Role};
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// The least time between the starts of a process that keeps failing.
 const MIN_FAILURE_INTERVAL: Duration = Duration::from_secs(1);
+const SLOW_START_INTERVAL: Duration = Duration::from_secs(10);
 const REPORTED_LOG_LINE_COUNT: usize = 3;
 
 /// The tasks that each keep one process running.
@@ -50,11 +52,15 @@ impl Default for Supervisor {
 impl Supervisor {
     /// Starts processes and waits until all are ready. Fails if one exits before that.
     pub async fn start_processes(&mut self, plans: Vec<&ProcessPlan>) -> Result<()> {
-        let processes = try_join_all(plans.into_iter().map(async |plan| {
+        let processes = try_join_all(plans.iter().map(async |&plan| {
             let mut process = Process::start(plan.clone(), self.process_ids.clone())?;
             process.wait_until_ready().await.map(|()| process)
         }));
-        for process in processes.await? {
+        let processes = tokio::select! {
+            processes = processes => processes?,
+            never = report_slow_start(&plans) => match never {},
+        };
+        for process in processes {
             let group = self.groups.entry(process.plan.role).or_default();
             group.tasks.spawn(process.keep_running(group.stop.clone()));
         }
@@ -124,14 +130,7 @@ impl Process {
             return Ok(());
         }
         let status = self.child.wait().await?;
-        let log = std::fs::read_to_string(&self.plan.log_path).unwrap_or_default();
-        let lines: Vec<_> = log.lines().collect();
-        let last_lines = lines[lines.len().saturating_sub(REPORTED_LOG_LINE_COUNT)..].join("\n");
-        bail!(
-            "{} did not start ({status}); {} ends with:\n{last_lines}",
-            self.plan.name,
-            self.plan.log_path.display()
-        )
+        bail!("{} did not start ({status}); {}", self.plan.name, describe_log(&self.plan))
     }
 
     async fn keep_running(mut self, stop: CancellationToken) {
@@ -168,6 +167,23 @@ impl Process {
             tokio::time::sleep(MIN_FAILURE_INTERVAL).await;
         }
     }
+}
+
+/// Shows the logs of the processes that the others wait for, such as a sequencer that cannot recover.
+async fn report_slow_start(plans: &[&ProcessPlan]) -> Infallible {
+    loop {
+        tokio::time::sleep(SLOW_START_INTERVAL).await;
+        for plan in plans.iter().filter(|plan| plan.role != Role::Compute) {
+            print_warning(&format!("the cluster is not ready yet; {}", describe_log(plan)));
+        }
+    }
+}
+
+fn describe_log(plan: &ProcessPlan) -> String {
+    let log = std::fs::read_to_string(&plan.log_path).unwrap_or_default();
+    let lines: Vec<_> = log.lines().collect();
+    let last_lines = lines[lines.len().saturating_sub(REPORTED_LOG_LINE_COUNT)..].join("\n");
+    format!("{} ends with:\n{last_lines}", plan.log_path.display())
 }
 
 /// Prints to stderr, which may be closed.

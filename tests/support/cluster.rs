@@ -105,10 +105,15 @@ impl Cluster {
 
     /// Starts a stopped cluster again, on new ports.
     pub async fn restart_processes(&mut self) {
-        std::fs::remove_file(self.get_path("cluster.json")).unwrap();
+        self.restart_without_waiting();
+        self.wait_until_ready().await;
+    }
+
+    pub fn restart_without_waiting(&mut self) {
+        // It is absent if the last start did not complete.
+        drop(std::fs::remove_file(self.get_path("cluster.json")));
         self.supervisor =
             start_supervisor(self.directory.path(), &self.options, &self.external_variables);
-        self.wait_until_ready().await;
     }
 
     async fn wait_until_ready(&mut self) {

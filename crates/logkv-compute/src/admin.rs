@@ -186,7 +186,7 @@ impl Session {
             return self.connect_to_replicas(cursor.hash)?.list_tenants(request).await;
         }
         let txid = state.request_barrier().await?;
-        let (index, mut tenants) = (state.acquire_index(cursor.hash, txid).await, Vec::new());
+        let (index, mut tenants) = (state.acquire_index(cursor.hash, txid).await?, Vec::new());
         let deadline = state.environment.get_instant() + TENANT_PAGE_DURATION;
         while tenants.len() < limit && state.environment.get_instant() < deadline {
             let previous = Tenant { hash: cursor.hash, name: &cursor.previous_name };

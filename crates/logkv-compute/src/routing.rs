@@ -158,10 +158,10 @@ impl NodeState {
 
     /// Returns an index of the shard that holds `hash` which has applied `txid`.
     /// The caller applies the timeout.
-    pub async fn acquire_index(&self, hash: TenantHash, txid: Txid) -> Arc<ShardIndex> {
+    pub async fn acquire_index(&self, hash: TenantHash, txid: Txid) -> Result<Arc<ShardIndex>> {
         loop {
-            if let Some(index) = self.acquire_replica(hash).await.wait_for_txid(txid).await {
-                return index;
+            if let Some(index) = self.acquire_replica(hash).await.wait_for_txid(txid).await? {
+                return Ok(index);
             }
         }
     }

@@ -129,6 +129,10 @@ pub trait ShardSink: Send + Sync {
     /// the next [`Self::reset`].
     fn mark_durable(&self, _txid: Txid) {}
 
+    /// No later slice can follow, because a committed segment is missing or corrupt. This holds until
+    /// the next [`Self::commit`] or [`Self::reset`].
+    fn report_unreadable_segment(&self, _cause: &str) {}
+
     /// A control record changed the shard's state. `state.watermark` is committed or durable here.
     fn update_state(&self, state: &ShardState);
 }

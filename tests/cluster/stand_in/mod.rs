@@ -2,6 +2,7 @@
 
 mod backpressure;
 mod bucket_faults;
+mod damaged_objects;
 mod request_counts;
 mod stripes;
 mod supervisor;

@@ -128,8 +128,8 @@ impl Mailbox {
         self.update_state(|state| state.end = Some(end.clone()));
     }
 
-    pub fn has_ended(&self) -> bool {
-        self.state.lock().end.is_some()
+    pub fn get_end(&self) -> Option<SubscriptionEnd> {
+        self.state.lock().end.clone()
     }
 
     pub fn has_overflowed(&self) -> bool {

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use futures::StreamExt;
-use logkv_protocol::{Error, Txid, v1};
+use logkv_protocol::{Error, ErrorCode, Txid, v1};
 use logkv_runtime::Task;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -127,7 +127,11 @@ async fn run_upstream(state: Arc<NodeState>, topic: Arc<Topic>, fanout: Arc<Fano
                 break SubscriptionEnd::Detached;
             }
             Ok(batch) => fanout.publish_batch(batch),
-            Err(error) if state.shutdown.is_cancelled() => break SubscriptionEnd::Failed(error),
+            Err(error)
+                if state.shutdown.is_cancelled() || error.get_code() == ErrorCode::DataCorrupt =>
+            {
+                break SubscriptionEnd::Failed(error);
+            }
             Err(error) => {
                 tracing::debug!(%error, "lost the upstream watch");
                 break SubscriptionEnd::Detached;

@@ -70,7 +70,7 @@ impl LocalReplay {
                 through,
             };
             let read = async {
-                let index = state.acquire_index(topic.tenant_hash, through).await;
+                let index = state.acquire_index(topic.tenant_hash, through).await?;
                 index
                     .read_history(query)
                     .or_else(|error| state.confirm_corruption(&index, error))

@@ -191,15 +191,16 @@ async fn open_subscription(session: &Session, topic: &Arc<Topic>) -> Result<(Sub
         } else {
             // A replica that is loading would send the mailbox its whole tail.
             let replica = state.acquire_replica(topic.tenant_hash).await;
-            replica.wait_for_txid(state.log.get_committed_txid()).await;
+            replica.wait_for_txid(state.log.get_committed_txid()).await?;
             let start_txid = replica.dispatcher.add_subscriber(topic, mailbox.clone());
             (start_txid, Source::Local(replica.dispatcher.clone(), topic.clone()))
         };
         let subscription = Subscription { source, mailbox };
-        if !subscription.mailbox.has_ended() {
-            return Ok((subscription, start_txid));
+        match subscription.mailbox.get_end() {
+            None => return Ok((subscription, start_txid)),
+            Some(SubscriptionEnd::Failed(error)) => return Err(error),
+            Some(_) => drop(subscription),
         }
-        drop(subscription);
         backoff.wait(&state.environment).await;
     }
 }

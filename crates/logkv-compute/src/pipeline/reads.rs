@@ -118,7 +118,7 @@ impl Pipeline {
         let pipeline = self.clone();
         self.session.get_state().environment.spawn(async move {
             let (state, hash) = (pipeline.session.get_state(), reads[0].read.tenant_hash);
-            let wait = async { Ok(state.acquire_replica(hash).await.wait_for_txid(txid).await) };
+            let wait = async { state.acquire_replica(hash).await.wait_for_txid(txid).await };
             let mut output = Output::new(&pipeline, reads.len(), start);
             match state.limit_wait(wait).await {
                 Ok(Some(index))

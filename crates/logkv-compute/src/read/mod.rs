@@ -195,7 +195,7 @@ impl Read {
         snapshots: Snapshots,
     ) -> Result<Outcome> {
         state.acquire_replica(self.tenant_hash).await.read_count.fetch_add(1, Relaxed);
-        let index = state.acquire_index(self.tenant_hash, snapshots[0].max(snapshots[1])).await;
+        let index = state.acquire_index(self.tenant_hash, snapshots[0].max(snapshots[1])).await?;
         self.execute(state, &index, snapshots).await
     }
 

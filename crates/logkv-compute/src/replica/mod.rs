@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU64;
 use bytes::Bytes;
 use logkv_index::{IndexContext, ShardIndex};
 use logkv_log::shard::{ShardSink, ShardState};
-use logkv_protocol::Txid;
+use logkv_protocol::{Error, ErrorCode, Result, Txid};
 use tokio::sync::{Notify, watch};
 
 pub(crate) use self::manager::run_replica_manager;
@@ -20,6 +20,8 @@ struct ReplicaState {
     index: Option<Arc<ShardIndex>>,
     /// Whether the feed has stopped, after a split or a change of the assignment.
     is_closed: bool,
+    /// Why the feed cannot advance, if a segment is missing or corrupt.
+    failure: Option<Error>,
 }
 
 pub(crate) struct Replica {
@@ -56,15 +58,20 @@ impl Replica {
     }
 
     /// Returns the index once it has applied `txid`, or `None` if the replica closes first.
-    pub async fn wait_for_txid(&self, txid: Txid) -> Option<Arc<ShardIndex>> {
+    pub async fn wait_for_txid(&self, txid: Txid) -> Result<Option<Arc<ShardIndex>>> {
         if let Some(index) = self.find_index(txid) {
-            return Some(index);
+            return Ok(Some(index));
         }
         let is_settled = |state: &ReplicaState| {
-            state.is_closed || state.index.iter().any(|index| index.get_applied_txid() >= txid)
+            state.is_closed
+                || state.failure.is_some()
+                || state.index.iter().any(|index| index.get_applied_txid() >= txid)
         };
         drop(self.state.subscribe().wait_for(is_settled).await);
-        self.find_index(txid)
+        match self.find_index(txid) {
+            None => self.state.borrow().failure.clone().map_or(Ok(None), Err),
+            index => Ok(index),
+        }
     }
 
     fn close(&self) {
@@ -81,7 +88,7 @@ impl ShardSink for Replica {
     fn reset(&self, shard: &ShardState) {
         let index = ShardIndex::new(self.context.clone(), shard);
         self.dispatcher.reset(shard.watermark);
-        self.state.send_modify(|state| state.index = Some(index));
+        self.state.send_modify(|state| (state.index, state.failure) = (Some(index), None));
         self.manager_signal.notify_one();
     }
 
@@ -92,13 +99,18 @@ impl ShardSink for Replica {
 
     fn commit(&self, txid: Txid) {
         self.get_loaded_index().commit(txid);
-        self.state.send_modify(|_| {});
+        self.state.send_modify(|state| state.failure = None);
         self.dispatcher.commit(txid);
     }
 
     fn mark_durable(&self, txid: Txid) {
         self.get_loaded_index().commit(txid);
         self.state.send_modify(|_| {});
+    }
+
+    fn report_unreadable_segment(&self, cause: &str) {
+        let error = Error::new(ErrorCode::DataCorrupt, cause);
+        self.state.send_modify(|state| state.failure = Some(error));
     }
 
     fn discard_uncommitted(&self) {

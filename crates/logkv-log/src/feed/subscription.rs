@@ -87,6 +87,7 @@ impl Subscription {
                     sink.update_state(&state);
                 }
                 (ShardMessage::End, _) => return Ok(()),
+                (ShardMessage::Unreadable(cause), _) => sink.report_unreadable_segment(&cause),
             }
         }
     }

@@ -13,6 +13,7 @@ use futures::future::{BoxFuture, Shared};
 use futures::{StreamExt, stream};
 use logkv_protocol::Txid;
 use logkv_runtime::Instant;
+use logkv_storage::BucketError;
 use tokio::sync::watch;
 
 use super::active::ActiveSequencer;
@@ -23,6 +24,7 @@ use crate::wire::{Head, Sender, ShardMessage};
 
 /// Slices wait at most this long to be sent together, which is far less than their upload takes.
 const FEED_INTERVAL: Duration = Duration::from_millis(25);
+const UNREADABLE_RETRY_DELAY: Duration = Duration::from_secs(2);
 const RETAINED_COMMITTED_SEGMENTS: usize = 16;
 const CONCURRENT_SEGMENT_READS: usize = 64;
 const MAX_QUEUED_SLICE_BYTES: usize = 4 << 20;
@@ -191,11 +193,27 @@ impl Subscription<'_> {
             headers.into_iter().map(|header| async move { cache.get_segment(&header).await });
         let mut segments = stream::iter(reads).buffered(CONCURRENT_SEGMENT_READS);
         while let Some(segment) = segments.next().await {
-            let segment =
-                segment.inspect_err(|error| tracing::warn!(%error, "cannot read the tail"));
-            self.send_slice(&segment.map_err(io::Error::other)?, head).await;
+            match segment {
+                Ok(segment) => self.send_slice(&segment, head).await,
+                Err(error) => return Err(self.report_read_error(error).await),
+            }
         }
         Ok(())
+    }
+
+    /// Tells the node of a lost segment, unless the index has replaced it or the epoch has ended.
+    async fn report_read_error(&self, error: BucketError) -> io::Error {
+        tracing::warn!(%error, "cannot read the tail");
+        if matches!(error, BucketError::NotFound(_) | BucketError::Corrupt { .. }) {
+            self.active.term.confirm_leadership().await;
+            let control = self.feed.borrow().control.clone();
+            let state = control.find_shard(self.state.id);
+            if state.is_some_and(|state| state.watermark == self.state.watermark) {
+                self.sender.send(&ShardMessage::Unreadable(error.to_string()));
+                self.active.process.environment.sleep(UNREADABLE_RETRY_DELAY).await;
+            }
+        }
+        io::Error::other(error)
     }
 
     async fn send_slice(&mut self, segment: &Segment, head: Head) {

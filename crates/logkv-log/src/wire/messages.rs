@@ -211,4 +211,6 @@ pub enum ShardMessage {
     State(ShardState, Txid),
     /// The shard was split.
     End,
+    /// The next segment is missing or corrupt, as the text says. The connection closes after it.
+    Unreadable(String),
 }

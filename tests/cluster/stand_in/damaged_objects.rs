@@ -1,0 +1,132 @@
+//! A missing or corrupt bucket object is an error that names it, and never an absent key.
+
+use std::fs;
+use std::path::PathBuf;
+
+use futures::StreamExt;
+use logkv_client::{Client, ErrorCode, Txid, v1};
+use serde_json::json;
+
+use crate::support::{Cluster, create_get_request, read_history, read_snapshot, wait_until};
+
+const VALUE: &str =
+    "a value that is too long for the index to store in its entry, and that is stored as it is";
+
+/// Returns the name, the file and the contents of each object below `prefix`.
+async fn read_files(cluster: &Cluster, prefix: &str) -> Vec<(String, PathBuf, Vec<u8>)> {
+    let read_file = |name: String| {
+        let path = cluster.get_path(&format!("bucket/objects/{}.object", name.replace('.', "%2E")));
+        (name, path.clone(), fs::read(path).unwrap())
+    };
+    cluster.list_objects(prefix).await.iter().map(ToString::to_string).map(read_file).collect()
+}
+
+fn flip_bits(bytes: &[u8]) -> Vec<u8> {
+    bytes.iter().map(|byte| byte ^ 1).collect()
+}
+
+/// Sends each kind of read, and checks that it returns the value or fails with `object_name`.
+/// Returns the number of failures.
+async fn count_named_failures(client: &Client, object_name: &str) -> usize {
+    let watch =
+        v1::WatchRequest { tenant: "acme".into(), selector: None, after: Some(Txid(0).into()) };
+    let mut changes = client.watch(watch).filter(|batch| {
+        std::future::ready(batch.as_ref().map_or(true, |batch| batch.resume_txid > 0))
+    });
+    let values = [
+        client.get(create_get_request("acme", "key", None)).await.map(|response| response.value),
+        read_snapshot(client, "acme", "", None).await.map(|rows| Some(rows["key"].0.clone())),
+        read_history(client, "acme", "", 0).await.map(|commits| commits[0].1[0].value.clone()),
+        changes.next().await.unwrap().map(|batch| batch.transactions[0].changes[0].value.clone()),
+    ];
+    for result in &values {
+        match result {
+            Ok(value) => assert_eq!(value.as_deref(), Some(VALUE.as_bytes())),
+            Err(error) => assert!(
+                error.get_code() == ErrorCode::DataCorrupt && error.message.contains(object_name),
+                "{object_name}: {error}"
+            ),
+        }
+    }
+    values.iter().filter(|result| result.is_err()).count()
+}
+
+#[tokio::test]
+async fn each_damaged_index_object_is_named_by_the_reads_that_need_it() {
+    let mut cluster = Cluster::start(&["--replicas=1", "--compute-nodes=2"]).await;
+    cluster.create_client().put("acme", "key", VALUE).await.unwrap();
+    cluster.wait_until_indexed().await;
+    let files = read_files(&cluster, "index").await;
+    assert!(!files.is_empty());
+    for (name, path, bytes) in files {
+        for is_missing in [false, true] {
+            if is_missing { fs::remove_file(&path) } else { fs::write(&path, flip_bits(&bytes)) }
+                .unwrap();
+            cluster.restart_cold().await;
+            for client in cluster.create_node_clients() {
+                assert!(count_named_failures(&client, &name).await > 0, "no read needs {name}");
+            }
+        }
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+/// Returns a killed cluster, and the segment that holds the only copy of its one write.
+async fn create_unindexed_segment() -> (Cluster, (String, PathBuf, Vec<u8>)) {
+    let mut cluster = Cluster::start(&[]).await;
+    cluster.set_faults(json!([{"method": "PUT", "prefix": "index/", "action": "fail"}])).await;
+    cluster.create_client().put("acme", "key", VALUE).await.unwrap();
+    // The second checkpoint from now certainly covers the write.
+    for _ in 0..2 {
+        let checkpoints = cluster.list_objects("checkpoints/state").await;
+        cluster.create_client().put("other", "key", "").await.unwrap();
+        let has_new =
+            async || cluster.list_objects("checkpoints/state").await.first() != checkpoints.first();
+        wait_until("a checkpoint is written", has_new).await;
+    }
+    let mut segments = read_files(&cluster, "log").await.into_iter();
+    let segment = segments.find(|(.., bytes)| find_value(bytes).is_some()).unwrap();
+    cluster.kill_processes().await;
+    fs::remove_dir_all(cluster.get_path("cache")).unwrap();
+    (cluster, segment)
+}
+
+fn find_value(bytes: &[u8]) -> Option<usize> {
+    bytes.windows(VALUE.len()).position(|window| window == VALUE.as_bytes())
+}
+
+#[tokio::test]
+async fn corrupt_tail_segment_fails_only_its_shard_until_it_is_restored() {
+    let (mut cluster, (name, path, bytes)) = create_unindexed_segment().await;
+    let mut corrupt_bytes = bytes.clone();
+    corrupt_bytes[find_value(&bytes).unwrap()] ^= 1;
+    fs::write(&path, corrupt_bytes).unwrap();
+    cluster.restart_processes().await;
+    for client in cluster.create_node_clients() {
+        assert_eq!(count_named_failures(&client, &name).await, 4);
+        assert!(
+            client.get(create_get_request("other", "key", None)).await.unwrap().value.is_some()
+        );
+    }
+    fs::write(path, bytes).unwrap();
+    let client = cluster.create_client();
+    wait_until("reads succeed again", async || count_named_failures(&client, &name).await == 0)
+        .await;
+}
+
+#[tokio::test]
+async fn missing_tail_segment_stops_recovery_instead_of_truncating_the_log() {
+    let (mut cluster, (name, path, bytes)) = create_unindexed_segment().await;
+    fs::remove_file(&path).unwrap();
+    cluster.restart_without_waiting();
+    let message = format!("bucket object {name} does not exist");
+    wait_until("up names the segment", async || {
+        cluster.supervisor.read_output().contains(&message)
+    })
+    .await;
+    assert!(!cluster.get_path("cluster.json").exists());
+    cluster.stop_processes().await;
+    fs::write(path, bytes).unwrap();
+    cluster.restart_processes().await;
+    assert_eq!(count_named_failures(&cluster.create_client(), &name).await, 0);
+}
