@@ -38,6 +38,13 @@ def read_items(stream, item_count):
     return items
 
 
+def send_request(method, url, token, body=None):
+    data = None if body is None else json.dumps(body).encode()
+    request = urllib.request.Request(url, data, {"Authorization": f"Bearer {token}"}, method=method)
+    with urllib.request.urlopen(request, timeout=TIMEOUT_S) as response:
+        return response.read().decode()
+
+
 @contextlib.contextmanager
 def run_process(arguments, **options):
     with subprocess.Popen(arguments, **options) as process:
@@ -88,14 +95,7 @@ class Cluster:
         return subprocess.check_output([BINARY, *arguments], env=environment, timeout=TIMEOUT_S)
 
     def send_request(self, method, path, body=None, url=None):
-        request = urllib.request.Request(
-            (url or self.urls[0]) + path,
-            data=None if body is None else json.dumps(body).encode(),
-            headers={"Authorization": f"Bearer {self.admin_token}"},
-            method=method,
-        )
-        with urllib.request.urlopen(request, timeout=TIMEOUT_S) as response:
-            return response.read().decode()
+        return send_request(method, (url or self.urls[0]) + path, self.admin_token, body)
 
     def create_token(self, tenant, scope, prefix=""):
         body = {"tenant": tenant, "scope": scope, "prefix": prefix}

@@ -128,9 +128,11 @@ class Connection:
         call = stub(request.SerializeToString(), metadata=self._metadata)
         deadline = time.monotonic() + self._timeout
         try:
+            yield await self._receive_response(call, deadline, retry_count)
+            # A watch's first response is empty, so only the second shows that a large one arrives.
+            yield await self._receive_response(call, math.inf, retry_count)
             while True:
-                yield await self._receive_response(call, deadline, retry_count)
-                deadline = math.inf
+                yield await self._receive_response(call, math.inf, retry_count=0)
         finally:
             call.cancel()
 
@@ -218,7 +220,7 @@ class Connection:
             await self._call.write(bytes(batch))
 
     def _observe_time(self, metadata: grpc.aio.Metadata | None) -> None:
-        if time_us := dict(metadata or ()).get("logkv-time-us"):
+        if time_us := (metadata or grpc.aio.Metadata()).get("logkv-time-us"):
             self._clock_offset_ns = int(time_us) * 1000 - time.monotonic_ns()
 
     def _handle_batch(self, batch: v1.ResponseBatch) -> None:

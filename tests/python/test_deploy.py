@@ -1,0 +1,204 @@
+"""Checks deploy/ against processes that run with the settings of the Kubernetes manifests."""
+
+import contextlib
+import datetime
+import itertools
+import json
+import os
+import re
+import shutil
+import socket
+import ssl
+import subprocess
+import sys
+import urllib.request
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+import yaml
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+
+import logkv
+from cluster import BINARY, REPOSITORY, TIMEOUT_S, read_items, run_process, send_request, wait_until
+
+DEPLOY = REPOSITORY / "deploy"
+ADMIN_TOKEN = "admin-token-of-the-deployment-test"
+CREDENTIALS = {"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test-secret"}
+PROMTOOL = shutil.which("promtool") or shutil.which("promtool", path=Path(sys.executable).parent)
+
+
+def load_yaml(name):
+    return next(yaml.safe_load_all((DEPLOY / name).read_text()))
+
+
+def load_container(role):
+    """Returns the container of `role`, and its variables that have literal values."""
+    [container] = load_yaml(f"kubernetes/{role}.yaml")["spec"]["template"]["spec"]["containers"]
+    [config_map] = load_yaml("kubernetes/kustomization.yaml")["configMapGenerator"]
+    variables = dict(literal.split("=") for literal in config_map["literals"])
+    variables |= {each["name"]: each["value"] for each in container["env"] if "value" in each}
+    return container, variables
+
+
+def list_rules():
+    return load_yaml("prometheus/alerts.yml")["groups"][0]["rules"]
+
+
+def list_dashboard_queries():
+    panels = json.loads((DEPLOY / "grafana/dashboard.json").read_text())["panels"]
+    return [target["expr"] for panel in panels for target in panel["targets"]]
+
+
+def write_certificates(directory):
+    """Writes the files of the TLS secret, for the host `localhost`."""
+    authority_key, key = (ec.generate_private_key(ec.SECP256R1()) for _ in range(2))
+    now, day = datetime.datetime.now(datetime.UTC), datetime.timedelta(days=1)
+    for name, subject_key, extension in (
+        ("ca", authority_key, x509.BasicConstraints(ca=True, path_length=None)),
+        ("tls", key, x509.SubjectAlternativeName([x509.DNSName("localhost")])),
+    ):
+        issuer, subject = (x509.Name.from_rfc4514_string(f"CN={each}") for each in ("ca", name))
+        builder = x509.CertificateBuilder(
+            issuer,
+            subject,
+            subject_key.public_key(),
+            x509.random_serial_number(),
+            now - day,
+            now + day,
+        )
+        certificate = builder.add_extension(extension, True).sign(authority_key, hashes.SHA256())
+        (directory / f"{name}.crt").write_bytes(
+            certificate.public_bytes(serialization.Encoding.PEM)
+        )
+    key_format = (serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8)
+    (directory / "tls.key").write_bytes(
+        key.private_bytes(*key_format, serialization.NoEncryption())
+    )
+
+
+def find_free_ports(port_count):
+    with contextlib.ExitStack() as stack:
+        sockets = [stack.enter_context(socket.socket()) for _ in range(port_count)]
+        for each in sockets:
+            each.bind(("127.0.0.1", 0))
+        return [str(each.getsockname()[1]) for each in sockets]
+
+
+@contextlib.contextmanager
+def run_role(arguments, variables):
+    environment = {**os.environ, **CREDENTIALS, "LOGKV_ADMIN_TOKEN": ADMIN_TOKEN, **variables}
+    with run_process([BINARY, *arguments], env=environment, stdout=subprocess.PIPE) as process:
+        assert b"is ready" in process.stdout.readline()
+        yield
+
+
+@pytest.fixture(scope="module")
+def deployment(tmp_path_factory):
+    """One process of each role, with only the hosts, ports and paths of the manifests replaced."""
+    directory = tmp_path_factory.mktemp("deployment")
+    write_certificates(directory)
+    ports = dict(zip(["7460", "7470", "7471", "7480"], find_free_ports(4), strict=True))
+    replacements = {
+        **ports,
+        "0.0.0.0": "127.0.0.1",
+        "$(POD_NAME).nodes.$(POD_NAMESPACE).svc": "localhost",
+        "/etc/logkv": str(directory),
+        "/var/cache/logkv": str(directory / "cache"),
+        "BUCKET": "logkv",
+    }
+    pattern = re.compile("|".join(map(re.escape, replacements)))
+    bucket_address = f"127.0.0.1:{ports['7460']}"
+    bucket_variables = {"AWS_ENDPOINT_URL": f"http://{bucket_address}", "AWS_ALLOW_HTTP": "true"}
+    with contextlib.ExitStack() as stack:
+        arguments = ["--data-dir", directory / "bucket", "--listen", bucket_address]
+        stack.enter_context(run_role(["bucket", "--profile", "instant", *arguments], {}))
+        urls = {}
+        for role in ("sequencer", "compute"):
+            container, variables = load_container(role)
+            for name, value in variables.items():
+                variables[name] = pattern.sub(lambda match: replacements[match[0]], value)
+            stack.enter_context(run_role(container["args"], variables | bucket_variables))
+            [port] = [
+                each["containerPort"] for each in container["ports"] if each["name"] == "https"
+            ]
+            urls[role] = f"https://localhost:{ports[str(port)]}"
+        yield SimpleNamespace(
+            urls=urls, ca_certificate=directory / "ca.crt", bucket_url=f"http://{bucket_address}"
+        )
+
+
+def fetch_text(deployment, role, path):
+    context = ssl.create_default_context(cafile=deployment.ca_certificate)
+    context.verify_flags &= ~ssl.VERIFY_X509_STRICT  # The certificates have no key identifiers.
+    url = deployment.urls[role] + path
+    with urllib.request.urlopen(url, context=context, timeout=TIMEOUT_S) as response:
+        return response.read().decode()
+
+
+def create_client(deployment, tenant, **options):
+    options = {"ca_certificate": deployment.ca_certificate, **options}
+    return logkv.Client(deployment.urls["compute"], ADMIN_TOKEN, tenant=tenant, **options)
+
+
+@pytest.mark.parametrize("role", ["sequencer", "compute"])
+def test_manifest_has_only_known_settings_and_probes(deployment, role):
+    container, variables = load_container(role)
+    help_text = subprocess.check_output([BINARY, role, "--help"], text=True)
+    assert set(variables) <= set(re.findall(r"[A-Z_]+", help_text))
+    probes = [value["httpGet"] for name, value in container.items() if name.endswith("Probe")]
+    assert {fetch_text(deployment, role, probe["path"]) for probe in probes} == {"ok\n"}
+
+
+def test_python_client_uses_tls_and_verifies_the_certificate(deployment, tenant):
+    with create_client(deployment, tenant) as client, client.watch() as watch:
+        commit = client.put("key", "value")
+        assert client.get("key").txid == read_items(watch, 1)[0].txid == commit.txid
+    with (
+        create_client(deployment, tenant, ca_certificate=None, timeout=2) as client,
+        pytest.raises(logkv.UnavailableError, match="CERTIFICATE_VERIFY_FAILED"),
+    ):
+        client.get("key")
+
+
+def test_processes_export_every_metric_of_the_rules_and_the_dashboard(deployment, tenant):
+    queries = [rule["expr"] for rule in list_rules()] + list_dashboard_queries()
+    missing_names = set(re.findall(r"logkv_\w+", " ".join(queries)))
+    assert len(missing_names) > 20
+    # Error counters appear with their first error.
+    fault = {"method": "PUT", "prefix": "index/", "action": "fail", "probability": 0.3}
+    send_request("PUT", f"{deployment.bucket_url}/_control/faults", ADMIN_TOKEN, [fault])
+    with create_client(deployment, tenant) as client:
+        with pytest.raises(logkv.FutureTxidError):
+            client.get("key", as_of=1 << 50)
+        tenant_indexes = itertools.count()
+
+        def has_every_metric():
+            client.with_tenant(f"{tenant}-{next(tenant_indexes)}").put("key", "value")
+            for role in deployment.urls:
+                text = fetch_text(deployment, role, "/metrics")
+                missing_names.difference_update(re.findall(r"^logkv_\w+", text, re.MULTILINE))
+            return not missing_names
+
+        wait_until(has_every_metric, missing_names)
+
+
+def test_each_alert_is_documented():
+    manual = (REPOSITORY / "docs/operations.md").read_text()
+    assert set(re.findall(r"`(Logkv\w+)`", manual)) == {rule["alert"] for rule in list_rules()}
+
+
+@pytest.mark.skipif(not PROMTOOL, reason="the alert rules' tests need `promtool` on PATH")
+def test_alerts_fire_as_expected_and_queries_are_valid(tmp_path):
+    rules = [
+        {"record": f"query_{index}", "expr": query.replace("$__rate_interval", "1m")}
+        for index, query in enumerate(list_dashboard_queries())
+    ]
+    (tmp_path / "queries.yml").write_text(yaml.dump({"groups": [{"name": "all", "rules": rules}]}))
+    for arguments in (
+        ["check", "rules", tmp_path / "queries.yml"],
+        ["test", "rules", DEPLOY / "prometheus/alerts.test.yml"],
+    ):
+        subprocess.run([PROMTOOL, *arguments], check=True)
