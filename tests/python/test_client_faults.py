@@ -48,6 +48,10 @@ def check_continuous_writes(cluster, tenant):
             assert [(each.txid, each.changes[0].key) for each in received] == expected
 
 
+def wait_for_topology(client):
+    wait_until(lambda: len(client._client._router._table.urls) > 1, "the topology is loaded")
+
+
 def test_killing_each_node_loses_and_repeats_nothing(own_cluster, tenant):
     with check_continuous_writes(own_cluster, tenant) as wait_for_progress:
         for index in range(len(own_cluster.urls)):
@@ -71,10 +75,20 @@ def test_sequencer_handoff_and_crash_lose_and_repeat_nothing(own_cluster, tenant
         wait_for_progress()
 
 
+def test_watch_alone_leaves_a_paused_node(own_cluster, tenant):
+    with own_cluster.create_client(tenant, endpoint=own_cluster.urls[0]) as client:
+        watch = client.watch()
+        wait_for_topology(client)
+        with own_cluster.pause_node(0):
+            path = f"/v1/tenants/{tenant}/keys/key"
+            own_cluster.send_request("PUT", path, "value", own_cluster.urls[1])
+            assert read_items(watch, 1)[0].changes[0].key == "key"
+
+
 def test_one_endpoint_is_enough_for_failover(own_cluster, tenant):
     with own_cluster.create_client(tenant, endpoint=own_cluster.urls[0]) as client:
         commit = client.put("key", "value")
-        wait_until(lambda: len(client._client._router._table.urls) > 1, "the topology is loaded")
+        wait_for_topology(client)
         with own_cluster.pause_node(0):
             assert client.get("key").txid == commit.txid
 
@@ -129,10 +143,13 @@ def test_write_that_was_never_sent_is_unavailable(tenant):
 
 
 @pytest.mark.parametrize("offset_s", [-3600, 3600])
-def test_wrong_local_clock_does_not_expire_request_ids(client, monkeypatch, offset_s):
-    get_time_ns = time.time_ns
-    monkeypatch.setattr(time, "time_ns", lambda: get_time_ns() + offset_s * 10**9)
-    assert client.put("key", "value").txid == client.get("key").txid
+def test_write_succeeds_after_the_local_clock_has_drifted(cluster, tenant, monkeypatch, offset_s):
+    with cluster.create_client(tenant, endpoint=cluster.urls[0], is_direct=True) as client:
+        client.get("key")
+        get_monotonic_ns = time.monotonic_ns
+        monkeypatch.setattr(time, "monotonic_ns", lambda: get_monotonic_ns() + offset_s * 10**9)
+        commit = client.put("key", "value")
+        assert [each.txid for each in client.history()] == [commit.txid]
 
 
 def test_throttled_writes_are_retried(cluster, client):

@@ -31,7 +31,9 @@ asyncio.run(read_key())
 
 def test_client_works_after_fork_only_if_the_parent_has_not_used_one(cluster, tenant):
     source = """
-import os, logkv
+import os
+os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"  # Its handlers sometimes abort the child.
+import logkv
 client = logkv.Client()
 for _ in range(2):
     if os.fork() == 0:

@@ -1,5 +1,6 @@
 """The asyncio client, which implements every operation."""
 
+import asyncio
 import copy
 import os
 from collections.abc import Iterable, Mapping, Sequence
@@ -30,6 +31,7 @@ from logkv.v1 import logkv_pb2 as v1
 DEFAULT_TIMEOUT_S = 15.0
 """Longer than the 10 s for which a node waits for a handoff."""
 _DEFAULT_PAGE_SIZE = 1000
+_CLOSE_DELAY_S = 0.05
 
 
 class AsyncClient:
@@ -229,6 +231,9 @@ class AsyncClient:
     async def close(self) -> None:
         """Closes the connections. Calls in progress and open streams then raise."""
         await self._router.close()
+        # gRPC completes cancelled calls on its own thread, with no way to wait for that, and logs
+        # an error for each completion whose event loop has closed.
+        await asyncio.sleep(_CLOSE_DELAY_S)
 
     async def __aenter__(self) -> Self:
         return self

@@ -75,13 +75,15 @@ class Connection:
         self._on_version = on_version
         self._metadata = (("authorization", f"Bearer {config.token}"),)
         self._channel = _create_channel(url, config)
-        self._clock_offset_ns = time.time_ns() - time.monotonic_ns()
+        self._clock_offset_ns = 0
+        """The cluster's time minus the monotonic clock, as of the last response."""
         self._next_id = 1
         self._unsent_requests: deque[bytes] = deque()
         self._is_write_due = asyncio.Event()
         self._exchanges: set[Exchange] = set()
         self._exchanges_by_id: dict[int, Exchange] = {}
         self._probes: list[Exchange] = []
+        self._retry_counts_by_waiting_call: dict[object, int] = {}
         self._silent_tick_count = 0
         self._timer: asyncio.TimerHandle | None = None
         self._call: grpc.aio.StreamStreamCall[bytes, v1.ResponseBatch] = (
@@ -91,10 +93,13 @@ class Connection:
         )
         self.task = asyncio.create_task(self._run_stream())
 
+    def get_time_ms(self) -> int:
+        """Estimates the cluster's time without the local wall clock. Requires `is_open`."""
+        return (time.monotonic_ns() + self._clock_offset_ns) // 1_000_000
+
     def create_request_id(self) -> bytes:
-        """Returns a UUIDv7 with the node's time, so that a wrong local clock has no effect."""
-        time_ms = (time.monotonic_ns() + self._clock_offset_ns) // 1_000_000
-        request_id = bytearray(time_ms.to_bytes(6) + os.urandom(10))
+        """Returns a UUIDv7."""
+        request_id = bytearray(self.get_time_ms().to_bytes(6) + os.urandom(10))
         request_id[6] = 0x70 | request_id[6] & 0x0F
         request_id[8] = 0x80 | request_id[8] & 0x3F
         return bytes(request_id)
@@ -126,35 +131,37 @@ class Connection:
             f"{_SERVICE}/{method}", response_deserializer=response_type.FromString
         )
         call = stub(request.SerializeToString(), metadata=self._metadata)
-        deadline = time.monotonic() + self._timeout
         try:
-            yield await self._receive_response(call, deadline, retry_count)
+            async with asyncio.timeout(self._timeout):
+                first_response = await self._receive_response(call, retry_count)
+            yield first_response
             # A watch's first response is empty, so only the second shows that a large one arrives.
-            yield await self._receive_response(call, math.inf, retry_count)
+            yield await self._receive_response(call, retry_count)
             while True:
-                yield await self._receive_response(call, math.inf, retry_count=0)
+                yield await self._receive_response(call, retry_count=0)
+        except TimeoutError:
+            raise self._create_timeout_error() from None
         finally:
             call.cancel()
 
     async def _receive_response(
-        self, call: "grpc.aio.UnaryStreamCall[bytes, M]", deadline: float, retry_count: int
+        self, call: "grpc.aio.UnaryStreamCall[bytes, M]", retry_count: int
     ) -> M:
         self.is_idle = False
-        read = asyncio.create_task(call.read())
+        self._retry_counts_by_waiting_call[call] = retry_count
         try:
-            while not (await asyncio.wait([read], timeout=_STREAM_PROBE_INTERVAL_S))[0]:
-                if time.monotonic() >= deadline:
-                    raise self._create_timeout_error()
-                await self.probe_node(deadline, retry_count)
-            # Closing the channel cancels its calls.
-            if read.cancelled() or (response := read.result()) is grpc.aio.EOF:
-                raise self.error or UnavailableError(f"{self.url} closed the stream")
-            return cast("M", response)
+            if (response := await call.read()) is not grpc.aio.EOF:
+                return cast("M", response)
         except grpc.aio.AioRpcError as status:
             raise decode_status(status, self.url) from None
+        except asyncio.CancelledError:
+            # Closing the channel cancels its calls, which is not a cancellation of this task.
+            task = asyncio.current_task()
+            if task is None or task.cancelling():
+                raise
         finally:
-            if not read.cancel() and not read.cancelled():
-                read.exception()  # Marks it as retrieved, if the probe failed first.
+            del self._retry_counts_by_waiting_call[call]
+        raise self.error or UnavailableError(f"{self.url} closed the stream")
 
     def close_with(self, error: LogkvError) -> None:
         """Fails every exchange with `error`. `task` then closes the channel."""
@@ -194,18 +201,21 @@ class Connection:
         return exchange
 
     async def _run_stream(self) -> None:
-        writer = asyncio.create_task(self._write_batches())
+        tasks = [
+            asyncio.create_task(self._write_batches()),
+            asyncio.create_task(self._send_probes()),
+        ]
         try:
-            self._observe_time(await self._call.initial_metadata())
             async for batch in self._call:
                 self._handle_batch(batch)
         except grpc.aio.AioRpcError as status:
             self.close_with(decode_status(status, self.url))
         finally:
             self.close_with(UnavailableError(f"{self.url} closed the stream"))
-            writer.cancel()
+            for task in tasks:
+                task.cancel()
             # A failed write is not reported, because the read side has the cause.
-            await asyncio.gather(writer, return_exceptions=True)
+            await asyncio.gather(*tasks, return_exceptions=True)
             await self._channel.close(None)
 
     async def _write_batches(self) -> None:
@@ -219,12 +229,16 @@ class Connection:
                 self._is_write_due.set()
             await self._call.write(bytes(batch))
 
-    def _observe_time(self, metadata: grpc.aio.Metadata | None) -> None:
-        if time_us := (metadata or grpc.aio.Metadata()).get("logkv-time-us"):
-            self._clock_offset_ns = int(time_us) * 1000 - time.monotonic_ns()
+    async def _send_probes(self) -> None:
+        """Detects a silent node on behalf of the calls beside the pipeline."""
+        while True:
+            await asyncio.sleep(_STREAM_PROBE_INTERVAL_S)
+            if retry_counts := self._retry_counts_by_waiting_call.values():
+                await self.probe_node(math.inf, max(retry_counts))
 
     def _handle_batch(self, batch: v1.ResponseBatch) -> None:
         self.is_open, self._silent_tick_count = True, 0
+        self._clock_offset_ns = batch.time_us * 1000 - time.monotonic_ns()
         self._on_version(batch.topology_version)
         while self._probes:
             self._probes.pop().complete_with(None)

@@ -10,6 +10,7 @@ from logkv._connection import BATCH_SIZE_BYTES, MAX_MESSAGE_BYTES, Connection
 from logkv._errors import (
     NODE_FAILURES,
     TRANSIENT_ERRORS,
+    InvalidArgumentError,
     LogkvError,
     OutcomeUnknownError,
     RequestIdExpiredError,
@@ -25,6 +26,8 @@ Write = v1.PutRequest | v1.TransactRequest
 
 _MAX_REQUEST_BYTES = MAX_MESSAGE_BYTES - 2 * BATCH_SIZE_BYTES
 """A larger request could end the stream for all requests. The node checks the lower limits."""
+_EARLY_ID_LEAD_MS = 2500
+"""Half of the lead from which the cluster refuses a request ID."""
 _GROUP_REQUEST_COUNT = 1000
 _GROUP_SIZE_BYTES = 1 << 20
 _CONCURRENT_GROUP_COUNT = 16
@@ -61,14 +64,17 @@ class PendingRequest:
             self.may_be_applied |= isinstance(outcome, OutcomeUnknownError)
         self.outcome = outcome
 
-    def prepare_retry(self) -> bool:
-        """Returns whether another attempt can succeed."""
-        is_id_replaceable = self.is_id_generated and not self.may_be_applied
-        if self.write and is_id_replaceable and isinstance(self.outcome, RequestIdExpiredError):
+    def discard_refused_id(self, cluster_time_ms: int) -> None:
+        """Makes the outcome transient if it refused an ID from a clock that had drifted."""
+        if self.write is None or not self.is_id_generated or self.may_be_applied:
+            return
+        if isinstance(self.outcome, RequestIdExpiredError) or (
+            isinstance(self.outcome, InvalidArgumentError)
+            and int.from_bytes(self.write.request_id[:6]) > cluster_time_ms + _EARLY_ID_LEAD_MS
+        ):
             # Every attempt with this ID was refused, so a new ID cannot apply the write twice.
             self.write.request_id = b""
-            return True
-        return isinstance(self.outcome, TRANSIENT_ERRORS)
+            self.outcome = UnavailableError(*self.outcome.args)
 
     def get_final_outcome(self) -> Outcome:
         """Returns the last outcome, or `OutcomeUnknownError` if a write may have been applied."""
@@ -144,7 +150,7 @@ async def _execute_group(router: Router, tenant: str, requests: list[PendingRequ
                 request.outcome = error
         else:
             await _send_attempt(connection, requests, deadline, retry_count)
-        requests = [request for request in requests if request.prepare_retry()]
+        requests = [each for each in requests if isinstance(each.outcome, TRANSIENT_ERRORS)]
         errors = [each.outcome for each in requests if isinstance(each.outcome, LogkvError)]
         if not errors:
             return
@@ -163,5 +169,7 @@ async def _send_attempt(
             request.write.request_id = connection.create_request_id()
     messages = [request.message for request in requests]
     outcomes = await connection.exchange_requests(messages, deadline, retry_count)
+    cluster_time_ms = connection.get_time_ms()
     for request, outcome in zip(requests, outcomes, strict=True):
         request.record_outcome(outcome)
+        request.discard_refused_id(cluster_time_ms)

@@ -129,7 +129,6 @@ class Client:
     put_many = _wrap_call(AsyncClient.put_many)
     delete = _wrap_call(AsyncClient.delete)
     transact = _wrap_call(AsyncClient.transact)
-    close = _wrap_call(AsyncClient.close)
     scan = _wrap_stream(AsyncClient.scan)
     list_prefixes = _wrap_stream(AsyncClient.list_prefixes)
     diff = _wrap_stream(AsyncClient.diff)
@@ -153,6 +152,10 @@ class Client:
         """Returns the entries under `prefix`, and a watch that starts exactly at their snapshot."""
         entries, watch = _run_coroutine(lambda: self._client.snapshot_then_follow(prefix))
         return entries, Stream(watch)
+
+    def close(self) -> None:
+        """Closes the connections. Calls in progress and open streams then raise."""
+        _run_coroutine(self._client._router.close)
 
     def __enter__(self) -> Self:
         return self
