@@ -105,8 +105,8 @@ function renderStatus(status) {
     ["Replicas", (shard) => shard.replica_urls.map(removeScheme).join(", ")],
     ["Indexed txid", (shard) => formatCount(shard.watermark_txid), "number"],
     ["Tail records", (shard) => formatCount(shard.tail_record_count), "number"],
-    ["Live size", (shard) => formatBytes(shard.live_size_bytes), "number"],
-    ["Stored size", (shard) => formatBytes(shard.stored_size_bytes), "number"],
+    ["Tail size", (shard) => formatBytes(shard.tail_size_bytes), "number"],
+    ["Index size", (shard) => formatBytes(shard.stored_size_bytes), "number"],
   ]);
 }
 
