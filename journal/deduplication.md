@@ -1,0 +1,45 @@
+# Deduplication
+
+## Problem
+
+A retry must get its original txid for 60 s, across takeovers and restarts. At 1 million writes/s that is 60 million request IDs, on
+the one task that orders all writes.
+
+## Where the IDs are stored
+
+| Option | Cost | Verdict |
+|---|---|---|
+| In each checkpoint | About 1 GB every 2 s at that rate (estimated) | Rejected |
+| Only in the transactions | Recovery reads 65 s of the log: 8.5 GB at 130 MB/s | Rejected |
+| A sequence number per client | Small, but plain HTTP callers have no session | Rejected |
+| **24 bytes in the header's directory** | Recovery reads 65 s of headers | Chosen |
+
+The cost is a restart of every sequencer: 9,433 GETs and 4.4 s at 143 segments/s on virtual time, with 512 reads in flight. A standby
+is warm and reads almost none. A standby that is still loading when it takes over now finishes that load; at first it started again.
+
+Not built: a fresh ID can only match the last 5 s of segments, so a restarted sequencer could serve after about 700 GETs and load the
+rest meanwhile.
+
+## The table
+
+IDs are grouped by their creation time, so expiry drops whole maps and no rehash is large.
+
+| Layout | Entry | Lookup's share of the sequencer's CPU at 100 B values |
+|---|---|---|
+| 64 ms groups, 64-bit txid and content hash | 24 B | 16% |
+| 8 ms groups, low 32 bits of both (chosen) | 16 B | 5% |
+
+The shares are from one `perf` run each on a shared machine, and other changes landed between them. With its load factor the table
+takes an estimated 19 to 39 bytes per write: 140-280 MB at 120,000 writes/s, on the standby too.
+
+The key is a 64-bit hash of the tenant and the ID. Two IDs of one group collide about once in 150 years at 1 million writes/s
+(computed). The second write is then refused as a reused ID unless the content hashes match too, so it is not lost silently.
+
+## Outcomes after a reconnect
+
+A node sends its unanswered writes again. A refusal of the second attempt says nothing about the first, which may still be delayed
+in the sequencer, so it becomes `outcome_unknown`. A conflict was treated likewise at first, which would have failed conditional transactions
+that are in flight during a handoff. It is definite: the lookup precedes it, and a read set that conflicts once conflicts for good.
+
+A conflict is answered only when the conflicting write has committed. Before, the node evaluated the same snapshot again and again
+for the 150 ms of that upload.

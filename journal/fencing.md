@@ -1,0 +1,70 @@
+# Fencing and takeover
+
+## Problem
+
+A sequencer may be paused for any time with dozens of uploads in flight. Its successor assigns the same txids. Nothing that the old
+one does afterwards may be acknowledged or read, and the only primitive is the bucket's create-if-absent.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| One slot sequence for all sequencers; the successor writes its own segment into the next slot | With pipelined uploads, a late segment of the predecessor lands *after* the successor's, and every reader must skip it |
+| A manifest that is replaced by compare-and-swap on each commit | A second PUT per commit: 150 ms more on every write |
+| A time lease alone | A pause longer than the lease breaks it |
+| **A slot sequence per epoch, ended by a seal** | Chosen. A commit is one PUT, and a late upload either hits the seal or is beyond it |
+
+These were compared on paper; only the last was built.
+
+Seals go out in parallel rounds of 4, 64 and 512. The last is above the upload window of 384, so sealing outruns a live predecessor.
+
+## The model check
+
+`sequencer/model/fencing.rs` runs three sequencers with 3, 2 and 1 segments through every interleaving of their bucket requests,
+lost responses included: 410,347 states, no violation. The commit order and the seal search are the production structs. The
+takeover's listing and the deletion are async code, which the model mirrors; running that code by replaying recorded responses was
+rejected, because its state would be the whole history of responses.
+
+| Dropped rule | Shortest failing run | Steps |
+|---|---|---|
+| Create-if-absent | The seal overwrites an acknowledged segment | 8 |
+| Commit in order | Slot 2 is acknowledged, and slot 0 is sealed | 8 |
+| Seal the predecessor | It commits after the successor's listing | 8 |
+| End at the lowest seal | Two successors disagree on the end | 12 |
+| Seal epochs that look empty | The skipped claimant commits later | 12 |
+| List checkpoints after the claim | The seal wins a deleted slot | 10 |
+| Keep seals | The paused predecessor wins the slot again | 10 |
+| Delete only below a checkpoint | Recovery needs a deleted segment | 8 |
+| Probe after the checkpoint | The seal wins a slot that was deleted after the successor's listing | 10 |
+
+Writing the model exposed a bug that 41 scenario tests had missed. A claimant that was paused across a later takeover could load its
+*successor's* checkpoint, and seal the live epoch at that position. It lost no data, but deposed a healthy sequencer. The first test
+for it passed without the fix, because the claimant's own probe ended its term first; the test now fails those probes.
+
+## Time to resume writes
+
+The longest gap between acknowledgements, on virtual time with S3's latencies, 20 seeds each (`cargo test -p logkv-log --test log
+latency -- --nocapture`):
+
+| Event | Median | Maximum |
+|---|---|---|
+| Kill | 751 ms | 818 ms |
+| Pause | 1,155 ms | 1,318 ms |
+| Handoff, standby released after the drain | 894 ms | 1,049 ms |
+| Handoff, standby released at the start of the drain (chosen) | 709 ms | 1,047 ms |
+
+A planned handoff that was slower than a kill was the wrong guess here: draining first seemed the clean order, but the claim and the
+lease wait do not depend on it.
+
+A restart of every sequencer after 100 s at 143 segments/s took 4.4 s and 9,433 GETs, nearly all for request IDs
+([deduplication.md](deduplication.md)).
+
+## A standby that is cut off
+
+The first rule lengthened a process's timeout only after a term in which it served no node. When two sequencers cannot reach each
+other but both reach the nodes, every term serves nodes, so by that rule they would depose each other every 2 s for good. Now the
+timeout for a holder that was never reached grows fourfold with every lost term, up to 120 s. That alone would leave the nodes
+waiting when the *holder* is the isolated one, so nodes that wait at a standby count as evidence and shorten the timeout to 1.5 s.
+Either partition now causes at most 13 epochs in 5 minutes (the test's bound), and then one attempt every 2 minutes.
+
+Reading the checkpoints as a sign of life was rejected: an isolated holder also writes them, for retention.

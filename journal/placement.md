@@ -1,0 +1,39 @@
+# Placing shards on nodes
+
+## Problem
+
+Nodes join and leave freely. Each shard needs two warm replicas, few should move, a hot shard needs more, and every node should hold one.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Rendezvous hashing | No state, but 32 replicas on a few nodes come out uneven, and it knows neither load nor warmth |
+| The assignment in the log | Every join would be a commit, for state that affects only speed |
+| **In the sequencer's memory, adopted from the nodes' reports after a takeover** | Chosen. Only the indexer is in the log, because it needs fencing |
+
+These were compared on paper.
+
+## What went wrong first
+
+- A new sequencer's first view had no assignments until the nodes had reported. Nodes would have stopped routing and dropped replicas on
+  every takeover. A view now says whether it has a placement, and nodes keep their routes until it does. Using an empty node list as that
+  signal made the last node's drain wait for good.
+- A replica was dropped only when all replicas of its shard were warm. When hundreds of nodes start together, the first few would have
+  loaded the whole store. A cold replica now leaves at once, and a warm one when its replacements are warm.
+- Moving any replica that evened out two nodes also moved shards between old nodes when one joined. Taking from the most loaded nodes
+  first fixed it: an eighth node gets 4 of 32 replicas, and nothing else moves.
+- With 16 shards, one replica on each of 500 nodes meant 30.8 bytes of feed per byte written. Shards now split until there are at least
+  half as many as `nodes / replicas`, up to 256, which gives 3.8 to 4.0. Shards are never merged, so a cluster that shrinks keeps them.
+
+## Load
+
+A replica weighs 1, or its multiple of the mean read rate, rounded down. Exact rates were rejected, since their noise would move
+replicas all the time, and each move downloads a shard. A shard gains a replica for each 250,000 reads/s, and loses it below half of
+that. In the test, a shard at 1.2 million reads/s has 5 serving replicas within 5 s. Write rates are not weighed.
+
+## The request budget
+
+The nodes divide 4,000 bucket requests/s evenly, which leaves 1,500 of one prefix's 5,500 reads/s to the sequencers. A node has 200
+until it knows the cluster's size. Retries and hedges are charged too. Requests wait in one queue per priority: at first every waiter
+polled for a token with a timer of its own, which at 8 requests/s means up to 512 wake-ups per token and no order.
