@@ -4,6 +4,7 @@
 mod cold;
 mod file_bucket;
 mod peak;
+mod planner;
 mod scale;
 #[path = "../../tests/index/support/mod.rs"]
 mod support;
@@ -37,6 +38,12 @@ enum Command {
         multiple: u64,
         #[arg(long, default_value_t = 90)]
         duration_s: u64,
+        /// The shard's part of the index's memory.
+        #[arg(long, default_value_t = 640)]
+        memory_mib: u64,
+        /// The shard's part of the memory for whole layers.
+        #[arg(long, default_value_t = 0)]
+        layer_memory_mib: u64,
     },
     /// Cold reads and bytes of one shard, after writes with the default retention.
     Layout {
@@ -55,6 +62,13 @@ enum Command {
         #[arg(long, default_value_t = 256)]
         memory_mib: u64,
     },
+    /// The planner's decisions over 90 days, on sizes alone.
+    Planner {
+        #[arg(long, default_value_t = 2e9)]
+        key_count: f64,
+        #[arg(long, default_value_t = 300e12)]
+        log_bytes: f64,
+    },
 }
 
 fn main() {
@@ -64,8 +78,16 @@ fn main() {
     support::platform::run_on_virtual_time(rand::random(), async |environment| {
         let (environment, directory) = (&environment, directory.path());
         match command {
-            Command::Peak { multiple, duration_s } => {
-                peak::measure_peak(environment, directory, config, multiple, duration_s).await
+            Command::Peak { multiple, duration_s, memory_mib, layer_memory_mib } => {
+                config.memory_size_bytes = memory_mib << 20;
+                peak::measure_peak(
+                    environment,
+                    directory,
+                    (config, layer_memory_mib << 20),
+                    multiple,
+                    duration_s,
+                )
+                .await
             }
             Command::Layout { mean_value_bytes, write_count, without_images } => {
                 if without_images {
@@ -73,6 +95,9 @@ fn main() {
                 }
                 scale::measure_layout(environment, directory, config, mean_value_bytes, write_count)
                     .await
+            }
+            Command::Planner { key_count, log_bytes } => {
+                planner::simulate_store(&config, key_count, log_bytes)
             }
             Command::Scale { key_count, memory_mib } => {
                 config.memory_size_bytes = memory_mib << 20;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use logkv_index::{IndexConfig, RangeQuery};
 use logkv_protocol::{Tenant, Txid};
 use logkv_runtime::Environment;
+use logkv_storage::CacheConfig;
 use rand::Rng;
 
 use crate::file_bucket::FileBucket;
@@ -135,7 +136,7 @@ impl Run {
 pub async fn measure_peak(
     environment: &Environment,
     directory: &Path,
-    mut config: IndexConfig,
+    (mut config, memory_capacity_bytes): (IndexConfig, u64),
     multiple: u64,
     duration_s: u64,
 ) {
@@ -143,8 +144,14 @@ pub async fn measure_peak(
     config.flush_size_bytes /= SHARD_COUNT;
     let objects = Arc::new(FileBucket::new(directory));
     let store = Store::new(environment, objects.clone(), 1, Duration::from_secs(30));
-    let mut node =
-        Node::start(&store, create_cache_config(&directory.join("cache"), u64::MAX / 2), config);
+    let mut node = Node::start(
+        &store,
+        CacheConfig {
+            memory_capacity_bytes,
+            ..create_cache_config(&directory.join("cache"), u64::MAX / 2)
+        },
+        config,
+    );
     node.start_indexers();
     let mut workload = Workload::new(40_000 / SHARD_COUNT, 5_000_000 / SHARD_COUNT, 1024);
     for writes in workload.list_initial_writes().chunks(500) {

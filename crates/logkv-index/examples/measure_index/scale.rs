@@ -54,9 +54,9 @@ impl Loader {
         let get_ratio = |size_bytes: u64| size_bytes as f64 / self.log_bytes as f64;
         let written = get_ratio(self.node.bucket.take_counts().written_bytes);
         let stored = get_ratio(get_stored_size(&*store.objects, "").await);
-        let log_mb = self.log_bytes / 1_000_000;
+        let (log_mb, txid) = (self.log_bytes / 1_000_000, store.get_head_txid());
         println!(
-            "log {log_mb} MB; the index wrote {written:.2} times and stores {stored:.2} times that"
+            "log {log_mb} MB in {txid} transactions; the index wrote {written:.2} times and stores {stored:.2} times that"
         );
     }
 }

@@ -9,7 +9,6 @@ use futures::future::try_join_all;
 use logkv_protocol::{Tenant, Txid};
 use logkv_storage::{BucketError, Priority};
 
-use super::dead_ranges::DeadRange;
 use super::get::StoredVersion;
 use crate::ShardIndex;
 use crate::layer::{Run, RunCursor, SortKey, StoredValue, read_extents};
@@ -31,20 +30,12 @@ pub struct RangeQuery<'a> {
     pub limit: usize,
 }
 
-impl RangeQuery<'_> {
-    /// Returns the sort key at which the page starts.
-    pub(super) fn get_start_position(&self) -> SortKey {
-        SortKey::new(self.tenant, self.start.max(self.prefix))
-    }
-}
-
 /// The part of the tail and the window that a page reads.
 pub(super) struct Snapshot {
     window: Arc<Window>,
     tail_rows: VecDeque<(Vec<u8>, VisibleVersion)>,
     /// The first key of the tail that was not copied, at which the page must end.
     tail_end: Option<Vec<u8>>,
-    dead_range: Option<DeadRange>,
     at: Txid,
 }
 
@@ -73,9 +64,8 @@ impl ShardIndex {
             }
             contents.get_view()?
         };
-        let dead_range = self.dead_ranges.find_range(&query.get_start_position(), at);
         let window = view.load_window(&self.context, at).await?;
-        Ok(Snapshot { window, tail_rows, tail_end, dead_range, at })
+        Ok(Snapshot { window, tail_rows, tail_end, at })
     }
 
     /// Takes the value that `txid` wrote from the row cache, if it is there.
@@ -149,13 +139,10 @@ impl<'a> KeyMerger<'a> {
         query: &RangeQuery<'a>,
         work_limit: usize,
     ) -> Result<Self, BucketError> {
-        let Snapshot { window, tail_rows, tail_end, dead_range, at } = snapshot;
-        let (position, at) = (query.get_start_position(), *at);
-        let open_cursor = |run: &'a Run| {
-            let skipped = dead_range.as_ref().filter(|range| run.meta.through_txid <= range.txid);
-            let start = skipped.map_or(&position, |range| &range.end);
-            RunCursor::open(run, (start, at), Priority::Foreground)
-        };
+        let Snapshot { window, tail_rows, tail_end, at } = snapshot;
+        let (position, at) = (SortKey::new(query.tenant, query.start.max(query.prefix)), *at);
+        let open_cursor =
+            |run: &'a Run| RunCursor::open(run, (&position, at), Priority::Foreground);
         let runs: Vec<_> = window.iterate_runs(at).collect();
         let mut cursors = Vec::with_capacity(runs.len());
         while let Some(cursor) =

@@ -3,7 +3,6 @@
 //! The caller guarantees that every txid is at most [`crate::ShardIndex::get_applied_txid`]. Each
 //! future is ready on its first poll if the data is cached, and otherwise fetches from all runs at once.
 
-mod dead_ranges;
 mod diff;
 mod get;
 mod history;
@@ -12,7 +11,6 @@ mod merge;
 mod scan;
 mod tenants;
 
-pub(crate) use dead_ranges::DeadRanges;
 pub use diff::DiffPage;
 pub use get::Version;
 pub use history::{HistoryPage, HistoryQuery};

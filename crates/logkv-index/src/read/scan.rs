@@ -5,13 +5,12 @@ use logkv_protocol::v1::Entry;
 use logkv_protocol::{Result, Txid};
 
 use super::PREFIX_END;
-use super::dead_ranges::DeadRange;
 use super::merge::{KeyMerger, RangeQuery, Row, Step, convert_key, read_values};
 use crate::ShardIndex;
-use crate::layer::SortKey;
 use crate::shard::ReadError;
 
-/// A page that starts with this many deletes records them as a dead range.
+/// A page that starts with this many deletes records them as a dead range. Fewer suffice if the
+/// work limit is small.
 const MIN_DEAD_RANGE_KEYS: usize = 32;
 
 /// The result of [`ShardIndex::scan`].
@@ -34,6 +33,9 @@ impl ShardIndex {
         delimiter: &str,
         keys_only: bool,
     ) -> Result<ScanPage> {
+        let start = query.start.max(query.prefix);
+        let live_start = self.contents.read().tail.skip_dead_keys(query.tenant, start, at);
+        let query = RangeQuery { start: live_start.as_deref().unwrap_or(start), ..query };
         self.retry_read(|| self.scan_page(query, at, delimiter, keys_only)).await
     }
 
@@ -98,10 +100,13 @@ impl ShardIndex {
         step: &Step<'_>,
         delete_count: usize,
     ) {
-        if delete_count >= MIN_DEAD_RANGE_KEYS.min(self.context.config.page_work_limit) {
+        if delete_count >= (self.context.config.page_work_limit / 8).clamp(1, MIN_DEAD_RANGE_KEYS) {
             let prefix_end = [query.prefix, &[PREFIX_END]].concat();
-            let end = SortKey::new(query.tenant, step.get_key().unwrap_or(&prefix_end));
-            self.dead_ranges.insert_range(query.get_start_position(), DeadRange { end, txid: at });
+            let (keys, mut contents) =
+                (query.start..step.get_key().unwrap_or(&prefix_end), self.contents.write());
+            let watermark =
+                contents.view.as_ref().map_or(Txid::MAX, |view| view.manifest.get_watermark());
+            contents.tail.record_dead_keys(query.tenant, keys, at, watermark);
         }
     }
 }

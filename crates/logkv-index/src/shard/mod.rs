@@ -1,5 +1,6 @@
 //! One replica's index: the tail and the manifest.
 
+mod dead_ranges;
 mod loader;
 mod tail;
 mod view;
@@ -22,7 +23,6 @@ pub(crate) use self::view::{ReadError, View, Window};
 use crate::IndexContext;
 use crate::manifest::Manifest;
 use crate::memory::RowKey;
-use crate::read::DeadRanges;
 
 /// How long a read that found an object missing waits for the manifest that replaced it.
 const MANIFEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -58,7 +58,6 @@ pub struct ShardIndex {
     pub(crate) own_manifest: Mutex<Option<(String, Manifest)>>,
     /// Tells the loader that an object of a substitute run may have been deleted.
     missing_object_signal: Arc<Notify>,
-    pub(crate) dead_ranges: DeadRanges,
     /// See [`RowKey`].
     seed: u64,
     applied_txid: AtomicU64,
@@ -73,7 +72,6 @@ impl ShardIndex {
         let index = Arc::new(Self {
             contents: RwLock::new(Contents { tail, view: None }),
             missing_object_signal: Arc::default(),
-            dead_ranges: DeadRanges::default(),
             seed,
             id: state.id,
             range: state.range,

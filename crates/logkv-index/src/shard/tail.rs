@@ -5,7 +5,7 @@
 //! table serves gets, and a sorted set per tenant serves scans.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,6 +15,8 @@ use logkv_protocol::{Tenant, Txid};
 use logkv_runtime::{Environment, HashMap};
 use smallvec::SmallVec;
 
+use super::dead_ranges::DeadRanges;
+use crate::layer::{SortKey, parse_sort_key};
 use crate::memory::RowKey;
 
 /// Bytes of one slice, which is named by its wrapping sequence number.
@@ -66,6 +68,7 @@ pub(crate) struct Tail {
     first_slice_number: u32,
     keys: HashTable<TailKey>,
     tenants: HashMap<Box<str>, TenantTail>,
+    dead_ranges: DeadRanges,
 }
 
 /// A key's newest version at some txid: its txid, and its value unless it is a delete.
@@ -80,11 +83,7 @@ pub(super) enum Removal {
 
 impl Removal {
     /// Returns the indexes to remove from `length` items, given how to count those up to a txid.
-    fn get_range(
-        self,
-        length: usize,
-        count_through: impl Fn(Txid) -> usize,
-    ) -> std::ops::Range<usize> {
+    fn get_range(self, length: usize, count_through: impl Fn(Txid) -> usize) -> Range<usize> {
         match self {
             Self::Through(txid) => 0..count_through(txid),
             Self::After(txid) => count_through(txid)..length,
@@ -99,9 +98,9 @@ fn count_through(versions: &[TailVersion], txid: Txid) -> usize {
 impl Tail {
     /// Creates a tail for the keys that are hashed with `seed`.
     pub fn new(environment: &Environment, seed: u64) -> Self {
-        let (slices, first_slice_number, keys) = Default::default();
+        let (slices, first_slice_number, keys, dead_ranges) = Default::default();
         let tenants = HashMap::with_hasher(environment.create_hasher());
-        Self { seed, slices, first_slice_number, keys, tenants }
+        Self { seed, slices, first_slice_number, keys, tenants, dead_ranges }
     }
 
     /// Returns the slices in `(after, through]`, both of which are ends of segments.
@@ -147,6 +146,9 @@ impl Tail {
                 tenant_tail.encoded_keys.insert(encoded_key.clone());
                 TailKey { hash: key.hash, encoded_key, versions: SmallVec::new() }
             };
+            if change.value.is_some() {
+                self.dead_ranges.remove_key(tenant, change.key);
+            }
             let version = TailVersion { txid, value: change.value.map(&locate) };
             entry.or_insert_with(create_key).get_mut().versions.push(version);
         }
@@ -209,6 +211,36 @@ impl Tail {
         });
         let key_offset = tenant.name.len() + 1;
         keys.into_iter().flatten().map(move |encoded_key| &encoded_key[key_offset..])
+    }
+
+    /// Returns the key up to which a scan from `start`, at `at`, is known to find no value.
+    pub fn skip_dead_keys(&self, tenant: Tenant<'_>, start: &[u8], at: Txid) -> Option<Vec<u8>> {
+        self.dead_ranges.find_end(tenant, start, at).map(|end| parse_sort_key(end).1.to_vec())
+    }
+
+    /// Records that no key in `keys` has a value at `at`, as far as none was put since. The tail must
+    /// hold every version above `at`, which is so from `watermark` on.
+    pub fn record_dead_keys(
+        &mut self,
+        tenant: Tenant<'_>,
+        keys: Range<&[u8]>,
+        at: Txid,
+        watermark: Txid,
+    ) {
+        let has_later_put = |key: &&[u8]| {
+            let key = RowKey::new(self.seed, tenant, key);
+            let item = self.keys.find(key.hash, |item| item.matches(&key));
+            let versions = item.iter().flat_map(|item| item.versions.iter().rev());
+            versions.take_while(|version| version.txid > at).any(|version| version.value.is_some())
+        };
+        if at >= watermark {
+            let put_key = self
+                .iterate_keys(tenant, keys.start)
+                .take_while(|key| *key < keys.end)
+                .find(has_later_put);
+            let end = SortKey::new(tenant, put_key.unwrap_or(keys.end));
+            self.dead_ranges.insert_range(SortKey::new(tenant, keys.start), end, at, watermark);
+        }
     }
 
     pub fn get_key_count(&self, tenant: &str) -> usize {

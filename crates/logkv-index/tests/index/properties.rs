@@ -37,6 +37,7 @@ struct Scenario {
     model: Model,
     tenant_count: usize,
     max_key_parts: usize,
+    delete_share: f64,
 }
 
 fn create_tiny_config(random: &mut StdRng) -> IndexConfig {
@@ -85,8 +86,10 @@ impl Scenario {
             Store::create_in_memory(environment, random.random_range(1..3), retention).await;
         *store.lost_response_share.lock() = 0.05;
         let (tenant_count, max_key_parts) = (random.random_range(1..9), random.random_range(1..5));
+        let delete_share = *[0.3, 0.8].choose(&mut random).unwrap();
         let (nodes, model) = Default::default();
-        let mut scenario = Self { random, store, nodes, model, tenant_count, max_key_parts };
+        let mut scenario =
+            Self { random, store, nodes, model, tenant_count, max_key_parts, delete_share };
         (0..2).for_each(|_| scenario.start_node(TempDir::new().unwrap()));
         scenario.nodes[0].0.start_indexers();
         scenario
@@ -122,7 +125,7 @@ impl Scenario {
             let length = *[0, 1, 20, 100].choose(&mut self.random).unwrap();
             let value = vec![self.random.random_range(0..4); length];
             mutations.retain(|mutation| mutation.key != key);
-            let is_delete = self.random.random_bool(0.3);
+            let is_delete = self.random.random_bool(self.delete_share);
             mutations.push(Mutation { key, value: (!is_delete).then(|| value.into()) });
         }
         (self.generate_tenant(), mutations)

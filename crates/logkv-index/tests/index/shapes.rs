@@ -49,15 +49,13 @@ fn queue_head_scan_crosses_old_deletes_only_once() {
         fixture.wait_until_indexed().await;
         let (node, first_txid) = (&fixture.indexer, fixture.store.get_head_txid());
         assert_eq!(find_queue_head(node, first_txid).await, (format_key(60_000), 31));
-        let mut total_page_count = 0;
         for end in (60_500..=70_000).step_by(500) {
             fixture.write_range(end - 500..end, consume).await;
-            let (head, page_count) = find_queue_head(node, fixture.store.get_head_txid()).await;
-            assert_eq!(head, format_key(end));
-            total_page_count += page_count;
+            assert_eq!(
+                find_queue_head(node, fixture.store.get_head_txid()).await,
+                (format_key(end), 1)
+            );
         }
-        // A merge that spans the recorded txid has its deletes crossed once more.
-        assert!(total_page_count < 3 * 31, "{total_page_count} pages in 20 scans");
         fixture.store.commit_writes(&[create_put(TENANT, format_key(7), "requeued")]);
         fixture.wait_until_indexed().await;
         assert_eq!(find_queue_head(node, fixture.store.get_head_txid()).await.0, format_key(7));
