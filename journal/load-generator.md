@@ -41,6 +41,9 @@ All figures are from a shared machine with a load average of 25 to 50.
   with one seed had 588 and 614 gets. Each group has its own now.
 - **The first success after a fault understates an outage that begins later.** After SIGTERM to the sequencer, gets succeeded within 6 ms,
   which says nothing about the takeover that follows. Recovery is now the longest gap that begins within 2 s.
+- **Eight concurrent final replays were too few for `--history` of 40,000 tenants.** With a retention of 30 s and a load average near 100,
+  every tenant's history was reported incomplete. The likely cause is that one pass outlasted the retention; the replays' errors were
+  not kept. They are reported now, and the concurrency grows with the tenants, up to 256 per thread. That size has not been run again.
 
 ## Cost
 

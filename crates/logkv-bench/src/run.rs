@@ -210,6 +210,9 @@ impl<'a> Run<'a> {
         for thread in threads {
             let result = thread.join().map_err(|_| anyhow!("a generator thread panicked"))?;
             measurement.findings.merge(result.findings);
+            let problem =
+                result.replay_error.map(|error| format!("a final replay failed: {error}"));
+            measurement.problems.extend(problem);
             usage.load_request_count += result.load_request_count;
             let CpuTimes { thread, process, thread_wait } = result.cpu_times;
             usage.cpu_time_s = usage.cpu_time_s.max(process.as_secs_f64());

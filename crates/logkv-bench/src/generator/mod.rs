@@ -82,6 +82,8 @@ pub struct ThreadResult {
     pub findings: Findings,
     pub load_request_count: u64,
     pub cpu_times: CpuTimes,
+    /// Why a sampled tenant's log could not be collected.
+    pub replay_error: Option<logkv_client::Error>,
 }
 
 /// The runtime of [`Settings::replay_runtime`], which may be dropped in an async context.

@@ -92,9 +92,9 @@ pub async fn run_phases(
         driver.drain_requests().await
     };
     let result = run.await;
-    let thread_result = driver.finish_run().await;
+    let mut thread_result = driver.finish_run().await;
     match result {
-        Ok(()) => collector.collect_rest().await,
+        Ok(()) => thread_result.replay_error = collector.collect_rest().await.err(),
         Err(error) => driver.runner.shared.stop_run(format!("{error:#}")),
     }
     Ok(thread_result)
@@ -283,6 +283,7 @@ impl Driver {
             findings: std::mem::take(&mut state.recorder.findings),
             load_request_count: state.load.request_count,
             cpu_times: self.cpu_times,
+            replay_error: None,
         }
     }
 }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt};
 use logkv_check::{Operation, Stream};
 use logkv_client::{Result, Txid, v1};
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::HistorySender;
@@ -15,7 +17,10 @@ use crate::dataset::Tenant;
 use crate::generator::Settings;
 use crate::store::Store;
 
-const CONCURRENT_REPLAY_COUNT: usize = 8;
+/// A pass over the tenants must take less than the retention. Each replay holds a connection.
+const MIN_CONCURRENT_REPLAY_COUNT: usize = 8;
+const MAX_CONCURRENT_REPLAY_COUNT: usize = 256;
+const TENANTS_PER_CONCURRENT_REPLAY: usize = 128;
 /// A replay that still fails leaves its tenant's history incomplete, which the check reports.
 const LAST_ATTEMPT_COUNT: usize = 3;
 
@@ -24,7 +29,7 @@ type Position = (String, Option<u64>);
 
 pub struct LogCollector {
     finish: oneshot::Sender<()>,
-    task: AbortOnDropHandle<()>,
+    task: AbortOnDropHandle<Result<()>>,
 }
 
 struct Replayer {
@@ -48,32 +53,42 @@ impl LogCollector {
         let replayer = Replayer { store, clock, initial_txid, history };
         let (finish, mut finished) = oneshot::channel();
         let task = settings.replay_runtime.spawn(async move {
-            while tokio::time::timeout(replay_period, &mut finished).await.is_err() {
-                replayer.replay_all(&mut positions, 1).await;
+            let mut next_pass = Instant::now() + replay_period;
+            while tokio::time::timeout_at(next_pass, &mut finished).await.is_err() {
+                next_pass = Instant::now() + replay_period;
+                // The next pass covers the txids of a replay that fails.
+                replayer.replay_all(&mut positions, 1).await.ok();
             }
-            replayer.replay_all(&mut positions, LAST_ATTEMPT_COUNT).await;
+            replayer.replay_all(&mut positions, LAST_ATTEMPT_COUNT).await
         });
         Self { finish, task: AbortOnDropHandle::new(task) }
     }
 
     /// Collects the rest of each log. Every other record of the tenants must be complete.
-    pub async fn collect_rest(self) {
+    pub async fn collect_rest(self) -> Result<()> {
         self.finish.send(()).ok();
-        self.task.await.expect("the collector is not aborted and does not panic");
+        self.task.await.expect("the collector is not aborted and does not panic")
     }
 }
 
 impl Replayer {
-    async fn replay_all(&self, positions: &mut [Position], attempt_count: usize) {
+    /// Tries every tenant, and returns an error of one whose attempts all failed.
+    async fn replay_all(&self, positions: &mut [Position], attempt_count: usize) -> Result<()> {
+        let concurrent_count = (positions.len() / TENANTS_PER_CONCURRENT_REPLAY)
+            .clamp(MIN_CONCURRENT_REPLAY_COUNT, MAX_CONCURRENT_REPLAY_COUNT);
+        let last_result = &Mutex::new(Ok(()));
         let replays = futures::stream::iter(positions);
-        let replays = replays.for_each_concurrent(CONCURRENT_REPLAY_COUNT, |position| async move {
-            for _ in 0..attempt_count {
-                if self.replay_tenant(position).await.is_ok() {
-                    return;
+        let replays = replays.for_each_concurrent(concurrent_count, |position| async move {
+            for attempt in 1..=attempt_count {
+                match self.replay_tenant(position).await {
+                    Ok(()) => return,
+                    Err(error) if attempt == attempt_count => *last_result.lock() = Err(error),
+                    Err(_) => {}
                 }
             }
         });
         replays.await;
+        last_result.lock().clone()
     }
 
     async fn replay_tenant(&self, (tenant, through_txid): &mut Position) -> Result<()> {

@@ -174,10 +174,10 @@ fn write_cluster(output: &mut Formatter<'_>, cluster: &ClusterReport) -> Result 
         |ratio: Option<f64>| ratio.map_or("unknown".into(), |ratio| format!("{ratio:.2}"));
     writeln!(
         output,
-        "cache      {} in memory, {} on disk; {}% hits",
+        "cache      {} in memory, {} on disk; hit ratio {}",
         ByteSize(cluster.cache.memory_size_bytes),
         ByteSize(cluster.cache.disk_size_bytes),
-        format_ratio(cluster.cache_hit_ratio.map(|ratio| ratio * 100.0)),
+        cluster.cache_hit_ratio.map_or("unknown".into(), |ratio| format!("{ratio:.4}")),
     )?;
     let tail_count = cluster.samples.iter().filter_map(|sample| sample.tail_record_count).max();
     tail_count
