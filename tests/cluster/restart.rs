@@ -3,7 +3,9 @@
 use logkv_client::{ErrorCode, v1};
 use rustix::process::Signal;
 
-use crate::support::{Cluster, Workload, read_history, sleep_ms};
+use crate::support::{
+    Cluster, Workload, create_get_request, read_history, send_signal, sleep_ms, wait_for_value,
+};
 
 #[tokio::test]
 async fn killing_everything_and_deleting_the_caches_loses_nothing() {
@@ -79,4 +81,26 @@ async fn one_request_id_gives_one_record_across_nodes_handoffs_and_restarts() {
     sleep_ms(2500).await;
     cluster.restart_cold().await;
     assert_deduplicated(&cluster).await;
+}
+
+#[tokio::test]
+async fn node_that_starts_without_a_sequencer_serves_reads_at_a_txid() {
+    let cluster = Cluster::start(&["--compute-nodes=1"]).await;
+    let (client, description) = (cluster.create_client(), cluster.read_description());
+    let indexed_txid = client.put("acme", "key", "indexed").await.unwrap().txid;
+    cluster.wait_until_indexed().await;
+    let tail_txid = client.put("acme", "key", "tail").await.unwrap().txid;
+    let signal_sequencers =
+        |signal| description.sequencers.iter().for_each(|process| send_signal(process.pid, signal));
+    signal_sequencers(Signal::STOP);
+    send_signal(cluster.get_node(0).pid, Signal::KILL);
+    for (txid, expected) in [(tail_txid, "tail"), (indexed_txid, "indexed")] {
+        let read = async || client.get(create_get_request("acme", "key", Some(txid))).await.ok();
+        let response = wait_for_value("the node has read the log", read).await;
+        assert_eq!(response.value.unwrap(), expected);
+    }
+    signal_sequencers(Signal::CONT);
+    client.put("acme", "key", "later").await.unwrap();
+    let latest = client.get(create_get_request("acme", "key", None)).await.unwrap();
+    assert_eq!(latest.value.unwrap(), "later");
 }
