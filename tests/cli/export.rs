@@ -21,6 +21,18 @@ async fn snapshot_export_imports_into_an_equal_tenant() {
 }
 
 #[tokio::test]
+async fn export_equals_a_scan_across_ranges_pages_and_deleted_keys() {
+    let cli = Cli::start().await;
+    cli.import_rows(create_rows(0..45_000, &"v".repeat(250)));
+    for prefix in ["row/001", "row/004"] {
+        cli.run(&format!("delete --prefix {prefix}")).expect_success();
+    }
+    let lines = cli.run("export").parse_json_lines();
+    assert_eq!(lines.len(), 30_000);
+    assert!(cli.run("scan --json").parse_json()["items"] == json!(lines));
+}
+
+#[tokio::test]
 async fn history_export_equals_the_history() {
     let cli = Cli::start().await;
     let [first, second, _] = ["put a 1", "delete a", "put b 2"].map(|command| cli.commit(command));

@@ -12,12 +12,12 @@ use clap::Args;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
-use logkv_protocol::limits::MAX_PAGE_ROWS;
 use logkv_protocol::{KeySelector, Txid, json, v1};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::export_file::ExportFile;
+use super::snapshot::read_pages;
 use super::{create_progress, prefetch_items, set_progress_style};
 use crate::commands::changes::encode_transactions;
 use crate::commands::connection::Connection;
@@ -125,7 +125,7 @@ type Chunks = BoxStream<'static, Result<Chunk>>;
 
 fn read_snapshot(connection: &Connection, request: v1::ScanRequest) -> Chunks {
     let request = v1::ScanRequest { tenant: connection.tenant.clone(), ..request };
-    prefetch_items(connection.client.scan_all(request)).map(|page| Chunk::from_page(page?)).boxed()
+    read_pages(&connection.client, request).map(|page| Chunk::from_page(page?)).boxed()
 }
 
 fn read_history(connection: &Connection, prefix: &str, range: RangeArguments) -> Chunks {
@@ -156,8 +156,7 @@ fn read_chunks(
             (Some(Txid(end_txid).into()), key)
         }
     };
-    let limit = Some(MAX_PAGE_ROWS);
-    let request = v1::ScanRequest { prefix, as_of, start_after, limit, ..Default::default() };
+    let request = v1::ScanRequest { prefix, as_of, start_after, ..Default::default() };
     read_snapshot(connection, request)
 }
 

@@ -7,6 +7,7 @@ pub mod import;
 mod journal;
 pub mod restore;
 mod rows;
+mod snapshot;
 mod window;
 mod writer;
 

@@ -1,0 +1,72 @@
+# Bulk commands: resuming, flow control and export speed
+
+All timings are from a shared 32-core machine with a load average of 35 to 100, against `logkv up` on the `reference`
+profile, with release builds unless noted. The input is 1,000,000 random 18-byte keys with 100-byte values.
+
+## Resuming an import
+
+An import has up to 128 transactions in flight, and it can be killed at any instant. These options were compared by
+reasoning; only the last was built.
+
+| Option | Fault |
+|---|---|
+| Start again | Correct in the end, but it repeats the work and doubles the history |
+| Save the last line whose predecessors have all committed | Repeats the transactions in flight. One of the killed run's may commit after a later version of its key from the new run. After "interrupt, `delete --prefix`, import again", or in a recreated store, it silently skips rows |
+| Read each key, and write it if it differs | No state, but a repeated key goes back to its older value during the run, and the late commit remains possible |
+| Record each request ID before sending it, and let the history say what committed | Chosen. A resumed run replays what was imported so far |
+
+The history also shows the other writers' changes, so the new run knows when a committed batch no longer stands. A batch that
+is not in the history is sent with its old request ID, which removes the late commit. The journal needs no `fsync`: a lost
+record turns its transaction into another writer's, and that only causes a rewrite.
+
+Check: an import of 1,000,000 rows with repeated keys was killed 5 times, after 0.3 to 2.1 s (debug build). The run that
+completed it, and one more whole import, left 874,926 changes in the history, exactly twice the 437,463 of one import.
+
+Not covered: when a run stops trusting the journal (`--restart`, a changed input, another writer's change) within seconds of
+the kill, a request of the killed run can still commit late.
+
+`restore` and `delete --prefix` need no journal, because the next diff or scan no longer lists what was committed.
+
+## Repeated keys
+
+Concurrent requests have no order, so two versions of a key cost two commit latencies. In the test file with Zipf-distributed
+keys, the most frequent key is about 5% of the rows: 50,000 commits of 0.2 s would be nearly 3 hours (an estimate). Keeping
+each key's last value per 50,000 rows takes 4.4 to 4.8 s, against 2.1 to 3.1 s for distinct keys. That is the default, and
+`--keep-versions` writes every version for those who import a history.
+
+## Flow control
+
+The first version had a fixed window of 128 transactions. Over a limit, all of them are refused and sent again. With
+100,000 rows and `writes_per_s` 5,000 (debug build, alternating runs):
+
+| Window | Time | Throttled requests |
+|---|---|---|
+| Fixed | 19.9, 19.8, 19.5 s | 987, 979, 988 |
+| Starts at 16, halves per round of commits slower than 1 s | 20.2, 19.1, 19.2 s | 589, 525, 564 |
+
+The gain is limited because the window grows during the limit's burst, and learns of throttling only when a batch commits.
+
+## Export
+
+Timing every command showed one outlier: a snapshot export took 2.3 to 3.3 s, while the same data as a history took 0.7 to
+1.0 s, and its keys alone 0.7 to 0.9 s.
+
+- Wrong guess: the profile showed one `preadv2` per value, so the node's memory cache should have fixed it. With that cache
+  the export still took 2.1 to 4.9 s. The node spent 1.3 µs per row, much of it in the first touch of each scattered value,
+  and on one thread, because each page needs the previous page's cursor.
+- A scan of the keys runs ahead, and the values of several of its pages are read at once. Alternating runs:
+
+| Load average | One scan | Concurrent ranges | Concurrent ranges, as unary calls |
+|---|---|---|---|
+| 43 | 2.58, 2.70, 2.45 s | 1.38, 1.07, 1.05 s | 1.00, 0.85, 0.97 s |
+| 83 | 3.55, 3.00, 3.11 s | 2.39, 2.34, 1.94 s | |
+| 103, a third of the node threads | 1.62, 1.70, 1.70 s | 1.50, 1.40, 1.50 s | |
+| 83, empty caches | 5.94, 5.87, 2.32 s | 4.02, 6.44, 2.02 s | |
+
+It costs the nodes 37% more CPU (1.67 s against 1.22 s), and it gains little when they have no idle core. `export` uses it,
+on the pipeline; unary calls gain too little for a second client. `scan`, `diff` and `restore` still read one page at a time.
+
+## Small commands
+
+A `get` takes 10 to 20 ms from start to exit, and a `put` one commit. The worst case was a stopped local cluster: the command
+retried in silence for its 15 s timeout. It now checks the lock of `logkv up` and fails at once.
