@@ -72,7 +72,8 @@ impl Platform for SystemPlatform {
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        self.runtime.spawn_blocking(work);
+        // A new thread inherits its creator's priority, so background tasks use their own pool.
+        Handle::try_current().as_ref().unwrap_or(&self.runtime).spawn_blocking(work);
     }
 }
 

@@ -198,11 +198,18 @@ impl BucketClient {
         let mut backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(2));
         let mut attempts = FuturesUnordered::new();
         let mut next_start = environment.get_instant();
-        let mut failure_count = 0;
+        let (mut failure_count, mut hedge_permit) = (0, None);
         loop {
             let now = environment.get_instant();
             let has_capacity = attempts.len() < MAX_CONCURRENT_ATTEMPTS;
             if has_capacity && now >= next_start {
+                if !attempts.is_empty() {
+                    hedge_permit = hedge_permit.or_else(|| self.limiter.try_hedge());
+                    if hedge_permit.is_none() {
+                        next_start = now + hedge_delay / 4;
+                        continue;
+                    }
+                }
                 let is_first = failure_count + attempts.len() == 0;
                 for _ in 0..self.plan_attempts(method, is_first) {
                     attempts.push(

@@ -11,6 +11,9 @@ use logkv_runtime::{Environment, Instant};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+/// More slow operations than this mean that the bucket or the link is saturated, and duplicates would
+/// keep it so.
+const MAX_HEDGED_OPERATIONS: usize = 8;
 const DEFAULT_REQUESTS_PER_S: f64 = 4000.0;
 /// The lowest share of the budget that failures leave.
 const MIN_BUDGET_SHARE: f64 = 0.05;
@@ -40,6 +43,8 @@ pub(crate) struct Limiter {
     pace: Mutex<Pace>,
     /// For `Foreground`, `CatchUp` and `Background`.
     queues: [Queue; 3],
+    /// One permit for each operation that has several attempts in flight.
+    hedges: Semaphore,
 }
 
 struct Queue {
@@ -87,6 +92,7 @@ impl Limiter {
                 refill_time: now,
                 decrease_time: now,
             }),
+            hedges: Semaphore::new(MAX_HEDGED_OPERATIONS),
             queues: [(512, 0.0), (128, 0.25), (64, 0.5)].map(|(permit_count, reserved_share)| {
                 Queue {
                     permits: Semaphore::new(permit_count),
@@ -95,6 +101,11 @@ impl Limiter {
                 }
             }),
         }
+    }
+
+    /// Returns the right to hedge one operation, unless too many are slow.
+    pub fn try_hedge(&self) -> Option<SemaphorePermit<'_>> {
+        self.hedges.try_acquire().ok()
     }
 
     pub fn set_budget(&self, requests_per_s: f64) {
