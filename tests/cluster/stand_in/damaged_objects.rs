@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use logkv_client::{Client, ErrorCode, Txid, v1};
 use serde_json::json;
 
@@ -33,11 +34,17 @@ async fn count_named_failures(client: &Client, object_name: &str) -> usize {
     let mut changes = client.watch(watch).filter(|batch| {
         std::future::ready(batch.as_ref().map_or(true, |batch| batch.resume_txid > 0))
     });
+    let (get, scan, history, batch) = tokio::join!(
+        client.get(create_get_request("acme", "key", None)),
+        read_snapshot(client, "acme", "", None),
+        read_history(client, "acme", "", 0),
+        changes.next(),
+    );
     let values = [
-        client.get(create_get_request("acme", "key", None)).await.map(|response| response.value),
-        read_snapshot(client, "acme", "", None).await.map(|rows| Some(rows["key"].0.clone())),
-        read_history(client, "acme", "", 0).await.map(|commits| commits[0].1[0].value.clone()),
-        changes.next().await.unwrap().map(|batch| batch.transactions[0].changes[0].value.clone()),
+        get.map(|response| response.value),
+        scan.map(|rows| Some(rows["key"].0.clone())),
+        history.map(|commits| commits[0].1[0].value.clone()),
+        batch.unwrap().map(|batch| batch.transactions[0].changes[0].value.clone()),
     ];
     for result in &values {
         match result {
@@ -63,9 +70,10 @@ async fn each_damaged_index_object_is_named_by_the_reads_that_need_it() {
             if is_missing { fs::remove_file(&path) } else { fs::write(&path, flip_bits(&bytes)) }
                 .unwrap();
             cluster.restart_cold().await;
-            for client in cluster.create_node_clients() {
-                assert!(count_named_failures(&client, &name).await > 0, "no read needs {name}");
-            }
+            let clients = cluster.create_node_clients();
+            let counts =
+                join_all(clients.iter().map(|client| count_named_failures(client, &name))).await;
+            assert!(!counts.contains(&0), "no read needs {name}");
         }
         fs::write(path, bytes).unwrap();
     }
