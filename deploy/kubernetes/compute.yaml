@@ -47,7 +47,7 @@ spec:
             - name: LOGKV_THREADS
               value: "8"
             - name: LOGKV_MEMORY_SIZE
-              value: 8GiB
+              value: 16GiB
             - name: LOGKV_CACHE_DIR
               value: /var/cache/logkv
             - name: LOGKV_CACHE_SIZE
