@@ -43,6 +43,8 @@ client after drift or a delayed header. Both clients now take the time from ever
   program with both clients has two loops, so the minimum is 1.80.
 - A cancelled call completes later on gRPC's thread. If its loop has closed, another loop logs an error: 122 times in 120 runs
   that closed open watches. A delay of 50 ms in `AsyncClient.close` made that 0. With 3,000 open watches, about a tenth remain.
+- In 1.80, closing a channel does not end a streaming call that is being read, so a watch hung when its connection closed. Only
+  a run of the tests on the minimum versions showed that. The connection now cancels its calls itself.
 - Its fork handlers aborted 4 of 40 children that never touched gRPC, and 0 of 40 with `GRPC_ENABLE_FORK_SUPPORT=0`. The client
   does not set that variable, because it would change other libraries in the process.
 

@@ -83,6 +83,8 @@ class Connection:
         self._exchanges: set[Exchange] = set()
         self._exchanges_by_id: dict[int, Exchange] = {}
         self._probes: list[Exchange] = []
+        self._calls: set[grpc.aio.Call] = set()
+        """The open calls beside the pipeline."""
         self._retry_counts_by_waiting_call: dict[object, int] = {}
         self._silent_tick_count = 0
         self._timer: asyncio.TimerHandle | None = None
@@ -131,6 +133,7 @@ class Connection:
             f"{_SERVICE}/{method}", response_deserializer=response_type.FromString
         )
         call = stub(request.SerializeToString(), metadata=self._metadata)
+        self._calls.add(call)
         try:
             async with asyncio.timeout(self._timeout):
                 first_response = await self._receive_response(call, retry_count)
@@ -142,6 +145,7 @@ class Connection:
         except TimeoutError:
             raise self._create_timeout_error() from None
         finally:
+            self._calls.remove(call)
             call.cancel()
 
     async def _receive_response(
@@ -155,7 +159,7 @@ class Connection:
         except grpc.aio.AioRpcError as status:
             raise decode_status(status, self.url) from None
         except asyncio.CancelledError:
-            # Closing the channel cancels its calls, which is not a cancellation of this task.
+            # `close_with` cancels the call, which is not a cancellation of this task.
             task = asyncio.current_task()
             if task is None or task.cancelling():
                 raise
@@ -169,6 +173,9 @@ class Connection:
             self.error = error
             self._call.cancel()
             self._idle_timer.cancel()
+            # Closing a channel does not end its streaming calls in every release of gRPC.
+            for call in self._calls:
+                call.cancel()
             for exchange in self._exchanges:
                 exchange.complete_with(error)
 
