@@ -80,7 +80,9 @@ pub fn is_image_due(
     let limit_bytes =
         config.min_window_size_bytes.max(image_size_bytes * DELTA_BYTES_PER_IMAGE_BYTE);
     deltas.first().is_some_and(|first| {
-        now - first.first_commit_time >= snapshot_interval || delta_size_bytes >= limit_bytes
+        // An empty delta has its indexer's wall time, which may have been far in the future.
+        let distance = (now - first.first_commit_time).max(first.first_commit_time - now);
+        distance >= snapshot_interval || delta_size_bytes >= limit_bytes
     })
 }
 
