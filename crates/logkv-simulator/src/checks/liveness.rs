@@ -42,6 +42,10 @@ pub(crate) async fn check_liveness(simulation: &Simulation) -> Result<()> {
     // Only the bucket can answer now.
     simulation.restart_servers(DiskState::Empty, Duration::ZERO).await;
     try_join_all(workload.tenants.iter().map(|tenant| read_tenant(simulation, tenant))).await?;
+    // With the servers down, no object is deleted while it is being verified.
+    cluster.servers.iter().for_each(|server| cluster.world.kill_process(server.get_process()));
+    let problems = cluster.verify_store().await?;
+    ensure!(problems.is_empty(), "the store is inconsistent: {problems:?}");
     Ok(())
 }
 

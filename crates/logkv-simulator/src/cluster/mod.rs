@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use logkv_client::{Client, ClientConfig};
+use logkv_index::IndexContext;
 use logkv_log::format::{Epoch, EpochClaim};
-use logkv_storage::BucketClient;
 use logkv_storage::envelope::Stored;
+use logkv_storage::{BucketClient, CacheConfig, ObjectCache};
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
@@ -80,7 +81,7 @@ pub struct Cluster {
     /// Runs every client.
     pub client_host: HostId,
     random: Random,
-    _cache_directory: TempDir,
+    cache_directory: TempDir,
 }
 
 impl Cluster {
@@ -114,7 +115,7 @@ impl Cluster {
         let cluster = Arc::new(Self {
             store: ObjectStore::new(switch.clone(), random.create_child(), latency_ms),
             client_host: create_host(&world, &random),
-            _cache_directory: cache_directory,
+            cache_directory,
             world,
             switch,
             settings,
@@ -176,6 +177,20 @@ impl Cluster {
             self.switch.create_environment(process),
             self.store.create_bucket(process),
         )
+    }
+
+    /// Returns the problems that `logkv verify` finds in the bucket.
+    pub async fn verify_store(&self) -> Result<Vec<String>> {
+        let bucket = self.create_bucket(self.world.create_process(self.client_host, "verify"));
+        let cache = CacheConfig {
+            directory: self.cache_directory.path().join("verify"),
+            capacity_bytes: 1 << 30,
+            memory_capacity_bytes: 1 << 30,
+            chunk_size_bytes: 1 << 20,
+        };
+        let cache = ObjectCache::open(bucket.clone(), cache);
+        let context = IndexContext::new(bucket, cache, self.settings.index.clone());
+        Ok(logkv_index::verify_store(&context, &|_, _, _| {}).await?.problems)
     }
 
     /// Creates a client that contacts only `node`, or else one that routes among all nodes.

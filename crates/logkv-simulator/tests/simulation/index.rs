@@ -72,6 +72,37 @@ fn split_shards_keep_their_shared_layers() {
 }
 
 #[test]
+fn idle_shard_that_splits_during_wall_clock_jump_gets_snapshot() {
+    let configure = |settings: &mut Settings| {
+        use_short_retention(settings);
+        (settings.sequencer.shard_count, settings.sequencer.split_size_bytes) = (1, 300);
+        (settings.tenant_count, settings.index.key_file_entry_count) = (10, 3);
+        (settings.index.min_snapshot_interval, settings.waits_for_expiry) =
+            (Duration::from_secs(12), true);
+        settings.index.min_window_size_bytes = 1 << 30;
+    };
+    run_scenario(configure, |scenario| async move {
+        scenario.workload.stop_requests().await;
+        let jump = |node| {
+            scenario.inject_fault(node, Fault::WallClockJump(86_400_000), Duration::from_secs(15))
+        };
+        // Only the first tenant's shard has writes.
+        let write = async {
+            for _ in 0..30 {
+                scenario.put_value(0, "c/1").await?;
+                scenario.sleep_ms(400).await;
+            }
+            Ok(())
+        };
+        futures::join!(
+            futures::future::join_all(scenario.cluster.get_nodes().iter().map(jump)),
+            write
+        )
+        .1
+    });
+}
+
+#[test]
 fn stalled_indexers_throttle_writes_at_the_tail_bound() {
     const MAX_TAIL_RECORD_COUNT: u64 = 100;
     let configure = |settings: &mut Settings| {
