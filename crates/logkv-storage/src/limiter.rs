@@ -3,7 +3,7 @@
 //! Requests are paced to the budget that the sequencer grants, which leaves room for its own lease
 //! probes and uploads. A failure halves the pace and successes restore it. Each priority has its own
 //! concurrency limit, and a lower priority takes a token only from a fuller token bucket, so that it
-//! gets what the higher ones leave.
+//! gets what the higher ones leave, but at least a tenth.
 
 use std::time::Duration;
 
@@ -24,6 +24,9 @@ const MIN_BURST_REQUESTS: f64 = 32.0;
 /// What each success earns towards doubled attempts, so that they add little to an overloaded bucket.
 const DUPLICATES_PER_SUCCESS: f64 = 0.05;
 const MAX_DUPLICATE_TOKENS: f64 = 16.0;
+/// A lower priority waits for at most this many tokens of others. Otherwise reads that use the whole
+/// budget stop the compaction that would make them cheaper, and its backlog then stops all writes.
+const MAX_YIELDED_TOKENS: f64 = 10.0;
 const MAX_TOKEN_WAIT: Duration = Duration::from_millis(250);
 
 /// Who waits for a request. The most urgent sorts first.
@@ -66,13 +69,22 @@ struct Pace {
 }
 
 impl Pace {
-    /// Takes a token if `reserved_share` of the burst remains, or returns how long to wait.
-    fn take_token(&mut self, now: Instant, reserved_share: f64) -> Result<(), Duration> {
+    /// Takes a token if `reserved_share` of the burst remains or the request has waited long enough
+    /// since `start`. Otherwise returns how long to wait.
+    fn take_token(
+        &mut self,
+        now: Instant,
+        start: Instant,
+        reserved_share: f64,
+    ) -> Result<(), Duration> {
         let rate_per_s = self.budget_per_s * self.budget_share;
         let burst = (rate_per_s / 4.0).max(MIN_BURST_REQUESTS);
         let refill = (now - self.refill_time).as_secs_f64() * rate_per_s;
         (self.token_count, self.refill_time) = ((self.token_count + refill).min(burst), now);
-        let deficit = 1.0 + burst * reserved_share - self.token_count;
+        let mut deficit = 1.0 + burst * reserved_share - self.token_count;
+        if reserved_share > 0.0 {
+            deficit = deficit.min(MAX_YIELDED_TOKENS - (now - start).as_secs_f64() * rate_per_s);
+        }
         if deficit > 0.0 {
             return Err(Duration::from_secs_f64(deficit / rate_per_s + 0.001));
         }
@@ -126,9 +138,10 @@ impl Limiter {
         };
         let permit = queue.permits.acquire().await.ok();
         let _head = queue.head.lock().await;
+        let start = environment.get_instant();
         loop {
             let outcome =
-                self.pace.lock().take_token(environment.get_instant(), queue.reserved_share);
+                self.pace.lock().take_token(environment.get_instant(), start, queue.reserved_share);
             match outcome {
                 Ok(()) => return permit,
                 // The budget may rise meanwhile.
