@@ -29,13 +29,14 @@ enum Kind {
     ServerBucket,
     WholeBucket,
     SplitCluster,
+    IsolateSequencerWithNode,
     SuspendSequencerAndPauseNode,
     RestartEverything,
     OperatorCommand,
 }
 
 /// A kind is listed as often as its weight.
-const KINDS: [Kind; 16] = {
+const KINDS: [Kind; 18] = {
     use Kind::*;
     [
         Crash,
@@ -51,6 +52,8 @@ const KINDS: [Kind; 16] = {
         WholeBucket,
         WholeBucket,
         SplitCluster,
+        IsolateSequencerWithNode,
+        IsolateSequencerWithNode,
         SuspendSequencerAndPauseNode,
         RestartEverything,
         OperatorCommand,
@@ -107,6 +110,7 @@ async fn inject_kind(simulation: &Simulation, kind: Kind, random: &Random) {
             return cluster.world.sleep(duration * 2).await;
         }
         Kind::SplitCluster => return split_cluster(simulation, random, duration).await,
+        Kind::IsolateSequencerWithNode => return isolate_sequencer(simulation, random).await,
         Kind::SuspendSequencerAndPauseNode => {
             let (sequencer, node) =
                 (find_sequencer(simulation).await, random.choose_item(cluster.get_nodes()));
@@ -209,6 +213,32 @@ async fn split_cluster(simulation: &Simulation, random: &Random, duration: Durat
         simulation.block_links(host, Peers::Hosts(far.clone()), Direction::Both, duration);
     }
     simulation.cluster.world.sleep(duration).await;
+}
+
+/// Leaves one node with the active sequencer while the others already wait for its successor. Only
+/// the leases then keep that node's reads from being stale, possibly with a faulty clock.
+async fn isolate_sequencer(simulation: &Simulation, random: &Random) {
+    let (cluster, sequencer) = (&simulation.cluster, find_sequencer(simulation).await);
+    let (node, duration) = (random.choose_item(cluster.get_nodes()), Duration::from_secs(3));
+    let block_servers = |servers: &[Arc<Server>]| {
+        let hosts = servers.iter().map(|server| server.host).filter(|host| *host != node.host);
+        simulation.block_links(
+            sequencer.host,
+            Peers::Hosts(hosts.collect()),
+            Direction::Both,
+            duration,
+        );
+    };
+    tracing::info!(sequencer.name, node.name, "isolating the sequencer with a node");
+    block_servers(cluster.get_nodes());
+    cluster.world.sleep(Duration::from_secs(1)).await;
+    block_servers(cluster.get_sequencers());
+    simulation.block_links(sequencer.host, Peers::Bucket, Direction::Both, duration);
+    if let Some(server) = random.choose_item(&[None, Some(&sequencer), Some(&node)]) {
+        let fault = Fault::SlowClock(random.choose_item(&[50_000, 200_000]));
+        simulation.inject_fault(server, fault, random.draw_duration(500..=2000)).await;
+    }
+    cluster.world.sleep(duration).await;
 }
 
 /// Requests a handoff, or changes the retention. Either may fail during other faults.

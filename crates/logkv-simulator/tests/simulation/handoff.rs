@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
+use logkv_log::format::Position;
 use logkv_simulator::cluster::DiskState;
 use logkv_simulator::faults::{Direction, Fault, Peers};
 use logkv_simulator::world::{Effect, Method};
@@ -35,14 +36,18 @@ fn segment_after_missing_one_is_never_visible() {
         |_| {},
         |scenario| async move {
             let (active, _) = scenario.get_sequencers().await?;
-            // The upload and its hedged duplicates are delayed, and some later uploads are not.
-            for _ in 0..5 {
-                let effect = Effect::DelayRequest(Duration::from_secs(5));
-                scenario.affect_requests(Some(&active), (Method::Create, "log/"), effect, 500);
-                scenario.sleep_ms(600).await;
-            }
+            let segments =
+                scenario.cluster.store.get_objects().list("log/", "", usize::MAX).await?;
+            let newest =
+                segments.last().and_then(|object| Position::parse_object_name(&object.name));
+            let newest = newest.context("the log is empty")?;
+            let name = newest.epoch.get_position(newest.slot + 10).get_object_name().leak();
+            scenario.affect_requests(Some(&active), (Method::Create, name), Effect::Fail, 20_000);
+            scenario.wait_for_request(Method::Create, name).await?;
+            // The uploads of the later slots succeed meanwhile.
+            scenario.sleep_ms(1500).await;
             scenario
-                .inject_fault(&active, Fault::Kill(DiskState::Kept), Duration::from_secs(6))
+                .inject_fault(&active, Fault::Kill(DiskState::Kept), Duration::from_secs(20))
                 .await;
             Ok(())
         },
@@ -73,14 +78,13 @@ fn predecessor_deletes_no_segment_that_successor_needs() {
         scenario.affect_requests(
             Some(&active),
             checkpoints,
-            Effect::DelayRequest(Duration::from_millis(1000)),
+            Effect::DelayRequest(Duration::from_millis(1800)),
             28_000,
         );
         // A restarted standby has no state in memory that is newer than the checkpoint.
         scenario.cluster.world.kill_process(standby.get_process());
         scenario.sleep_ms(20_000).await;
         scenario.wait_for_request(checkpoints.0, checkpoints.1).await?;
-        scenario.affect_requests(Some(&active), (Method::Get, "epochs/"), Effect::Fail, 3000);
         scenario.affect_requests(
             Some(&standby),
             (Method::List, "log/"),
@@ -94,6 +98,9 @@ fn predecessor_deletes_no_segment_that_successor_needs() {
             Duration::from_secs(5),
         );
         scenario.cluster.start_server(&standby, DiskState::Kept);
+        // The standby claims when its attempt to connect times out, after 1 s.
+        scenario.sleep_ms(800).await;
+        scenario.affect_requests(Some(&active), (Method::Get, "epochs/"), Effect::Fail, 3000);
         scenario.sleep_ms(8000).await;
         Ok(())
     });
@@ -110,8 +117,10 @@ fn chain_of_failed_takeovers_loses_nothing() {
                 (Method::List, "log/"),
                 (Method::Create, "/000000000000"),
             ];
-            for (method, name_part) in steps.into_iter().cycle().take(8) {
-                if scenario.random.draw_bool(0.5) {
+            // With at most two paused, the third sequencer continues the chain.
+            let paused_indexes = [0, 1].map(|_| scenario.random.draw_index(8));
+            for (index, (method, name_part)) in steps.into_iter().cycle().take(8).enumerate() {
+                if paused_indexes.contains(&index) {
                     scenario
                         .cluster
                         .world
