@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use logkv_log::shard::{ShardId, ShardState};
-use logkv_protocol::{HashRange, Result, Tenant, Txid};
+use logkv_protocol::{Error, HashRange, Result, Tenant, Txid};
 use logkv_runtime::Task;
 use logkv_storage::{BucketError, Priority};
 use parking_lot::{Mutex, RwLock};
@@ -170,7 +170,21 @@ impl ShardIndex {
                 return Err(error.into());
             }
         }
-        Ok(read().await?)
+        // An object is missing only if the manifest that the read used is still the view's.
+        views.mark_unchanged();
+        let has_substitutes =
+            self.contents.read().view.as_ref().is_some_and(|view| view.has_substitutes());
+        match read().await {
+            Err(error)
+                if error.is_retryable()
+                    && (has_substitutes || views.has_changed().unwrap_or(true)) =>
+            {
+                Err(Error::unavailable(
+                    "compactions replaced the layers during each attempt at the read",
+                ))
+            }
+            outcome => Ok(outcome?),
+        }
     }
 
     /// Reads the manifest `name`, unless this node has it already.
