@@ -40,19 +40,10 @@ pub(crate) async fn run_upkeep(environment: Environment) {
     }
 }
 
-/// Runs `call`, and records its outcome and duration. For a stream, `call` is its start.
-pub(crate) async fn measure_call<T>(
-    environment: &Environment,
-    interface: &'static str,
-    operation: &'static str,
-    call: impl Future<Output = Result<T>>,
-) -> Result<T> {
-    let start = environment.get_instant();
-    let result = call.await;
+/// Counts a call, or the start of a stream. Unlike the node's own metrics, this includes the
+/// requests that are refused before they reach it.
+pub(crate) fn count_call<T>(interface: &'static str, operation: &'static str, result: &Result<T>) {
     let code = result.as_ref().map_or_else(|error| error.get_code().get_name(), |_| "ok");
     let labels = [("interface", interface), ("operation", operation), ("code", code)];
     metrics::counter!("logkv_server_requests_total", &labels).increment(1);
-    metrics::histogram!("logkv_server_request_duration_seconds", &labels[..2])
-        .record(environment.get_instant() - start);
-    result
 }

@@ -6,6 +6,7 @@
 mod cursor;
 mod points;
 
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 
 use logkv_index::{RangeQuery, ShardIndex};
@@ -121,7 +122,7 @@ impl Session {
             self.check_token()?;
             self.route_read(read?).await
         };
-        self.get_state().measure_request(kind, run).await
+        self.get_state().measure_request(kind, pin!(run)).await
     }
 
     /// Serves `read` on this node or on one of its shard's replicas.
@@ -136,7 +137,8 @@ impl Session {
             let snapshots = read.resolve_snapshots(state).await?;
             read.execute_when_applied(state, snapshots).await
         };
-        state.limit_wait(route).await
+        // Each async function that took the future by value would hold another copy of it.
+        state.limit_wait(pin!(route)).await
     }
 }
 

@@ -22,7 +22,7 @@ use self::health::HealthService;
 use self::services::SessionService;
 use crate::connections::Request;
 use crate::context::Context;
-use crate::telemetry::measure_call;
+use crate::telemetry::count_call;
 
 /// The largest message to a service that needs no token.
 const MAX_PUBLIC_MESSAGE_BYTES: usize = 4 << 10;
@@ -106,8 +106,8 @@ impl Services {
         else {
             return Status::unimplemented(format!("there is no method {path:.200}")).into_http();
         };
-        let call = self.call_service(is_admin, operation, request);
-        let result = measure_call(self.context.get_environment(), "grpc", operation, call).await;
+        let result = self.call_service(is_admin, operation, request).await;
+        count_call("grpc", operation, &result);
         result.unwrap_or_else(|error| Status::from(error).into_http())
     }
 

@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use super::query::Query;
 use super::response::create_error_response;
 use crate::context::Context;
-use crate::telemetry::measure_call;
+use crate::telemetry::count_call;
 
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
@@ -51,8 +51,11 @@ where
     fn call(self, request: Request, context: Arc<Context>) -> Self::Future {
         let Self(name, handle_call) = self;
         Box::pin(async move {
-            let call = async { handle_call(parse_call(&context, request).await?).await };
-            let result = measure_call(context.get_environment(), "http", name, call).await;
+            let result = match parse_call(&context, request).await {
+                Ok(call) => handle_call(call).await,
+                Err(error) => Err(error),
+            };
+            count_call("http", name, &result);
             let mut response = result.unwrap_or_else(|error| create_error_response(&error));
             let headers = response.headers_mut();
             headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));

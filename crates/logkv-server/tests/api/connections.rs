@@ -107,6 +107,17 @@ async fn oversized_body_is_refused_whether_declared_sent_or_chunked() {
 }
 
 #[tokio::test]
+async fn oversized_head_is_refused() {
+    let (_cluster, api) = start_server(Default::default()).await;
+    let padding = "x".repeat(64 << 10);
+    let mut connection =
+        send_bytes(&api, format_put_head(&format!("padding: {padding}")).as_bytes()).await;
+    let mut status_line = [0; 12];
+    limit_time(connection.read_exact(&mut status_line)).await.unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 431");
+}
+
+#[tokio::test]
 async fn client_that_answers_no_ping_is_disconnected() {
     let config = ServerConfig { keepalive_interval: SHORT_TIMEOUT, ..Default::default() };
     let (_cluster, api) = start_server(config).await;

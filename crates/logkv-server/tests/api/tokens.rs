@@ -1,11 +1,13 @@
 //! What a token allows, in every operation of every interface.
 
+use futures::TryStreamExt;
 use futures::future::join_all;
 use logkv_protocol::ErrorCode::{InvalidArgument, PermissionDenied, Unauthenticated};
 use logkv_protocol::v1::{Mutation, Scope};
 use logkv_protocol::{ErrorCode, Result, v1};
 use serde_json::json;
 
+use crate::support::http_client::read_lines;
 use crate::support::*;
 
 async fn create_token(
@@ -207,5 +209,26 @@ async fn tenant_token_is_refused_by_every_admin_call() {
         ("POST", "/v1/tokens/revoke", r#"{"token": "0123456789abcdef"}"#),
     ] {
         http.send(method, target, &[], body).await.expect_error(403, "permission_denied", "admin");
+    }
+}
+
+#[tokio::test]
+async fn revocation_ends_a_replay_with_an_error_line() {
+    // More than the buffers of both sockets, so the replay is incomplete until it is read.
+    const WRITE_COUNT: usize = 40;
+    let cluster = Cluster::start().await;
+    for _ in 0..WRITE_COUNT {
+        cluster.admin.put("acme", "key", vec![b'x'; 1 << 20]).await.unwrap();
+    }
+    for node_index in 0..cluster.nodes.len() {
+        let token = create_token(&cluster, Scope::Read, "", None).await.token;
+        let api = cluster.create_api(Interface::Http, node_index, &token).with_tenant("acme");
+        let response = api.http.start_request("GET", "/v1/tenants/acme/history", &[], "").await;
+        cluster.admin.revoke_token(v1::RevokeTokenRequest { token }).await.unwrap();
+        wait_until(async || api.get("absent", None).await.is_err()).await;
+        let lines: Vec<_> = limit_time(read_lines(response).try_collect()).await.unwrap();
+        let last: serde_json::Value = serde_json::from_str(lines.last().unwrap()).unwrap();
+        assert_eq!(last["error"]["code"], "unauthenticated");
+        assert!(lines.len() <= WRITE_COUNT && last["error"]["resume_txid"].is_u64());
     }
 }
