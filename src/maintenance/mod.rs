@@ -13,13 +13,13 @@ use indicatif::{HumanBytes, HumanCount};
 use logkv_index::{IndexConfig, IndexContext, Progress, rebuild_index, verify_store};
 use logkv_log::audit::RetainedLog;
 use logkv_log::format::StoreDescriptor;
-use logkv_runtime::Environment;
 use logkv_storage::{BucketClient, BucketError, CacheConfig, ObjectCache};
 
 use self::location::LocationArguments;
 use self::sequencer::SequencerLink;
 use crate::commands::{create_progress, escape_text, print_json, print_line, report_error};
 use crate::roles::machine;
+use crate::roles::network::TlsArguments;
 use crate::roles::process::build_runtime;
 
 const MEMORY_SIZE_BYTES: u64 = 256 << 20;
@@ -41,6 +41,9 @@ pub struct MaintenanceArguments {
     /// Print the result and errors as JSON
     #[arg(long)]
     json: bool,
+
+    #[command(flatten)]
+    tls: TlsArguments,
 }
 
 struct OpenStore {
@@ -74,9 +77,8 @@ impl MaintenanceArguments {
         };
         let outcome = build_runtime("worker", machine::get_core_count())?.block_on(async {
             let (bucket, _lock) = self.location.open_bucket().await?;
-            let store =
-                open_store(BucketClient::new(Environment::from_system(), Arc::new(bucket)), cache)
-                    .await?;
+            let bucket = BucketClient::new(self.tls.create_environment()?, Arc::new(bucket));
+            let store = open_store(bucket, cache).await?;
             tokio::select! {
                 outcome = command(store, &progress) => outcome,
                 _ = tokio::signal::ctrl_c() => bail!("interrupted; the command may be run again"),

@@ -3,7 +3,7 @@
 pub mod bucket;
 pub mod compute;
 pub mod machine;
-mod network;
+pub mod network;
 pub mod process;
 pub mod sequencer;
 pub mod storage;

@@ -26,6 +26,13 @@ pub struct NetworkArguments {
     #[arg(long, env = "LOGKV_ALLOW_PLAINTEXT")]
     allow_plaintext: bool,
 
+    #[command(flatten)]
+    tls: TlsArguments,
+}
+
+/// The TLS settings of a process that talks to sequencers.
+#[derive(Args)]
+pub struct TlsArguments {
     /// PEM chain for the advertised host; turns on TLS, which all processes or none must use
     #[arg(long, env = "LOGKV_TLS_CERTIFICATE", value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
@@ -56,10 +63,8 @@ pub struct Endpoint {
 impl NetworkArguments {
     /// Binds `--listen`. Fails if the other processes would refuse this one's certificate.
     pub async fn open_endpoint(&self) -> Result<Endpoint> {
-        let (mut environment, tls) = (Environment::from_system(), self.load_tls()?.map(Arc::new));
-        if let Some(tls) = &tls {
-            environment = environment.with_network(tls.clone());
-        }
+        let tls = self.tls.load_network()?;
+        let environment = create_environment(tls.clone());
         let listener = self.bind_address(&environment, "--listen", self.listen).await?;
         let address = self.parse_advertised_address()?.unwrap_or_else(|| listener.get_address());
         if let Some(tls) = tls {
@@ -88,7 +93,7 @@ impl NetworkArguments {
 
     /// Returns the scheme of this process's URLs.
     pub fn get_scheme(&self) -> &'static str {
-        if self.tls_certificate.is_some() { "https" } else { "http" }
+        if self.tls.tls_certificate.is_some() { "https" } else { "http" }
     }
 
     /// Returns `--advertise` as `host:port`. It may be written as a URL.
@@ -112,19 +117,31 @@ impl NetworkArguments {
         );
         Ok(Some(format!("{host}:{port}")))
     }
+}
 
-    fn load_tls(&self) -> Result<Option<TlsNetwork>> {
+impl TlsArguments {
+    /// Returns the system's environment, with TLS if a certificate is configured.
+    pub fn create_environment(&self) -> Result<Environment> {
+        Ok(create_environment(self.load_network()?))
+    }
+
+    fn load_network(&self) -> Result<Option<Arc<TlsNetwork>>> {
         let (Some(certificate), Some(key)) = (&self.tls_certificate, &self.tls_key) else {
             return Ok(None);
         };
         let read_authorities = |path| read_file("--tls-ca-certificate", path);
-        Ok(Some(TlsNetwork::new(
+        Ok(Some(Arc::new(TlsNetwork::new(
             Arc::new(TcpNetwork),
             &read_file("--tls-certificate", certificate)?,
             &read_file("--tls-key", key)?,
             self.tls_ca_certificate.as_deref().map(read_authorities).transpose()?.as_deref(),
-        )?))
+        )?)))
     }
+}
+
+fn create_environment(tls: Option<Arc<TlsNetwork>>) -> Environment {
+    let environment = Environment::from_system();
+    tls.map_or(environment.clone(), |tls| environment.with_network(tls))
 }
 
 fn read_file(flag: &str, path: &Path) -> Result<Vec<u8>> {

@@ -83,6 +83,7 @@ async fn roles_serve_clients_peers_and_metrics_over_tls() {
         assert_eq!(deployment.run_command(get, true).await.trim(), "value");
         assert_eq!(deployment.fetch_text(format!("{url}/readyz")).await, "ok\n");
     }
+    deployment.run_command(deployment.create_command(&["rebuild-index"]), true).await;
     let log = sequencer.read_output();
     let line = log.lines().find(|line| line.contains("serving metrics")).unwrap();
     let event: serde_json::Value = serde_json::from_str(line).unwrap();

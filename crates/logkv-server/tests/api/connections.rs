@@ -109,10 +109,11 @@ async fn oversized_body_is_refused_whether_declared_sent_or_chunked() {
 #[tokio::test]
 async fn oversized_head_is_refused() {
     let (_cluster, api) = start_server(Default::default()).await;
-    let padding = "x".repeat(64 << 10);
-    let mut connection =
-        send_bytes(&api, format_put_head(&format!("padding: {padding}")).as_bytes()).await;
-    let mut status_line = [0; 12];
+    // hyper applies the limit when a read leaves the head incomplete, so it is not exact.
+    let head = format_put_head(&format!("padding: {}", "x".repeat(256 << 10)));
+    let (mut connection, mut status_line) = (api.http.open_connection().await, [0; 12]);
+    // The server may close the connection before it has read everything.
+    connection.write_all(head.as_bytes()).await.ok();
     limit_time(connection.read_exact(&mut status_line)).await.unwrap();
     assert_eq!(&status_line, b"HTTP/1.1 431");
 }
