@@ -9,6 +9,7 @@ use logkv_protocol::Txid;
 use super::entry::{Entry, compare_positions};
 
 const OFFSET_BYTES: usize = 4;
+const PRELOAD_STRIDE_BYTES: usize = 128;
 /// The limit of the LZ4 format, which bounds the allocation for a malformed size.
 const MAX_COMPRESSION_RATIO: usize = 256;
 
@@ -65,6 +66,16 @@ impl Block {
             + starts.partition_point(|offset| {
                 compare_positions(self.decode_position(*offset), position).is_lt()
             })
+    }
+
+    /// Like [`Self::find_entry`] from 0, for a block that is probably not in the processor's cache.
+    /// The first loads are independent, so their misses overlap; those of a binary search do not.
+    pub fn find_first_entry(&self, position: (&[u8], Txid)) -> usize {
+        let bytes = self.entries.iter().step_by(PRELOAD_STRIDE_BYTES).map(|byte| u32::from(*byte));
+        std::hint::black_box(
+            self.offsets.iter().step_by(16).copied().chain(bytes).fold(0, u32::wrapping_add),
+        );
+        self.find_entry(0, position)
     }
 
     fn decode_position(&self, offset: u32) -> (&[u8], Txid) {

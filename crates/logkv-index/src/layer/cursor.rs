@@ -167,7 +167,7 @@ impl<'a> RunCursor<'a> {
         let index = file.load_index(self.priority).await?;
         self.block_index = index.find_block(position);
         let block = file.load_block(&index, self.block_index, self.priority).await?;
-        self.entry_index = block.find_entry(0, position).min(block.get_entry_count() - 1);
+        self.entry_index = block.find_first_entry(position).min(block.get_entry_count() - 1);
         (self.block, self.block_rank) = (Some(block), index.get_start_rank(self.block_index));
         Ok(())
     }

@@ -112,7 +112,8 @@ impl Run {
         }
         let block =
             file.load_block(&index, index.find_block(position), Priority::Foreground).await?;
-        let entry = block.get_entry(block.find_entry(0, position).min(block.get_entry_count() - 1));
+        let entry =
+            block.get_entry(block.find_first_entry(position).min(block.get_entry_count() - 1));
         if entry.sort_key != position.0 || entry.txid > position.1 {
             return Ok(None);
         }

@@ -36,7 +36,16 @@ pub(super) struct Snapshot {
     tail_rows: VecDeque<(Vec<u8>, VisibleVersion)>,
     /// The first key of the tail that was not copied, at which the page must end.
     tail_end: Option<Vec<u8>>,
-    at: Txid,
+    /// Whether the copy ended at the requested number of rows, as opposed to the work limit.
+    has_reached_row_limit: bool,
+    pub at: Txid,
+}
+
+impl Snapshot {
+    /// Returns the key at which the copy of the tail ended because it had enough rows.
+    pub fn find_row_limit_end(&self) -> Option<Vec<u8>> {
+        self.tail_end.clone().filter(|_| self.has_reached_row_limit)
+    }
 }
 
 impl ShardIndex {
@@ -65,7 +74,7 @@ impl ShardIndex {
             contents.get_view()?
         };
         let window = view.load_window(&self.context, at).await?;
-        Ok(Snapshot { window, tail_rows, tail_end, at })
+        Ok(Snapshot { window, tail_rows, tail_end, has_reached_row_limit: live_row_count == 0, at })
     }
 
     /// Takes the value that `txid` wrote from the row cache, if it is there.
@@ -120,6 +129,12 @@ impl Step<'_> {
     }
 }
 
+#[derive(Default)]
+pub(super) struct Deletes {
+    pub count: usize,
+    pub max_txid: Txid,
+}
+
 pub(super) struct KeyMerger<'a> {
     /// Newest first. Invariant: each is at an entry under the prefix, at or after `position`.
     cursors: Vec<RunCursor<'a>>,
@@ -139,7 +154,7 @@ impl<'a> KeyMerger<'a> {
         query: &RangeQuery<'a>,
         work_limit: usize,
     ) -> Result<Self, BucketError> {
-        let Snapshot { window, tail_rows, tail_end, at } = snapshot;
+        let Snapshot { window, tail_rows, tail_end, at, .. } = snapshot;
         let (position, at) = (SortKey::new(query.tenant, query.start.max(query.prefix)), *at);
         let open_cursor =
             |run: &'a Run| RunCursor::open(run, (&position, at), Priority::Foreground);
@@ -186,13 +201,16 @@ impl<'a> KeyMerger<'a> {
         Ok(())
     }
 
-    /// Returns the next key that has a value, and the number of deletes before it.
-    pub async fn next_live_row(&mut self) -> Result<(Step<'a>, usize), BucketError> {
-        let mut delete_count = 0;
+    /// Returns the next key that has a value, and the deletes before it.
+    pub async fn next_live_row(&mut self) -> Result<(Step<'a>, Deletes), BucketError> {
+        let mut deletes = Deletes::default();
         loop {
             match self.next_row().await? {
-                Step::Row(Row { value: None, .. }) => delete_count += 1,
-                step => return Ok((step, delete_count)),
+                Step::Row(Row { value: None, txid, .. }) => {
+                    deletes =
+                        Deletes { count: deletes.count + 1, max_txid: deletes.max_txid.max(txid) };
+                }
+                step => return Ok((step, deletes)),
             }
         }
     }

@@ -13,10 +13,12 @@ use crate::layer::SortKey;
 const MAX_RANGE_COUNT: usize = 1024;
 
 #[derive(Clone)]
-struct DeadRange {
+pub(crate) struct DeadRange {
     /// Exclusive.
-    end: SortKey,
-    txid: Txid,
+    pub end: SortKey,
+    pub txid: Txid,
+    /// Whether the scan stopped at its work limit, so that more deletes probably follow.
+    pub is_unfinished: bool,
 }
 
 /// Invariant: disjoint and not empty. By the first sort key.
@@ -31,27 +33,31 @@ impl DeadRanges {
             .filter(|(_, range)| *position < range.end)
     }
 
-    /// Returns the end of the dead keys from `start` on, for a scan at `at`.
-    pub fn find_end(&self, tenant: Tenant<'_>, start: &[u8], at: Txid) -> Option<&SortKey> {
-        let follow = |position: &SortKey| {
-            self.find_range(position)
-                .filter(|(_, range)| range.txid <= at)
-                .map(|(_, range)| &range.end)
-        };
-        let first = if self.0.is_empty() { None } else { follow(&SortKey::new(tenant, start)) };
-        std::iter::successors(first, |position| follow(position)).last()
+    /// Returns the last of the adjacent ranges that hold or end at `start`, for a scan at `at`.
+    pub fn find_last_range(
+        &self,
+        tenant: Tenant<'_>,
+        start: &[u8],
+        at: Txid,
+    ) -> Option<&DeadRange> {
+        let position = (!self.0.is_empty()).then(|| SortKey::new(tenant, start))?;
+        let (_, first) = self.0.range::<SortKey, _>(..=&position).next_back()?;
+        let first = Some(first).filter(|range| position <= range.end && range.txid <= at);
+        let find_next = |range: &&DeadRange| self.0.get(&range.end).filter(|next| next.txid <= at);
+        std::iter::successors(first, find_next).last()
     }
 
     /// Records the keys from `start` to `end`, or to the next range, unless `start` is in one.
     ///
     /// Neighbors are joined once both are at or below `joined_txid`. Joining them at once would make
     /// the whole range useless to a concurrent scan at a slightly lower txid.
-    pub fn insert_range(&mut self, start: SortKey, end: SortKey, txid: Txid, joined_txid: Txid) {
+    pub fn insert_range(&mut self, start: SortKey, range: DeadRange, joined_txid: Txid) {
         let next_start =
             self.0.range::<SortKey, _>(&start..).next().map(|(next_start, _)| next_start);
-        let end = next_start.filter(|next_start| **next_start < end).cloned().unwrap_or(end);
+        let end =
+            next_start.filter(|next_start| **next_start < range.end).unwrap_or(&range.end).clone();
         if start < end && self.find_range(&start).is_none() {
-            self.0.insert(start, DeadRange { end, txid });
+            self.0.insert(start, DeadRange { end, ..range });
         }
         self.join_ranges(if self.0.len() > MAX_RANGE_COUNT { Txid::MAX } else { joined_txid });
         while self.0.len() > MAX_RANGE_COUNT {
@@ -68,6 +74,7 @@ impl DeadRanges {
                 Some(previous)
                     if previous.end == *start && previous.txid.max(range.txid) <= joined_txid =>
                 {
+                    previous.is_unfinished = range.is_unfinished;
                     (previous.end, previous.txid) =
                         (std::mem::take(&mut range.end), previous.txid.max(range.txid));
                 }
@@ -88,7 +95,8 @@ impl DeadRanges {
         successor.replace_suffix(position.len(), &[0]);
         self.0.remove(&start);
         if start < position {
-            self.0.insert(start, DeadRange { end: position, txid: range.txid });
+            self.0
+                .insert(start, DeadRange { end: position, txid: range.txid, is_unfinished: false });
         }
         if successor < range.end && self.0.len() < MAX_RANGE_COUNT {
             self.0.insert(successor, range);

@@ -17,6 +17,7 @@ use logkv_storage::{BucketError, Priority};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
 
+pub(crate) use self::dead_ranges::DeadRange;
 use self::tail::Tail;
 pub(crate) use self::tail::VisibleVersion;
 pub(crate) use self::view::{ReadError, View, Window};
@@ -58,6 +59,8 @@ pub struct ShardIndex {
     pub(crate) own_manifest: Mutex<Option<(String, Manifest)>>,
     /// Tells the loader that an object of a substitute run may have been deleted.
     missing_object_signal: Arc<Notify>,
+    /// Held by the one scan that extends an unfinished dead range, whose work the others then skip.
+    pub(crate) dead_range_lock: tokio::sync::Mutex<()>,
     /// See [`RowKey`].
     seed: u64,
     applied_txid: AtomicU64,
@@ -72,6 +75,7 @@ impl ShardIndex {
         let index = Arc::new(Self {
             contents: RwLock::new(Contents { tail, view: None }),
             missing_object_signal: Arc::default(),
+            dead_range_lock: tokio::sync::Mutex::default(),
             seed,
             id: state.id,
             range: state.range,

@@ -15,7 +15,7 @@ use logkv_protocol::{Tenant, Txid};
 use logkv_runtime::{Environment, HashMap};
 use smallvec::SmallVec;
 
-use super::dead_ranges::DeadRanges;
+use super::dead_ranges::{DeadRange, DeadRanges};
 use crate::layer::{SortKey, parse_sort_key};
 use crate::memory::RowKey;
 
@@ -213,34 +213,34 @@ impl Tail {
         keys.into_iter().flatten().map(move |encoded_key| &encoded_key[key_offset..])
     }
 
-    /// Returns the key up to which a scan from `start`, at `at`, is known to find no value.
-    pub fn skip_dead_keys(&self, tenant: Tenant<'_>, start: &[u8], at: Txid) -> Option<Vec<u8>> {
-        self.dead_ranges.find_end(tenant, start, at).map(|end| parse_sort_key(end).1.to_vec())
+    /// Returns a range up to whose end a scan from `start`, at `at`, finds no value.
+    pub fn find_dead_range(&self, tenant: Tenant<'_>, start: &[u8], at: Txid) -> Option<DeadRange> {
+        self.dead_ranges.find_last_range(tenant, start, at).cloned()
     }
 
-    /// Records that no key in `keys` has a value at `at`, as far as none was put since. The tail must
-    /// hold every version above `at`, which is so from `watermark` on.
-    pub fn record_dead_keys(
+    /// Records `range`, which a scan found at or above `watermark`, up to its first key that was put since.
+    pub fn record_dead_range(
         &mut self,
         tenant: Tenant<'_>,
-        keys: Range<&[u8]>,
-        at: Txid,
+        start: &[u8],
+        mut range: DeadRange,
         watermark: Txid,
     ) {
         let has_later_put = |key: &&[u8]| {
             let key = RowKey::new(self.seed, tenant, key);
             let item = self.keys.find(key.hash, |item| item.matches(&key));
             let versions = item.iter().flat_map(|item| item.versions.iter().rev());
-            versions.take_while(|version| version.txid > at).any(|version| version.value.is_some())
+            versions
+                .take_while(|version| version.txid > range.txid)
+                .any(|version| version.value.is_some())
         };
-        if at >= watermark {
-            let put_key = self
-                .iterate_keys(tenant, keys.start)
-                .take_while(|key| *key < keys.end)
-                .find(has_later_put);
-            let end = SortKey::new(tenant, put_key.unwrap_or(keys.end));
-            self.dead_ranges.insert_range(SortKey::new(tenant, keys.start), end, at, watermark);
+        let end = parse_sort_key(&range.end).1;
+        let put_key =
+            self.iterate_keys(tenant, start).take_while(|key| *key < end).find(has_later_put);
+        if let Some(key) = put_key {
+            (range.end, range.is_unfinished) = (SortKey::new(tenant, key), false);
         }
+        self.dead_ranges.insert_range(SortKey::new(tenant, start), range, watermark);
     }
 
     pub fn get_key_count(&self, tenant: &str) -> usize {

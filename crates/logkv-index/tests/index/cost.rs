@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use logkv_index::IndexConfig;
 use logkv_protocol::v1::Mutation;
-use logkv_protocol::{KeySelector, Txid};
+use logkv_protocol::{KeySelector, TenantHash, Txid};
 
 use crate::fixture::{Fixture, TENANT, create_put, create_small_config, create_value, format_key};
 use crate::support::node::Node;
@@ -179,4 +179,36 @@ fn replay_and_old_reads_do_not_evict_the_current_state() {
         read_current_keys(&replica, 7).await;
         assert_eq!(replica.bucket.take_counts().get_count, 0);
     });
+}
+
+#[test]
+fn split_point_divides_the_tenants_but_never_isolates_a_small_part() {
+    for tenant_count in [1, 40] {
+        run_on_virtual_time(6, async |environment| {
+            let config = IndexConfig {
+                file_size_bytes: 64 << 10,
+                min_window_size_bytes: 1,
+                ..create_small_config()
+            };
+            let fixture = Fixture::start(&environment, config).await;
+            let get_name = |serial: u64| format!("tenant-{}", serial % tenant_count);
+            fixture
+                .write_range(0..2000, |serial| {
+                    create_put(&get_name(serial), format_key(serial), create_value(serial, 1000))
+                })
+                .await;
+            fixture.wait_until_indexed().await;
+            let count_lower = |hash| {
+                (0..tenant_count)
+                    .filter(|serial| TenantHash::from_name(get_name(*serial).as_bytes()) < hash)
+                    .count()
+            };
+            let lower_count =
+                fixture.store.get_control().shards[0].summary.median_hash.map(count_lower);
+            assert_eq!(
+                lower_count.map(|count| count.abs_diff(20) <= 2),
+                (tenant_count > 1).then_some(true)
+            );
+        });
+    }
 }

@@ -99,7 +99,7 @@ fn split_shares_layers_and_its_idle_half_does_not_block_deletion() {
         );
         let hash = TenantHash::from_name(b"busy").max(TenantHash::from_name(b"idle"));
         fixture.store.commit_record(ControlRecord::SplitShard(parent, hash)).unwrap();
-        fixture.indexer.indexers.clear();
+        fixture.indexer.stop_ended_indexers();
         fixture.indexer.open_shards();
         fixture.indexer.start_indexers();
         assert_eq!(fixture.store.list_names("snapshots/").await.len(), put_count);

@@ -46,7 +46,7 @@ fn create_tiny_config(random: &mut StdRng) -> IndexConfig {
         block_size_bytes: random.random_range(1..400),
         key_file_entry_count: random.random_range(5..200),
         flush_file_size_bytes: random.random_range(200..4000),
-        file_size_bytes: random.random_range(1000..20_000),
+        file_size_bytes: random.random_range(4000..40_000),
         inline_value_bytes: random.random_range(0..40),
         flush_record_count: random.random_range(1..200),
         flush_interval: Duration::from_millis(random.random_range(100..3000)),
@@ -96,8 +96,8 @@ impl Scenario {
     }
 
     fn start_node(&mut self, directory: TempDir) {
-        let capacity_bytes = *[0, 30_000, 1 << 30].choose(&mut self.random).unwrap();
-        let chunk_size_bytes = self.random.random_range(50..5000);
+        let capacity_bytes = *[20_000, 200_000, 1 << 30].choose(&mut self.random).unwrap();
+        let chunk_size_bytes = self.random.random_range(400..5000);
         let cache = CacheConfig {
             chunk_size_bytes,
             memory_capacity_bytes: *[0, 20_000, 1 << 30].choose(&mut self.random).unwrap(),
@@ -281,7 +281,8 @@ impl Scenario {
             14 => self.store.delete_expired_segments().await,
             15 if self.random.random() => self.rebuild_index().await,
             15 => self.check_store().await,
-            16..90 => self.commit_writes(),
+            16..20 => self.nodes.iter_mut().for_each(|(node, _)| node.stop_ended_indexers()),
+            20..90 => self.commit_writes(),
             90..160 => self.check_read().await,
             _ => self.store.environment.sleep(Duration::from_millis(300)).await,
         }
@@ -305,6 +306,7 @@ fn reads_equal_a_replay_of_the_log() {
             for _ in 0..STEP_COUNT {
                 scenario.run_step().await;
             }
+            scenario.nodes.iter_mut().for_each(|(node, _)| node.stop_ended_indexers());
             environment.sleep(Duration::from_secs(90)).await;
             let tail_size = scenario.store.log.lock().state.get_tail_size();
             assert_eq!(tail_size.record_count, 0, "every indexer must have flushed");

@@ -116,7 +116,12 @@ async fn times_resolve_alike_from_memory_and_from_archived_chunks() {
     check_times().await;
     sleep_ms(70_000).await;
     node.put_keys("later", 1200).await;
-    assert!(store.list_names("checkpoints/times/").await.len() >= 3);
+    let chunk_names = store.list_names("checkpoints/times/").await;
+    assert!(chunk_names.len() >= 3);
+    // The restored chunks must fit with those that remain, and with those that are written later.
+    store.get_client().delete(&chunk_names[1..]).await.unwrap();
+    let log = logkv_log::audit::RetainedLog::open(store.get_client()).await.unwrap();
+    log.restore_time_index(&log.read_state().await.unwrap()).await.unwrap();
     active.host.kill_process();
     check_times().await;
     let count_reads = || standby.bucket.count_requests("GET", "checkpoints/times/");

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use logkv_index::{IndexConfig, IndexContext, ShardIndex, run_indexer};
-use logkv_log::shard::{NodeId, ShardId};
+use logkv_log::shard::{Generation, NodeId, ShardId};
 use logkv_log::state::ControlRecord;
 use logkv_protocol::Tenant;
 use logkv_runtime::Task;
@@ -22,7 +22,7 @@ pub struct Node {
     pub context: Arc<IndexContext>,
     pub shards: BTreeMap<ShardId, Arc<ShardIndex>>,
     /// An indexer keeps running after its generation ends, as on a node that is cut off.
-    pub indexers: Vec<Task>,
+    pub indexers: Vec<(Generation, Task)>,
 }
 
 pub fn create_cache_config(directory: &Path, capacity_bytes: u64) -> CacheConfig {
@@ -60,11 +60,16 @@ impl Node {
         self.store.commit_record(ControlRecord::AssignIndexer(id, NodeId(1))).unwrap();
         let generation = self.store.get_control().find_shard(id).unwrap().generation;
         let indexer = run_indexer(self.shards[&id].clone(), generation, self.store.clone());
-        self.indexers.push(self.store.environment.spawn_task(indexer));
+        self.indexers.push((generation, self.store.environment.spawn_task(indexer)));
     }
 
     pub fn start_indexers(&mut self) {
         self.store.get_control().shards.iter().for_each(|shard| self.start_indexer(shard.id));
+    }
+
+    pub fn stop_ended_indexers(&mut self) {
+        let control = self.store.get_control();
+        self.indexers.retain(|(generation, _)| !control.has_generation_ended(*generation));
     }
 
     pub fn get_shard(&self, tenant: Tenant<'_>) -> &Arc<ShardIndex> {
