@@ -31,7 +31,7 @@ const FAILOVER_TICK_COUNT: u32 = 5;
 const MAX_FAILOVER_DOUBLINGS: u8 = 4;
 const RECONNECT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(5));
 /// The responses after which the task yields, so that its sends are not delayed behind them.
-const YIELD_RESPONSE_COUNT: usize = 256;
+const YIELD_RESPONSE_COUNT: usize = 1024;
 
 pub(super) struct Driver {
     router: Arc<Router>,
@@ -265,12 +265,24 @@ impl Driver {
         let now = self.router.environment.get_instant();
         let is_expired = |request: &PendingRequest| request.deadline <= now;
         let mut expired = self.in_flight.abandon_requests(is_expired);
-        if self.backlog.iter().any(is_expired) {
-            let mut backlog = Vec::from(mem::take(&mut self.backlog));
-            expired.extend(backlog.extract_if(.., |request| is_expired(request)));
-            self.backlog = backlog.into();
+        // A request that is sent this late would likely time out after the node has served it, and an
+        // overloaded client would complete nothing. The backlog is nearly in the order of deadlines.
+        let is_congested = self.node.is_available() && !self.in_flight.is_empty();
+        let margin = if is_congested { self.router.config.timeout / 2 } else { Duration::ZERO };
+        while let Some(request) =
+            self.backlog.pop_front_if(|request| request.deadline <= now + margin)
+        {
+            if is_congested {
+                let message =
+                    format!("{} takes requests more slowly than they arrive", self.node.endpoint);
+                request.fail(Error::throttled(message, TICK_INTERVAL), &self.router.budget);
+            } else {
+                expired.push(request);
+            }
         }
-        self.backlog.shrink_to(self.backlog.len().max(1024));
+        if self.backlog.len() < self.backlog.capacity() / 8 {
+            self.backlog.shrink_to(self.backlog.len().max(1024));
+        }
         for request in expired {
             let error = self.connection_error.clone();
             let error = error.unwrap_or_else(|| self.router.create_timeout_error(&self.node));

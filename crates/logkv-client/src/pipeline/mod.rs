@@ -34,6 +34,9 @@ pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// The silence after which a connection is replaced, because a partition may have stalled it.
 pub(crate) const RECONNECT_TICK_COUNT: u32 = 100;
 
+/// The requests that may wait for a retry after `throttled`. Retrying more would multiply an overload.
+pub(crate) const MAX_THROTTLED_RETRIES: usize = 1024;
+
 /// Receives the results of [`Client::submit`](crate::Client::submit).
 pub trait ResponseSink: Send + Sync {
     /// Receives the final result of the request with `tag`, which is never [`Outcome::Error`].
@@ -90,7 +93,10 @@ impl Router {
     ) {
         let delay = retry::get_delay(&self.environment, request.retry_count.into(), &error);
         let retry_time = self.environment.get_instant() + delay;
-        let is_final = error.get_code() == ErrorCode::Throttled && !self.config.retry_throttled;
+        let is_throttled = error.get_code() == ErrorCode::Throttled;
+        let permit =
+            is_throttled.then(|| self.throttled_retries.clone().try_acquire_owned().ok()).flatten();
+        let is_final = is_throttled && permit.is_none();
         if !request.record_error(&error, self.connector.clock.get_time())
             || is_final
             || retry_time >= request.deadline
@@ -102,6 +108,7 @@ impl Router {
         self.environment.spawn(async move {
             router.environment.sleep_until(retry_time).await;
             router.dispatch([request], avoided.as_deref());
+            drop(permit);
         });
     }
 }

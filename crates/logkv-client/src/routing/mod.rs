@@ -12,11 +12,12 @@ use logkv_protocol::{Error, Result, TenantHash};
 use logkv_runtime::Environment;
 pub(crate) use node::Node;
 use table::RoutingTable;
+use tokio::sync::Semaphore;
 use topology::TopologySignal;
 pub(crate) use topology::refresh_topology;
 
 use crate::ClientConfig;
-use crate::pipeline::{MemoryBudget, TICK_INTERVAL};
+use crate::pipeline::{MAX_THROTTLED_RETRIES, MemoryBudget, TICK_INTERVAL};
 use crate::transport::{Connector, Endpoint};
 
 /// The state that a client's handles and tasks share.
@@ -27,6 +28,7 @@ pub(crate) struct Router {
     pub table: ArcSwap<RoutingTable>,
     pub topology: TopologySignal,
     pub budget: MemoryBudget,
+    pub throttled_retries: Arc<Semaphore>,
     /// Set once every handle is dropped. Each task then ends when its requests are complete.
     is_closed: AtomicBool,
 }
@@ -42,6 +44,11 @@ impl Router {
             connector: Arc::new(Connector::new(environment.clone(), &config)?),
             topology: TopologySignal::default(),
             budget: MemoryBudget::new(config.max_pending_bytes),
+            throttled_retries: Arc::new(Semaphore::new(if config.retry_throttled {
+                MAX_THROTTLED_RETRIES
+            } else {
+                0
+            })),
             is_closed: AtomicBool::new(false),
             environment,
             config,
