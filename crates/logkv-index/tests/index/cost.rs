@@ -140,7 +140,8 @@ fn warm_replica_never_waits_for_the_bucket_across_compactions() {
         *replica.bucket.snapshot_delay.lock() = Duration::from_secs(4);
         fixture.write_range(0..4000, overwrite_key).await;
         for first in (4000..60_000).step_by(500) {
-            fixture.write_range(first..first + 500, overwrite_key).await;
+            // The odd keys are never written again, so their reads need the image.
+            fixture.write_range(first..first + 500, |serial| overwrite_key(serial * 2)).await;
             environment.sleep(Duration::from_millis(400)).await;
             read_current_keys(&replica, 97).await;
         }
