@@ -1,0 +1,50 @@
+# Can the checks fail?
+
+A simulator that passes proves little until it is shown to fail. So 20 safety rules were broken, one at
+a time, and two fixed liveness bugs were put back. None of the changes was committed.
+
+All 22 went into one build, each behind a test of an environment variable, since a build took 100 s and
+a run 30 s. With the variable unset, that build passed random seeds 0 to 79. Each change then ran against
+the one scenario that aims at it, and against random seeds 0 to 39.
+
+| Broken rule | Scenario | Check that caught it | Random seeds that fail, of 40 |
+|---|---|---|---|
+| Commit a segment before the earlier ones are durable | `segment_after_missing_one_is_never_visible` | The log has a gap | 8 |
+| Look for the end of an epoch without sealing it | `live_sequencer_that_misses_the_claim_is_sealed` | `lost_write` | 5 |
+| Serve without waiting for the predecessor's lease | `successor_waits_for_the_lease_of_its_predecessor` | `stale_read` | 0 |
+| The node does not check the lease on its clock | `frozen_clock_of_sequencer_causes_no_stale_read` | `stale_read` | 2 |
+| The sequencer does not check the lease on its clock | `frozen_clock_of_node_causes_no_stale_read` | `stale_read` | 2 |
+| Use the lease for a node that shares the sequencer's clock | `frozen_clock_that_sequencer_and_node_share_causes_no_stale_read` | `stale_read` | 1 |
+| Answer a latest read without a barrier | `successor_waits_for_the_lease_of_its_predecessor` | `not_linearizable` | 31 |
+| Delete segments without a probe after the checkpoint | `predecessor_deletes_no_segment_that_successor_needs` | `lost_write` | 0 |
+| Delete seals with the segments | `pause_longer_than_retention_is_fenced` | A fence was deleted | 31 |
+| Do not restore request IDs from the log | `retry_after_restart_of_everything_gets_original_txid` | Two txids have one request ID | 37 |
+| Accept a request ID that the table no longer covers | `request_id_that_table_no_longer_covers_is_refused` | Two txids have one request ID | 22 |
+| Report a failed condition without looking up the request ID | `retry_after_restart_of_everything_gets_original_txid` | A logged write was refused | 40 |
+| Skip the conflict window | `live_sequencer_that_misses_the_claim_is_sealed` | `condition_ignored` | 40 |
+| Keep uncommitted slices across connections | `late_uploads_of_paused_sequencer_are_fenced` | `stream_gap` | 29 |
+| Send a commit mark when a segment is cut | `late_uploads_of_paused_sequencer_are_fenced` | `stale_read` | 38 |
+| Start a watch without its catch-up | `client_fails_over_from_node_that_loses_power` | `stream_gap` | 38 |
+| Collect the objects of a live generation | `indexer_that_stops_around_its_commit_loses_no_layer` | `data_corrupt` is never justified | 22 |
+| Delete layers that a split shares | `split_shards_keep_their_shared_layers` | `data_corrupt` is never justified | 0 |
+| Trust cached values without their checksum | `node_with_any_disk_gives_right_answers` | `not_linearizable` | 4 |
+| Take commit times and the floor from the wall clock | `wall_clock_jumps_destroy_no_history` | The floor passed a write after 4 s of 90 days | 3 |
+| Give compaction only the requests that reads leave (liveness) | `slow_read_is_exact_or_refused_when_its_layers_are_deleted` | No put succeeds within 60 s | 0 |
+| Wait for a delta's time although it is in the future (liveness) | `idle_shard_that_splits_during_wall_clock_jump_gets_snapshot` | An expired segment is not deleted | 0 |
+
+## What survived the first round
+
+- **Deleting without the probe** survived its scenario and all 40 seeds. The scenario assumed that a
+  cut-off standby claims after 0.4 s. It claims after its connection attempt times out, at 1 s, and by
+  then the delayed checkpoint had landed. The checkpoint is now delayed by 1.8 s.
+- **Committing out of order** survived its scenario, though 6 seeds caught it. The scenario delayed all
+  uploads for 500 ms, and hedged duplicates filled the gap before the kill. It now fails one named slot
+  until the sequencer is dead.
+- **All four lease rules** survived the random seeds, and only their scenarios caught them. A stale read
+  needs a successor that serves one node before another gives up on the old sequencer, which independent
+  faults almost never arrange. The schedule gained a fault that isolates the sequencer with one node.
+  Three of the four are now caught by 1 or 2 seeds of 40. Skipping the lease wait still is not.
+
+Five of the 22 are caught by no seed of the 40. Random schedules find what nobody thought of, but they do
+not replace a script for each known rule. Two scripts that looked right tested nothing until a broken
+rule showed it.
