@@ -37,6 +37,9 @@ pub(crate) struct ShardEntry {
     pub range: HashRange,
     pub location: Location,
     pub replica: Option<Arc<Replica>>,
+    /// The replica's index when the table was built, which a batch uses without taking a lock. After a
+    /// reset it stays correct up to its applied txid.
+    pub index: Option<Arc<ShardIndex>>,
 }
 
 #[derive(Default)]

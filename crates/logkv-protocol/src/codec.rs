@@ -21,8 +21,9 @@ use crate::{Error, v1};
 const PIPELINED_TRANSACTION_PATH: [u32; 2] = [1, 5];
 const MIN_FIELD_BYTES: usize = 2;
 
+/// Encodes `T` and decodes `U`.
 #[derive(Default)]
-pub(crate) struct BoundedCodec<T, U>(PhantomData<(T, U)>);
+pub struct BoundedCodec<T, U>(PhantomData<(T, U)>);
 
 impl<T: Message + 'static, U: Message + Default + 'static> Codec for BoundedCodec<T, U> {
     type Encode = T;

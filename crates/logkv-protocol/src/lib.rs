@@ -2,6 +2,7 @@
 
 mod codec;
 mod error;
+mod frame;
 mod identifiers;
 pub mod json;
 pub mod limits;
@@ -11,7 +12,9 @@ mod tenant;
 mod timestamp;
 pub mod validation;
 
+pub use codec::BoundedCodec;
 pub use error::{Error, Result};
+pub use frame::ResponseFrame;
 pub use identifiers::{RequestId, Txid};
 pub use selector::KeySelector;
 pub use tenant::{HashRange, Tenant, TenantHash};

@@ -10,6 +10,7 @@ mod reads;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use logkv_client::ResponseSink;
@@ -29,6 +30,7 @@ use crate::write::{Write, convert_outcome};
 
 /// A second of writes at the sequencer's limit would fit in two streams.
 const MAX_IN_FLIGHT_REQUESTS: usize = 512 << 10;
+const WRITE_RESPONSE_BYTES: usize = 32;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 struct Pipeline {
@@ -46,11 +48,12 @@ struct SortedRequests {
 }
 
 impl Session {
-    /// Answers `requests` in any order. The output ends once the input has ended and is answered.
+    /// Answers `requests` in any order, with `ResponseBatch` messages in gRPC's framing. The output
+    /// ends once the input has ended and is answered.
     pub fn run_pipeline(
         &self,
         requests: BoxStream<'static, Result<v1::RequestBatch>>,
-    ) -> BoxStream<'static, Result<v1::ResponseBatch>> {
+    ) -> BoxStream<'static, Result<Bytes>> {
         let (state, receiver) = (self.get_state().clone(), OutboxReceiver(Arc::default()));
         let pipeline = Arc::new(Pipeline { session: self.clone(), outbox: receiver.0.clone() });
         let reader = state.environment.spawn_task(async move {
@@ -58,9 +61,8 @@ impl Session {
         });
         let responses = stream::poll_fn(move |context| {
             let _reader = &reader;
-            receiver.poll_batch(context).map_ok(|responses| {
-                let topology_version = state.routing.get_table().topology.version;
-                v1::ResponseBatch { responses, topology_version, time_us: state.get_time().0 }
+            receiver.poll_batch(context).map_ok(|frame| {
+                frame.finish(state.routing.get_table().topology.version, state.get_time().0)
             })
         });
         responses.boxed()
@@ -98,6 +100,7 @@ impl Pipeline {
             self.session.check_token()
         };
         let (mut sorted, table) = (SortedRequests::default(), state.routing.get_table());
+        sorted.local_reads.reserve(requests.len());
         for v1::Request { id, operation } in requests {
             let outcome = admission
                 .clone()
@@ -225,8 +228,8 @@ struct PipelineWriteSink {
 
 impl WriteSink for PipelineWriteSink {
     fn complete_writes(&self, outcomes: &mut dyn Iterator<Item = (u64, WriteOutcome)>) {
-        let (mut responses, mut write_count) =
-            (Responses::with_capacity(outcomes.size_hint().0), 0);
+        let (mut responses, mut write_count) = (Responses::default(), 0);
+        responses.reserve(outcomes.size_hint().0 * WRITE_RESPONSE_BYTES);
         for (id, outcome) in outcomes {
             responses.push(id, convert_outcome(outcome).map(Outcome::Write));
             write_count += 1;

@@ -7,9 +7,9 @@ use std::task::{Context, Poll, Waker};
 use logkv_protocol::limits::BATCH_SIZE_BYTES;
 use logkv_protocol::v1::Response;
 use logkv_protocol::v1::response::Outcome;
-use logkv_protocol::{Error, Result};
+use logkv_protocol::{ResponseFrame, Result};
 use parking_lot::Mutex;
-use prost::Message;
+
 use tokio::sync::Notify;
 
 use crate::statistics::record_error;
@@ -17,34 +17,33 @@ use crate::statistics::record_error;
 /// No request is read or started while more than this waits for the client.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 
+/// Copying fewer bytes than this into the previous message costs less than another write.
+const MAX_MERGED_BYTES: usize = 32 << 10;
+
 /// Responses that are queued together.
 #[derive(Default)]
-pub(super) struct Responses {
-    items: Vec<Response>,
-    size_bytes: usize,
-}
+pub(super) struct Responses(ResponseFrame);
 
 impl Responses {
-    pub fn with_capacity(response_count: usize) -> Self {
-        Self { items: Vec::with_capacity(response_count), size_bytes: 0 }
+    /// Makes room for about `size_bytes`, or for a whole batch if that is less.
+    pub fn reserve(&mut self, size_bytes: usize) {
+        self.0.reserve(size_bytes.min(BATCH_SIZE_BYTES + MAX_MERGED_BYTES));
     }
 
     pub fn push(&mut self, id: u64, result: Result<Outcome>) {
         let outcome =
             result.inspect_err(record_error).unwrap_or_else(|error| Outcome::Error(error.into()));
-        let response = Response { id, outcome: Some(outcome) };
-        self.size_bytes += response.encoded_len();
-        self.items.push(response);
+        self.0.push_response(&Response { id, outcome: Some(outcome) });
     }
 
     pub fn is_full(&self) -> bool {
-        self.size_bytes >= BATCH_SIZE_BYTES
+        self.0.get_size() >= BATCH_SIZE_BYTES
     }
 }
 
 #[derive(Default)]
 struct OutboxState {
-    batches: VecDeque<Responses>,
+    batches: VecDeque<ResponseFrame>,
     size_bytes: usize,
     /// Requests that were read and have no queued response.
     in_flight_count: usize,
@@ -78,7 +77,7 @@ impl Outbox {
     }
 
     pub fn send_responses(&self, responses: Responses) {
-        if !responses.items.is_empty() {
+        if responses.0.get_response_count() > 0 {
             self.queue_batch(responses);
         }
     }
@@ -94,20 +93,25 @@ impl Outbox {
         self.queue_batch(Responses::default());
     }
 
-    fn queue_batch(&self, mut responses: Responses) {
+    fn queue_batch(&self, Responses(frame): Responses) {
         self.update_state(|state| {
-            state.in_flight_count -= responses.items.len();
+            state.in_flight_count -= frame.get_response_count();
             if state.is_closed {
                 return;
             }
-            state.size_bytes += responses.size_bytes;
-            match state.batches.back_mut() {
-                Some(last) if last.size_bytes + responses.size_bytes <= BATCH_SIZE_BYTES => {
-                    last.size_bytes += responses.size_bytes;
-                    last.items.append(&mut responses.items);
+            let is_merged = |last: &mut ResponseFrame| {
+                frame.get_size() <= MAX_MERGED_BYTES && last.get_size() < BATCH_SIZE_BYTES
+            };
+            let frame = match state.batches.pop_back_if(is_merged) {
+                Some(mut last) => {
+                    state.size_bytes -= last.get_size();
+                    last.append_frame(&frame);
+                    last
                 }
-                _ => state.batches.push_back(responses),
-            }
+                None => frame,
+            };
+            state.size_bytes += frame.get_size();
+            state.batches.push_back(frame);
         });
     }
 
@@ -131,18 +135,15 @@ impl Outbox {
 pub(super) struct OutboxReceiver(pub Arc<Outbox>);
 
 impl OutboxReceiver {
-    pub fn poll_batch(
-        &self,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Vec<Response>, Error>>> {
+    pub fn poll_batch(&self, context: &mut Context<'_>) -> Poll<Option<Result<ResponseFrame>>> {
         let mut state = self.0.state.lock();
         if let Some(batch) = state.batches.pop_front() {
             let was_full = state.size_bytes > MAX_QUEUED_BYTES;
-            state.size_bytes -= batch.size_bytes;
+            state.size_bytes -= batch.get_size();
             if was_full && state.size_bytes <= MAX_QUEUED_BYTES {
                 self.0.room.notify_waiters();
             }
-            return Poll::Ready(Some(Ok(batch.items)));
+            return Poll::Ready(Some(Ok(batch)));
         }
         if state.in_flight_count == 0
             && let Some(end) = &mut state.end

@@ -17,6 +17,9 @@ use crate::statistics::OperationKind;
 /// A larger batch is divided among threads.
 const MAX_READS_PER_TASK: usize = 512;
 
+/// Sizes a response buffer, which then rarely grows.
+const TYPICAL_ROW_BYTES: usize = 1536;
+
 struct LocalRead {
     id: u64,
     read: Read,
@@ -32,6 +35,9 @@ pub(super) struct LocalReads {
 }
 
 impl LocalReads {
+    pub fn reserve(&mut self, read_count: usize) {
+        self.latest.reserve(read_count);
+    }
     pub fn add_read(&mut self, pipeline: &Arc<Pipeline>, id: u64, read: Read) -> Result<()> {
         let state = pipeline.session.get_state();
         let (reads, txid) = match read.get_point() {
@@ -60,25 +66,31 @@ fn split_reads(mut reads: Vec<LocalRead>) -> impl Iterator<Item = Vec<LocalRead>
 }
 
 impl Pipeline {
+    /// Starts one task for an ordinary batch. Starting a second would wake another thread.
     pub(super) fn start_local_reads(self: &Arc<Self>, reads: LocalReads, start: Instant) {
         let state = self.session.get_state();
-        for mut reads in split_reads(reads.latest) {
-            let (pipeline, barrier) = (self.clone(), state.request_barrier());
-            state.environment.spawn(async move {
-                let state = pipeline.session.get_state();
-                state.admission.record_queue_delay(state.environment.get_instant() - start);
-                match barrier.await {
-                    Ok(txid) => {
-                        reads.iter_mut().for_each(|read| read.txid = txid);
-                        pipeline.serve_reads(reads, start).await;
-                    }
-                    Err(error) => pipeline.fail_reads(reads, &error),
-                }
-            });
-        }
-        for reads in split_reads(reads.committed) {
+        let (mut latest, mut committed) = (split_reads(reads.latest), split_reads(reads.committed));
+        while let (latest, committed) = (latest.next(), committed.next())
+            && (latest.is_some() || committed.is_some())
+        {
+            let latest = latest.map(|reads| (reads, state.request_barrier()));
             let pipeline = self.clone();
-            state.environment.spawn(async move { pipeline.serve_reads(reads, start).await });
+            state.environment.spawn(async move {
+                let (state, mut committed) =
+                    (pipeline.session.get_state(), committed.unwrap_or_default());
+                state.admission.record_queue_delay(state.environment.get_instant() - start);
+                // Without a sequencer, the reads that need no barrier do not wait for one.
+                if latest.is_none() || !state.log.is_connected() {
+                    pipeline.serve_reads(mem::take(&mut committed), start).await;
+                }
+                let Some((mut reads, barrier)) = latest else { return };
+                match barrier.await {
+                    Ok(txid) => reads.iter_mut().for_each(|read| read.txid = txid),
+                    Err(error) => pipeline.fail_reads(mem::take(&mut reads), &error),
+                }
+                reads.append(&mut committed);
+                pipeline.serve_reads(reads, start).await;
+            });
         }
     }
 
@@ -92,7 +104,7 @@ impl Pipeline {
     /// in another task, so that they delay no other shard.
     async fn serve_reads(self: &Arc<Self>, mut reads: Vec<LocalRead>, start: Instant) {
         let table = Arc::clone(&self.session.get_state().routing.get_table());
-        let mut output = Output::new(self, reads.len(), start);
+        let mut output = Output::new(self, &reads, start);
         reads.sort_unstable_by_key(|read| read.read.tenant_hash);
         while let Some(last) = reads.last() {
             let shard =
@@ -105,8 +117,8 @@ impl Pipeline {
             if let Some(replica) = replica {
                 replica.read_count.fetch_add(shard_reads.len() as u64, Relaxed);
             }
-            match replica.and_then(|replica| replica.find_index(txid)) {
-                Some(index) => output.execute_reads(&index, reads.drain(first_index..)).await,
+            match shard.index.as_ref().filter(|index| index.get_applied_txid() >= txid) {
+                Some(index) => output.execute_reads(index, reads.drain(first_index..)).await,
                 None => self.defer_reads(reads.split_off(first_index), txid, start),
             }
         }
@@ -119,7 +131,7 @@ impl Pipeline {
         self.session.get_state().environment.spawn(async move {
             let (state, hash) = (pipeline.session.get_state(), reads[0].read.tenant_hash);
             let wait = async { state.acquire_replica(hash).await.wait_for_txid(txid).await };
-            let mut output = Output::new(&pipeline, reads.len(), start);
+            let mut output = Output::new(&pipeline, &reads, start);
             match state.limit_wait(wait).await {
                 Ok(Some(index))
                     if reads
@@ -147,8 +159,10 @@ struct Output<'a> {
 }
 
 impl<'a> Output<'a> {
-    fn new(pipeline: &'a Arc<Pipeline>, read_count: usize, start: Instant) -> Self {
-        let responses = Responses::with_capacity(read_count);
+    fn new(pipeline: &'a Arc<Pipeline>, reads: &[LocalRead], start: Instant) -> Self {
+        let mut responses = Responses::default();
+        let row_count: usize = reads.iter().map(|read| read.read.get_max_row_count()).sum();
+        responses.reserve(row_count * TYPICAL_ROW_BYTES);
         Self { pipeline, responses, get_count: 0, scan_count: 0, start }
     }
 
@@ -173,6 +187,7 @@ impl<'a> Output<'a> {
             if self.responses.is_full() {
                 self.flush();
                 self.pipeline.outbox.wait_for_room().await;
+                self.responses.reserve(usize::MAX);
             }
         }
     }

@@ -156,6 +156,15 @@ impl Read {
         Tenant { hash: self.tenant_hash, name }
     }
 
+    pub fn get_max_row_count(&self) -> usize {
+        let limit = match &self.query {
+            Query::Get(_) => Some(1),
+            Query::Scan(scan) => scan.0.limit,
+            Query::Diff(diff) => diff.0.limit,
+        };
+        parse_page_limit(limit).unwrap_or_default()
+    }
+
     pub fn get_kind(&self) -> OperationKind {
         match self.query {
             Query::Get(_) => OperationKind::Get,

@@ -104,13 +104,24 @@ impl Manager {
             self.replicas.insert(route.id, managed);
         }
         // The replicas in `previous` close afterwards, so that their waiters find the new table.
-        if has_new_replica || !previous.is_empty() || !Arc::ptr_eq(&view, &self.view) {
+        if has_new_replica
+            || self.has_new_index()
+            || !previous.is_empty()
+            || !Arc::ptr_eq(&view, &self.view)
+        {
             let shards = view.shards.iter().map(|route| self.create_entry(route)).collect();
             self.state
                 .routing
                 .publish_table(RoutingTable { shards, topology: create_topology(&view) });
             self.view = view;
         }
+    }
+
+    fn has_new_index(&self) -> bool {
+        self.state.routing.get_table().shards.iter().any(|shard| {
+            let index = shard.replica.as_ref().and_then(|replica| replica.get_index());
+            index.as_ref().map(Arc::as_ptr) != shard.index.as_ref().map(Arc::as_ptr)
+        })
     }
 
     fn start_replica(&self, id: ShardId, now: Instant) -> ManagedReplica {
@@ -137,7 +148,8 @@ impl Manager {
         } else {
             Location::Remote
         };
-        ShardEntry { id: route.id, range: route.range, location, replica }
+        let index = replica.as_ref().and_then(|replica| replica.get_index());
+        ShardEntry { id: route.id, range: route.range, location, replica, index }
     }
 
     fn update_indexers(&mut self) {

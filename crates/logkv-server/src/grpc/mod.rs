@@ -1,6 +1,7 @@
 //! The gRPC interface: dispatches each call to its service.
 
 mod health;
+mod pipeline;
 mod services;
 
 use std::convert::Infallible;
@@ -122,6 +123,9 @@ impl Services {
             "pipeline" | "multiplex_watches" => body.into_stream(),
             _ => Body::new(body.map_err(Status::from)),
         });
+        if operation == "pipeline" && !is_admin {
+            return Ok(pipeline::serve_pipeline(&session, request.into_body()));
+        }
         let (service, limit) = (SessionService(session), MAX_MESSAGE_BYTES);
         let Ok(response) = if is_admin {
             AdminServer::new(service).max_decoding_message_size(limit).oneshot(request).await

@@ -66,9 +66,9 @@ impl KeyValue for SessionService {
 
     async fn pipeline(
         &self,
-        request: Request<Streaming<v1::RequestBatch>>,
+        _: Request<Streaming<v1::RequestBatch>>,
     ) -> Reply<Self::PipelineStream> {
-        send_stream(self.0.run_pipeline(receive_stream(request)))
+        unreachable!("Services::call_service passes this call to serve_pipeline")
     }
 
     async fn multiplex_watches(

@@ -1,0 +1,67 @@
+//! A `ResponseBatch` that is encoded as its responses arrive, in gRPC's message framing.
+//!
+//! The thread that read a value encodes it while it is in that processor's cache, and frees what it
+//! allocated. The connection then writes the buffer as it is (journal/pipeline-encoding.md).
+
+use bytes::Bytes;
+use prost::Message;
+use prost::encoding::message;
+
+use crate::v1::{Response, ResponseBatch};
+
+/// A compression flag, then the message's length in big-endian order.
+const HEADER_BYTES: usize = 5;
+/// The field number of `ResponseBatch.responses`.
+const RESPONSES_FIELD: u32 = 1;
+/// Holds the fields that [`ResponseFrame::finish`] adds.
+const TRAILER_BYTES: usize = 32;
+
+/// One gRPC message under construction. Concatenated protobuf fields form one message.
+#[derive(Debug, Default)]
+pub struct ResponseFrame {
+    /// Empty, or the header's space and then the responses.
+    bytes: Vec<u8>,
+    response_count: usize,
+}
+
+impl ResponseFrame {
+    /// Returns the number of responses.
+    pub fn get_response_count(&self) -> usize {
+        self.response_count
+    }
+
+    /// Returns the encoded size.
+    pub fn get_size(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Makes room for `size_bytes` of responses.
+    pub fn reserve(&mut self, size_bytes: usize) {
+        self.bytes.reserve(HEADER_BYTES + size_bytes + TRAILER_BYTES);
+        self.bytes.resize(self.bytes.len().max(HEADER_BYTES), 0);
+    }
+
+    /// Encodes `response`.
+    pub fn push_response(&mut self, response: &Response) {
+        self.reserve(0);
+        message::encode(RESPONSES_FIELD, response, &mut self.bytes);
+        self.response_count += 1;
+    }
+
+    /// Copies the responses of `other`.
+    pub fn append_frame(&mut self, other: &Self) {
+        self.reserve(other.get_size());
+        self.bytes.extend_from_slice(other.bytes.get(HEADER_BYTES..).unwrap_or_default());
+        self.response_count += other.response_count;
+    }
+
+    /// Adds the other fields of the batch, and returns the framed message.
+    pub fn finish(mut self, topology_version: u64, time_us: u64) -> Bytes {
+        self.reserve(0);
+        let fields = ResponseBatch { responses: Vec::new(), topology_version, time_us };
+        fields.encode_raw(&mut self.bytes);
+        let length = (self.bytes.len() - HEADER_BYTES) as u32;
+        self.bytes[1..HEADER_BYTES].copy_from_slice(&length.to_be_bytes());
+        self.bytes.into()
+    }
+}
