@@ -19,10 +19,12 @@ use crate::node::NodeState;
 const INTERVAL: Duration = Duration::from_millis(100);
 /// Tenants whose hashes collide share a counter.
 const USAGE_COUNTER_COUNT: usize = 16 << 10;
-/// The mean wait for a thread above which an interval counts as congested.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(10);
+/// An interval is congested if nearly all its batches wait longer than this for a thread. A stalled
+/// thread delays only some, and refusing reads would not help them.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(5);
 /// A pause or a burst is over before this many intervals, and refuses nothing.
 const MIN_CONGESTED_INTERVALS: u32 = 3;
+const MIN_DELAYED_PERCENT: u64 = 80;
 /// Usage up to this, in gets per interval, is never refused.
 const MIN_USAGE_CAP: u32 = 8;
 /// A tenant with a rate limit may use this much of it at once.
@@ -34,8 +36,8 @@ pub(crate) struct Admission {
     usages: Box<[AtomicU32]>,
     /// `u32::MAX` unless the node is overloaded.
     usage_cap: AtomicU32,
-    queue_delay_sum_us: AtomicU64,
-    queue_delay_count: AtomicU64,
+    delayed_batch_count: AtomicU64,
+    batch_count: AtomicU64,
     /// For each tenant with a rate limit, when its reads so far would end at exactly that rate.
     rate_schedules: Mutex<BTreeMap<TenantHash, Instant>>,
     watch_counts: Arc<Mutex<WatchCounts>>,
@@ -67,8 +69,8 @@ impl Default for Admission {
         Self {
             usages: (0..USAGE_COUNTER_COUNT).map(|_| AtomicU32::new(0)).collect(),
             usage_cap: u32::MAX.into(),
-            queue_delay_sum_us: 0.into(),
-            queue_delay_count: 0.into(),
+            delayed_batch_count: 0.into(),
+            batch_count: 0.into(),
             rate_schedules: Mutex::default(),
             watch_counts: Arc::default(),
             waiting_requests: Arc::new(Semaphore::new(MAX_WAITING_REQUESTS)),
@@ -87,8 +89,10 @@ impl Admission {
 
     /// Records how long a batch of reads waited for a thread.
     pub fn record_queue_delay(&self, delay: Duration) {
-        self.queue_delay_sum_us.fetch_add(delay.as_micros() as u64, Relaxed);
-        self.queue_delay_count.fetch_add(1, Relaxed);
+        self.batch_count.fetch_add(1, Relaxed);
+        if delay > MAX_QUEUE_DELAY {
+            self.delayed_batch_count.fetch_add(1, Relaxed);
+        }
     }
 
     /// Adds `cost`, in gets, to the usage of the tenant with `hash`.
@@ -108,10 +112,10 @@ impl Admission {
 
     /// Starts an interval. `congested_count` counts the consecutive congested ones.
     fn adjust_usage_cap(&self, congested_count: &mut u32) {
-        let batch_count = self.queue_delay_count.swap(0, Relaxed).max(1);
-        let mean_delay =
-            Duration::from_micros(self.queue_delay_sum_us.swap(0, Relaxed) / batch_count);
-        *congested_count = if mean_delay > MAX_QUEUE_DELAY { *congested_count + 1 } else { 0 };
+        let batch_count = self.batch_count.swap(0, Relaxed).max(1);
+        let delayed_percent = 100 * self.delayed_batch_count.swap(0, Relaxed) / batch_count;
+        *congested_count =
+            if delayed_percent >= MIN_DELAYED_PERCENT { *congested_count + 1 } else { 0 };
         let used = self.usages.iter().filter(|usage| usage.load(Relaxed) > 0);
         let max_usage = used.map(|usage| usage.swap(0, Relaxed)).max().unwrap_or(0);
         let cap = self.usage_cap.load(Relaxed);

@@ -184,10 +184,13 @@ impl<'a> Indexer<'a> {
     fn take_due_slices(&mut self) -> Option<(Vec<Bytes>, Txid)> {
         let (context, applied_txid) = (&self.writer.context, self.shard.get_applied_txid());
         let (now, watermark) = (context.environment.get_instant(), self.manifest.get_watermark());
-        let tail = &self.shard.contents.read().tail;
-        let iterate_slices = || tail.iterate_slices(watermark, applied_txid);
-        let record_count = iterate_slices().map(|slice| slice.record_count).sum();
-        let size_bytes = iterate_slices().map(|slice| slice.bytes.len() as u64).sum();
+        let (mut record_count, mut size_bytes) = (0, 0);
+        for partition in self.shard.partitions.iterate_partitions() {
+            for slice in partition.read().tail.iterate_slices(watermark, applied_txid) {
+                record_count += slice.record_count;
+                size_bytes += slice.bytes.len() as u64;
+            }
+        }
         if record_count == 0 && !self.needs_snapshot {
             self.flush_instant = now;
         }
@@ -197,7 +200,14 @@ impl<'a> Indexer<'a> {
             return None;
         }
         (self.flush_instant, self.needs_snapshot) = (now, false);
-        Some((iterate_slices().map(|slice| slice.bytes.clone()).collect(), applied_txid))
+        let mut slices = Vec::new();
+        for partition in self.shard.partitions.iterate_partitions() {
+            let tail = &partition.read().tail;
+            slices.extend(
+                tail.iterate_slices(watermark, applied_txid).map(|slice| slice.bytes.clone()),
+            );
+        }
+        Some((slices, applied_txid))
     }
 
     async fn commit_edit(

@@ -21,7 +21,7 @@ impl ShardIndex {
     /// Returns the value of `key` at `at`.
     pub async fn get(&self, tenant: Tenant<'_>, key: &[u8], at: Txid) -> Result<Option<Version>> {
         let key = self.create_row_key(tenant, key);
-        let in_tail = self.contents.read().tail.find_version(&key, at);
+        let in_tail = self.partitions.get_partition(tenant.hash).read().tail.find_version(&key, at);
         let (txid, value) = match in_tail.or_else(|| self.context.rows.find_version(&key, at)) {
             Some(version) => version,
             None => Box::pin(self.retry_read(|| self.read_from_layers(tenant, &key, at))).await?,
@@ -36,7 +36,7 @@ impl ShardIndex {
         key: &RowKey<'_>,
         at: Txid,
     ) -> Result<VisibleVersion, ReadError> {
-        let view = self.contents.read().get_view()?;
+        let view = self.partitions.get_partition(tenant.hash).read().get_view()?;
         let (window, watermark) =
             (view.load_window(&self.context, at).await?, view.manifest.get_watermark());
         let (txid, value) =
@@ -50,7 +50,7 @@ impl ShardIndex {
             };
         if at >= watermark {
             // The lock keeps the watermark from changing, and so the tail from being trimmed past it.
-            let contents = self.contents.read();
+            let contents = self.partitions.get_partition(tenant.hash).read();
             if contents.view.as_ref().is_some_and(|view| view.manifest.get_watermark() == watermark)
             {
                 self.context.rows.insert_version(key, txid, value.as_deref());

@@ -68,7 +68,7 @@ impl ShardIndex {
 
     async fn find_candidates(&self, query: HistoryQuery<'_>) -> Result<Candidates, ReadError> {
         let view = {
-            let contents = self.contents.read();
+            let contents = self.partitions.get_partition(query.tenant.hash).read();
             let view = contents.get_view()?;
             if query.after >= view.manifest.get_watermark().min(query.through) {
                 let transactions =

@@ -59,7 +59,7 @@ impl ShardIndex {
         let (mut tail_rows, mut tail_end) = (VecDeque::new(), None);
         let key_limit = MAX_TAIL_KEYS_PER_PAGE.min(self.context.config.page_work_limit);
         let view = {
-            let contents = self.contents.read();
+            let contents = self.partitions.get_partition(query.tenant.hash).read();
             let keys = contents.tail.iterate_keys(query.tenant, query.start.max(query.prefix));
             for (index, key) in keys.take_while(|key| key.starts_with(query.prefix)).enumerate() {
                 if live_row_count == 0 || index == key_limit {

@@ -52,7 +52,13 @@ impl ShardIndex {
         keys_only: bool,
     ) -> Result<ScanPage> {
         let start = query.start.max(query.prefix);
-        let find_range = || self.contents.read().tail.find_dead_range(query.tenant, start, at);
+        let find_range = || {
+            self.partitions.get_partition(query.tenant.hash).read().tail.find_dead_range(
+                query.tenant,
+                start,
+                at,
+            )
+        };
         let (mut range, mut _guard) = (find_range(), None);
         if range.as_ref().is_some_and(|range| range.is_unfinished) {
             let guard = self.dead_range_lock.lock().await;
@@ -159,7 +165,7 @@ impl ShardIndex {
         let prefix_end = [query.prefix, &[PREFIX_END]].concat();
         let (end, mut contents) = (
             SortKey::new(query.tenant, step.get_key().unwrap_or(&prefix_end)),
-            self.contents.write(),
+            self.partitions.get_partition(query.tenant.hash).write(),
         );
         // Only from the watermark on does the tail show every later put.
         let Some(view) = contents.view.clone().filter(|view| view.manifest.get_watermark() <= at)

@@ -68,7 +68,7 @@ impl ShardIndex {
         mut summary: TenantSummary,
     ) -> Result<TenantSummary, ReadError> {
         let (mut estimate, mut last_txid) = self.sample_tail(tenant, at);
-        let view = self.contents.read().get_view()?;
+        let view = self.partitions.get_partition(tenant.hash).read().get_view()?;
         let window = view.load_window(&self.context, at).await?;
         for run in window.iterate_runs(at).collect::<Vec<_>>() {
             let end = SortKey::new(tenant, &[PREFIX_END]);
@@ -90,7 +90,8 @@ impl ShardIndex {
 
     /// Returns the estimate for the keys in the tail, and the tenant's last txid there or 0.
     fn sample_tail(&self, tenant: Tenant<'_>, at: Txid) -> (Estimate, Txid) {
-        let (tail, mut estimate) = (&self.contents.read().tail, Estimate::default());
+        let (tail, mut estimate) =
+            (&self.partitions.get_partition(tenant.hash).read().tail, Estimate::default());
         let key_count = tail.get_key_count(tenant.name);
         let step = key_count.div_ceil(SAMPLE_COUNT as usize).max(1);
         let weight = key_count as f64 / key_count.div_ceil(step) as f64;
@@ -122,7 +123,13 @@ impl ShardIndex {
             cursor.move_to_rank(ranks.start + (offset * weight) as u64).await?;
             let Some((sort_key, txid)) = cursor.get_position() else { break };
             let key = self.create_row_key(tenant, parse_sort_key(sort_key).1);
-            let is_in_tail = self.contents.read().tail.find_version(&key, at).is_some();
+            let is_in_tail = self
+                .partitions
+                .get_partition(tenant.hash)
+                .read()
+                .tail
+                .find_version(&key, at)
+                .is_some();
             if !is_in_tail
                 && let Some((newest_txid, Some(value))) =
                     find_in_window(window, sort_key, at).await?
@@ -141,16 +148,14 @@ impl ShardIndex {
         let start = previous
             .unwrap_or(Tenant { hash: TenantHash(0), name: "" })
             .max(Tenant { hash: self.range.first, name: "" });
-        let (view, mut names) = {
-            let contents = self.contents.read();
-            let next = contents
-                .tail
-                .iterate_tenants()
-                .flat_map(Tenant::parse)
-                .filter(|tenant| *tenant > start)
-                .min();
-            (contents.get_view()?, Vec::from_iter(next.map(|tenant| tenant.name.to_owned())))
-        };
+        let mut names =
+            Vec::from_iter(self.partitions.iterate_partitions().find_map(|partition| {
+                let tail = &partition.read().tail;
+                let tenants = tail.iterate_tenants().flat_map(Tenant::parse);
+                Some(tenants.filter(|tenant| *tenant > start).min()?.name.to_owned())
+            }));
+        // A view that is read after the tails covers whatever was trimmed from them.
+        let view = self.partitions.get_view().ok_or(ReadError::NotLoaded)?;
         let position = SortKey::new(start, &[PREFIX_END]);
         for run in &view.open_window.runs {
             let cursor = RunCursor::open(run, (&position, Txid::MAX), Priority::CatchUp).await?;

@@ -14,9 +14,10 @@ use logkv_log::shard::ShardState;
 use logkv_protocol::{HashRange, Txid};
 use logkv_runtime::Backoff;
 use logkv_storage::{BucketError, CachedObject, Priority};
-use parking_lot::RwLockWriteGuard;
+use parking_lot::RwLock;
 use tokio::sync::watch;
 
+use super::partitions::Contents;
 use super::tail::Removal;
 use super::{ShardIndex, View, Window};
 use crate::IndexContext;
@@ -108,7 +109,7 @@ impl ShardIndex {
         allows_substitutes: bool,
         closed_files: &mut ClosedFiles,
     ) -> Result<Arc<View>, BucketError> {
-        let previous = self.contents.read().view.clone();
+        let previous = self.partitions.get_view();
         if let Some(view) =
             previous.as_ref().filter(|view| view.name == name && !view.has_substitutes())
         {
@@ -126,12 +127,14 @@ impl ShardIndex {
             drop(self.context.environment.timeout(PREFETCH_TIMEOUT, prefetch).await);
         }
         let view = Arc::new(view);
-        self.contents.write().view = Some(view.clone());
+        self.partitions.set_view(&view);
         self.view_signal.send_modify(|_| {});
         let obsolete = previous.map(|previous| self.release_files(&previous, &view, closed_files));
         let (shard, watermark) = (self.clone(), view.manifest.get_watermark());
         let clean_up = move || {
-            shard.trim_tail(watermark);
+            for partition in shard.partitions.iterate_partitions() {
+                shard.trim_tail(partition, watermark);
+            }
             for object in obsolete.unwrap_or_default() {
                 object.set_obsolete();
                 shard.context.parts.remove_file(FileId::from_name(object.get_name()));
@@ -182,9 +185,9 @@ impl ShardIndex {
     }
 
     /// Removes the tail up to `watermark`, a slice at a time so that readers run in between. Blocks.
-    fn trim_tail(&self, watermark: Txid) {
+    fn trim_tail(&self, partition: &RwLock<Contents>, watermark: Txid) {
         let slices: Vec<Bytes> = {
-            let tail = &self.contents.read().tail;
+            let tail = &partition.read().tail;
             tail.iterate_slices(Txid::ZERO, watermark).map(|slice| slice.bytes.clone()).collect()
         };
         // Newest first, so that a row is copied about once.
@@ -196,10 +199,8 @@ impl ShardIndex {
             }
         }
         for slice in &slices {
-            let mut contents = self.contents.write();
-            contents.tail.remove_versions(slice, Removal::Through(watermark));
-            RwLockWriteGuard::unlock_fair(contents);
+            partition.write().tail.remove_versions(slice, Removal::Through(watermark));
         }
-        self.contents.write().tail.remove_slices(watermark);
+        partition.write().tail.remove_slices(watermark);
     }
 }

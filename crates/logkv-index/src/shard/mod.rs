@@ -2,6 +2,7 @@
 
 mod dead_ranges;
 mod loader;
+mod partitions;
 mod tail;
 mod view;
 
@@ -14,11 +15,11 @@ use logkv_log::shard::{ShardId, ShardState};
 use logkv_protocol::{Error, HashRange, Result, Tenant, Txid};
 use logkv_runtime::Task;
 use logkv_storage::{BucketError, Priority};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 pub(crate) use self::dead_ranges::DeadRange;
-use self::tail::Tail;
+use self::partitions::Partitions;
 pub(crate) use self::tail::VisibleVersion;
 pub(crate) use self::view::{ReadError, View, Window};
 use crate::IndexContext;
@@ -30,25 +31,12 @@ const MANIFEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// Ends the retries of a read whose object is missing from every manifest of a busy shard.
 const MAX_READ_ATTEMPTS: usize = 4;
 
-/// Invariant: the tail holds every appended transaction above the view's watermark.
-pub(crate) struct Contents {
-    pub tail: Tail,
-    /// `None` until the first manifest is loaded.
-    pub view: Option<Arc<View>>,
-}
-
-impl Contents {
-    pub fn get_view(&self) -> Result<Arc<View>, ReadError> {
-        self.view.clone().ok_or(ReadError::NotLoaded)
-    }
-}
-
 /// The index of one shard on one node. Its write methods mirror [`logkv_log::shard::ShardSink`].
 pub struct ShardIndex {
     pub(crate) context: Arc<IndexContext>,
     pub(crate) id: ShardId,
     pub(crate) range: HashRange,
-    pub(crate) contents: RwLock<Contents>,
+    pub(crate) partitions: Partitions,
     /// The newest committed state.
     pub(crate) state: watch::Sender<ShardState>,
     /// Changes with the view. The value is whether its current state is cached.
@@ -71,9 +59,9 @@ impl ShardIndex {
     /// Creates an index whose tail starts above `state.watermark`, and starts loading its manifest.
     pub fn new(context: Arc<IndexContext>, state: &ShardState) -> Arc<Self> {
         let seed = context.environment.get_random_u64();
-        let tail = Tail::new(&context.environment, seed);
+
         let index = Arc::new(Self {
-            contents: RwLock::new(Contents { tail, view: None }),
+            partitions: Partitions::new(&context.environment, state.range, seed),
             missing_object_signal: Arc::default(),
             dead_range_lock: tokio::sync::Mutex::default(),
             seed,
@@ -115,7 +103,7 @@ impl ShardIndex {
 
     /// Indexes a verified slice.
     pub fn append_slice(&self, slice: Bytes) {
-        self.contents.write().tail.append_slice(slice);
+        self.partitions.append_slice(&slice);
     }
 
     /// Makes the transactions up to `txid` readable.
@@ -125,7 +113,9 @@ impl ShardIndex {
 
     /// Removes the transactions above the applied txid.
     pub fn discard_uncommitted(&self) {
-        self.contents.write().tail.discard_after(self.get_applied_txid());
+        for partition in self.partitions.iterate_partitions() {
+            partition.write().tail.discard_after(self.get_applied_txid());
+        }
     }
 
     /// Starts switching to the manifest of `state`.
@@ -160,7 +150,7 @@ impl ShardIndex {
                 Err(error) if error.is_retryable() => error,
                 outcome => return Ok(outcome?),
             };
-            if self.contents.read().view.as_ref().is_some_and(|view| view.has_substitutes()) {
+            if self.partitions.get_view().is_some_and(|view| view.has_substitutes()) {
                 self.missing_object_signal.notify_one();
             }
             if self.context.environment.timeout(MANIFEST_TIMEOUT, views.changed()).await.is_ok() {
@@ -169,15 +159,14 @@ impl ShardIndex {
             if let Some(load_error) = self.last_load.lock().1.clone() {
                 return Err(ReadError::Bucket(load_error).into());
             }
-            let name = self.contents.read().view.as_ref().map(|view| view.name.clone());
+            let name = self.partitions.get_view().map(|view| view.name.clone());
             if name.as_ref() == Some(&self.state.borrow().manifest_name) {
                 return Err(error.into());
             }
         }
         // An object is missing only if the manifest that the read used is still the view's.
         views.mark_unchanged();
-        let has_substitutes =
-            self.contents.read().view.as_ref().is_some_and(|view| view.has_substitutes());
+        let has_substitutes = self.partitions.get_view().is_some_and(|view| view.has_substitutes());
         match read().await {
             Err(error)
                 if error.is_retryable()
@@ -195,7 +184,7 @@ impl ShardIndex {
     pub(crate) async fn read_manifest(&self, name: Option<&str>) -> Result<Manifest, BucketError> {
         let own =
             self.own_manifest.lock().clone().filter(|(own_name, _)| Some(&**own_name) == name);
-        let view = self.contents.read().view.clone();
+        let view = self.partitions.get_view();
         match (own, view) {
             (Some((_, manifest)), _) => Ok(manifest),
             (_, Some(view)) if view.name.as_deref() == name => Ok(view.manifest.clone()),
@@ -209,7 +198,7 @@ impl ShardIndex {
 
 impl Drop for ShardIndex {
     fn drop(&mut self) {
-        let view = self.contents.get_mut().view.take();
+        let view = self.partitions.get_view();
         let runs = view.iter().flat_map(|view| view.iterate_current_runs());
         runs.flat_map(|run| run.iterate_objects(self.range))
             .for_each(|object| object.set_resident(false));
