@@ -22,13 +22,17 @@ use crate::node::NodeState;
 use crate::read::get_point_kind;
 
 /// The most parts that one replay reads at once.
-const MAX_PARTS: usize = 24;
+const MAX_PARTS: usize = 32;
+/// The bytes that a part should hold. It is less than a page, so that most parts take one.
+const PART_SIZE_BYTES: usize = 3 << 20;
+/// A page also ends with its window, or after a number of files or matches.
+const MAX_PAGES_PER_PART: usize = 3;
 /// The bytes of a replay that count as one get in its tenant's usage.
 const BYTES_PER_USAGE_UNIT: usize = 2 << 10;
 
 pub(super) type BatchStream = BoxStream<'static, Result<v1::ChangeBatch>>;
 
-/// The read of the first page of the txids above the previous part and up to `through`.
+/// The read of the first pages of the txids above the previous part and up to `through`.
 struct Part {
     through: Txid,
     page: Task<Result<HistoryPage>>,
@@ -63,20 +67,24 @@ impl LocalReplay {
                 state.environment.sleep(delay).await;
             }
             let _permit = state.changes.page_reads.acquire().await;
-            let query = HistoryQuery {
-                tenant: topic.get_tenant(),
-                selector: &topic.selector,
-                after,
-                through,
-            };
-            let read = async {
-                let index = state.acquire_index(topic.tenant_hash, through).await?;
-                index
-                    .read_history(query)
-                    .or_else(|error| state.confirm_corruption(&index, error))
-                    .await
-            };
-            state.limit_wait(read).await
+            let mut pages = HistoryPage { resume_txid: after, ..HistoryPage::default() };
+            for _ in 0..MAX_PAGES_PER_PART {
+                let (tenant, selector) = (topic.get_tenant(), &topic.selector);
+                let query = HistoryQuery { tenant, selector, after: pages.resume_txid, through };
+                let read = async {
+                    let index = state.acquire_index(topic.tenant_hash, through).await?;
+                    let page = index.read_history(query);
+                    page.or_else(|error| state.confirm_corruption(&index, error)).await
+                };
+                let page = state.limit_wait(read).await?;
+                pages.transactions.extend(page.transactions);
+                pages.resume_txid = page.resume_txid;
+                pages.read_size_bytes += page.read_size_bytes;
+                if pages.resume_txid == through || pages.read_size_bytes >= PART_SIZE_BYTES {
+                    break;
+                }
+            }
+            Ok(pages)
         };
         Part { through, page: self.state.environment.spawn_task(page), _permit }
     }
@@ -100,14 +108,18 @@ impl LocalReplay {
         let page = page.await?;
         let page_length = page.resume_txid.0 - self.position.0;
         (self.position, self.transactions) = (page.resume_txid, page.transactions.into());
-        if self.position == through {
-            self.part_length = self.part_length.saturating_add(self.part_length / 4 + 1);
-        } else {
-            self.part_length =
-                page_length.max(self.part_length.min(page_length.saturating_mul(4)) / 2);
-            if !self.parts.is_empty() {
-                self.parts.push_front(self.start_part(self.position, through, _permit));
-            }
+        // The next length comes from this part's own, since many parts started before it ended.
+        let max_length = match self.position == through {
+            true => self.part_length.max(page_length.saturating_mul(2)),
+            false => page_length,
+        };
+        let full_length = page_length as f64 * PART_SIZE_BYTES as f64 / page.read_size_bytes as f64;
+        self.part_length = max_length.min(full_length as u64).max(1);
+        if (through.0 - self.position.0) / 2 > self.part_length {
+            // The tenant's writes became denser, so the rest is divided again.
+            self.parts.clear();
+        } else if self.position < through && !self.parts.is_empty() {
+            self.parts.push_front(self.start_part(self.position, through, _permit));
         }
         self.part_count = MAX_PARTS.min(2 * self.part_count);
         self.start_parts();

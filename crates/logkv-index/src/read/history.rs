@@ -39,6 +39,8 @@ pub struct HistoryPage {
     pub transactions: Vec<Transaction>,
     /// Invariant: above the query's `after`, unless that equals `through`.
     pub resume_txid: Txid,
+    /// The bytes that were read for it, matching or not.
+    pub read_size_bytes: usize,
 }
 
 /// Encoded transactions, which include every match up to `complete_txid`.
@@ -63,7 +65,11 @@ impl ShardIndex {
             .filter(is_in_range)
             .filter_map(|view| view.select_changes(query.selector))
             .collect();
-        Ok(HistoryPage { transactions, resume_txid })
+        Ok(HistoryPage {
+            transactions,
+            resume_txid,
+            read_size_bytes: slices.iter().map(Bytes::len).sum(),
+        })
     }
 
     async fn find_candidates(&self, query: HistoryQuery<'_>) -> Result<Candidates, ReadError> {
