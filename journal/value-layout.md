@@ -52,3 +52,13 @@ the log, so images would take it over the limit. With 64, counters and flags tak
   window's deltas (0.96 s), and a key's history searches them in parallel (5.6 s to 1.4 s).
 - A tenant with 100-byte values and 0.2% of a shard reads 2.5 times its keys and values. Transaction headers and one directory per source
   file make up the rest. Moving the directories into the key files was considered and not built: their footers are larger.
+
+## Read-ahead of a replay
+
+On a real cluster, a 340 MB replay from the bucket ran at 46-51 MiB/s, and at 996 MiB/s without bucket latency. The server divides the txid
+range into parts and reads them at once, but a part that turned out too large was finished one page at a time. Sizing parts by the bytes
+of earlier ones changed nothing (51 MiB/s): the tenant's writes came in bursts, so one part still covered a whole burst. Dividing an
+oversized remainder again gave 92 MiB/s in two runs, which still misses 200 MB/s.
+
+Two runs of the old code in between gave 1.1 GiB/s with few GETs per replay, probably because no image had closed the window yet, so it was
+cached. The workload does not control that, and the cause was not confirmed.
