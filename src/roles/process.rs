@@ -58,6 +58,8 @@ impl ProcessArguments {
         self.initialize_logging()?;
         abort_on_panic();
         machine::raise_open_file_limit();
+        #[cfg(target_os = "linux")]
+        crate::allocator::start_prefaulting()?;
         let runtime = build_runtime("worker", self.get_thread_count())?;
         let result = runtime.block_on(async { role(watch_shutdown_signals()?).await });
         runtime.shutdown_background();

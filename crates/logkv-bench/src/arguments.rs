@@ -101,7 +101,7 @@ pub struct LoadArguments {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub threads: Option<u16>,
     /// The period at which each thread sends the requests that are due; latency includes the wait
-    #[arg(long, default_value = "500us", value_parser = parse_tick)]
+    #[arg(long, default_value = "1ms", value_parser = parse_tick)]
     pub tick: Duration,
     /// This generator's index, from 0. Generator 0 samples the cluster and injects the faults
     #[arg(long, value_name = "I", default_value_t = 0, help_heading = "Several machines")]

@@ -24,7 +24,7 @@ use crate::statistics::record_error;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// The watches that are polled before the stream yields its thread.
-const MAX_POLLS_PER_BATCH: usize = 1024;
+const MAX_POLLS_PER_BATCH: usize = 128;
 
 /// The IDs of the watches that may have a batch, oldest first.
 #[derive(Default)]

@@ -86,7 +86,14 @@ impl LocalReplay {
             }
             Ok(pages)
         };
-        Part { through, page: self.state.environment.spawn_task(page), _permit }
+        // A full part takes milliseconds to copy, which gets must not wait behind. The catch-up of a
+        // watch is usually one small part.
+        let environment = &self.state.environment;
+        let page = match self.part_count {
+            1 => environment.spawn_task(page),
+            _ => environment.spawn_background_task(page),
+        };
+        Part { through, page, _permit }
     }
 
     fn start_parts(&mut self) {

@@ -1,7 +1,7 @@
 //! The services of `logkv.v1`. Each call gets an instance that holds its session.
 
 use async_trait::async_trait;
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use logkv_compute::Session;
 use logkv_protocol::v1;
@@ -21,8 +21,15 @@ fn receive_stream<T: 'static>(request: Request<Streaming<T>>) -> SessionStream<T
     request.into_inner().map_err(convert_status).boxed()
 }
 
-fn send_stream<T: 'static>(stream: SessionStream<T>) -> Reply<ReplyStream<T>> {
-    Ok(stream.map_err(Status::from).boxed().into())
+fn send_stream<T: Send + 'static>(stream: SessionStream<T>) -> Reply<ReplyStream<T>> {
+    // A stream that always has a message would keep its thread until the connection's buffer is full.
+    let messages = stream::unfold((stream, false), |(mut stream, has_sent)| async move {
+        if has_sent {
+            tokio::task::yield_now().await;
+        }
+        Some((stream.next().await?.map_err(Status::from), (stream, true)))
+    });
+    Ok(messages.fuse().boxed().into())
 }
 
 #[async_trait]
