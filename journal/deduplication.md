@@ -43,3 +43,9 @@ that are in flight during a handoff. It is definite: the lookup precedes it, and
 
 A conflict is answered only when the conflicting write has committed. Before, the node evaluated the same snapshot again and again
 for the 150 ms of that upload.
+
+## A bucket clock that steps back
+
+A bucket clock that was 600 s ahead for 5 s moved commit times ahead, and they never decrease. Request IDs were checked against them,
+while nodes and clients were sent the corrected clock, so every write failed as expired for 600 s. The sequencer now sends the later of
+the two. Commit times still stay ahead until the clock catches up.

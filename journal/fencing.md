@@ -67,4 +67,12 @@ timeout for a holder that was never reached grows fourfold with every lost term,
 waiting when the *holder* is the isolated one, so nodes that wait at a standby count as evidence and shorten the timeout to 1.5 s.
 Either partition now causes at most 13 epochs in 5 minutes (the test's bound), and then one attempt every 2 minutes.
 
+A run on separate hosts showed two gaps:
+
+- That bound hid how closely the first takeovers followed each other: four in an 8 s partition between the sequencers, then 30 s of
+  backlog. A process that served nodes now starts at 30 s, so there is one takeover in the test's 20 s.
+- A holder that reached its standby and the bucket, but no node, kept its epoch for the whole partition. The standby now tells it of
+  nodes that have waited there for 1 s, and it hands over if it has no node itself. Resigning whenever no node is connected was
+  rejected, since stopped nodes would then cause a takeover. A holder that even one node reaches keeps its epoch.
+
 Reading the checkpoints as a sign of life was rejected: an isolated holder also writes them, for retention.

@@ -26,6 +26,21 @@ These were compared on paper.
 - With 16 shards, one replica on each of 500 nodes meant 30.8 bytes of feed per byte written. Shards now split until there are at least
   half as many as `nodes / replicas`, up to 256, which gives 3.8 to 4.0. Shards are never merged, so a cluster that shrinks keeps them.
 
+## Nodes that time out
+
+At first a node lost its shards the moment it timed out. After an 8 s partition from all nodes, the first to reconnect got every
+shard cold, and a run on separate hosts had 25 s more of failures and about 200 indexer generations in 3 minutes. The placement now
+stays as it is for 250 ms after a timeout, for as long as no node is connected, and for up to 2 s after the first reconnects. A new
+sequencer's 500 ms wait starts at the first report. Keeping every lost node's shards for seconds was rejected: it would delay the
+common case, one failed node.
+
+A node that reaches no sequencer still answers a client's probes, so its requests waited for the whole partition (9.6 s). The Rust
+client now resends the pending requests of a node that leaves the topology. That alone failed in the simulator for one seed of four. Only
+other nodes report the change, so a request that is 1 s old now makes the client fetch the topology from another node.
+
+A third of the nodes cut off made another run out of file descriptors. The likely cause is that each watch that caught up from a peer
+opened a connection. At most 64 now do so at once, and each for 4 MiB, so that a watch that is not read holds no permit.
+
 ## Load
 
 A replica weighs 1, or its multiple of the mean read rate, rounded down. Exact rates were rejected, since their noise would move

@@ -3,16 +3,19 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use logkv_bucket::{BucketConfig, BucketServer, Profile};
-use logkv_storage::S3Bucket;
+use logkv_storage::{Bucket, S3Bucket};
 use object_store::aws::AmazonS3Builder;
 use serde::Deserialize;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
+
+use crate::roles::storage::StripeArguments;
 
 const STAND_IN_NAME: &str = "logkv";
 
@@ -23,6 +26,9 @@ pub struct LocationArguments {
     /// [default: the bucket of `logkv up`]
     #[arg(long, env = "LOGKV_BUCKET_URL", value_name = "URL")]
     bucket_url: Option<String>,
+
+    #[command(flatten)]
+    stripes: StripeArguments,
 
     /// The data directory of `logkv up`, which may be running or stopped [default: logkv-data]
     #[arg(long, value_name = "DIR")]
@@ -54,15 +60,15 @@ struct BucketDescription {
 
 impl LocationArguments {
     /// Returns the bucket, and the lock that keeps a stopped cluster from starting meanwhile.
-    pub async fn open_bucket(&self) -> Result<(S3Bucket, Option<File>)> {
+    pub async fn open_bucket(&self) -> Result<(Arc<dyn Bucket>, Option<File>)> {
         if let (Some(url), None) = (&self.bucket_url, &self.data_dir) {
-            return Ok((S3Bucket::from_environment(url, Handle::current())?, None));
+            return Ok((self.stripes.open_bucket(url, &Handle::current())?, None));
         }
         let path = self
             .data_dir
             .as_ref()
             .map_or(self.cluster.clone(), |directory| directory.join("cluster.json"));
-        if let Some(bucket) = connect_to_cluster(&path).await? {
+        if let Some(bucket) = connect_to_cluster(&path, &self.stripes).await? {
             return Ok((bucket, None));
         }
         let path = std::path::absolute(&path)?;
@@ -78,7 +84,10 @@ impl LocationArguments {
 }
 
 /// Returns the bucket that the file at `path` names, unless there is no file or its stand-in is stopped.
-async fn connect_to_cluster(path: &Path) -> Result<Option<S3Bucket>> {
+async fn connect_to_cluster(
+    path: &Path,
+    stripes: &StripeArguments,
+) -> Result<Option<Arc<dyn Bucket>>> {
     let bytes = match std::fs::read(path) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
         outcome => outcome.with_context(|| format!("cannot read {}", path.display()))?,
@@ -86,7 +95,7 @@ async fn connect_to_cluster(path: &Path) -> Result<Option<S3Bucket>> {
     let ClusterFile { bucket } = serde_json::from_slice(&bytes)
         .with_context(|| format!("cannot parse {}", path.display()))?;
     let Some(url) = &bucket.url else {
-        return Ok(Some(S3Bucket::from_environment(&bucket.store_url, Handle::current())?));
+        return Ok(Some(stripes.open_bucket(&bucket.store_url, &Handle::current())?));
     };
     if TcpStream::connect(url.trim_start_matches("http://")).await.is_err() {
         return Ok(None);
@@ -103,17 +112,17 @@ fn connect_to_stand_in(
     store_url: &str,
     endpoint: &str,
     (key_id, secret): (&str, &str),
-) -> Result<S3Bucket> {
+) -> Result<Arc<dyn Bucket>> {
     let builder = AmazonS3Builder::new()
         .with_endpoint(endpoint)
         .with_allow_http(true)
         .with_access_key_id(key_id)
         .with_secret_access_key(secret);
-    Ok(S3Bucket::new(store_url, builder, Handle::current())?)
+    Ok(Arc::new(S3Bucket::new(store_url, builder, Handle::current())?))
 }
 
 /// Serves `directory` from this process, until it exits.
-async fn start_stand_in(directory: &Path) -> Result<S3Bucket> {
+async fn start_stand_in(directory: &Path) -> Result<Arc<dyn Bucket>> {
     let secret = format!("{:032x}", rand::random::<u128>());
     let server = BucketServer::open(BucketConfig {
         directory: directory.into(),

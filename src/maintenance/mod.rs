@@ -77,7 +77,7 @@ impl MaintenanceArguments {
         };
         let outcome = build_runtime("worker", machine::get_core_count())?.block_on(async {
             let (bucket, _lock) = self.location.open_bucket().await?;
-            let bucket = BucketClient::new(self.tls.create_environment()?, Arc::new(bucket));
+            let bucket = BucketClient::new(self.tls.create_environment()?, bucket);
             let store = open_store(bucket, cache).await?;
             tokio::select! {
                 outcome = command(store, &progress) => outcome,

@@ -8,6 +8,7 @@ use logkv_log::format::StoreDescriptor;
 use logkv_runtime::Environment;
 use logkv_storage::{Bucket, BucketClient, BucketError, S3Bucket, StripedBucket};
 use object_store::aws::AmazonS3Builder;
+use tokio::runtime::Handle;
 
 use super::process::build_runtime;
 
@@ -21,12 +22,35 @@ pub struct StorageArguments {
     #[arg(long, env = "LOGKV_BUCKET_URL", value_name = "URL")]
     bucket_url: String,
 
+    #[command(flatten)]
+    stripes: StripeArguments,
+}
+
+/// The endpoints of a store.
+#[derive(Args)]
+pub struct StripeArguments {
     /// Stripe the store over several `logkv bucket` processes, instead of using AWS_ENDPOINT_URL
     ///
     /// For benchmarks that one bucket machine would limit. The list and its order cannot change.
     // Off by default because S3 scales by itself; see journal/bucket-stand-in.md.
     #[arg(long, env = "LOGKV_BUCKET_STRIPES", value_name = "URL,...", value_delimiter = ',')]
     bucket_stripes: Vec<String>,
+}
+
+impl StripeArguments {
+    /// Opens the store at `url` on the stripes or, without any, on the environment's endpoint.
+    pub fn open_bucket(&self, url: &str, runtime: &Handle) -> Result<Arc<dyn Bucket>> {
+        let open_endpoint = |builder| {
+            anyhow::Ok(Arc::new(S3Bucket::new(url, builder, runtime.clone())?) as Arc<dyn Bucket>)
+        };
+        let builder = AmazonS3Builder::from_env();
+        if self.bucket_stripes.is_empty() {
+            return open_endpoint(builder);
+        }
+        let endpoints = self.bucket_stripes.iter();
+        let stripes = endpoints.map(|url| open_endpoint(builder.clone().with_endpoint(url.trim())));
+        Ok(Arc::new(StripedBucket::new(stripes.collect::<Result<_>>()?)))
+    }
 }
 
 impl StorageArguments {
@@ -39,22 +63,8 @@ impl StorageArguments {
         // Leaked because it serves until the process exits, and async code may not drop a runtime.
         let runtime =
             Box::leak(Box::new(build_runtime("transfer", worker_thread_count.div_ceil(2))?));
-        let open_endpoint = |builder| {
-            let bucket = S3Bucket::new(&self.bucket_url, builder, runtime.handle().clone());
-            anyhow::Ok(Arc::new(bucket.with_context(|| self.describe_failure())?) as Arc<dyn Bucket>)
-        };
-        let builder = AmazonS3Builder::from_env();
-        if self.bucket_stripes.is_empty() {
-            return Ok(BucketClient::new(environment, open_endpoint(builder)?));
-        }
-        let stripes = self
-            .bucket_stripes
-            .iter()
-            .map(|url| open_endpoint(builder.clone().with_endpoint(url.trim())));
-        Ok(BucketClient::new(
-            environment,
-            Arc::new(StripedBucket::new(stripes.collect::<Result<_>>()?)),
-        ))
+        let bucket = self.stripes.open_bucket(&self.bucket_url, runtime.handle());
+        Ok(BucketClient::new(environment, bucket.with_context(|| self.describe_failure())?))
     }
 
     /// Fails if the bucket does not exist, cannot be reached or refuses the credentials.

@@ -28,11 +28,6 @@ pub struct S3Bucket {
 }
 
 impl S3Bucket {
-    /// Opens `s3://bucket/root` with the `AWS_*` environment variables. Transfers run on `runtime`.
-    pub fn from_environment(url: &str, runtime: Handle) -> Result<Self, BucketError> {
-        Self::new(url, AmazonS3Builder::from_env(), runtime)
-    }
-
     /// Opens `s3://bucket/root` with the endpoint and the credentials of `builder`.
     pub fn new(url: &str, builder: AmazonS3Builder, runtime: Handle) -> Result<Self, BucketError> {
         let location = url.strip_prefix("s3://").ok_or_else(|| {

@@ -38,6 +38,9 @@ async fn striped_store_survives_restarts_and_refuses_another_stripe_list() {
         );
     }
 
+    let output = cluster.create_command(&["verify", "--bucket-url=s3://logkv"]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+
     let arguments = ["sequencer", "--listen=127.0.0.1:0", "--threads=1"];
     for (indexes, expected) in [
         (&[0, 2, 1][..], "an endpoint holds stripe"),

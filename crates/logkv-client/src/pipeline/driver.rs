@@ -16,8 +16,8 @@ use futures::future::{BoxFuture, Fuse, FusedFuture, FutureExt};
 use futures::stream::FuturesUnordered;
 use logkv_protocol::limits::BATCH_SIZE_BYTES;
 use logkv_protocol::v1::response::Outcome;
-use logkv_protocol::{Error, ErrorCode, Result, Timestamp, v1};
-use logkv_runtime::Backoff;
+use logkv_protocol::{Error, ErrorCode, Result, TenantHash, Timestamp, v1};
+use logkv_runtime::{Backoff, Instant};
 
 use super::in_flight::InFlightRequests;
 use super::stream::{PipelineStream, append_request, start_unary_call};
@@ -29,6 +29,8 @@ use crate::routing::{Node, Router};
 /// large request on a slow link, which delays the probes behind it, is not moved forever.
 const FAILOVER_TICK_COUNT: u32 = 5;
 const MAX_FAILOVER_DOUBLINGS: u8 = 4;
+/// A request of this age makes the client ask another node for the topology, once per interval.
+const SLOW_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 const RECONNECT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(5));
 /// The responses after which the task yields, so that its sends are not delayed behind them.
 const YIELD_RESPONSE_COUNT: usize = 1024;
@@ -48,6 +50,8 @@ pub(super) struct Driver {
     /// Why the last connection failed, until the node answers again.
     connection_error: Option<Error>,
     backoff: Backoff,
+    /// When a slow request may next cause a topology refresh.
+    next_refresh_instant: Instant,
 }
 
 impl Driver {
@@ -63,6 +67,7 @@ impl Driver {
             topology_version: None,
             connection_error: None,
             backoff: RECONNECT_BACKOFF,
+            next_refresh_instant: Instant::default(),
         };
         router.environment.spawn(driver.run_connections());
     }
@@ -238,7 +243,22 @@ impl Driver {
             self.count_silent_tick()?;
         }
         self.sweep_requests();
+        self.check_slow_requests();
         Ok(())
+    }
+
+    /// A node that reaches no sequencer does not know that it has left the topology.
+    fn check_slow_requests(&mut self) {
+        let now = self.router.environment.get_instant();
+        let is_slow = |request: &PendingRequest| {
+            request.deadline + SLOW_REQUEST_INTERVAL <= now + self.router.config.timeout
+        };
+        if now >= self.next_refresh_instant && self.in_flight.has_request(is_slow) {
+            self.next_refresh_instant = now + SLOW_REQUEST_INTERVAL;
+            let hash = TenantHash(self.router.environment.get_random_u64());
+            let source = self.router.select_node(Some(hash), Some(&self.node));
+            self.router.topology.request_refresh(Some(source));
+        }
     }
 
     fn count_silent_tick(&mut self) -> Result<()> {
@@ -259,7 +279,8 @@ impl Driver {
         }
     }
 
-    /// Fails the requests that are past their deadline, and moves the others if the node is down.
+    /// Fails the requests that are past their deadline, and moves the others if the node is down
+    /// or has left the topology.
     fn sweep_requests(&mut self) {
         self.drain_queue();
         let now = self.router.environment.get_instant();
@@ -286,9 +307,12 @@ impl Driver {
         for request in expired {
             let error = self.connection_error.clone();
             let error = error.unwrap_or_else(|| self.router.create_timeout_error(&self.node));
-            request.fail(error, &self.router.budget);
+            request.fail_after_timeout(error, &self.router.budget);
         }
-        if self.has_requests() && self.router.should_fail_over(&self.node) {
+        if self.node.take_resend_request() {
+            let requests = self.in_flight.abandon_requests(|_| true).into_iter();
+            self.router.dispatch(requests.chain(self.backlog.drain(..)), Some(&self.node));
+        } else if self.has_requests() && self.router.should_fail_over(&self.node) {
             self.move_requests();
         }
     }

@@ -17,6 +17,10 @@ impl InFlightRequests {
         self.slots.is_empty()
     }
 
+    pub fn has_request(&self, predicate: impl Fn(&PendingRequest) -> bool) -> bool {
+        self.slots.iter().any(|(_, (_, request))| predicate(request))
+    }
+
     pub fn insert_request(&mut self, request: PendingRequest) -> &(u64, PendingRequest) {
         self.sequence = self.sequence.wrapping_add(1);
         let slot = self.slots.vacant_entry();

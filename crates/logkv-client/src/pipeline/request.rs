@@ -28,6 +28,8 @@ pub(super) struct PendingRequest {
     is_id_generated: bool,
     /// Whether an attempt had an unknown outcome. Invariant: the request ID is fixed once it is set.
     may_be_applied: bool,
+    /// The last error that a node answered.
+    last_error: Option<Box<Error>>,
     reserved_bytes: u32,
     tag: u64,
     sink: Arc<dyn ResponseSink>,
@@ -61,6 +63,7 @@ impl PendingRequest {
             failover_count: 0,
             is_id_generated: false,
             may_be_applied: false,
+            last_error: None,
             reserved_bytes: reserved_bytes as u32,
             tag,
             sink: sink.clone(),
@@ -84,6 +87,7 @@ impl PendingRequest {
     /// Records an attempt that failed with `error`, and returns whether another can succeed.
     pub fn record_error(&mut self, error: &Error, now: Timestamp) -> bool {
         self.retry_count = self.retry_count.saturating_add(1);
+        self.last_error = Some(Box::new(error.clone()));
         self.may_be_applied |= error.get_code() == ErrorCode::OutcomeUnknown;
         let is_id_replaceable = self.is_id_generated && !self.may_be_applied;
         let id =
@@ -105,6 +109,15 @@ impl PendingRequest {
 
     pub fn succeed(self, outcome: Outcome, budget: &MemoryBudget) {
         self.complete(Ok(outcome), budget);
+    }
+
+    /// Like [`Self::fail`], and adds the last error that a node answered to the message.
+    pub fn fail_after_timeout(self, mut error: Error, budget: &MemoryBudget) {
+        if let Some(last_error) = &self.last_error {
+            error.message =
+                format!("{}; an earlier attempt failed with {last_error}", error.message);
+        }
+        self.fail(error, budget);
     }
 
     /// Reports `error`, or `outcome_unknown` if any attempt of a write may have been applied.

@@ -28,6 +28,10 @@ pub(crate) struct Node {
     is_available: AtomicBool,
     /// Set when the topology no longer lists the node.
     is_retired: AtomicBool,
+    /// Whether the topology lists the node. A seed stays in the table without that.
+    is_listed: AtomicBool,
+    /// Set when the node leaves the topology, until its pending requests have moved.
+    is_resend_due: AtomicBool,
     /// For admin calls and replays, each with the time at which it became idle.
     idle_channels: Mutex<Vec<(Channel, Instant)>>,
 }
@@ -41,6 +45,8 @@ impl Node {
             multiplexer: Mutex::default(),
             is_available: AtomicBool::new(true),
             is_retired: AtomicBool::new(false),
+            is_listed: AtomicBool::new(false),
+            is_resend_due: AtomicBool::new(false),
             idle_channels: Mutex::default(),
         }
     }
@@ -60,6 +66,19 @@ impl Node {
     pub fn mark_retired(&self) {
         self.is_retired.store(true, Ordering::SeqCst);
         self.queue.wake_driver();
+    }
+
+    /// Records whether the newest topology lists the node.
+    pub fn set_listed(&self, is_listed: bool) {
+        if self.is_listed.swap(is_listed, Ordering::Relaxed) != is_listed {
+            self.is_resend_due.store(!is_listed, Ordering::Release);
+        }
+    }
+
+    /// Returns true once after the node has left the topology. Such a node may answer probes
+    /// although it cannot reach the sequencer, and so cannot answer its requests.
+    pub fn take_resend_request(&self) -> bool {
+        self.is_resend_due.swap(false, Ordering::Acquire)
     }
 
     /// Returns a channel for the caller's exclusive use, so that an unread stream blocks no other.

@@ -1,6 +1,6 @@
 //! An immutable map from tenant hashes to nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -16,6 +16,8 @@ pub(crate) struct RoutingTable {
     pub nodes: Vec<Arc<Node>>,
     /// Invariant: `1 <= seed_count <= nodes.len()`.
     seed_count: usize,
+    /// The indexes into `nodes` of the nodes that the topology lists.
+    listed_indexes: BTreeSet<usize>,
     /// Invariant: sorted by `first_hash`.
     routes: Vec<Route>,
 }
@@ -29,7 +31,13 @@ struct Route {
 impl RoutingTable {
     pub fn new(seeds: Vec<Endpoint>) -> Self {
         let nodes: Vec<_> = seeds.into_iter().map(|seed| Arc::new(Node::new(seed, true))).collect();
-        Self { version: None, seed_count: nodes.len(), nodes, routes: Vec::new() }
+        Self {
+            version: None,
+            seed_count: nodes.len(),
+            nodes,
+            listed_indexes: BTreeSet::new(),
+            routes: Vec::new(),
+        }
     }
 
     /// Returns the index of the first available node other than `avoided`, among the replicas of
@@ -89,7 +97,21 @@ impl RoutingTable {
         let mut routes: Vec<_> = topology.routes.into_iter().map(convert_route).collect();
         routes.sort_by_key(|route| route.first_hash);
         previous.values().for_each(|node| node.mark_retired());
-        Self { version: Some(topology.version), nodes, seed_count: self.seed_count, routes }
+        let listed_indexes = node_indexes.into_iter().flatten().collect();
+        let (version, seed_count) = (Some(topology.version), self.seed_count);
+        Self { version, nodes, seed_count, listed_indexes, routes }
+    }
+
+    /// Tells the nodes of this table and of `previous` whether the topology lists them.
+    pub fn update_listed_nodes(&self, previous: &Self) {
+        for (index, node) in self.nodes.iter().enumerate() {
+            node.set_listed(self.listed_indexes.contains(&index));
+        }
+        previous
+            .nodes
+            .iter()
+            .filter(|node| node.is_retired())
+            .for_each(|node| node.set_listed(false));
     }
 }
 

@@ -35,7 +35,9 @@ impl TopologySignal {
 
 impl Router {
     pub fn set_topology(&self, topology: v1::Topology) {
-        self.table.store(self.table.load().apply_topology(topology).into());
+        let table = Arc::new(self.table.load().apply_topology(topology));
+        // The table is published first, so that resent requests follow the new routes.
+        table.update_listed_nodes(&self.table.swap(table.clone()));
     }
 
     /// Waits briefly for the first topology, since a stream stays on the node where it starts.

@@ -9,6 +9,7 @@ mod dispatcher;
 mod mailbox;
 mod multiplexer;
 mod relay;
+mod remote_replay;
 mod replay;
 mod watch;
 
@@ -28,6 +29,8 @@ use crate::Session;
 /// The pages that all replays of a node read at once, and that they may read ahead.
 const MAX_PAGE_READS: usize = 256;
 const MAX_READ_AHEAD_PAGES: usize = 64;
+/// The watches that catch up from other nodes at once. Each takes a connection.
+const MAX_REMOTE_REPLAYS: usize = 64;
 
 /// The transactions that a watch or a replay follows.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,6 +52,7 @@ pub(crate) struct ChangeResources {
     relays: Relays,
     page_reads: Semaphore,
     read_ahead_pages: Arc<Semaphore>,
+    remote_replays: Arc<Semaphore>,
 }
 
 impl ChangeResources {
@@ -58,6 +62,7 @@ impl ChangeResources {
             relays: Relays::default(),
             page_reads: Semaphore::new(MAX_PAGE_READS),
             read_ahead_pages: Arc::new(Semaphore::new(MAX_READ_AHEAD_PAGES)),
+            remote_replays: Arc::new(Semaphore::new(MAX_REMOTE_REPLAYS)),
         }
     }
 }

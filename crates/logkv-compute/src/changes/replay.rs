@@ -17,6 +17,7 @@ use prost::Message;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::Topic;
+use super::remote_replay::replay_in_chunks;
 use crate::Session;
 use crate::node::NodeState;
 use crate::read::get_point_kind;
@@ -164,15 +165,18 @@ pub(super) fn replay_range(
     is_remote: bool,
 ) -> BatchStream {
     if is_remote && after < through {
-        let batches = state.routing.peers.history(v1::HistoryRequest {
-            tenant: topic.tenant.to_string(),
-            selector: Some(topic.selector.clone().into()),
-            after: Some(after.into()),
-            through: Some(through.into()),
-        });
-        return batches
-            .try_filter(move |batch| std::future::ready(batch.resume_txid > after.0))
-            .boxed();
+        let (peers, topic) = (state.routing.peers.clone(), topic.clone());
+        let open_stream = move |after: Txid| {
+            let batches = peers.history(v1::HistoryRequest {
+                tenant: topic.tenant.to_string(),
+                selector: Some(topic.selector.clone().into()),
+                after: Some(after.into()),
+                through: Some(through.into()),
+            });
+            batches.boxed()
+        };
+        let permits = state.changes.remote_replays.clone();
+        return replay_in_chunks(state.environment.clone(), permits, (after, through), open_stream);
     }
     let replay = LocalReplay {
         state: state.clone(),

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -56,6 +57,8 @@ pub(super) struct ActiveSequencer {
     pub appender: Mutex<Appender<Waiter>>,
     pub cluster: Mutex<Cluster>,
     pub clock: Mutex<CommitClock>,
+    /// A copy of [`Appender::min_commit_time`] that is readable without the appender's lock.
+    min_commit_time_us: AtomicU64,
     /// Invariant: advances before any acknowledgement or commit mark is sent.
     pub head: watch::Sender<CommittedHead>,
     pub feed: watch::Sender<FeedState>,
@@ -89,6 +92,7 @@ impl ActiveSequencer {
                 term.epoch,
                 state.committed.control.clone(),
             )),
+            min_commit_time_us: state.committed.head.commit_time.0.into(),
             feed: watch::Sender::new(FeedState::new(&state)),
             appender: Mutex::new(Appender::new(config, process.store_id, term.epoch, state)),
             clock: Mutex::new(clock),
@@ -112,6 +116,12 @@ impl ActiveSequencer {
         let environment = &self.process.environment;
         let (instant, wall_time) = (environment.get_instant(), environment.get_wall_time().into());
         Now { instant, time: self.clock.lock().get_time(instant, wall_time) }
+    }
+
+    /// Returns the time that request IDs are checked against. It is ahead of [`Self::get_now`] after
+    /// the bucket's clock has stepped back, because commit times never decrease.
+    pub fn get_store_time(&self) -> Timestamp {
+        self.get_now().time.max(Timestamp(self.min_commit_time_us.load(Ordering::Relaxed)))
     }
 
     /// Runs `future` until it completes or the term ends.
@@ -173,6 +183,7 @@ impl ActiveSequencer {
             let (deadline, replies) = {
                 let mut appender = self.appender.lock();
                 self.advance_appender(&mut appender, messages);
+                self.min_commit_time_us.store(appender.min_commit_time.0, Ordering::Relaxed);
                 (appender.get_deadline(), std::mem::take(&mut appender.replies))
             };
             self.send_replies(replies);

@@ -69,7 +69,7 @@ pub(super) struct Appender<R> {
     /// The end of the segments that were cut.
     cut_head: SegmentLink,
     /// Invariant: every later segment has a commit time above this.
-    min_commit_time: Timestamp,
+    pub min_commit_time: Timestamp,
     last_cut_instant: Instant,
     batch: Vec<SummarizedTransaction>,
     batch_records: Vec<ControlRecord>,

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use logkv_protocol::Timestamp;
+use logkv_runtime::Instant;
 
 use super::placement::{Placement, Reports};
 use super::{Process, SequencerConfig};
@@ -13,6 +14,11 @@ use crate::format::Epoch;
 use crate::shard::{NodeId, ShardState};
 use crate::state::{ControlRecord, ControlState};
 use crate::wire::{ClusterView, Frame, NodeReport, Sender, SequencerMessage, ShardRoute};
+
+/// The nodes that one partition disconnects time out within this interval of each other.
+const NODE_LOSS_GRACE: Duration = Duration::from_millis(250);
+/// After every node was lost, how long the first to reconnect waits for the others.
+const NODE_RETURN_GRACE: Duration = Duration::from_secs(2);
 
 struct Member {
     /// Empty for an observer.
@@ -39,6 +45,10 @@ pub(super) struct Cluster {
     placement: Placement,
     /// The nodes of the last [`Self::rebalance`].
     placed_nodes: Option<BTreeMap<NodeId, String>>,
+    /// The nodes that timed out since then. They may still hold their shards.
+    silent_nodes: BTreeSet<NodeId>,
+    /// Until when `silent_nodes` keep their assignment.
+    grace_deadline: Option<Instant>,
     connection_count: u64,
 }
 
@@ -57,6 +67,8 @@ impl Cluster {
             standbys: BTreeMap::new(),
             placement: Placement::default(),
             placed_nodes: None,
+            silent_nodes: BTreeSet::new(),
+            grace_deadline: None,
             connection_count: 0,
         };
         cluster.publish_view();
@@ -101,10 +113,17 @@ impl Cluster {
         self.members.get(&id).is_some_and(|member| member.connection_id == connection_id)
     }
 
-    pub fn remove_node(&mut self, id: NodeId, connection_id: u64) {
+    pub fn has_members(&self) -> bool {
+        !self.members.is_empty()
+    }
+
+    /// Removes a node whose connection closed or, with `is_silent`, timed out.
+    pub fn remove_node(&mut self, id: NodeId, connection_id: u64, is_silent: bool) {
         if self.has_connection(id, connection_id) {
             self.members.remove(&id);
-            self.reports.remove(&id);
+            if self.reports.remove(&id).is_some() && is_silent {
+                self.silent_nodes.insert(id);
+            }
             self.draining.remove(&id);
         }
     }
@@ -144,6 +163,21 @@ impl Cluster {
             }
         }
         self.publish_view();
+    }
+
+    /// Returns whether the placement must stay as it is for nodes that timed out. After a partition
+    /// from every node, the first to reconnect would otherwise get all shards, and the others none.
+    pub fn should_wait_for_nodes(&mut self, now: Instant) -> bool {
+        self.silent_nodes.retain(|id| !self.reports.contains_key(id));
+        if self.reports.is_empty() {
+            self.grace_deadline = Some(now + NODE_RETURN_GRACE);
+        }
+        let deadline = *self.grace_deadline.get_or_insert(now + NODE_LOSS_GRACE);
+        if self.silent_nodes.is_empty() || now >= deadline {
+            self.silent_nodes.clear();
+            self.grace_deadline = None;
+        }
+        self.grace_deadline.is_some()
     }
 
     /// Adjusts the placement to the nodes that have reported, and publishes it.

@@ -66,7 +66,7 @@ async fn serve_connection(process: Arc<Process>, connection: Connection) -> io::
         let Some(active) = term.wait_until_active().await else { return Ok(()) };
         match purpose {
             Purpose::Control { node_id, url, clock_id } => {
-                let time = active.get_now().time;
+                let time = active.get_store_time();
                 let connection_id =
                     active.cluster.lock().add_node(node_id, url, sender.cast(), time);
                 let outcome = serve_node(
@@ -77,7 +77,9 @@ async fn serve_connection(process: Arc<Process>, connection: Connection) -> io::
                     receiver,
                 )
                 .await;
-                active.cluster.lock().remove_node(node_id, connection_id);
+                let is_silent =
+                    outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut);
+                active.cluster.lock().remove_node(node_id, connection_id, is_silent);
                 outcome
             }
             Purpose::Shard { shard_id, applied_txid, .. } => {
@@ -129,7 +131,7 @@ async fn serve_standby(
     address: String,
     clock_id: &str,
     sender: Sender<u8>,
-    mut receiver: Receiver,
+    receiver: Receiver,
 ) -> io::Result<()> {
     let send_heartbeats = async {
         loop {
@@ -158,10 +160,22 @@ async fn serve_standby(
         () = term.handoff.cancelled() => Ok(()),
         () = send_heartbeats => Ok(()),
         () = send_headers => Ok(()),
-        error = receiver.wait_until_closed() => Err(error),
+        outcome = receive_waiting_node_reports(term, receiver) => outcome,
     };
     membership.inspect(|(id, active)| active.cluster.lock().remove_standby(*id));
     outcome
+}
+
+/// Hands over if nodes wait at the standby while no node is connected to this process.
+async fn receive_waiting_node_reports(term: &Term, mut receiver: Receiver) -> io::Result<()> {
+    loop {
+        receiver.receive::<u8>().await?;
+        let active = term.active.borrow().clone();
+        if active.is_some_and(|active| !active.cluster.lock().has_members()) {
+            tracing::warn!(%term.epoch, "nodes reach only the standby");
+            term.handoff.cancel();
+        }
+    }
 }
 
 async fn serve_node(
@@ -182,7 +196,7 @@ async fn serve_node(
             NodeMessage::Heartbeat(send_time) => {
                 echoes.record_message(send_time, &active.term.lease.borrow());
                 let head = active.head.borrow().head;
-                sender.send(&SequencerMessage::Head(head, active.get_now().time));
+                sender.send(&SequencerMessage::Head(head, active.get_store_time()));
             }
             NodeMessage::Barrier { id, send_time, requires_probe } => {
                 let lease = *active.term.lease.borrow();

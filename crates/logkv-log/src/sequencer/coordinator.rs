@@ -13,7 +13,7 @@ use crate::state::ControlRecord;
 use crate::wire::ClusterView;
 
 const PLACEMENT_INTERVAL: Duration = Duration::from_millis(100);
-/// A new sequencer waits this long for the nodes to report before it moves anything.
+/// A new sequencer waits this long after the first node's report before it moves anything.
 const RECONNECT_GRACE: Duration = Duration::from_millis(500);
 /// An indexer is replaced when its tail has been waiting for this long under it.
 const INDEXER_STALL_TIMEOUT: Duration = Duration::from_secs(20);
@@ -26,10 +26,16 @@ type ShardProgress = (ShardState, Option<Timestamp>);
 pub(super) async fn run_coordinator(active: &Arc<ActiveSequencer>) {
     let (environment, config) = (&active.process.environment, &active.process.config);
     if active.cluster.lock().control.shards.iter().any(|shard| shard.indexer.is_some()) {
+        while active.cluster.lock().reports.is_empty() {
+            environment.sleep(PLACEMENT_INTERVAL / 4).await;
+        }
         environment.sleep(RECONNECT_GRACE).await;
     }
     let mut indexers = IndexerPlanner::default();
     loop {
+        while active.cluster.lock().should_wait_for_nodes(environment.get_instant()) {
+            environment.sleep(PLACEMENT_INTERVAL).await;
+        }
         let view = {
             let mut cluster = active.cluster.lock();
             cluster.rebalance();

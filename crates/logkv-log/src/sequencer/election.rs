@@ -20,6 +20,8 @@ const INITIAL_TIMEOUTS: TakeoverTimeouts =
 /// After its term a process lets a standby claim first.
 const MIN_VACANT_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_VACANT_TIMEOUT: Duration = Duration::from_secs(8);
+/// After a term that served nodes. Those nodes wait at this process if the successor fails.
+const MIN_DEPOSED_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(120);
 const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -37,7 +39,8 @@ impl Election {
         let TakeoverTimeouts { vacant, unreachable } = &mut self.timeouts;
         let doubled = if end.has_served_nodes { Duration::ZERO } else { *vacant * 2 };
         *vacant = doubled.clamp(MIN_VACANT_TIMEOUT, MAX_VACANT_TIMEOUT);
-        *unreachable = (*unreachable * 4).clamp(*vacant, MAX_UNREACHABLE_TIMEOUT);
+        let minimum = if end.has_served_nodes { MIN_DEPOSED_TIMEOUT } else { *vacant };
+        *unreachable = (*unreachable * 4).clamp(minimum, MAX_UNREACHABLE_TIMEOUT);
     }
 
     /// Stands by until this process holds the newest claim, and returns that claim.

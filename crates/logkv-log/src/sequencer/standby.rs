@@ -11,9 +11,11 @@ use tokio::sync::mpsc;
 use super::Process;
 use crate::format::{EpochClaim, SegmentHeader};
 use crate::state::LogState;
-use crate::wire::{Purpose, Receiver, open_connection};
+use crate::wire::{Purpose, Receiver, Sender, open_connection};
 
 const MAX_QUEUED_HEADERS: usize = 4096;
+/// Nodes that wait here for this long cannot reach the holder, which is then told of them.
+const NODE_WAIT_THRESHOLD: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// How long a holder that was never reached keeps its epoch.
@@ -60,17 +62,19 @@ impl Standby {
                 clock_id: environment.get_clock_id(),
             };
             let connection =
-                open_connection::<()>(environment, &process.credentials, &claim.address, purpose);
+                open_connection::<u8>(environment, &process.credentials, &claim.address, purpose);
             let is_vacant = match connection.await {
-                Ok((_, receiver)) => match self.receive_headers(process, receiver).await {
-                    (true, ErrorKind::TimedOut) => return true,
-                    // A live sequencer may close a connection, so it gets one more.
-                    (true, _) => {
-                        was_reached = true;
-                        continue;
+                Ok((sender, receiver)) => {
+                    match self.receive_headers(process, sender, receiver).await {
+                        (true, ErrorKind::TimedOut) => return true,
+                        // A live sequencer may close a connection, so it gets one more.
+                        (true, _) => {
+                            was_reached = true;
+                            continue;
+                        }
+                        (false, _) => true,
                     }
-                    (false, _) => true,
-                },
+                }
                 Err(error) => {
                     error.kind() == ErrorKind::ConnectionRefused || process.has_waiting_nodes()
                 }
@@ -83,14 +87,16 @@ impl Standby {
         }
     }
 
-    /// Returns whether any message arrived, and how the connection ended.
+    /// Receives headers and reports waiting nodes. Returns whether any message arrived, and how the connection ended.
     async fn receive_headers(
         &self,
         process: &Process,
+        sender: Sender<u8>,
         mut receiver: Receiver,
     ) -> (bool, ErrorKind) {
         receiver.set_silence_timeout(process.config.takeover_timeout);
         let mut has_received = false;
+        let mut wait_start = process.environment.get_instant();
         loop {
             match receiver.receive::<u8>().await {
                 Ok((_, payload)) if payload.is_empty() => {}
@@ -102,6 +108,12 @@ impl Standby {
                 Err(error) => return (has_received, error.kind()),
             }
             has_received = true;
+            let now = process.environment.get_instant();
+            if !process.has_waiting_nodes() {
+                wait_start = now;
+            } else if now - wait_start >= NODE_WAIT_THRESHOLD {
+                sender.send(&0);
+            }
         }
     }
 }

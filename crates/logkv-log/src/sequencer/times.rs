@@ -71,7 +71,7 @@ impl ChunkCache {
 /// Commit times increase along the log, so the answer then depends on no lease and on no clock.
 pub(super) async fn resolve_time(active: &Arc<ActiveSequencer>, time: Timestamp) -> Result<Txid> {
     if time > active.head.borrow().commit_time {
-        let now = active.get_now().time;
+        let now = active.get_store_time();
         if time > now + MAX_CLOCK_LEAD {
             active.appender.lock().is_clock_suspect = true;
             let message = format!("time {time} is in the future; it is now {now}");

@@ -167,3 +167,39 @@ async fn handoffs_in_quick_succession_alternate() {
         assert_eq!((status.epoch, status.standby_addresses.len()), (epoch, 1));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn sequencer_that_no_node_reaches_hands_over() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    store.network.partition_hosts("a", "node");
+    wait_until(4, || node.client.get_view().epoch.0 == 2).await;
+    store.assert_log(node.put_keys("k", 1000).await).await;
+    assert_eq!(store.get_newest_epoch().await.0, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sequencer_that_some_node_reaches_keeps_its_epoch() {
+    let store = Store::new(1);
+    let (_active, _standby, _node) = store.start_cluster().await;
+    let other = store.start_node("other").await;
+    other.put_key("k").await;
+    store.network.partition_hosts("a", "node");
+    sleep_ms(20_000).await;
+    assert_eq!(store.get_newest_epoch().await.0, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn partition_between_the_sequencers_causes_one_takeover_in_20_s() {
+    for seed in 0..4 {
+        let store = Store::new(seed);
+        let (active, standby, node) = store.start_cluster().await;
+        store.network.partition_hosts("a", "b");
+        node.put_keys("k", 2000).await;
+        assert_eq!(store.get_newest_epoch().await.0, 2, "seed {seed}");
+        // The deposed sequencer still replaces a successor that fails.
+        standby.host.pause_process();
+        wait_until(5, || node.client.get_view().epoch.0 == 3).await;
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}

@@ -1,6 +1,6 @@
 //! The assignment of shards and indexers to nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -137,4 +137,50 @@ async fn many_nodes_split_the_shards_and_each_holds_one_replica() {
     let nodes = start_nodes(&store, 128, &Arc::default()).await;
     wait_until(20, || is_balanced(&nodes[0].client.get_view(), 128)).await;
     assert_eq!(nodes[0].client.get_view().shards.len(), 64);
+}
+
+#[tokio::test(start_paused = true)]
+async fn partition_from_every_node_changes_no_assignment() {
+    for has_takeover in [false, true] {
+        let store = create_store();
+        let mut active = store.start_sequencer("a");
+        let nodes = start_nodes(&store, 4, &Arc::default()).await;
+        wait_until(20, || is_balanced(&nodes[0].client.get_view(), 4)).await;
+        sleep_ms(3000).await;
+        let get_assignment = |node: &Node| -> Vec<_> {
+            let view = node.client.get_view();
+            let routes = view.shards.iter();
+            routes
+                .map(|route| (BTreeSet::from_iter(route.assigned.clone()), route.indexer))
+                .collect()
+        };
+        let expected = get_assignment(&nodes[0]);
+        for index in 0..nodes.len() {
+            store.network.partition_hosts("a", &format!("node{index}"));
+            sleep_ms(30).await;
+        }
+        if has_takeover {
+            active.host.kill_process();
+            active = store.start_sequencer("a");
+        }
+        sleep_ms(8000).await;
+        store.network.heal_partitions();
+        for _ in 0..600 {
+            sleep_ms(10).await;
+            nodes.iter().for_each(|node| assert_eq!(get_assignment(node), expected));
+        }
+        assert_eq!(nodes[0].client.get_status().await.unwrap().nodes.len(), 4);
+        active.host.kill_process();
+        nodes.iter().for_each(|node| node.host.kill_process());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shards_of_a_silent_node_move_to_the_others() {
+    let store = create_store();
+    let _active = store.start_sequencer("a");
+    let nodes = start_nodes(&store, 4, &Arc::default()).await;
+    wait_until(20, || is_balanced(&nodes[0].client.get_view(), 4)).await;
+    store.network.partition_hosts("a", "node3");
+    wait_until(5, || is_balanced(&nodes[0].client.get_view(), 3)).await;
 }

@@ -5,6 +5,7 @@ mod at_most_once;
 mod handoff;
 mod index;
 mod leases;
+mod partitions;
 mod retention;
 mod seeds;
 mod support;

@@ -48,6 +48,7 @@ pub struct Store {
     pub network: Arc<TestNetwork>,
     pub objects: Arc<MemoryBucket>,
     /// The bucket's host.
+    pub host: TestHost,
     pub environment: Environment,
     /// For the sequencers that start later.
     pub config: SequencerConfig,
@@ -56,10 +57,11 @@ pub struct Store {
 impl Store {
     pub fn new(seed: u64) -> Self {
         let network = TestNetwork::new(seed);
-        let environment = network.create_host("bucket").get_environment();
+        let host = network.create_host("bucket");
+        let environment = host.get_environment();
         let objects = Arc::new(MemoryBucket::new(environment.clone()));
         let config = SequencerConfig { shard_count: 1, ..SequencerConfig::new(String::new()) };
-        Self { network, objects, environment, config }
+        Self { network, objects, host, environment, config }
     }
 
     /// Starts the active sequencer `a`, the standby `b` and the node `node`.
