@@ -1,0 +1,304 @@
+"""Check a client history against logkv's guarantees, independently of `logkv check`.
+
+Written from the documents alone; docs/benchmarks.md describes the history format. The exit status
+is 1 if the history has a violation, or has no record to check.
+
+    python tools/audit_history.py history.jsonl --retention-seconds 60
+"""
+
+import argparse
+import gc
+import json
+import sys
+from bisect import bisect_left, bisect_right
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from itertools import accumulate, islice, pairwise
+from pathlib import Path
+from typing import Any, NamedTuple
+
+Record = dict[str, Any]
+Mutations = frozenset[tuple[str, str | None]]
+
+WRITE_OPERATIONS = {"put", "delete", "txn"}
+READ_OPERATIONS = {"get", "scan"}
+STREAM_OPERATIONS = {"watch", "replay"}
+OPERATIONS = WRITE_OPERATIONS | READ_OPERATIONS | STREAM_OPERATIONS | {"final_replay"}
+MAX_PRINTED_VIOLATION_COUNT = 20
+
+
+class Violation(NamedTuple):
+    """A broken guarantee: the rule's name and the values that break it."""
+
+    rule: str
+    message: str
+
+
+class Change(NamedTuple):
+    """One key's mutation in the log. `value_hash` is None for a delete."""
+
+    txid: int
+    key: str
+    value_hash: str | None
+
+
+class TenantLog:
+    """One tenant's committed changes, rebuilt from its `final_replay` records."""
+
+    def __init__(self, replays: list[Record]) -> None:
+        self.through_txid: int = max((replay["through_txid"] for replay in replays), default=0)
+        self.changes = [change for replay in replays for change in parse_changes(replay)]
+        self.versions: dict[str, list[Change]] = defaultdict(list)
+        transactions = defaultdict(list)
+        for change in self.changes:
+            self.versions[change.key].append(change)
+            transactions[change.txid].append((change.key, change.value_hash))
+        self.transactions = {txid: frozenset(pairs) for txid, pairs in transactions.items()}
+        self.keys = sorted(self.versions)
+
+    def get_live_version(self, key: str, txid: int) -> Change | None:
+        """Return the version of `key` at `txid`, or None if it is absent or deleted."""
+        versions = self.versions.get(key, [])
+        index = bisect_right(versions, txid, key=lambda change: change.txid)
+        if index == 0 or versions[index - 1].value_hash is None:
+            return None
+        return versions[index - 1]
+
+    def scan_rows(self, prefix: str, start_after: str, txid: int) -> Iterator[Record]:
+        """Yield the rows at `txid`. Code point order equals the order of the UTF-8 bytes."""
+        start = max(bisect_left(self.keys, prefix), bisect_right(self.keys, start_after))
+        for index in range(start, len(self.keys)):
+            if not self.keys[index].startswith(prefix):
+                return
+            if version := self.get_live_version(self.keys[index], txid):
+                yield {"key": version.key, "value_hash": version.value_hash}
+
+    def satisfies_conditions(self, write: Record, txid: int) -> bool:
+        """Return whether the conditions of `write` held immediately before `txid`."""
+        for condition in write.get("conditions", []):
+            version = self.get_live_version(condition["key"], txid - 1)
+            if (version.txid if version else 0) != condition["txid"]:
+                return False
+        return True
+
+
+class Timeline:
+    """The highest txid that any client, of any tenant, knew to be committed at each time."""
+
+    def __init__(self, records: list[Record]) -> None:
+        observations = sorted(pair for record in records for pair in list_observations(record))
+        self.times_us = [time_us for time_us, _ in observations]
+        self.txids = list(accumulate((txid for _, txid in observations), max))
+
+    def get_known_txid(self, time_us: int) -> int:
+        """Return the highest txid that was observed strictly before `time_us`."""
+        index = bisect_left(self.times_us, time_us)
+        return self.txids[index - 1] if index else 0
+
+
+def list_observations(record: Record) -> list[tuple[int, int]]:
+    """Return the (time_us, txid) pairs that no later write or latest read may precede."""
+    if record["op"] == "watch":
+        events = record.get("events", [])
+        return [(e.get("at_us", record["complete_us"]), e["txid"]) for e in events if "txid" in e]
+    if record["outcome"] == "ok" and record["op"] in WRITE_OPERATIONS:
+        return [(record["complete_us"], record["txid"])]
+    if record["outcome"] == "ok" and record["op"] in READ_OPERATIONS and "as_of_txid" not in record:
+        return [(record["complete_us"], record["read_txid"])]
+    return []
+
+
+def parse_changes(stream: Record) -> list[Change]:
+    """Return the changes of a watch or replay, without its progress marks."""
+    events = stream.get("events", [])
+    return [Change(e["txid"], e["key"], e["value_hash"]) for e in events if "txid" in e]
+
+
+def parse_mutations(write: Record) -> Mutations:
+    """Return the (key, value_hash) pairs of a put, delete or transaction."""
+    return frozenset((m["key"], m.get("value_hash")) for m in write.get("mutations", [write]))
+
+
+def check_final_replays(replays: list[Record], records: list[Record]) -> Iterator[Violation]:
+    """Check that `replays` are ordered and cover everything that `records` could have seen."""
+    through_txid = 0
+    for replay in replays:
+        if replay["after_txid"] != through_txid:
+            yield Violation("incomplete_log", f"no final_replay after txid {through_txid}")
+        through_txid = replay["through_txid"]
+        txids = [replay["after_txid"] + 1, *(c.txid for c in parse_changes(replay)), through_txid]
+        if len(txids) > 2 and txids != sorted(txids):
+            yield Violation("log_order", f"the final_replay through {through_txid} is unordered")
+    end_us = max((r["complete_us"] for r in records if r["op"] != "final_replay"), default=0)
+    if not replays or replays[-1]["invoke_us"] < end_us:
+        yield Violation("incomplete_log", f"no final_replay starts after {end_us} us")
+
+
+def check_writes(log: TenantLog, writes: list[Record], timeline: Timeline) -> Iterator[Violation]:
+    """Check that each acknowledged write is in the log, and that a write explains every txid."""
+    unexplained = dict(log.transactions)
+    for write in (write for write in writes if write["outcome"] == "ok"):
+        txid = write["txid"]
+        if unexplained.pop(txid, None) != parse_mutations(write):
+            yield Violation("lost_write", f"txid {txid} does not hold exactly {write}")
+        if txid <= (known_txid := timeline.get_known_txid(write["invoke_us"])):
+            yield Violation("txid_order", f"txid {known_txid} was known before {write}")
+        if not log.satisfies_conditions(write, txid):
+            yield Violation("condition_ignored", f"a condition was false for {write}")
+    yield from check_unacknowledged_transactions(log, unexplained, writes, timeline)
+    puts = Counter((c.key, c.value_hash) for c in log.changes if c.value_hash is not None)
+    for put, count in puts.items():
+        if count > 1:
+            yield Violation("duplicate_write", f"{put} is in the log {count} times")
+
+
+def check_unacknowledged_transactions(
+    log: TenantLog, transactions: dict[int, Mutations], writes: list[Record], timeline: Timeline
+) -> Iterator[Violation]:
+    """Check that each of `transactions` comes from its own write with an unknown outcome."""
+    candidates = defaultdict(list)
+    for write in writes:
+        if write["outcome"] == "unknown":
+            candidates[parse_mutations(write)].append(write)
+    applied_counts: Counter[Mutations] = Counter()
+    for txid, mutations in transactions.items():
+        # Deletes of one key are indistinguishable, so they are counted instead of matched.
+        applied_counts[mutations] += 1
+        earlier = [
+            w for w in candidates[mutations] if timeline.get_known_txid(w["invoke_us"]) < txid
+        ]
+        if len(earlier) < applied_counts[mutations]:
+            message = f"txid {txid} is refused, repeated, partial or never sent: {set(mutations)}"
+            yield Violation("unexplained_write", message)
+        elif not any(log.satisfies_conditions(write, txid) for write in earlier):
+            yield Violation("condition_ignored", f"a condition was false at txid {txid}")
+
+
+def check_read(log: TenantLog, read: Record, timeline: Timeline) -> Iterator[Violation]:
+    """Check a successful get or scan against the log prefix at its `read_txid`."""
+    txid = read["read_txid"]
+    if txid != read.get("as_of_txid", txid) or txid > log.through_txid:
+        yield Violation("wrong_snapshot", f"the log ends at {log.through_txid}: {read}")
+    known_txid = timeline.get_known_txid(read["invoke_us"])
+    if "as_of_txid" not in read and txid < known_txid:
+        yield Violation("stale_read", f"txid {known_txid} was known before {read}")
+    if read["op"] == "get":
+        version = log.get_live_version(read["key"], txid)
+        if read["value_hash"] != (version.value_hash if version else None):
+            yield Violation("wrong_value", f"expected {version} for {read}")
+        return
+    rows = log.scan_rows(read.get("prefix", ""), read.get("start_after", ""), txid)
+    expected_rows = list(islice(rows, read.get("limit")))
+    if read["rows"] != expected_rows:
+        yield Violation("wrong_rows", f"expected {expected_rows} for {read}")
+    elif not read["has_more"] and next(rows, None):
+        yield Violation("wrong_rows", f"has_more is false before the last row: {read}")
+
+
+def check_stream(log: TenantLog, stream: Record, timeline: Timeline) -> Iterator[Violation]:
+    """Check that a watch or replay delivered every matching change up to its last position."""
+    events = stream.get("events", [])
+    name = f"{stream['op']} {stream.get('subscription')} at {stream['invoke_us']} us"
+    after_txid = stream.get("after_txid")
+    if after_txid is None:
+        if not events:
+            return
+        after_txid = events[0].get("progress_txid", events[0].get("txid", 0) - 1)
+        if stream["op"] == "watch" and after_txid < timeline.get_known_txid(stream["invoke_us"]):
+            yield Violation("stale_read", f"{name} starts at the old txid {after_txid}")
+    # A progress mark at T sorts after the changes of T, so no change of T may follow it.
+    positions = [(after_txid, 1)]
+    positions += [(e["txid"], 0) if "txid" in e else (e["progress_txid"], 1) for e in events]
+    if "resume_txid" in stream:
+        positions.append((stream["resume_txid"], 1))
+    if stream.get("end") == "complete" and "through_txid" in stream:
+        positions.append((stream["through_txid"], 1))
+    for previous, current in pairwise(positions):
+        if current < previous:
+            yield Violation("stream_order", f"{name} has txid {current[0]} after {previous[0]}")
+    last_txid = max(positions)[0]
+    if last_txid > log.through_txid:
+        yield Violation("wrong_snapshot", f"{name} reaches {last_txid} > {log.through_txid}")
+    changes = log.versions.get(stream["key"], []) if "key" in stream else log.changes
+    start, end = (bisect_right(changes, t, key=lambda c: c.txid) for t in (after_txid, last_txid))
+    expected = Counter(c for c in changes[start:end] if c.key.startswith(stream.get("prefix", "")))
+    delivered = Counter(parse_changes(stream))
+    if missing := expected - delivered:
+        yield Violation("stream_gap", f"{name} lacks {next(iter(missing))}")
+    if extra := delivered - expected:
+        yield Violation("stream_extra", f"{name} repeats or invents {next(iter(extra))}")
+
+
+def check_expiry(records: list[Record], retention_us: int) -> Iterator[Violation]:
+    """Check that no txid was refused as expired while a write at or below it was retained."""
+    writes = [r for r in records if r["op"] in WRITE_OPERATIONS and r["outcome"] == "ok"]
+    writes.sort(key=lambda write: write["txid"])
+    newest_invocations_us = list(accumulate((write["invoke_us"] for write in writes), max))
+    for record in records:
+        if "expired" not in (record.get("reason"), record.get("end")):
+            continue
+        txid = max(record.get(field, 0) for field in ("resume_txid", "as_of_txid", "after_txid"))
+        index = bisect_right(writes, txid, key=lambda write: write["txid"])
+        if index and record["complete_us"] - newest_invocations_us[index - 1] < retention_us:
+            yield Violation("early_expiry", f"txid {txid} expired at {record['complete_us']} us")
+
+
+def check_history(records: list[Record], retention_us: int = 0) -> Iterator[Violation]:
+    """Yield every violation in `records`."""
+    timeline = Timeline(records)
+    records_by_tenant = defaultdict(list)
+    for record in records:
+        records_by_tenant[record["tenant"]].append(record)
+    tenants_by_txid: dict[int, str] = {}
+    for tenant, tenant_records in records_by_tenant.items():
+        replays = [r for r in tenant_records if r["op"] == "final_replay" and r["outcome"] == "ok"]
+        replays.sort(key=lambda replay: (replay["after_txid"], replay["invoke_us"]))
+        if violations := list(check_final_replays(replays, tenant_records)):
+            yield from (Violation(rule, f"{tenant}: {message}") for rule, message in violations)
+            continue
+        log = TenantLog(replays)
+        for txid in log.transactions:
+            if (other := tenants_by_txid.setdefault(txid, tenant)) != tenant:
+                yield Violation("txid_reused", f"txid {txid} is in {other} and {tenant}")
+        writes = [record for record in tenant_records if record["op"] in WRITE_OPERATIONS]
+        yield from check_writes(log, writes, timeline)
+        for record in tenant_records:
+            if record["op"] in STREAM_OPERATIONS:
+                yield from check_stream(log, record, timeline)
+            elif record["op"] in READ_OPERATIONS and record["outcome"] == "ok":
+                yield from check_read(log, record, timeline)
+    yield from check_expiry(records, retention_us)
+
+
+def parse_history(lines: Iterable[str]) -> list[Record]:
+    """Parse JSON Lines. Raise ValueError for an unknown `op`, which no rule would check."""
+    records = [json.loads(line) for line in lines if line.strip()]
+    if unknown_operations := {record["op"] for record in records} - OPERATIONS:
+        raise ValueError(f"op must be one of {sorted(OPERATIONS)}, not {unknown_operations}")
+    return records
+
+
+def main() -> int:
+    """Print the first violations and a summary, and return the exit status."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("history_path", type=Path)
+    parser.add_argument("--retention-seconds", type=int, default=0, help="report earlier expiry")
+    arguments = parser.parse_args()
+    gc.disable()  # Millions of acyclic records make each collection slow and useless.
+    with arguments.history_path.open(encoding="utf-8-sig") as lines:
+        records = parse_history(lines)
+    violations = list(check_history(records, arguments.retention_seconds * 1_000_000))
+    for rule, message in violations[:MAX_PRINTED_VIOLATION_COUNT]:
+        print(f"{rule}: {message!a:.600}")
+    summary = {
+        "violation_counts": Counter(violation.rule for violation in violations),
+        "record_count": len(records),
+        "event_count": sum(len(record.get("events", [])) for record in records),
+        "outcome_counts": Counter(record["outcome"] for record in records),
+    }
+    print(json.dumps(summary))
+    return 1 if violations or not records else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
