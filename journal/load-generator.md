@@ -23,7 +23,8 @@ history, reports each.
 
 ## Timing
 
-Tokio's timers round up to 1 ms, which is a fifth of the get limit. A `timerfd` ticks every 500 µs instead. Scheduling the
+Tokio's timers round a deadline up by as much as 1 ms, which is a fifth of the get limit, so a `timerfd` sets the tick. It
+was 500 µs at first; 1 ms halves the batches and saves the generator a sixth of its CPU (5.6 to 4.7 cores, one run each). Scheduling the
 requests *at* the ticks would hide that wait; they keep their Poisson times, so the latencies include it.
 
 ## What went wrong

@@ -22,8 +22,13 @@ successor and one clock that may freeze: 654,005 states for 3 ticks, and 2,230,0
 these changes yields one: serving without a claim, not waiting for the lease, counting it from the probe's end, skipping either
 check, echoing the barrier's own time, accepting a probe that started before the barrier, and freezing both clocks.
 
-The last is why a node that shares the sequencer's host always waits for a probe once any peer is on another host. A limit remains:
-a sequencer learns of another host only when a process there connects to it.
+The last is why a node that shares the sequencer's host waits for a probe on every latest read, unless the store is on one host.
+
+At first a sequencer assumed one host until a process with another clock connected to it. That was wrong, and simulator seed 2293
+showed it with two stale reads: a sequencer claimed an epoch behind a partition, so only the node on its own host ever connected;
+that host's clock slowed to 5%; a successor on another host committed. What a sequencer has seen proves nothing about who can take
+over. Recording the predecessor's clock in the claim would leave the first epoch open, and would call a rebooted laptop two hosts.
+So it is now configuration: one host is assumed only for a loopback address, or with `--single-host`.
 
 The first scenario test of a frozen clock passed with the node's check removed: the node timed out and reconnected before it asked.
 The test now leaves a message in the node's socket, and fails without the check.

@@ -32,6 +32,13 @@ pub struct SequencerArguments {
     #[arg(long, env = "LOGKV_MEMORY_SIZE", value_name = "SIZE")]
     memory_size: Option<ByteSize>,
 
+    /// Promise that every process of the store runs on this host, which a loopback address implies
+    ///
+    /// Without it, a latest read on a compute node that shares this host takes a bucket request. With a
+    /// process on another host, suspending this host could make such a read stale.
+    #[arg(long, env = "LOGKV_SINGLE_HOST")]
+    single_host: bool,
+
     #[command(flatten)]
     network: NetworkArguments,
 
@@ -127,6 +134,7 @@ fn create_config(arguments: &SequencerArguments, address: String) -> SequencerCo
     let default_size_bytes = (machine::get_memory_size() / 4).min(config.cache_size_bytes as u64);
     config.cache_size_bytes =
         arguments.memory_size.map_or(default_size_bytes, |size| size.0) as usize;
+    config.is_single_host |= arguments.single_host;
     arguments.store.update_config(&mut config);
     config
 }

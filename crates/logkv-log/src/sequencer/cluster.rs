@@ -32,7 +32,7 @@ pub(super) struct Cluster {
     pub view: Arc<ClusterView>,
     pub reports: Reports,
     pub has_served_nodes: bool,
-    /// Whether any peer has had another monotonic clock than this process.
+    /// Whether a process may run on another host: by the configuration, or because one has connected.
     pub spans_hosts: Arc<AtomicBool>,
     /// The committed control state.
     pub control: ControlState,
@@ -58,7 +58,7 @@ impl Cluster {
             view: Arc::new(ClusterView { epoch, ..ClusterView::default() }),
             reports: Reports::new(),
             has_served_nodes: false,
-            spans_hosts: Arc::default(),
+            spans_hosts: Arc::new((!process.config.is_single_host).into()),
             control,
             config: process.config.clone(),
             clock_id: process.environment.get_clock_id(),

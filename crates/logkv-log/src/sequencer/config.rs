@@ -1,5 +1,6 @@
 //! The settings of a sequencer process.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use logkv_protocol::limits::DEFAULT_RETENTION;
@@ -35,6 +36,10 @@ pub struct SequencerConfig {
     pub max_tail_size: TailSize,
     /// The memory for the tail's segments, which nodes catch up from.
     pub cache_size_bytes: usize,
+    /// Whether every process of the store runs on this host, which a loopback address implies.
+    /// Otherwise a node on this host waits for a probe on each latest read, because its clock can stop
+    /// together with the sequencer's while a successor runs elsewhere (journal/read-leases.md).
+    pub is_single_host: bool,
     /// How long a probe that finds no successor allows latest reads.
     pub lease: Duration,
     /// How long the active sequencer may be silent before a standby takes over.
@@ -46,7 +51,10 @@ pub struct SequencerConfig {
 impl SequencerConfig {
     /// Returns the defaults.
     pub fn new(address: String) -> Self {
+        let is_loopback =
+            address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback());
         Self {
+            is_single_host: is_loopback || address.starts_with("localhost:"),
             address,
             retention: DEFAULT_RETENTION,
             shard_count: 16,

@@ -133,9 +133,11 @@ impl ObjectCache {
     pub fn has_room(&self, size_bytes: u64) -> bool {
         let objects = self.objects.lock();
         let resident = objects.values().filter(|object| object.is_resident());
+        let file_count = resident.clone().filter(|object| object.has_file()).count();
         let resident_bytes: u64 = resident.map(|object| object.get_cached_size()).sum();
-        resident_bytes + size_bytes
-            <= self.config.capacity_bytes.max(self.config.memory_capacity_bytes) / 10 * 8
+        file_count < MAX_CACHED_OBJECTS / 10 * 8
+            && resident_bytes + size_bytes
+                <= self.config.capacity_bytes.max(self.config.memory_capacity_bytes) / 10 * 8
     }
 
     /// Forgets unused objects, and discards files until the cache is within its limits. Blocks.
