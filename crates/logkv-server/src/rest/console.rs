@@ -15,10 +15,8 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; c
     img-src 'self' data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 #[derive(Embed)]
-#[folder = "../../console"]
+#[folder = "console"]
 #[include = "*.{html,js,css,svg}"]
-#[exclude = "tests/*"]
-#[exclude = "node_modules/*"]
 struct ConsoleFiles;
 
 /// Answers every request that matches no route.

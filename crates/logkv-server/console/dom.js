@@ -1,4 +1,4 @@
-// DOM helpers. Strings become text nodes, so stored data is never parsed as markup.
+// DOM utilities. Strings become text nodes, so stored data is never parsed as markup.
 
 export function getElement(id) {
   return document.getElementById(id);
