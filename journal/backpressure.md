@@ -10,7 +10,7 @@ affect the others, a flooding tenant should be throttled first, and one healthy 
 | Option | Behavior |
 |---|---|
 | A fixed share of the bound per shard | One hot shard of 16 gets 75,000 records, which is 0.6 s of the peak rate. Rejected |
-| A multiple of the free room, as in a switch's shared buffer | Isolates shards. But when all 16 stall, delays begin at 97.4% of the bound and refusals at 98.5% (computed): there is no gradual phase. This was the first version |
+| A multiple of the free capacity, as in a switch's shared buffer | Isolates shards. But when all 16 stall, delays begin at 97.4% of the bound and refusals at 98.5% (computed): there is no gradual phase. This was the first version |
 | The bound that would be used if no tail were larger than this one | Gradual in both cases, but two shards that stall in turn can fill the bound. It would also delay a healthy store at 1 million writes/s, whose tail is legitimately large |
 | **The higher of the last two, the last only for a tail older than 2 s** | Chosen |
 
@@ -30,7 +30,7 @@ of 10,000, 200 tenants (`cargo test -p logkv-log --test log stall_of_every -- --
 With one of two shards stalled, all 30,000 writes to the other were prompt.
 
 Pressures are computed when a segment is cut or committed, not per write. That was too coarse for a burst of delayed writes, which
-took the other shards' room between two updates, so a shard under pressure rechecks the free room for each write.
+took the other shards' capacity between two updates, so a shard under pressure rechecks the free capacity for each write.
 
 ## Which tenant is slowed
 

@@ -113,7 +113,7 @@ impl ClusterPlan {
             let port =
                 if arguments.port == 0 { Some(0) } else { arguments.port.checked_add(index) };
             let port = port.with_context(|| {
-                format!("--port {} leaves no room for {node_count} nodes", arguments.port)
+                format!("--port {} leaves too few ports for {node_count} nodes", arguments.port)
             })?;
             let options = vec![
                 format!("--bucket-url={}", self.bucket_url),

@@ -35,7 +35,7 @@ impl ResponseFrame {
         self.bytes.len()
     }
 
-    /// Makes room for `size_bytes` of responses.
+    /// Reserves capacity for `size_bytes` of responses.
     pub fn reserve(&mut self, size_bytes: usize) {
         self.bytes.reserve(HEADER_BYTES + size_bytes + TRAILER_BYTES);
         self.bytes.resize(self.bytes.len().max(HEADER_BYTES), 0);

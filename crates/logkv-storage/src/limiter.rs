@@ -1,6 +1,6 @@
 //! The limit on a process's bucket requests.
 //!
-//! Requests are paced to the budget that the sequencer grants, which leaves room for its own lease
+//! Requests are paced to the budget that the sequencer grants, which leaves capacity for its own lease
 //! probes and uploads. A failure halves the pace and successes restore it. Each priority has its own
 //! concurrency limit, and a lower priority takes a token only from a fuller token bucket, so that it
 //! gets what the higher ones leave, but at least a tenth.

@@ -38,7 +38,7 @@ async fn stalled_index_refuses_writes_at_the_bound_and_recovers() {
     }
     let request = create_get_request("heavy", acknowledged_keys.last().unwrap(), None);
     assert!(client.get(request).await.unwrap().value.is_some());
-    client.put("light", "key", "another shard still has room").await.unwrap();
+    client.put("light", "key", "another shard still has capacity").await.unwrap();
 
     cluster.set_faults(json!([])).await;
     cluster.wait_until_indexed().await;

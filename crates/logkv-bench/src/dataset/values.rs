@@ -20,7 +20,7 @@ static PATTERN: [u64; PATTERN_WORD_COUNT] = {
     }
     pattern
 };
-/// A shorter value has no room for an ID.
+/// A shorter value cannot hold an ID.
 const MIN_UNIQUE_SIZE_BYTES: usize = 8;
 const MAX_SIZE_BYTES: f64 = (1 << 20) as f64;
 

@@ -76,7 +76,7 @@ impl Pipeline {
     ) -> Result<()> {
         let mut shutdown = std::pin::pin!(self.session.get_state().shutdown.cancelled());
         loop {
-            self.outbox.wait_for_room().await;
+            self.outbox.wait_for_capacity().await;
             let batch = tokio::select! {
                 biased;
                 () = &mut shutdown => return Err(Error::unavailable("the node is shutting down")),
@@ -185,7 +185,7 @@ impl Pipeline {
             })?;
         let start = state.environment.get_instant();
         state.environment.spawn(async move {
-            pipeline.outbox.wait_for_room().await;
+            pipeline.outbox.wait_for_capacity().await;
             pipeline.outbox.send_response(id, request.await);
             pipeline.record_requests(kind, 1, start);
             drop(permit);

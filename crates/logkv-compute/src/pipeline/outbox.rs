@@ -25,7 +25,7 @@ const MAX_MERGED_BYTES: usize = 32 << 10;
 pub(super) struct Responses(ResponseFrame);
 
 impl Responses {
-    /// Makes room for about `size_bytes`, or for a whole batch if that is less.
+    /// Reserves capacity for about `size_bytes`, or for a whole batch if that is less.
     pub fn reserve(&mut self, size_bytes: usize) {
         self.0.reserve(size_bytes.min(BATCH_SIZE_BYTES + MAX_MERGED_BYTES));
     }
@@ -57,7 +57,7 @@ struct OutboxState {
 #[derive(Default)]
 pub(super) struct Outbox {
     state: Mutex<OutboxState>,
-    room: Notify,
+    capacity: Notify,
 }
 
 impl Outbox {
@@ -120,12 +120,12 @@ impl Outbox {
         self.update_state(|state| state.end = Some(result));
     }
 
-    pub async fn wait_for_room(&self) {
-        let has_room = || self.state.lock().size_bytes <= MAX_QUEUED_BYTES;
-        while !has_room() {
-            let room = self.room.notified();
-            if !has_room() {
-                room.await;
+    pub async fn wait_for_capacity(&self) {
+        let has_capacity = || self.state.lock().size_bytes <= MAX_QUEUED_BYTES;
+        while !has_capacity() {
+            let capacity = self.capacity.notified();
+            if !has_capacity() {
+                capacity.await;
             }
         }
     }
@@ -141,7 +141,7 @@ impl OutboxReceiver {
             let was_full = state.size_bytes > MAX_QUEUED_BYTES;
             state.size_bytes -= batch.get_size();
             if was_full && state.size_bytes <= MAX_QUEUED_BYTES {
-                self.0.room.notify_waiters();
+                self.0.capacity.notify_waiters();
             }
             return Poll::Ready(Some(Ok(batch)));
         }
@@ -161,6 +161,6 @@ impl Drop for OutboxReceiver {
             (state.is_closed, state.size_bytes) = (true, 0);
             state.batches.clear();
         });
-        self.0.room.notify_waiters();
+        self.0.capacity.notify_waiters();
     }
 }

@@ -172,7 +172,7 @@ impl<'a> Output<'a> {
         reads: impl Iterator<Item = LocalRead>,
     ) {
         let state = self.pipeline.session.get_state();
-        self.pipeline.outbox.wait_for_room().await;
+        self.pipeline.outbox.wait_for_capacity().await;
         for local in reads {
             let Some(result) = local.read.execute(state, index, [local.txid; 2]).now_or_never()
             else {
@@ -186,7 +186,7 @@ impl<'a> Output<'a> {
             self.responses.push(local.id, result);
             if self.responses.is_full() {
                 self.flush();
-                self.pipeline.outbox.wait_for_room().await;
+                self.pipeline.outbox.wait_for_capacity().await;
                 self.responses.reserve(usize::MAX);
             }
         }

@@ -41,7 +41,7 @@ struct Totals {
 }
 
 impl Totals {
-    fn combine(self, other: Self) -> Self {
+    fn add_totals(self, other: Self) -> Self {
         Self {
             written_bytes: self.written_bytes + other.written_bytes,
             put_count: self.put_count + other.put_count,
@@ -149,7 +149,7 @@ impl Shard {
             max_resident_file_count: file_count,
             ..Totals::default()
         };
-        self.totals = self.totals.combine(commit);
+        self.totals = self.totals.add_totals(commit);
     }
 
     fn run_merges(&mut self) {
@@ -318,7 +318,7 @@ pub fn simulate_store(config: &IndexConfig, key_count: f64, log_bytes: f64) {
         let totals = part.map(|(range, share)| {
             simulate_shard(config, *range, key_count * share, writes_per_s * share)
         });
-        totals.fold(Totals::default(), Totals::combine)
+        totals.fold(Totals::default(), Totals::add_totals)
     };
     let totals = std::thread::scope(|scope| {
         let threads: Vec<_> =
@@ -326,7 +326,7 @@ pub fn simulate_store(config: &IndexConfig, key_count: f64, log_bytes: f64) {
         threads
             .into_iter()
             .map(|thread| thread.join().unwrap())
-            .fold(Totals::default(), Totals::combine)
+            .fold(Totals::default(), Totals::add_totals)
     });
     let largest_gb = shards
         .iter()

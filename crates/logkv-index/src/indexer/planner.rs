@@ -14,7 +14,7 @@ use crate::IndexConfig;
 const FAN_IN: usize = 4;
 /// Images then add at most a third to the stored deltas.
 const DELTA_BYTES_PER_IMAGE_BYTE: u64 = 3;
-/// Leaves room, within a tenth of the retention, for the floor's steps and the deletion.
+/// Leaves time, within a tenth of the retention, for the floor's steps and the deletion.
 const SNAPSHOT_INTERVAL_SHARE: f64 = 0.07;
 /// A shard with many siblings still flushes at least this share of the store-wide thresholds.
 const MIN_FLUSH_SHARE: f64 = 1.0 / 1024.0;

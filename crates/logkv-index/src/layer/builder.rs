@@ -231,10 +231,10 @@ impl SourceBuilder {
             self.bytes.reserve(self.remaining_bytes.min(self.file_size_bytes) + SOURCE_CHUNK_BYTES);
         }
         let extent = Extent { offset: self.bytes.len() as u32, length: bytes.len() as u32 };
-        let has_room = |chunk: &&mut SourceChunk| {
+        let has_capacity = |chunk: &&mut SourceChunk| {
             chunk.tenant_hash == tenant_hash && (chunk.extent.length as usize) < SOURCE_CHUNK_BYTES
         };
-        if let Some(chunk) = self.chunks.last_mut().filter(has_room) {
+        if let Some(chunk) = self.chunks.last_mut().filter(has_capacity) {
             (chunk.last_txid, chunk.extent.length) =
                 (last_txid, chunk.extent.length + extent.length);
         } else {

@@ -77,7 +77,7 @@ impl<'a> RunCursor<'a> {
     }
 
     /// Moves to the previous entry, and returns false if there is none.
-    pub async fn retreat(&mut self) -> Result<bool, BucketError> {
+    pub async fn move_backward(&mut self) -> Result<bool, BucketError> {
         if self.block.is_some() && self.entry_index > 0 {
             self.entry_index -= 1;
             return Ok(true);

@@ -77,7 +77,7 @@ async fn read_run(run: Run) -> Option<usize> {
         failure_count += usize::from(read.read(Priority::Foreground).await.is_err());
     }
     if let Ok(mut cursor) = RunCursor::open(&run, position, Priority::Foreground).await {
-        failure_count += usize::from(cursor.retreat().await.is_err());
+        failure_count += usize::from(cursor.move_backward().await.is_err());
         failure_count += usize::from(cursor.find_max_txid(1..cursor.get_rank()).await.is_err());
     }
     for source in &run.sources {

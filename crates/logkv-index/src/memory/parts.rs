@@ -8,7 +8,7 @@ use quick_cache::sync::Cache;
 
 use crate::layer::{Block, KeyFileIndex, SourceDirectory};
 
-/// Stands for a file's footer in the place of a block index.
+/// The block index that denotes a file's footer.
 const FOOTER: u32 = u32::MAX;
 const TYPICAL_PART_BYTES: u64 = 8 << 10;
 
@@ -56,7 +56,7 @@ impl PartCache {
     }
 
     /// Returns whether an insertion is unlikely to evict anything.
-    pub fn has_room(&self) -> bool {
+    pub fn has_capacity(&self) -> bool {
         self.0.weight() < self.0.capacity() / 10 * 9
     }
 

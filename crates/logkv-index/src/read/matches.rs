@@ -45,8 +45,8 @@ pub(super) async fn find_matches<'a>(
     let mut searches: FuturesOrdered<_> =
         later.iter().map(|run| search_delta(run, query, work_limit)).collect();
     for run in later {
-        let has_room = matches.transactions.len() < MAX_TRANSACTIONS_PER_PAGE;
-        if !has_room || matches.complete_txid < run.meta.after_txid {
+        let has_capacity = matches.transactions.len() < MAX_TRANSACTIONS_PER_PAGE;
+        if !has_capacity || matches.complete_txid < run.meta.after_txid {
             break;
         }
         let Some(Some(next)) = searches.try_next().await? else { break };
@@ -84,7 +84,7 @@ async fn search_key<'a>(
         return Ok(matches);
     }
     let mut cursor = RunCursor::open(run, (sort_key, after), PRIORITY).await?;
-    while cursor.retreat().await?
+    while cursor.move_backward().await?
         && let Some(entry) = cursor.get_entry()
         && (entry.sort_key == sort_key && entry.txid <= matches.complete_txid)
     {

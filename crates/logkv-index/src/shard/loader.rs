@@ -74,7 +74,7 @@ pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Recei
     }
 }
 
-/// Caches the files of `window` while the cache has room: key files first, and newer runs first.
+/// Caches the files of `window` while the cache has capacity: key files first, and newer runs first.
 async fn prefetch_files(
     context: &Arc<IndexContext>,
     window: &Window,
@@ -84,11 +84,11 @@ async fn prefetch_files(
         return Ok(());
     }
     let prefetches = stream::iter(list_missing_objects(window, range))
-        .take_while(|object| std::future::ready(context.cache.has_room(object.get_size())))
+        .take_while(|object| std::future::ready(context.cache.has_capacity(object.get_size())))
         .map(|object| async move { object.prefetch(Priority::Background).await });
     prefetches.buffer_unordered(CONCURRENT_PREFETCHES).boxed().try_collect::<()>().await?;
     for run in &window.runs {
-        if context.parts.has_room() {
+        if context.parts.has_capacity() {
             run.load_indexes(range).await?;
         }
     }

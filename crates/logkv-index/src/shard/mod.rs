@@ -90,7 +90,7 @@ impl ShardIndex {
         Txid(self.applied_txid.load(Ordering::Acquire))
     }
 
-    /// Returns whether the current state is on the local disk, as far as the cache has room.
+    /// Returns whether the current state is on the local disk, as far as the cache has capacity.
     pub fn is_warm(&self) -> bool {
         *self.view_signal.borrow()
     }

@@ -48,7 +48,7 @@ pub struct WriteBatch {
 }
 
 impl WriteBatch {
-    /// Creates a batch with room for `size_bytes` of transactions.
+    /// Creates a batch with capacity for `size_bytes` of transactions.
     pub fn with_capacity(size_bytes: usize) -> Self {
         Self { buffer: Vec::with_capacity(size_bytes), writes: Vec::new() }
     }

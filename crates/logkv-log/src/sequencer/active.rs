@@ -39,7 +39,7 @@ const MAX_WRITES_PER_TURN: usize = 4096;
 /// The ID of the connection that a write came from, and the write's ID on it.
 pub(super) type Waiter = (u64, u64);
 
-/// The writes of one message, and its room in the queue.
+/// The writes of one message, and its capacity in the queue.
 type WriteMessage = (Vec<Write<Waiter>>, OwnedSemaphorePermit);
 
 /// The committed state that is readable without the appender's lock.
@@ -68,7 +68,7 @@ pub(super) struct ActiveSequencer {
     /// See [`crate::format::SummarizedTransaction::new`].
     pub name_seed: u64,
     writes: mpsc::UnboundedSender<WriteMessage>,
-    queue_room: Arc<Semaphore>,
+    queue_capacity: Arc<Semaphore>,
     /// By connection ID.
     pub writers: Mutex<BTreeMap<u64, Sender<Vec<WriteReply>>>>,
     durable_positions: Mutex<Vec<Position>>,
@@ -101,7 +101,7 @@ impl ActiveSequencer {
             time_chunks: ChunkCache::default(),
             name_seed: process.environment.get_random_u64(),
             writes,
-            queue_room: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
+            queue_capacity: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
             writers: Mutex::default(),
             durable_positions: Mutex::default(),
             signal: Notify::new(),
@@ -132,12 +132,12 @@ impl ActiveSequencer {
         });
     }
 
-    /// Queues the writes of a message of `size_bytes`, once there is room.
+    /// Queues the writes of a message of `size_bytes`, once there is capacity.
     pub async fn submit_writes(&self, writes: Vec<Write<Waiter>>, size_bytes: usize) {
-        let room =
-            self.queue_room.clone().acquire_many_owned(size_bytes.min(MAX_QUEUED_BYTES) as u32);
+        let capacity =
+            self.queue_capacity.clone().acquire_many_owned(size_bytes.min(MAX_QUEUED_BYTES) as u32);
         // It fails only when the term has ended, which closes the connection.
-        drop(self.writes.send((writes, room.await.expect("the semaphore is never closed"))));
+        drop(self.writes.send((writes, capacity.await.expect("the semaphore is never closed"))));
     }
 
     /// Calls `update`, which may make a segment due.

@@ -3,7 +3,7 @@
 //! Each shard has a *pressure*. Its writes are delayed in proportion from [`SOFT_PRESSURE`], and refused
 //! from 1. The pressure is the highest of these shares:
 //!
-//! - Its tail, of [`FREE_ROOM_MULTIPLE`] times the room that is still free in the store-wide bound. One
+//! - Its tail, of [`FREE_CAPACITY_MULTIPLE`] times the capacity that is still free in the store-wide bound. One
 //!   shard can use most of the bound, the largest tails are refused first, and the sum stays below it.
 //! - If its indexer lags: the bound that would be used if no other tail were larger than its own. This
 //!   rises gradually both when one shard stalls and when all do, and hardly counts a stalled neighbor.
@@ -22,7 +22,7 @@ use super::weights::TenantWeights;
 use crate::state::{LogState, TailSize};
 
 const SOFT_PRESSURE: f64 = 0.6;
-const FREE_ROOM_MULTIPLE: f64 = 4.0;
+const FREE_CAPACITY_MULTIPLE: f64 = 4.0;
 /// A tail whose oldest slice is older would have been flushed by now if it were large.
 const LAGGING_AGE: Duration = Duration::from_secs(2);
 /// A tail this old has no working indexer, so refusing only heavy tenants cannot bound it.
@@ -96,8 +96,8 @@ impl Admission {
         let total_share = self.total_size.get_share(self.max_tail_size);
         let shares = || loads.iter().map(|load| load.tail.get_share(self.max_tail_size));
         let compute_pressure = |(load, share): (&ShardLoad, f64)| {
-            let room_pressure = compute_room_pressure(share, total_share);
-            let mut pressure = room_pressure.max(load.count_share).max(upload_share);
+            let capacity_pressure = compute_capacity_pressure(share, total_share);
+            let mut pressure = capacity_pressure.max(load.count_share).max(upload_share);
             // The sum is quadratic in the shards, so it is skipped where it cannot matter.
             if load.age > LAGGING_AGE && total_share + share / 2.0 > SOFT_PRESSURE {
                 let level_share: f64 = shares().map(|other| other.min(share)).sum();
@@ -125,8 +125,8 @@ impl Admission {
         if pressure <= SOFT_PRESSURE {
             return Verdict::Admit;
         }
-        // A burst of delayed writes must not take the other shards' room before the next update.
-        let pressure = pressure.max(compute_room_pressure(share, total.get_share(limit)));
+        // A burst of delayed writes must not take the other shards' capacity before the next update.
+        let pressure = pressure.max(compute_capacity_pressure(share, total.get_share(limit)));
         match pressure * self.weights.get_weight(tenant).max(min_weight) {
             ..=SOFT_PRESSURE => Verdict::Admit,
             1.0.. => Verdict::Refuse,
@@ -144,8 +144,8 @@ impl Admission {
     }
 }
 
-fn compute_room_pressure(share: f64, total_share: f64) -> f64 {
-    share / (FREE_ROOM_MULTIPLE * (1.0 - total_share).max(1e-9))
+fn compute_capacity_pressure(share: f64, total_share: f64) -> f64 {
+    share / (FREE_CAPACITY_MULTIPLE * (1.0 - total_share).max(1e-9))
 }
 
 #[cfg(test)]
@@ -153,7 +153,12 @@ mod tests {
     use super::*;
 
     /// Judges a write to the first of 16 shards, whose tails are in thousandths of the bound.
-    fn judge(first_records: u64, second_records: u64, other_records: u64, age_s: u64) -> Verdict {
+    fn judge_tail(
+        first_records: u64,
+        second_records: u64,
+        other_records: u64,
+        age_s: u64,
+    ) -> Verdict {
         let create_size = |record_count| TailSize { record_count, size_bytes: record_count };
         let age = Duration::from_secs(age_s);
         let records = [first_records, second_records].into_iter().chain([other_records; 14]);
@@ -167,25 +172,25 @@ mod tests {
 
     #[test]
     fn stalled_shard_is_delayed_then_refused_while_others_are_admitted() {
-        assert_eq!(judge(250, 10, 10, 5), Verdict::Admit);
-        assert!(matches!(judge(450, 10, 10, 5), Verdict::Delay(_)));
-        assert_eq!(judge(570, 10, 10, 5), Verdict::Refuse);
-        assert_eq!(judge(20, 570, 20, 5), Verdict::Admit);
+        assert_eq!(judge_tail(250, 10, 10, 5), Verdict::Admit);
+        assert!(matches!(judge_tail(450, 10, 10, 5), Verdict::Delay(_)));
+        assert_eq!(judge_tail(570, 10, 10, 5), Verdict::Refuse);
+        assert_eq!(judge_tail(20, 570, 20, 5), Verdict::Admit);
     }
 
     #[test]
     fn delay_grows_gradually_when_every_shard_lags() {
-        let get_delay = |count| match judge(count, count, count, 5) {
+        let get_delay = |count| match judge_tail(count, count, count, 5) {
             Verdict::Delay(delay) => delay,
             verdict => panic!("{count} records give {verdict:?}"),
         };
         assert!([40, 50, 60].map(get_delay).is_sorted());
         assert!(get_delay(60) < MAX_BACKPRESSURE_DELAY);
-        assert_eq!(judge(50, 50, 50, 1), Verdict::Admit);
+        assert_eq!(judge_tail(50, 50, 50, 1), Verdict::Admit);
     }
 
     #[test]
     fn empty_shard_cannot_exceed_the_total() {
-        assert_eq!(judge(0, 1000, 0, 0), Verdict::Refuse);
+        assert_eq!(judge_tail(0, 1000, 0, 0), Verdict::Refuse);
     }
 }

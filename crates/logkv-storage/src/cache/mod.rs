@@ -129,8 +129,8 @@ impl ObjectCache {
         }
     }
 
-    /// Returns whether prefetching `size_bytes` leaves room for the misses of reads.
-    pub fn has_room(&self, size_bytes: u64) -> bool {
+    /// Returns whether prefetching `size_bytes` leaves capacity for the misses of reads.
+    pub fn has_capacity(&self, size_bytes: u64) -> bool {
         let objects = self.objects.lock();
         let resident = objects.values().filter(|object| object.is_resident());
         let file_count = resident.clone().filter(|object| object.has_file()).count();
@@ -153,7 +153,7 @@ impl ObjectCache {
             || self.file_count.load(Relaxed) > MAX_CACHED_OBJECTS + MAX_CACHED_OBJECTS / 50
     }
 
-    /// Makes room on a disk that is full below the capacity. Other programs may be filling it, so the
+    /// Frees space on a disk that is full below the capacity. Other programs may be filling it, so the
     /// current state stays.
     fn free_disk_space(&self) {
         self.evict_down_to(self.size_bytes.load(Relaxed) / 10 * 9, true);

@@ -121,7 +121,7 @@ impl CachedObject {
         }
         let cache = self.get_cache()?;
         let is_popular = self.range_miss_count.fetch_add(1, Relaxed) >= MAX_RANGE_MISSES;
-        if is_popular && self.is_resident() && cache.has_room(self.size_bytes) {
+        if is_popular && self.is_resident() && cache.has_capacity(self.size_bytes) {
             self.prefetch(priority).await?;
         }
         if self.is_complete() {

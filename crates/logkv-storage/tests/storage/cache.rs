@@ -35,7 +35,7 @@ fn open_cache(client: &BucketClient, directory: &TempDir) -> Arc<ObjectCache> {
 }
 
 impl Fixture {
-    /// The bucket holds `index/a` to `index/e`, and the cache has room for three of them.
+    /// The bucket holds `index/a` to `index/e`, and the cache has capacity for three of them.
     async fn new() -> Self {
         let ((client, bucket), directory) = (create_client(true), TempDir::new().unwrap());
         for name in ["a", "b", "c", "d", "e"] {
