@@ -76,3 +76,18 @@ A run on separate hosts showed two gaps:
   rejected, since stopped nodes would then cause a takeover. A holder that even one node reaches keeps its epoch.
 
 Reading the checkpoints as a sign of life was rejected: an isolated holder also writes them, for retention.
+
+## Takeovers on a congested link
+
+With 500 nodes, a congested link kept the standby without a heartbeat for 400 ms, and there were 10 epochs in 40 s. Requiring waiting
+nodes for every takeover was rejected: nodes time out after 800 ms, which would add an estimated 400 ms to each takeover from a paused
+sequencer. Instead, a process that is deposed without having been paused allows its successor 4 s of silence, or 1 s if nodes are
+waiting. In the test, six silences of 700 ms cause one takeover. The first is not prevented.
+
+## A segment that the bucket loses
+
+A gap above the checkpoint looked like an upload that never finished, so recovery sealed it and dropped the committed segments after
+it. Each header now records the committed end at its cut. Recovery lists the log once more, in parallel, and reads the last header
+only if it is beyond a gap. This is format version 2; the medians above became 761 ms (kill), 1,150 ms (pause) and 752 ms (handoff).
+With a lost segment below the checkpoint, recovery failed but claimed epochs without end; a process now
+waits until it can read the log.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use crate::format::{
-    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, Epoch, Position, SEAL, Segment, SegmentHeader,
+    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, Epoch, LOG_PREFIX, Position, SEAL, Segment, SegmentHeader,
 };
 use crate::state::{Checkpoint, LogState};
 
@@ -177,6 +177,54 @@ impl LogReader {
             }
         }
         self.find_epoch_end(start).await
+    }
+
+    /// Like [`Self::find_durable_end`], but fails if a later segment proves that the bucket has lost
+    /// a committed one.
+    pub async fn find_verified_end(
+        &self,
+        start: Position,
+        newest_epoch: Epoch,
+    ) -> Result<Position, BucketError> {
+        let (end, last) = futures::try_join!(
+            self.find_durable_end(start, newest_epoch),
+            self.find_last_segment(start, newest_epoch),
+        )?;
+        let Some(last) = last.filter(|last| *last > end) else { return Ok(end) };
+        let committed_end = match self.read_header(last).await {
+            // An object beyond the log that cannot be read proves nothing.
+            Err(BucketError::NotFound(_) | BucketError::Corrupt { .. }) => return Ok(end),
+            outcome => outcome?.committed_end,
+        };
+        if committed_end <= end {
+            return Ok(end);
+        }
+        // The writer may have committed more since the first listing.
+        let end = self.find_durable_end(end, newest_epoch).await?;
+        if committed_end <= end {
+            return Ok(end);
+        }
+        let missing = end.max(committed_end.epoch.get_position(0));
+        let cause =
+            format!("it is missing, but {} records it as committed", last.get_object_name());
+        Err(BucketError::corrupt(&missing.get_object_name(), cause))
+    }
+
+    /// Returns the highest position above `start`, up to `newest_epoch`, that holds a segment.
+    async fn find_last_segment(
+        &self,
+        start: Position,
+        newest_epoch: Epoch,
+    ) -> Result<Option<Position>, BucketError> {
+        let (start_after, mut last) = (start.get_object_name(), None);
+        let listing = self.bucket.list_while(LOG_PREFIX, &start_after, |object| {
+            let position = Position::parse_object_name(&object.name)
+                .filter(|position| position.epoch <= newest_epoch);
+            last = position.filter(|_| object.size_bytes != SEAL.len() as u64).or(last);
+            position.is_some()
+        });
+        listing.await?;
+        Ok(last)
     }
 
     /// Returns the first slot from `end` on that is missing or sealed.

@@ -110,6 +110,8 @@ pub struct SegmentHeader {
     pub position: Position,
     /// The log before this segment. In slot 0, it records where the previous epoch ended.
     pub previous: SegmentLink,
+    /// The end of the committed log when this segment was cut. A gap below it is a lost object.
+    pub committed_end: Position,
     /// Invariant: above `previous.commit_time`.
     pub commit_time: Timestamp,
     /// They take effect after the segment's transactions, and have no txid.
@@ -135,6 +137,7 @@ impl SegmentHeader {
             store_id,
             position,
             previous,
+            committed_end: Position::default(),
             commit_time,
             control_records,
             directory,

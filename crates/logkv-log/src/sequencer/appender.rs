@@ -338,6 +338,7 @@ impl<R> Appender<R> {
             self.cut_head,
             self.min_commit_time,
         );
+        header.committed_end = self.state.committed.head.end;
         header.control_records = std::mem::take(&mut self.batch_records);
         let next_batch = Vec::with_capacity(self.batch.len() + self.batch.len() / 4);
         let plan = SegmentPlan::new(header, std::mem::replace(&mut self.batch, next_batch));

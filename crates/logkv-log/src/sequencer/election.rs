@@ -15,8 +15,11 @@ use super::standby::{Standby, TakeoverTimeouts};
 use super::term::TermEnd;
 use crate::format::{Epoch, EpochClaim};
 
-const INITIAL_TIMEOUTS: TakeoverTimeouts =
-    TakeoverTimeouts { vacant: Duration::ZERO, unreachable: Duration::from_millis(500) };
+const INITIAL_TIMEOUTS: TakeoverTimeouts = TakeoverTimeouts {
+    vacant: Duration::ZERO,
+    unreachable: Duration::from_millis(500),
+    is_silence_extended: false,
+};
 /// After its term a process lets a standby claim first.
 const MIN_VACANT_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_VACANT_TIMEOUT: Duration = Duration::from_secs(8);
@@ -35,8 +38,9 @@ impl Election {
         Self { newest_claim: None, timeouts: INITIAL_TIMEOUTS }
     }
 
-    pub fn record_term_end(&mut self, end: TermEnd) {
-        let TakeoverTimeouts { vacant, unreachable } = &mut self.timeouts;
+    pub fn record_term_end(&mut self, end: &TermEnd) {
+        let TakeoverTimeouts { vacant, unreachable, is_silence_extended } = &mut self.timeouts;
+        *is_silence_extended = end.has_served_nodes && end.was_deposed_while_running;
         let doubled = if end.has_served_nodes { Duration::ZERO } else { *vacant * 2 };
         *vacant = doubled.clamp(MIN_VACANT_TIMEOUT, MAX_VACANT_TIMEOUT);
         let minimum = if end.has_served_nodes { MIN_DEPOSED_TIMEOUT } else { *vacant };

@@ -106,6 +106,11 @@ pub async fn run_sequencer(
         let standby = Standby::start(&process);
         let claim = process.shutdown.run_until_cancelled(election.win_claim(&process, &standby));
         let Some(claim) = claim.await else { return Ok(()) };
-        election.record_term_end(term::run_term(&process, &claim, standby).await);
+        let end = term::run_term(&process, &claim, standby).await;
+        election.record_term_end(&end);
+        if end.is_log_damaged {
+            let repair = takeover::wait_until_log_is_readable(&process, claim.epoch);
+            process.shutdown.run_until_cancelled(repair).await;
+        }
     }
 }

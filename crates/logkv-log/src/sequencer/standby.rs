@@ -16,15 +16,22 @@ use crate::wire::{Purpose, Receiver, Sender, open_connection};
 const MAX_QUEUED_HEADERS: usize = 4096;
 /// Nodes that wait here for this long cannot reach the holder, which is then told of them.
 const NODE_WAIT_THRESHOLD: Duration = Duration::from_secs(1);
+/// The extended silence timeouts, with and without waiting nodes.
+const MIN_EXTENDED_SILENCE: Duration = Duration::from_secs(1);
+const MAX_EXTENDED_SILENCE: Duration = Duration::from_secs(4);
+const WAITING_NODE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
-/// How long a holder that was never reached keeps its epoch.
+/// How long a holder that does not answer keeps its epoch.
 #[derive(Clone, Copy)]
 pub(super) struct TakeoverTimeouts {
-    /// If its port is closed, or nodes are waiting here for a sequencer.
+    /// If it was never reached, and its port is closed or nodes are waiting here for a sequencer.
     pub vacant: Duration,
-    /// Otherwise.
+    /// If it was never reached, otherwise.
     pub unreachable: Duration,
+    /// Set after this process was deposed while it was running. The cause may be a congested link,
+    /// which would then depose the successor too, so a holder may be silent for longer.
+    pub is_silence_extended: bool,
 }
 
 pub(super) struct Standby {
@@ -65,7 +72,7 @@ impl Standby {
                 open_connection::<u8>(environment, &process.credentials, &claim.address, purpose);
             let is_vacant = match connection.await {
                 Ok((sender, receiver)) => {
-                    match self.receive_headers(process, sender, receiver).await {
+                    match self.receive_headers(process, sender, receiver, timeouts).await {
                         (true, ErrorKind::TimedOut) => return true,
                         // A live sequencer may close a connection, so it gets one more.
                         (true, _) => {
@@ -87,18 +94,30 @@ impl Standby {
         }
     }
 
-    /// Receives headers and reports waiting nodes. Returns whether any message arrived, and how the connection ended.
+    /// Receives headers and reports waiting nodes. Returns whether any message arrived, and how the
+    /// connection ended.
     async fn receive_headers(
         &self,
         process: &Process,
         sender: Sender<u8>,
         mut receiver: Receiver,
+        timeouts: TakeoverTimeouts,
     ) -> (bool, ErrorKind) {
-        receiver.set_silence_timeout(process.config.takeover_timeout);
+        receiver.set_silence_timeout(match timeouts.is_silence_extended {
+            true => MAX_EXTENDED_SILENCE,
+            false => process.config.takeover_timeout,
+        });
         let mut has_received = false;
         let mut wait_start = process.environment.get_instant();
         loop {
-            match receiver.receive::<u8>().await {
+            let message = tokio::select! {
+                biased;
+                message = receiver.receive::<u8>() => message,
+                () = wait_for_waiting_nodes(process), if timeouts.is_silence_extended => {
+                    Err(ErrorKind::TimedOut.into())
+                }
+            };
+            match message {
                 Ok((_, payload)) if payload.is_empty() => {}
                 // A header that does not fit in the queue is read from the bucket later.
                 Ok((_, payload)) => drop(
@@ -115,6 +134,14 @@ impl Standby {
                 sender.send(&0);
             }
         }
+    }
+}
+
+/// Returns once [`MIN_EXTENDED_SILENCE`] has passed and nodes are waiting for this process.
+async fn wait_for_waiting_nodes(process: &Process) {
+    process.environment.sleep(MIN_EXTENDED_SILENCE).await;
+    while !process.has_waiting_nodes() {
+        process.environment.sleep(WAITING_NODE_POLL_INTERVAL).await;
     }
 }
 

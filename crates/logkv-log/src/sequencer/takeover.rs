@@ -3,12 +3,16 @@
 //! An epoch ends at its lowest seal. The old sequencer commits only a contiguous prefix, and its PUT
 //! of that slot fails, so nothing that it uploads later is ever acknowledged or read.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
+use logkv_runtime::Backoff;
 use logkv_storage::{BucketClient, BucketError, CreateOutcome};
 
+use super::Process;
 use super::window::SealSearch;
 use crate::format::{Epoch, Position, SEAL};
 use crate::reader::LogReader;
@@ -34,7 +38,7 @@ pub(super) async fn recover_log(
     }
     loop {
         let durable_end =
-            reader.find_durable_end(state.committed.head.end, Epoch(epoch.0 - 1)).await?;
+            reader.find_verified_end(state.committed.head.end, Epoch(epoch.0 - 1)).await?;
         let later_epochs = (durable_end.epoch.0 + 1..epoch.0).map(Epoch);
         let (sealed_end, are_later_epochs_empty, ()) = futures::try_join!(
             seal_epoch(bucket, durable_end),
@@ -45,6 +49,20 @@ pub(super) async fn recover_log(
             reader.advance_state(&mut state, sealed_end).await?;
             return Ok(state);
         }
+    }
+}
+
+/// Waits until the log up to `epoch` can be recovered. Until then a claim could only fail again.
+pub(super) async fn wait_until_log_is_readable(process: &Process, epoch: Epoch) {
+    let read_log = async || {
+        let mut state = process.reader.load_state(None, true).await?;
+        let end = process.reader.find_verified_end(state.committed.head.end, epoch).await?;
+        process.reader.advance_state(&mut state, end).await
+    };
+    let mut backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(10));
+    while let Err(error) = read_log().await {
+        tracing::error!(%error, "cannot recover the log; claiming no epoch until it is restored");
+        backoff.wait(&process.environment).await;
     }
 }
 

@@ -1,8 +1,10 @@
 //! One epoch, from its claim to its end.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use logkv_runtime::Instant;
 use logkv_storage::BucketError;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -18,6 +20,9 @@ use crate::format::{Epoch, EpochClaim};
 const CLOCK_DRIFT_FACTOR: f64 = 1.05;
 /// How long a handoff waits for the uploads in flight.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(600);
+const PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// A process learns of its successor within this long after a pause.
+const RECENT_PAUSE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What exists from the claim on, including during recovery.
 pub(super) struct Term {
@@ -33,6 +38,10 @@ pub(super) struct Term {
 
 pub(super) struct TermEnd {
     pub has_served_nodes: bool,
+    /// Whether the term ended without a handoff, and without a recent pause of this process.
+    pub was_deposed_while_running: bool,
+    /// Whether recovery found a missing or corrupt object.
+    pub is_log_damaged: bool,
 }
 
 impl Term {
@@ -89,16 +98,37 @@ pub(super) async fn run_term(
     process.pending_claim.send_replace(None);
     let _guard = TermGuard(process, &term);
     let _probes = process.environment.spawn_task(probes::run_probes(process.clone(), term.clone()));
+    let (mut pause_instant, mut is_log_damaged) = (None, false);
     let reason = tokio::select! {
         biased;
+        never = record_pauses(process, &mut pause_instant) => match never {},
         () = term.end.cancelled() => String::new(),
         () = hand_over(process, &term) => "handing over".to_owned(),
-        Err(error) = serve_epoch(process, &term, claim, standby) => error.to_string(),
+        Err(error) = serve_epoch(process, &term, claim, standby) => {
+            is_log_damaged = matches!(error, BucketError::NotFound(_) | BucketError::Corrupt { .. });
+            error.to_string()
+        }
     };
     term.end_with(&reason);
     let active = term.active.borrow().clone();
+    let now = process.environment.get_instant();
+    let was_paused = pause_instant.is_some_and(|instant| now - instant < RECENT_PAUSE_INTERVAL);
     TermEnd {
+        was_deposed_while_running: !was_paused && !term.handoff.is_cancelled(),
+        is_log_damaged,
         has_served_nodes: active.is_some_and(|active| active.cluster.lock().has_served_nodes),
+    }
+}
+
+/// Sets `pause_instant` whenever this process has not run for long enough to cause a takeover.
+async fn record_pauses(process: &Process, pause_instant: &mut Option<Instant>) -> Infallible {
+    loop {
+        let start = process.environment.get_instant();
+        process.environment.sleep(PAUSE_CHECK_INTERVAL).await;
+        let now = process.environment.get_instant();
+        if now - start >= process.config.takeover_timeout {
+            *pause_instant = Some(now);
+        }
     }
 }
 

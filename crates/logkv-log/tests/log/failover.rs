@@ -203,3 +203,50 @@ async fn partition_between_the_sequencers_causes_one_takeover_in_20_s() {
         [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn repeated_silence_between_running_sequencers_causes_one_takeover() {
+    let store = Store::new(1);
+    let (_active, standby, node) = store.start_cluster().await;
+    for _ in 0..6 {
+        store.network.partition_hosts("a", "b");
+        sleep_ms(700).await;
+        store.network.heal_partitions();
+        node.put_keys("k", 500).await;
+    }
+    assert_eq!(store.get_newest_epoch().await.0, 2);
+    standby.host.pause_process();
+    wait_until(2, || node.client.get_view().epoch.0 == 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_committed_segment_stops_recovery_and_claims_until_it_is_restored() {
+    // The newest checkpoint is after the segment in the first case, and before it in the second.
+    for delay_ms in [8000, 0] {
+        let store = Store::new(1);
+        let (active, standby, node) = store.start_cluster().await;
+        if delay_ms == 0 {
+            active.bucket.set_faults(|request| {
+                request.matches("PUT", "checkpoints/state").then_some(Fault::Fail)
+            });
+        }
+        let mut acknowledged = node.put_keys("k", 100).await;
+        let name = store.list_names("log/").await.into_iter().nth_back(20).unwrap();
+        sleep_ms(delay_ms).await;
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+        let bucket = store.get_client();
+        let bytes = bucket.get(&name, 0).await.unwrap();
+        bucket.delete(std::slice::from_ref(&name)).await.unwrap();
+        let sequencers = ["a", "b"].map(|name| store.start_sequencer(name));
+        sleep_ms(60_000).await;
+        assert!(store.get_newest_epoch().await.0 <= 3);
+        assert_eq!(store.list_names("log/").await, store.list_names("log/0000000001/").await);
+        bucket.create(&name, bytes).await.unwrap();
+        let node = store.start_node("node").await;
+        node.client.request_barrier().await;
+        acknowledged.extend(node.put_keys("later", 1).await);
+        store.assert_log(acknowledged).await;
+        sequencers.iter().for_each(|sequencer| sequencer.host.kill_process());
+        node.host.kill_process();
+    }
+}
