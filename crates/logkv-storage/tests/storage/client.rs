@@ -78,10 +78,14 @@ async fn budget_goes_to_higher_priorities_first_and_never_delays_control() {
         let client = client.with_priority(priority);
         tokio::spawn(async move { join_all((0..150).map(|_| client.head(name))).await });
     }
-    sleep(Duration::from_secs(10)).await;
     let count_requests = |name| bucket.count_requests("HEAD", name);
+    sleep(Duration::from_millis(50)).await;
+    let burst_count = count_requests("low");
+    assert!(burst_count <= 16, "{burst_count}");
+    sleep(Duration::from_millis(9950)).await;
     assert!((125..=133).contains(&count_requests("")), "{}", count_requests(""));
-    assert!(count_requests("low") <= 16, "{}", count_requests("low"));
+    // After the burst, the lower priority gets a tenth of the 100 requests and no more.
+    assert!((9..=10).contains(&(count_requests("low") - burst_count)), "{}", count_requests("low"));
     join_all((0..100).map(|_| client.head("control"))).await;
     assert!(count_requests("high") < 150);
     sleep(Duration::from_secs(20)).await;
