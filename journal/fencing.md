@@ -88,6 +88,6 @@ waiting. In the test, six silences of 700 ms cause one takeover. The first is no
 
 A gap above the checkpoint looked like an upload that never finished, so recovery sealed it and dropped the committed segments after
 it. Each header now records the committed end at its cut. Recovery lists the log once more, in parallel, and reads the last header
-only if it is beyond a gap. This is format version 2; the medians above became 761 ms (kill), 1,150 ms (pause) and 752 ms (handoff).
+only if it is beyond a gap. The medians above became 761 ms (kill), 1,150 ms (pause) and 752 ms (handoff).
 With a lost segment below the checkpoint, recovery failed but claimed epochs without end; a process now
 waits until it can read the log.

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::BucketError;
 
 /// The version of every stored format.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 1;
 
 /// The bytes before the body.
 pub const PREAMBLE_BYTES: usize = 20;

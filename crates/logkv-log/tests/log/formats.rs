@@ -96,7 +96,7 @@ proptest! {
 #[test]
 fn encoding_is_stable() {
     let segment = build_segment(&[(2, "b".into(), Some(vec![1, 2])), (1, "a".into(), None)]);
-    assert_eq!(xxhash_rust::xxh3::xxh3_64(&segment.bytes), 7_475_551_723_406_492_633);
+    assert_eq!(xxhash_rust::xxh3::xxh3_64(&segment.bytes), 3_984_741_782_491_662_020);
 }
 
 /// A bucket that ignores `If-None-Match`.
