@@ -1,0 +1,116 @@
+//! Sequencers and one node on a bucket in memory, with sizes that a few transactions exceed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_compute::{Node, NodeConfig, Session};
+use logkv_index::{IndexConfig, IndexContext, verify_store};
+use logkv_log::sequencer::{SequencerConfig, run_sequencer};
+use logkv_protocol::Result;
+use logkv_runtime::testing::{TestHost, TestNetwork};
+use logkv_storage::{Bucket, BucketClient, BucketError, CacheConfig, MemoryBucket, ObjectCache};
+use tempfile::TempDir;
+use tokio::sync::oneshot;
+
+use crate::fixture::Objects;
+
+const ADMIN_TOKEN: &str = "admin-token-of-the-fixture";
+pub const INITIAL_RETENTION: Duration = Duration::from_secs(60);
+
+pub struct Cluster {
+    network: Arc<TestNetwork>,
+    bucket: Arc<MemoryBucket>,
+    wall_offset_s: i64,
+    cache_directory: TempDir,
+}
+
+impl Cluster {
+    /// Fills a bucket with `objects`. Every wall clock is `wall_offset_s` after the simulated origin.
+    pub async fn create(objects: &Objects, wall_offset_s: i64) -> Self {
+        // The seed differs from the writer's, so that new object names differ from the stored ones.
+        let network = TestNetwork::new(wall_offset_s as u64);
+        let host = network.create_host("bucket");
+        host.set_wall_offset(wall_offset_s);
+        let bucket = Arc::new(MemoryBucket::new(host.get_environment()));
+        for (name, bytes) in objects {
+            bucket.create(name, bytes.clone().into()).await.unwrap();
+        }
+        Self { network, bucket, wall_offset_s, cache_directory: TempDir::new().unwrap() }
+    }
+
+    pub async fn read_objects(&self) -> Objects {
+        let mut objects = Objects::new();
+        for object in self.bucket.list("", "", usize::MAX).await.unwrap() {
+            let bytes = self.bucket.get(&object.name, None).await.unwrap();
+            objects.insert(object.name, bytes.into());
+        }
+        objects
+    }
+
+    /// Returns the sequencer's host, and its result once it exits.
+    pub fn start_sequencer(
+        &self,
+        name: &str,
+    ) -> (TestHost, oneshot::Receiver<Result<(), BucketError>>) {
+        let config = SequencerConfig {
+            retention: INITIAL_RETENTION,
+            shard_count: 2,
+            time_chunk_entry_count: 8,
+            ..SequencerConfig::new(name.into())
+        };
+        let ((host, bucket), (sender, result)) = (self.create_host(name), oneshot::channel());
+        let environment = host.get_environment();
+        host.get_environment().spawn(async move {
+            let listener = environment.get_network().listen(&config.address).await.unwrap();
+            drop(sender.send(run_sequencer(bucket, listener, config, <_>::default()).await));
+        });
+        (host, result)
+    }
+
+    pub async fn start_node(&self) -> Result<Node> {
+        let mut config = NodeConfig::new("http://node:7480".into(), self.create_cache_config());
+        config.admin_token = Some(ADMIN_TOKEN.into());
+        config.index = IndexConfig {
+            block_size_bytes: 256,
+            max_inline_file_count: 1,
+            window_list_length: 2,
+            ..IndexConfig::default()
+        };
+        Node::start(self.create_host("node").1, config).await
+    }
+
+    /// Returns a node that holds every shard, and a session with its admin token.
+    pub async fn start_ready_node(&self) -> (Node, Session) {
+        let node = self.start_node().await.unwrap();
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        assert!(node.is_ready());
+        let admin = node.authenticate(ADMIN_TOKEN).unwrap();
+        (node, admin)
+    }
+
+    /// Returns what `logkv verify` would report.
+    pub async fn list_problems(&self) -> Vec<String> {
+        let (_, bucket) = self.create_host("verifier");
+        let cache = ObjectCache::open(bucket.clone(), self.create_cache_config());
+        let context = IndexContext::new(bucket, cache, IndexConfig::default());
+        let outcome = verify_store(&context, &|_, _, _| {}).await;
+        outcome.map_or_else(|error| vec![error.to_string()], |report| report.problems)
+    }
+
+    fn create_host(&self, name: &str) -> (TestHost, BucketClient) {
+        let host = self.network.create_host(name);
+        host.set_wall_offset(self.wall_offset_s);
+        let bucket = BucketClient::new(host.get_environment(), self.bucket.clone());
+        (host, bucket)
+    }
+
+    /// Each call gets an empty directory.
+    fn create_cache_config(&self) -> CacheConfig {
+        CacheConfig {
+            directory: TempDir::new_in(&self.cache_directory).unwrap().keep(),
+            capacity_bytes: 64 << 20,
+            memory_capacity_bytes: 0,
+            chunk_size_bytes: 64 << 10,
+        }
+    }
+}

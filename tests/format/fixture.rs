@@ -1,0 +1,104 @@
+//! A store's objects and the answers that it must give, in memory and in `tests/fixtures`.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use logkv_protocol::v1;
+use logkv_storage::envelope::FORMAT_VERSION;
+use serde::{Deserialize, Serialize};
+
+/// The contents of each object, by its name.
+pub type Objects = BTreeMap<String, Vec<u8>>;
+
+/// An acknowledged transaction. A change without a value is a deletion.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Commit {
+    pub tenant: String,
+    pub txid: u64,
+    pub commit_time_us: u64,
+    pub changes: BTreeMap<String, Option<String>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Expected {
+    /// The last epoch that was claimed.
+    pub epoch: u64,
+    pub retention_ms: u64,
+    pub floor_txid: u64,
+    /// The limits and the tokens are those of the first tenant.
+    pub limits: v1::TenantLimits,
+    pub valid_token: String,
+    pub revoked_token: String,
+    /// In txid order.
+    pub commits: Vec<Commit>,
+}
+
+pub struct Fixture {
+    pub objects: Objects,
+    pub expected: Expected,
+}
+
+pub fn decode_text(value: Bytes) -> String {
+    String::from_utf8(value.into()).unwrap()
+}
+
+impl Commit {
+    pub fn new(tenant: &str, transaction: v1::Transaction) -> Self {
+        let v1::Transaction { txid, commit_time_us, changes, .. } = transaction;
+        let changes = changes.into_iter().map(|change| (change.key, change.value.map(decode_text)));
+        Self { tenant: tenant.into(), txid, commit_time_us, changes: changes.collect() }
+    }
+}
+
+impl Fixture {
+    pub fn read_files() -> Self {
+        let (directory, mut objects) = (get_directory(), Objects::new());
+        read_objects(&directory.join("bucket"), "", &mut objects);
+        let text = fs::read(directory.join("expected.json")).unwrap();
+        Self { objects, expected: serde_json::from_slice(&text).unwrap() }
+    }
+
+    /// Replaces the files of the current format version.
+    pub fn write_files(&self) {
+        let directory = get_directory();
+        if directory.exists() {
+            fs::remove_dir_all(&directory).unwrap();
+        }
+        for (name, bytes) in &self.objects {
+            let path = directory.join("bucket").join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, bytes).unwrap();
+        }
+        let text = serde_json::to_string_pretty(&self.expected).unwrap();
+        fs::write(directory.join("expected.json"), text + "\n").unwrap();
+    }
+
+    /// Overwrites the version of the objects that start with `magic`, and returns their names.
+    pub fn set_format_version(&mut self, magic: &str, version: u32) -> Vec<String> {
+        let mut names = Vec::new();
+        for (name, bytes) in &mut self.objects {
+            if bytes.starts_with(magic.as_bytes()) {
+                bytes[magic.len()..][..size_of::<u32>()].copy_from_slice(&version.to_le_bytes());
+                names.push(name.clone());
+            }
+        }
+        names
+    }
+}
+
+fn get_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{FORMAT_VERSION}"))
+}
+
+fn read_objects(directory: &Path, prefix: &str, objects: &mut Objects) {
+    for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
+        let name = format!("{prefix}{}", entry.file_name().display());
+        if entry.path().is_dir() {
+            read_objects(&entry.path(), &format!("{name}/"), objects);
+        } else {
+            objects.insert(name, fs::read(entry.path()).unwrap());
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Writes a store with deleted segments, five epochs, closed windows, settings and an unindexed tail.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use logkv_compute::Session;
+use logkv_protocol::v1;
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, INITIAL_RETENTION};
+use crate::fixture::{Commit, Expected, Fixture};
+
+pub const TENANTS: [&str; 3] = ["acme", "fleet", "shop"];
+/// On both sides of the size up to which the index stores a value in its entry.
+const VALUE_LENGTHS: [usize; 3] = [0, 10, 80];
+/// Longer than the index's flush interval.
+const ROUND_INTERVAL: Duration = Duration::from_secs(7);
+const FLUSHES_PER_MERGE: usize = 4;
+const RETENTION: Duration = Duration::from_secs(1800);
+/// Longer than the snapshot interval at [`RETENTION`], and than a request ID is valid.
+const IDLE_DURATION: Duration = Duration::from_secs(140);
+
+pub async fn generate_fixture() -> Fixture {
+    let (cluster, mut commits) = (Cluster::create(&<_>::default(), 0).await, Vec::new());
+    let (mut sequencer, _) = cluster.start_sequencer("sequencer-1");
+    let (_node, admin) = cluster.start_ready_node().await;
+    write_round(&admin, &mut commits).await;
+    sleep(3 * INITIAL_RETENTION).await;
+
+    let (retention_ms, tenant) = (RETENTION.as_millis() as u64, TENANTS[0].into());
+    admin.set_retention(v1::SetRetentionRequest { retention_ms }).await.unwrap();
+    let limits =
+        v1::TenantLimits { writes_per_s: Some(500), reads_per_s: None, watch_count: Some(7) };
+    let request = v1::SetTenantLimitsRequest { tenant, limits: Some(limits) };
+    admin.set_tenant_limits(request).await.unwrap();
+    let (valid_token, revoked_token) = (create_token(&admin).await, create_token(&admin).await);
+    admin.revoke_token(v1::RevokeTokenRequest { token: revoked_token.clone() }).await.unwrap();
+
+    for name in ["sequencer-2", "sequencer-3", "sequencer-4", "sequencer-5"] {
+        sequencer.kill_process();
+        (sequencer, _) = cluster.start_sequencer(name);
+        write_round(&admin, &mut commits).await;
+        // Each shard closes a window meanwhile, and the time index archives its entries.
+        sleep(IDLE_DURATION).await;
+    }
+    for _ in 0..FLUSHES_PER_MERGE {
+        write_round(&admin, &mut commits).await;
+        sleep(ROUND_INTERVAL).await;
+    }
+    // The last round stays in the tail.
+    write_round(&admin, &mut commits).await;
+
+    let status = admin.get_status(v1::GetStatusRequest {}).await.unwrap();
+    let v1::Status { epoch, retention_floor_txid: floor_txid, tail_record_count, .. } = status;
+    assert!(epoch == 5 && floor_txid > 0 && tail_record_count > 0, "{status:?}");
+    commits.sort_by_key(|commit| commit.txid);
+    let expected =
+        Expected { epoch, retention_ms, floor_txid, limits, valid_token, revoked_token, commits };
+    Fixture { objects: cluster.read_objects().await, expected }
+}
+
+async fn create_token(admin: &Session) -> String {
+    let (tenant, scope) = (TENANTS[0].into(), v1::Scope::Read.into());
+    let request = v1::CreateTokenRequest { tenant, scope, ..<_>::default() };
+    admin.create_token(request).await.unwrap().token
+}
+
+/// Commits one transaction for each tenant, concurrently.
+async fn write_round(admin: &Session, commits: &mut Vec<Commit>) {
+    let round = commits.len() / TENANTS.len();
+    let write_transaction = async |tenant: &str| {
+        let changes = create_mutations(tenant, round);
+        let mutations = changes.clone();
+        let request = v1::TransactRequest { tenant: tenant.into(), mutations, ..<_>::default() };
+        let v1::WriteResponse { txid, commit_time_us } = admin.transact(request).await.unwrap();
+        Commit::new(tenant, v1::Transaction { txid, commit_time_us, changes, ..<_>::default() })
+    };
+    commits.extend(join_all(TENANTS.map(write_transaction)).await);
+}
+
+/// Overwrites one key, deletes one, and writes one that no later round changes.
+fn create_mutations(tenant: &str, round: usize) -> Vec<v1::Mutation> {
+    let create_value = |index: usize| {
+        let length = VALUE_LENGTHS[index % VALUE_LENGTHS.len()];
+        format!("{tenant}-{round} ").chars().cycle().take(length).collect::<String>()
+    };
+    vec![
+        v1::Mutation::put(format!("events/{round}"), create_value(round + 2)),
+        v1::Mutation::put(format!("users/{}", round % 3), create_value(round / 2)),
+        v1::Mutation::delete(format!("users/{}", (round + 1) % 3)),
+    ]
+}

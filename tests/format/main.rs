@@ -1,0 +1,153 @@
+//! Opens the store in `tests/fixtures`, which the first release of its format version wrote.
+//!
+//! Everything runs on a simulated clock, so the fixture's history and tokens never expire.
+
+mod cluster;
+mod fixture;
+mod generator;
+
+use std::collections::BTreeMap;
+
+use futures::TryStreamExt;
+use logkv_compute::Session;
+use logkv_protocol::{ErrorCode, Result, Timestamp, Txid, v1};
+use logkv_storage::envelope::FORMAT_VERSION;
+
+use self::cluster::Cluster;
+use self::fixture::{Commit, Expected, Fixture};
+use self::generator::{TENANTS, generate_fixture};
+
+/// Later than the fixture's last write, and within its retention.
+const WALL_OFFSET_S: i64 = 1200;
+/// A footer's envelope is not listed: it is read only through a description with its checksum.
+const MAGICS: [&str; 9] = ["LKST", "LKEP", "LKSG", "LKCP", "LKTI", "LKMF", "LKWI", "LKWL", "LKSN"];
+/// A part of the name of each kind of object that a magic does not identify.
+const NAME_PARTS: [&str; 6] =
+    ["snapshots/log/", ".snapshot", ".run", ".keys", ".transactions", ".values"];
+
+/// The value and the txid of each key.
+type Snapshot = BTreeMap<String, (String, u64)>;
+
+#[tokio::test(start_paused = true)]
+async fn stored_fixture_opens_whole() {
+    check_fixture(&Fixture::read_files()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_store_has_every_kind_of_object_and_opens_whole() {
+    let fixture = generate_fixture().await;
+    check_fixture(&fixture).await;
+    if std::env::var_os("LOGKV_WRITE_FIXTURE").is_some() {
+        fixture.write_files();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unknown_format_version_is_refused_by_name() {
+    let cause = format!("format version is 99; this release reads {FORMAT_VERSION}");
+    for magic in MAGICS {
+        let mut fixture = Fixture::read_files();
+        let names = fixture.set_format_version(magic, 99);
+        let cluster = Cluster::create(&fixture.objects, WALL_OFFSET_S).await;
+        let is_refusal = |message: &String| {
+            message.contains(&cause) && names.iter().any(|name| message.contains(name))
+        };
+        let problems = cluster.list_problems().await;
+        assert!(problems.iter().any(is_refusal), "{magic}: {problems:?}");
+        if magic == "LKST" {
+            let (_, sequencer) = cluster.start_sequencer("sequencer");
+            assert!(is_refusal(&sequencer.await.unwrap().unwrap_err().to_string()));
+            assert!(is_refusal(&cluster.start_node().await.err().unwrap().to_string()));
+        }
+        assert!(cluster.read_objects().await == fixture.objects, "{magic}: the bucket changed");
+    }
+}
+
+async fn check_fixture(fixture: &Fixture) {
+    for magic in MAGICS {
+        let has_magic = |bytes: &Vec<u8>| bytes.starts_with(magic.as_bytes());
+        assert!(fixture.objects.values().any(has_magic), "no object has the magic {magic}");
+    }
+    for part in NAME_PARTS {
+        assert!(fixture.objects.keys().any(|name| name.contains(part)), "no name has {part}");
+    }
+    let (cluster, expected) =
+        (Cluster::create(&fixture.objects, WALL_OFFSET_S).await, &fixture.expected);
+    assert_eq!(cluster.list_problems().await, [""; 0]);
+    let _sequencer = cluster.start_sequencer("sequencer");
+    let (node, admin) = cluster.start_ready_node().await;
+    check_settings(&admin, expected).await;
+    for tenant in TENANTS {
+        check_tenant(&admin, tenant, expected).await;
+    }
+
+    let read_with_token = async |token| {
+        let request = v1::ScanRequest { tenant: TENANTS[0].into(), ..<_>::default() };
+        node.authenticate(token)?.scan(request).await
+    };
+    read_with_token(&expected.valid_token).await.unwrap();
+    let error = read_with_token(&expected.revoked_token).await.unwrap_err();
+    assert_eq!(error.get_code(), ErrorCode::Unauthenticated, "{error}");
+
+    let mutations = vec![v1::Mutation::put("new", "")];
+    let request = v1::TransactRequest { tenant: TENANTS[0].into(), mutations, ..<_>::default() };
+    let txid = admin.transact(request).await.unwrap().txid;
+    assert!(expected.commits.iter().all(|commit| commit.txid < txid));
+    assert_eq!(cluster.list_problems().await, [""; 0]);
+}
+
+async fn check_settings(admin: &Session, expected: &Expected) {
+    let status = admin.get_status(v1::GetStatusRequest {}).await.unwrap();
+    assert_eq!(
+        (status.epoch, status.retention_ms, status.retention_floor_txid),
+        (expected.epoch + 1, expected.retention_ms, expected.floor_txid)
+    );
+    let request = v1::GetTenantLimitsRequest { tenant: TENANTS[0].into() };
+    assert_eq!(admin.get_tenant_limits(request).await.unwrap(), expected.limits);
+}
+
+/// Checks the history of `tenant`, and its snapshot at the floor and at each retained commit.
+async fn check_tenant(admin: &Session, tenant: &str, expected: &Expected) {
+    let floor_txid = expected.floor_txid;
+    let commits: Vec<_> = expected.commits.iter().filter(|each| each.tenant == tenant).collect();
+    let retained: Vec<_> = commits.iter().copied().filter(|each| each.txid > floor_txid).collect();
+    assert!(!retained.is_empty() && retained.len() < commits.len());
+
+    let request = v1::HistoryRequest { tenant: tenant.into(), ..<_>::default() };
+    let batches: Vec<_> = admin.history(request).await.unwrap().try_collect().await.unwrap();
+    let transactions = batches.into_iter().flat_map(|batch| batch.transactions);
+    let history: Vec<_> = transactions.map(|each| Commit::new(tenant, each)).collect();
+    assert_eq!(history.iter().collect::<Vec<_>>(), retained);
+
+    let error = read_snapshot(admin, tenant, Txid(floor_txid - 1).into()).await.unwrap_err();
+    assert_eq!(error.get_code(), ErrorCode::HistoryExpired, "{error}");
+    for txid in retained.iter().map(|commit| commit.txid).chain([floor_txid]) {
+        let snapshot = read_snapshot(admin, tenant, Txid(txid).into()).await.unwrap();
+        assert_eq!(snapshot, replay_commits(&commits, |commit| commit.txid <= txid), "txid {txid}");
+    }
+    for time_us in retained.iter().map(|commit| commit.commit_time_us) {
+        let kind = Some(v1::point::Kind::Time(Timestamp(time_us).to_string()));
+        let snapshot = read_snapshot(admin, tenant, v1::Point { kind }).await.unwrap();
+        let replayed = replay_commits(&commits, |commit| commit.commit_time_us <= time_us);
+        assert_eq!(snapshot, replayed, "time_us {time_us}");
+    }
+}
+
+async fn read_snapshot(admin: &Session, tenant: &str, as_of: v1::Point) -> Result<Snapshot> {
+    let request = v1::ScanRequest { tenant: tenant.into(), as_of: Some(as_of), ..<_>::default() };
+    let items = admin.scan(request).await?.items.into_iter();
+    Ok(items.map(|item| (item.key, (fixture::decode_text(item.value), item.txid))).collect())
+}
+
+fn replay_commits(commits: &[&Commit], is_visible: impl Fn(&Commit) -> bool) -> Snapshot {
+    let mut snapshot = Snapshot::new();
+    for commit in commits.iter().filter(|commit| is_visible(commit)) {
+        for (key, value) in commit.changes.clone() {
+            match value {
+                Some(value) => snapshot.insert(key, (value, commit.txid)),
+                None => snapshot.remove(&key),
+            };
+        }
+    }
+    snapshot
+}
