@@ -208,9 +208,15 @@ impl LogClient {
         if txid <= self.get_committed_txid() && !self.get_view().shards.is_empty() {
             return Ok(());
         }
-        let committed_txid = tokio::select! {
-            biased;
-            committed_txid = self.request_barrier() => committed_txid,
+        let ask_sequencer = async {
+            if self.request_barrier().await < txid {
+                // Another node may have read it from a segment whose upload the sequencer still waits for.
+                self.call_sequencer(Call::WaitForUploads, |_| Some(())).await?;
+                self.request_barrier().await;
+            }
+            Ok::<_, Error>(self.get_committed_txid())
+        };
+        let committed_txid = tokio::select! { biased; committed_txid = ask_sequencer => committed_txid?,
             () = self.shared.fallback.wait_for_txid(&self.shared, txid) => return Ok(()),
         };
         if txid > committed_txid { Err(Error::future_txid(txid, committed_txid)) } else { Ok(()) }

@@ -19,11 +19,18 @@ pub(super) struct CommitClock {
     /// The bucket's clock had reached this time at `anchor_instant`.
     anchor_time: Timestamp,
     anchor_instant: Instant,
+    /// How far the bucket's clock may be ahead of that, which is long if the process was paused.
+    uncertainty: Duration,
 }
 
 impl CommitClock {
-    pub fn new(anchor_time: Timestamp, anchor_instant: Instant) -> Self {
-        Self { anchor_time, anchor_instant }
+    /// Starts from the modification `time` of an object that was created during `interval`.
+    pub fn new(time: Timestamp, interval: Range<Instant>) -> Self {
+        Self {
+            anchor_time: time,
+            anchor_instant: interval.end,
+            uncertainty: interval.end - interval.start,
+        }
     }
 
     /// Corrects the clock with the modification `time` of an object that was created during `interval`.
@@ -32,7 +39,13 @@ impl CommitClock {
         let latest_time = time + (interval.end - interval.start) + BUCKET_CLOCK_RESOLUTION;
         let estimate = self.get_bucket_time(interval.end);
         let is_consistent = (time..latest_time).contains(&estimate);
-        *self = Self::new(if is_consistent { estimate } else { time }, interval.end);
+        *self = if is_consistent {
+            let uncertainty =
+                self.uncertainty.min(latest_time - BUCKET_CLOCK_RESOLUTION - estimate);
+            Self { anchor_time: estimate, anchor_instant: interval.end, uncertainty }
+        } else {
+            Self::new(time, interval)
+        };
     }
 
     /// Returns the bucket's time, erring on the early side.
@@ -43,6 +56,24 @@ impl CommitClock {
     /// Returns `wall_time`, limited to the margin around the bucket's time.
     pub fn get_time(&self, now: Instant, wall_time: Timestamp) -> Timestamp {
         let bucket_time = self.get_bucket_time(now);
-        wall_time.clamp(bucket_time - BUCKET_CLOCK_MARGIN, bucket_time + BUCKET_CLOCK_MARGIN)
+        // A commit time that is too early would let the transaction expire too early.
+        let latest_time = bucket_time + self.uncertainty + BUCKET_CLOCK_MARGIN;
+        wall_time.clamp(bucket_time - BUCKET_CLOCK_MARGIN, latest_time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pause_during_a_reading_does_not_hold_commit_times_back() {
+        let get_instant = |seconds| Instant::from_origin(Duration::from_secs(seconds));
+        let get_time = |seconds: u64| Timestamp(0) + Duration::from_secs(1000 + seconds);
+        let mut clock = CommitClock::new(get_time(0), get_instant(0)..get_instant(30));
+        assert_eq!(clock.get_time(get_instant(30), get_time(30)), get_time(30));
+        assert_eq!(clock.get_bucket_time(get_instant(30)), get_time(0));
+        clock.record_reading(get_time(31), get_instant(31)..get_instant(31));
+        assert_eq!(clock.get_time(get_instant(31), get_time(500)), get_time(33));
     }
 }

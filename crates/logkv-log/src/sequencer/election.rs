@@ -77,6 +77,7 @@ impl Election {
             let claim = create_claim(process, self.newest_claim.as_ref());
             let name = EpochClaim::get_object_name(claim.epoch);
             process.pending_claim.send_replace(Some(claim.epoch));
+            *process.claim_start.lock() = process.environment.get_instant();
             match process.bucket.create(&name, claim.encode().into()).await? {
                 CreateOutcome::Created => return Ok(self.newest_claim.insert(claim).clone()),
                 CreateOutcome::Occupied(bytes) => {

@@ -64,6 +64,8 @@ struct Process {
     term: watch::Sender<Option<Arc<Term>>>,
     /// The epoch that this process is claiming.
     pending_claim: watch::Sender<Option<Epoch>>,
+    /// When this process last started to create a claim.
+    claim_start: Mutex<Instant>,
     /// When a node was last seen waiting for this process to become active.
     waiting_node_instant: Mutex<Option<Instant>>,
     shutdown: CancellationToken,
@@ -95,6 +97,7 @@ pub async fn run_sequencer(
         credentials: Credentials::new(&store),
         term: watch::Sender::new(None),
         pending_claim: watch::Sender::new(None),
+        claim_start: Mutex::default(),
         waiting_node_instant: Mutex::default(),
         shutdown,
     });

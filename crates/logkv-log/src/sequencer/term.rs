@@ -167,7 +167,10 @@ async fn serve_epoch(
         },
         process.bucket.head(&claim_name),
     )?;
-    let clock = CommitClock::new(claim_object.last_modified.into(), claim_instant);
+    let clock = CommitClock::new(
+        claim_object.last_modified.into(),
+        *process.claim_start.lock()..claim_instant,
+    );
     let active = ActiveSequencer::start(process.clone(), term.clone(), state, clock);
     active.wait_until_accepted_is_committed().await;
     environment.sleep_until(claim_instant + lease_wait).await;

@@ -148,6 +148,8 @@ pub enum Call {
     ChangeSettings(SettingsChange),
     FindRequest(RequestIdentity),
     ResolveTime(Timestamp),
+    /// Answered once everything that has a txid is committed.
+    WaitForUploads,
     GetControlState,
     GetStatus,
     Handoff(Epoch),

@@ -131,3 +131,17 @@ async fn without_a_sequencer_a_named_txid_is_read_from_the_bucket_but_not_commit
     wait_until(5, || cold.get_committed_txid() == Txid(201)).await;
     assert_eq!(cold.get_committed_rows(), store.read_log().await[100..]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn txid_in_an_unfinished_upload_is_not_refused_as_future() {
+    let store = Store::new(6);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let confirm_txid = async {
+        sleep_ms(50).await;
+        assert_eq!(node.client.request_barrier().await, Txid(0));
+        node.client.confirm_txid(Txid(1)).await.unwrap();
+    };
+    tokio::join!(node.put_key("slow"), confirm_txid);
+    let error = node.client.confirm_txid(Txid(2)).await.unwrap_err();
+    assert_eq!(error.get_code(), ErrorCode::FutureTxid);
+}
