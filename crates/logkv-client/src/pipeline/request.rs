@@ -158,3 +158,29 @@ fn get_request_id_field(operation: &mut Operation) -> Option<&mut Bytes> {
         Operation::Get(_) | Operation::Scan(_) | Operation::Diff(_) => None,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    impl ResponseSink for Mutex<Option<Error>> {
+        fn complete(&self, _: u64, result: Result<Outcome>) {
+            *self.lock() = result.err();
+        }
+    }
+
+    #[test]
+    fn timeout_includes_the_last_error_of_a_node() {
+        let (error, budget) = (Arc::new(Mutex::new(None)), MemoryBudget::new(1 << 20));
+        let (sink, operation): (Arc<dyn ResponseSink>, _) =
+            (error.clone(), Operation::Get(<_>::default()));
+        let mut request =
+            PendingRequest::admit(0, operation, &sink, Instant::default(), &budget).unwrap();
+        assert!(request.record_error(&Error::unavailable("no sequencer"), Timestamp(0)));
+        request.fail_after_timeout(Error::unavailable("timeout 5s"), &budget);
+        let message = error.lock().take().unwrap().message.clone();
+        assert!(message.contains("timeout 5s") && message.contains("no sequencer"), "{message}");
+    }
+}
