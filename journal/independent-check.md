@@ -102,3 +102,21 @@ Every defect cost availability, and none an answer.
    and restarts did not help. The guarantees assume a right bucket clock, but only for retention.
 7. **`logkv verify` called a healthy striped store corrupt**, so the first three runs have no verification.
 8. **A congested link deposed a healthy sequencer**; see [separate-machines.md](separate-machines.md).
+
+## After the fixes
+
+The faults that had failed were repeated at the same load and spacing, once each, after "Tolerate silence
+after a spurious takeover". Neither checker found a violation in 4.3 million records.
+
+| Fault | Write, s | Get, s | Failed writes / gets |
+|---|---|---|---|
+| Active sequencer cut from the nodes | 3.9 | 4.2 | 0 / 0 |
+| Active sequencer cut from its standby (one takeover) | 1.4 | 1.5 | 0 / 0 |
+| Active sequencer cut from everything | 2.6 | 3.0 | 0 / 0 |
+| One node cut from the sequencers (its watches still wait 10 s) | 2.5 | 2.4 | 0 / 0 |
+| Bucket's clock +10 minutes, then back | 0.4 | 0.2 | 0 / 0 |
+| A third of the nodes cut off, one-way | 9.6 | 14 | about 370,000 / 3.2 million |
+
+The last is worse than before, and is open. The cluster was normal again 14 s after the partition healed,
+and no node ran out of file descriptors. With 2 replicas, a third of the nodes can hold every replica of a
+shard, and which shards they held differed between the trials; that may explain the difference.

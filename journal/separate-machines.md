@@ -79,3 +79,6 @@ caches. The tunnel and steal left logkv under half of the core.
 |---|---|---|
 | 500 on 20 machines | One machine | Failed before the restart: 10 epochs in 40 s, and the load phase wrote about 4% of its keys in a minute |
 | 99 on 9 machines | One machine | No recovery within 60 s of the restart. Prefetches took 518 MB/s out of the bucket's machine, segment uploads timed out, and there were 8 epochs |
+| 500 on 20 machines, after the recovery fixes | Four stripes | Failed before the restart: the load phase wrote 14% of its keys in 3 minutes. Each of 18 successive epochs ended after 9 s because a segment upload did not finish, while the sequencer sent about 50 MB/s and used under 2 cores. The cause was not found |
+
+The limits on recovery time and bucket requests were therefore not evaluated.
