@@ -35,11 +35,16 @@ pub fn start_prefaulting() -> std::io::Result<()> {
     const HUGE_PAGE_BYTES: usize = 2 << 20;
     const INTERVAL: Duration = Duration::from_millis(100);
 
+    // Huge pages would triple the memory of a small process.
+    rustix::thread::disable_transparent_huge_pages(true).ok();
     let prefault_chunks = || {
         let statistics = std::fs::read_to_string("/proc/self/statm").ok()?;
         let page_count: usize = statistics.split_whitespace().nth(1)?.parse().ok()?;
         let reserve_bytes =
             page_count * rustix::param::page_size() / RESIDENT_BYTES_PER_RESERVED_BYTE;
+        if reserve_bytes >= CHUNK_BYTES {
+            rustix::thread::disable_transparent_huge_pages(false).ok();
+        }
         // Allocating finds the free chunks that come next. They are freed at once, to stay available.
         let chunks: Vec<_> = (0..MAX_CHUNK_COUNT.min(reserve_bytes / CHUNK_BYTES))
             .map(|_| std::hint::black_box(Vec::<u8>::with_capacity(CHUNK_BYTES - HUGE_PAGE_BYTES)))

@@ -1,0 +1,24 @@
+# The Rust client's pipeline
+
+A client has one stream per node. A driver task sends whatever is queued as one message and matches responses by ID, so a request has no
+task, timer or channel of its own unless it is retried. Unary calls remain behind `use_unary`, for tests of those calls;
+[public-interfaces.md](public-interfaces.md) has their cost.
+
+## Failure detection
+
+A paused node keeps its connections open, and a slow request is not a dead node. So while requests are outstanding the driver sends an empty batch
+every 100 ms, which a live node answers at once. After five silent ticks its requests move to another replica. Silence is counted in ticks, not
+time, so that a client that was paused itself does not fail every node.
+
+## Collapse under overload
+
+With the generator short of CPU, the first version completed 18% of its requests, all of them 14 s late, and did not recover.
+
+| Cause | Fix |
+|---|---|
+| Every 100 ms the driver rebuilt and shrank its whole backlog. `memmove` was half of the generator's time | It removes expired requests from the front only |
+| The backlog is first in, first out, so once it was 15 s long, requests timed out just after the node had served them | A request that has waited half its timeout fails with `throttled` |
+| Every `throttled` request was retried until its timeout, about 18 times | At most 1,024 wait for such a retry |
+
+Sending the newest request first would also keep the latency of the served ones low. It was not built, because a short backlog would then
+reverse a caller's writes; that is allowed, but surprising. The three fixes were made together and not timed separately.

@@ -1,0 +1,41 @@
+# Where cached layers live, and what fresh memory costs
+
+## The problem
+
+The first profile of a compute node under the peak mix had the kernel's page clearing on top, with 14% of all samples. Every layer was
+written to the cache directory, read back with `pread`, and deleted within a minute.
+
+| On the test machine, a virtual machine | Rate |
+|---|---|
+| Writing a file on tmpfs | 1.2-1.3 GB/s, and 0.27 s per GB to delete it |
+| Writing memory that was touched before | 13 GB/s |
+| First touch of memory that the host has reclaimed, huge pages | 0.23-0.39 GB/s: a thread stops for about 8 ms per page |
+| The same with 4 KiB pages | 0.39-0.57 GB/s |
+
+The guest returns free pages to its host within seconds. So memory that is freed and allocated again can cost 3 CPU seconds per GB, and
+the allocator's default of purging after 1 s does exactly that. A real disk is worse: two replicas of the peak write about 500 MB/s of
+layers (estimated from the write amplification), and a local disk may take 240 MB/s.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Disk only (first version) | A copy and a page allocation per byte, and a system call per value |
+| Memory only | Node memory would bound the data |
+| **Memory first, disk on eviction or within 16 MB/s** | Chosen. At multiple 1 the nodes held 40 GiB in memory and 2 GiB on disk, against 41 GiB on disk at multiple 0.5 before |
+
+An object enters memory as the buffer that was uploaded or downloaded, so it is never copied. The cost is that a busy node restarts with a
+colder disk cache. Clients send each half of a shard's hash range to one replica, so that a replica reads only half of the files of a closed
+window and the rest age out. This change's own gain in latency was not isolated: the machine was overloaded on both sides of it.
+
+## Faults on worker threads
+
+Keeping freed memory removes the churn, but not the growth while caches fill. Sampling worker threads at 3 kHz for 3 s, at multiple 1:
+
+| | Stops longer than 1.5 ms in a page fault | Their total time |
+|---|---|---|
+| Without prefaulting | 142 | 1,269 ms |
+| A thread that populates the allocator's next free chunks | 8 | 49 ms |
+
+A wrong guess: turning huge pages off should replace long stops by short ones. Get p99 was 21 ms without them and 14 ms with them (one
+15 s run each), probably because of TLB misses. They are off only until a process holds 256 MiB, since 500 small nodes took 71 GiB with them.
