@@ -105,7 +105,7 @@ Every defect cost availability, and none an answer.
 
 ## After the fixes
 
-The faults that had failed were repeated at the same load and spacing, once each, after "Tolerate silence
+Six of the faults that had failed were repeated at the same load, once each, after "Tolerate silence
 after a spurious takeover". Neither checker found a violation in 4.3 million records.
 
 | Fault | Write, s | Get, s | Failed writes / gets |
@@ -120,3 +120,6 @@ after a spurious takeover". Neither checker found a violation in 4.3 million rec
 The last is worse than before, and is open. The cluster was normal again 14 s after the partition healed,
 and no node ran out of file descriptors. With 2 replicas, a third of the nodes can hold every replica of a
 shard, and which shards they held differed between the trials; that may explain the difference.
+
+`logkv verify` now accepts the striped store, but was stopped after 110 s without a verdict. Only the
+power loss run has a complete verification. The power loss of every server was not repeated.
