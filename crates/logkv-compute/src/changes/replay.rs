@@ -227,6 +227,12 @@ impl Session {
         };
         let through = state.resolve_point("through", get_point_kind(&request.through)).await?;
         let after = after.unwrap_or_else(|| state.log.get_floor_txid().min(through));
+        if after > through && get_point_kind(&request.through).is_none() {
+            // `after` was read from a durable segment that the sequencer has not committed yet.
+            return Err(Error::unavailable(format!(
+                "after {after} is not committed yet; the latest txid is {through}"
+            )));
+        }
         if after > through {
             return Err(Error::invalid_argument(format!(
                 "after {after} is above through {through}"
