@@ -56,6 +56,25 @@ wait for a protocol step, such as a claim, and hit the process that takes it.
 None of them lost a write or returned a wrong value. Regression tests are scenarios, not seeds: a seed that
 failed once passed after the next unrelated commit, because any change moves the schedule.
 
+## 10,000 seeds
+
+Seeds 2000 to 11999 ran three times, in a release build that unwinds on panic. 1,000 seeds take about a minute on 16 cores.
+
+| Commit | Failed seeds | Causes |
+|---|---|---|
+| 95adfb6 | 6 | The first three rows below |
+| 0717281 | 1 | The last row |
+| 2a62603 | 0 | |
+
+| Bug | Seeds | Fix |
+|---|---|---|
+| **Two stale reads.** A sequencer that had seen no other host trusted a clock that it shared with a node | 2293 | One host is now configuration ([read-leases.md](read-leases.md)) |
+| A txid was refused as `future_txid` after a node without a sequencer had served it from a durable segment. The cause is inferred from the schedules | 4573, 5772, 8029, 9356 | A refusal first waits for the uploads in flight |
+| History expired 5 s early. A pause during a reading of the bucket's clock held commit times back | 6611 | The clock keeps the reading's uncertainty, and commit times may use all of it |
+| A replay after such a durable txid was refused as `invalid_argument` | 7148 | It is `unavailable` until the txid is committed |
+
+The second and third have regression tests in `logkv-log`. The first and the last have none beyond the seeds.
+
 ## Wrong guesses, and changes to the simulator itself
 
 - One seed showed `condition_ignored`. It was the history checker, which must guess which of several equal
@@ -71,5 +90,5 @@ failed once passed after the next unrelated commit, because any change moves the
 ## Cost
 
 The aim was 0.3 s per seed. A seed of about 50 simulated seconds took 0.75 to 0.9 s of CPU in the dev
-profile, on a busy shared machine. A release build was not measured. The profile is flat: no function of
+profile, on a busy shared machine. The profile is flat: no function of
 the executor takes more than 2%.

@@ -7,9 +7,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
-const PURGE_DELAY_MS: i32 = 30 * 60 * 1000;
+const PURGE_DELAY_MS: i32 = 60 * 1000;
 
-/// Keeps freed memory for reuse instead of returning it to the kernel after a second.
+/// Keeps freed memory for reuse, and returns it to the kernel after a minute instead of a second.
 ///
 /// A server allocates and frees gigabytes of buffers every second. On a virtual machine, the first
 /// touch of a page can stop a thread for milliseconds (journal/memory-tier.md).

@@ -70,7 +70,7 @@ pub struct UpArguments {
     #[arg(long, value_name = "SIZE")]
     cache_size: Option<ByteSize>,
 
-    /// Memory cache of each compute node [default: its share of 3/8 of the memory]
+    /// Memory cache of each compute node [default: its share of 5/16 of the memory]
     #[arg(long, value_name = "SIZE")]
     memory_size: Option<ByteSize>,
 

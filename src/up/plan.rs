@@ -108,7 +108,7 @@ impl ClusterPlan {
         };
         let memory_size_bytes = arguments
             .memory_size
-            .map_or(machine::get_memory_size() * 3 / 8 / node_count, |size| size.0);
+            .map_or(machine::get_memory_size() * 5 / 16 / node_count, |size| size.0);
         for index in 0..arguments.compute_nodes {
             let port =
                 if arguments.port == 0 { Some(0) } else { arguments.port.checked_add(index) };

@@ -55,7 +55,8 @@ impl Default for IndexConfig {
             block_size_bytes: 8 << 10,
             key_file_entry_count: 128 << 10,
             flush_file_size_bytes: 6 << 20,
-            file_size_bytes: 32 << 20,
+            // A file just over the allocator's chunk of 32 MiB would occupy two.
+            file_size_bytes: 24 << 20,
             inline_value_bytes: 64,
             flush_record_count: 400_000,
             flush_size_bytes: 512 << 20,

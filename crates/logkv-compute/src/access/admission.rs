@@ -22,8 +22,8 @@ const USAGE_COUNTER_COUNT: usize = 16 << 10;
 /// An interval is congested if nearly all its batches wait longer than this for a thread. A stalled
 /// thread delays only some, and refusing reads would not help them.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(5);
-/// A pause or a burst is over before this many intervals, and refuses nothing.
-const MIN_CONGESTED_INTERVALS: u32 = 3;
+/// A burst, such as the backlog after a handoff, is over before this many intervals.
+const MIN_CONGESTED_INTERVALS: u32 = 30;
 const MIN_DELAYED_PERCENT: u64 = 80;
 /// Usage up to this, in gets per interval, is never refused.
 const MIN_USAGE_CAP: u32 = 8;

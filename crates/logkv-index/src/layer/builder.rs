@@ -53,6 +53,10 @@ impl FileSink {
         let (name, footer_offset) =
             (format!("{}-{}.{kind}", self.name_prefix, self.file_count), bytes.len() as u64);
         bytes.extend(create_footer(&name));
+        // The cache keeps this buffer and counts only its length. Shrinking in place may free nothing.
+        if bytes.capacity() > bytes.len() + bytes.len() / 8 {
+            bytes = bytes.clone();
+        }
         let meta = ObjectMeta { name: name.clone(), size_bytes: bytes.len() as u64, footer_offset };
         self.files.push(NewFile { name, bytes: bytes.into() });
         meta
