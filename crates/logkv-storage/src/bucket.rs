@@ -52,6 +52,11 @@ impl BucketError {
 /// Strongly consistent object storage. Each call is one attempt, without retries or a timeout.
 #[async_trait]
 pub trait Bucket: Send + Sync {
+    /// Returns the store's URL, or an empty string if it has none.
+    fn get_url(&self) -> &str {
+        ""
+    }
+
     /// Stores `payload` if `name` is absent. Of concurrent calls, at most one succeeds.
     async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError>;
 

@@ -4,16 +4,21 @@ use logkv_storage::{Bucket, BucketError, S3Bucket};
 use object_store::aws::AmazonS3Builder;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
+
+fn create_builder(listener: &TcpListener) -> AmazonS3Builder {
+    AmazonS3Builder::new()
+        .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+        .with_allow_http(true)
+        .with_access_key_id("key")
+        .with_secret_access_key("secret")
+}
 
 /// Answers one request with each status and body, then closes its port and returns the requests.
 async fn start_server(responses: Vec<(u16, String)>) -> (S3Bucket, JoinHandle<Vec<String>>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let builder = AmazonS3Builder::new()
-        .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
-        .with_allow_http(true)
-        .with_access_key_id("key")
-        .with_secret_access_key("secret");
+    let builder = create_builder(&listener);
     let server = tokio::spawn(async move {
         let mut requests = Vec::new();
         for (status, body) in responses {
@@ -33,12 +38,23 @@ async fn start_server(responses: Vec<(u16, String)>) -> (S3Bucket, JoinHandle<Ve
         }
         requests
     });
-    let runtime = tokio::runtime::Handle::current();
-    (S3Bucket::new("s3://bucket/root", builder, runtime).unwrap(), server)
+    (S3Bucket::new("s3://bucket/root", builder, Handle::current()).unwrap(), server)
 }
 
 fn create_error(status: u16, code: &str) -> (u16, String) {
     (status, format!("<Error><Code>{code}</Code></Error>"))
+}
+
+fn create_page(names: &[&str], token: &str) -> (u16, String) {
+    let fields = "<Size>7</Size><LastModified>2027-01-01T00:00:00Z</LastModified>";
+    let mut body: String = names
+        .iter()
+        .map(|name| format!("<Contents><Key>root/p/{name}</Key>{fields}</Contents>"))
+        .collect();
+    if !token.is_empty() {
+        body += &format!("<NextContinuationToken>{token}</NextContinuationToken>");
+    }
+    (200, format!("<ListBucketResult>{body}</ListBucketResult>"))
 }
 
 fn get_kind<T>(outcome: Result<T, BucketError>) -> String {
@@ -48,7 +64,7 @@ fn get_kind<T>(outcome: Result<T, BucketError>) -> String {
 }
 
 #[tokio::test]
-async fn create_is_one_conditional_unsigned_request_whatever_the_response() {
+async fn create_is_one_conditional_request_with_a_checksum_whatever_the_response() {
     let cases = [
         ((200, String::new()), "Ok"),
         (create_error(412, "PreconditionFailed"), "Conflict"),
@@ -56,6 +72,8 @@ async fn create_is_one_conditional_unsigned_request_whatever_the_response() {
         (create_error(503, "SlowDown"), "Transient"),
         (create_error(500, "InternalError"), "Transient"),
         (create_error(400, "RequestTimeout"), "Transient"),
+        (create_error(400, "BadDigest"), "Transient"),
+        (create_error(400, "AuthorizationHeaderMalformed"), "Refused"),
         (create_error(403, "SignatureDoesNotMatch"), "Refused"),
         (create_error(404, "NoSuchBucket"), "Refused"),
         (create_error(501, "NotImplemented"), "Refused"),
@@ -63,10 +81,16 @@ async fn create_is_one_conditional_unsigned_request_whatever_the_response() {
     ];
     let (bucket, server) = start_server(cases.iter().map(|case| case.0.clone()).collect()).await;
     for (response, expected) in cases {
-        assert_eq!(get_kind(bucket.create("log/1", "x".into()).await), expected, "{response:?}");
+        assert_eq!(
+            get_kind(bucket.create("log/1", "123456789".into()).await),
+            expected,
+            "{response:?}"
+        );
     }
+    // The published check value of CRC-64/NVME, 0xae8b14860a799888.
+    let checksum = "x-amz-checksum-crc64nvme: rosUhgp5mIg=";
     for request in server.await.unwrap() {
-        for expected in ["PUT /bucket/root/log/1 ", "if-none-match: *", "UNSIGNED-PAYLOAD"] {
+        for expected in ["PUT /bucket/root/log/1 ", "if-none-match: *", checksum] {
             assert!(request.contains(expected), "{request}");
         }
     }
@@ -86,17 +110,6 @@ async fn get_tells_a_missing_object_from_a_missing_bucket_and_from_an_empty_rang
 
 #[tokio::test]
 async fn listing_continues_after_short_and_empty_pages() {
-    let create_page = |names: &[&str], token: &str| {
-        let fields = "<Size>7</Size><LastModified>2027-01-01T00:00:00Z</LastModified>";
-        let mut body: String = names
-            .iter()
-            .map(|name| format!("<Contents><Key>root/p/{name}</Key>{fields}</Contents>"))
-            .collect();
-        if !token.is_empty() {
-            body += &format!("<NextContinuationToken>{token}</NextContinuationToken>");
-        }
-        (200, format!("<ListBucketResult>{body}</ListBucketResult>"))
-    };
     let pages = vec![create_page(&["b"], "one"), create_page(&[], "two"), create_page(&["c"], "")];
     let (bucket, server) = start_server(pages).await;
     let objects = bucket.list("p/", "p/a", 5).await.unwrap();
@@ -123,5 +136,55 @@ async fn delete_fails_if_any_key_fails() {
     let (bucket, _server) = start_server(responses).await;
     for expected in ["Transient", "Transient", "Ok"] {
         assert_eq!(get_kind(bucket.delete(&["a".into(), "b".into()]).await), expected);
+    }
+}
+
+#[tokio::test]
+async fn response_of_a_proxy_is_not_a_missing_object() {
+    let (bucket, _server) =
+        start_server(vec![(404, "default backend - 404".into()), (404, String::new())]).await;
+    for _ in 0..2 {
+        assert_eq!(get_kind(bucket.get("epochs/2", None).await), "Transient");
+    }
+}
+
+#[tokio::test]
+async fn error_names_the_cause_and_omits_the_session_token() {
+    let body = "<Error><Code>ExpiredToken</Code><Message>The token has expired.</Message>\
+                <Token-0>session-token</Token-0></Error>";
+    let (bucket, _server) = start_server(vec![(400, body.into())]).await;
+    let message = bucket.get("name", None).await.unwrap_err().to_string();
+    assert!(message.contains("ExpiredToken: The token has expired."), "{message}");
+    assert!(!message.contains("session-token"), "{message}");
+}
+
+#[tokio::test]
+async fn successful_status_without_a_listing_is_not_an_empty_listing() {
+    let bodies = [create_error(200, "InternalError").1, "<ListBucketResult>".into(), String::new()];
+    let (bucket, _server) =
+        start_server(bodies.iter().map(|body| (200, body.clone())).collect()).await;
+    for body in bodies {
+        assert_eq!(get_kind(bucket.list("log/", "", 1).await), "Transient", "{body}");
+    }
+}
+
+#[tokio::test]
+async fn url_is_canonical_or_refused() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let open_bucket = |url| S3Bucket::new(url, create_builder(&listener), Handle::current());
+    for url in ["s3://bucket/root", "S3://bucket/root/", " s3://bucket/root\r\n"] {
+        assert_eq!(open_bucket(url).unwrap().get_url(), "s3://bucket/root/");
+    }
+    for url in ["bucket", "s3:///root", "s3://bucket?root", "s3://bucket--use1-az4--x-s3"] {
+        assert_eq!(get_kind(open_bucket(url)), "Refused", "{url}");
+    }
+}
+
+#[tokio::test]
+async fn listing_that_is_not_sorted_or_ignores_start_after_is_refused() {
+    let pages = vec![create_page(&["d", "c"], ""), create_page(&["a"], "")];
+    let (bucket, _server) = start_server(pages).await;
+    for _ in 0..2 {
+        assert_eq!(get_kind(bucket.list("p/", "p/b", 5).await), "Refused");
     }
 }

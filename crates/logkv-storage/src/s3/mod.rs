@@ -1,12 +1,15 @@
 //! S3, through `object_store`.
 
+mod connector;
+mod errors;
+
 use std::ops::Range;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
@@ -14,14 +17,21 @@ use object_store::{
 };
 use tokio::runtime::Handle;
 
+use self::connector::CheckedConnector;
+use self::errors::{classify_error, has_status};
 use crate::{Bucket, BucketError, ObjectInfo};
 
 /// The most keys in one page of `ListObjectsV2`.
 const MAX_LIST_PAGE_KEYS: usize = 1000;
+/// Ends the name of every S3 Express One Zone bucket.
+const DIRECTORY_BUCKET_SUFFIX: &str = "--x-s3";
+const RANGE_NOT_SATISFIABLE: u16 = 416;
 
 /// A store's root in an S3 bucket.
 pub struct S3Bucket {
     store: AmazonS3,
+    /// Equal for all spellings of one location.
+    url: String,
     /// Empty, or ends with `/`.
     root: String,
     runtime: Handle,
@@ -30,24 +40,25 @@ pub struct S3Bucket {
 impl S3Bucket {
     /// Opens `s3://bucket/root` with the endpoint and the credentials of `builder`.
     pub fn new(url: &str, builder: AmazonS3Builder, runtime: Handle) -> Result<Self, BucketError> {
-        let location = url.strip_prefix("s3://").ok_or_else(|| {
-            BucketError::Refused(format!("bucket URL {url:?} does not start with s3://"))
-        })?;
-        let (bucket_name, root) = location.split_once('/').unwrap_or((location, ""));
-        let root = Path::parse(root).map_err(|error| BucketError::Refused(error.to_string()))?;
+        let (bucket_name, root) = parse_url(url)?;
+        // Without a checksum, S3 would acknowledge a segment that was damaged in transit.
+        let builder = match builder.get_config_value(&AmazonS3ConfigKey::Checksum) {
+            Some(_) => builder,
+            None => builder.with_checksum_algorithm(Checksum::CRC64NVME),
+        };
         // `BucketClient` retries and applies timeouts, because it must know every attempt's outcome.
         let retry = RetryConfig { max_retries: 0, retry_timeout: Duration::ZERO, ..<_>::default() };
         let store = builder
             .with_bucket_name(bucket_name)
             .with_retry(retry)
+            .with_http_connector(CheckedConnector)
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "10m")
             .with_conditional_put(object_store::aws::S3ConditionalPut::ETagMatch)
-            // Every stored format has its own checksums, and SHA-256 would cost a core per 2 GB/s.
+            // The signature covers the checksum, and SHA-256 would cost a core per 2 GB/s.
             .with_unsigned_payload(true)
             .build()
             .map_err(|error| BucketError::Refused(error.to_string()))?;
-        let root = if root.as_ref().is_empty() { String::new() } else { format!("{root}/") };
-        Ok(Self { store, root, runtime })
+        Ok(Self { store, url: format!("s3://{bucket_name}/{root}"), root, runtime })
     }
 
     fn get_path(&self, name: &str) -> Path {
@@ -78,37 +89,31 @@ impl S3Bucket {
     }
 }
 
-/// Responses that `object_store` reports as generic or as "not found", and that a retry cannot change.
-/// A missing bucket is a 404, which must not pass for a missing object.
-const REFUSALS: [&str; 4] = ["NoSuchBucket", "AccessDenied", "NotImplemented", "without LOCATION"];
-const RANGE_NOT_SATISFIABLE: &str = "416 Range Not Satisfiable";
-
-/// Returns the message of `error`, with each cause that it does not include.
-fn describe_error(error: &(dyn std::error::Error + 'static)) -> String {
-    let causes = std::iter::successors(error.source(), |cause| cause.source());
-    causes.map(ToString::to_string).fold(error.to_string(), |message, cause| {
-        if message.contains(&cause) { message } else { format!("{message}: {cause}") }
-    })
-}
-
-fn classify_error(name: &str, error: &object_store::Error) -> BucketError {
-    use object_store::Error;
-    let message = describe_error(error);
-    match error {
-        _ if REFUSALS.iter().any(|code| message.contains(code)) => BucketError::Refused(message),
-        Error::NotFound { .. } => BucketError::NotFound(name.into()),
-        Error::AlreadyExists { .. } | Error::Precondition { .. } => {
-            BucketError::Conflict(name.into())
-        }
-        Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => {
-            BucketError::Refused(message)
-        }
-        _ => BucketError::Transient(message),
+/// Splits `s3://bucket/root` into the bucket's name and a root that is empty or ends with `/`.
+fn parse_url(url: &str) -> Result<(&str, String), BucketError> {
+    let create_error = |cause: &str| BucketError::Refused(format!("bucket URL {url:?} {cause}"));
+    let scheme_and_location = url.trim().split_once("://");
+    let (_, location) = scheme_and_location
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("s3"))
+        .ok_or_else(|| create_error("does not start with s3://"))?;
+    let (bucket_name, root) = location.split_once('/').unwrap_or((location, ""));
+    let is_name_character = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
+    if bucket_name.is_empty() || !bucket_name.bytes().all(is_name_character) {
+        return Err(create_error("has no valid bucket name; expected s3://BUCKET[/ROOT]"));
     }
+    if bucket_name.ends_with(DIRECTORY_BUCKET_SUFFIX) {
+        return Err(create_error("names a directory bucket, whose listings are not sorted"));
+    }
+    let root = Path::parse(root).map_err(|error| create_error(&format!("is invalid: {error}")))?;
+    Ok((bucket_name, if root.as_ref().is_empty() { String::new() } else { format!("{root}/") }))
 }
 
 #[async_trait]
 impl Bucket for S3Bucket {
+    fn get_url(&self) -> &str {
+        &self.url
+    }
+
     async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError> {
         let path = self.get_path(name);
         self.run_request(name, |store| async move {
@@ -126,7 +131,7 @@ impl Bucket for S3Bucket {
         self.run_request(name, |store| async move {
             match store.get_opts(&path, options).await {
                 // The range starts at or after the object's end.
-                Err(error) if error.to_string().contains(RANGE_NOT_SATISFIABLE) => Ok(Bytes::new()),
+                Err(error) if has_status(&error, RANGE_NOT_SATISFIABLE) => Ok(Bytes::new()),
                 response => response?.bytes().await,
             }
         })
@@ -135,8 +140,14 @@ impl Bucket for S3Bucket {
 
     async fn head(&self, name: &str) -> Result<ObjectInfo, BucketError> {
         let path = self.get_path(name);
-        let meta = self.run_request(name, |store| async move { store.head(&path).await }).await?;
-        Ok(self.describe_object(meta))
+        let meta = self.run_request(name, |store| async move {
+            match store.head(&path).await {
+                // The response has no body, and so no error code.
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                response => response.map(Some),
+            }
+        });
+        Ok(self.describe_object(meta.await?.ok_or_else(|| BucketError::NotFound(name.into()))?))
     }
 
     async fn list(
@@ -161,7 +172,14 @@ impl Bucket for S3Bucket {
                 }
             }
         });
-        Ok(objects.await?.into_iter().map(|meta| self.describe_object(meta)).collect())
+        let objects: Vec<_> =
+            objects.await?.into_iter().map(|meta| self.describe_object(meta)).collect();
+        let names = objects.iter().map(|object| &*object.name);
+        if !std::iter::once(start_after).chain(names).is_sorted() {
+            let message = format!("the listing of {prefix} after {start_after:?} is not sorted");
+            return Err(BucketError::Refused(message));
+        }
+        Ok(objects)
     }
 
     async fn delete(&self, names: &[String]) -> Result<(), BucketError> {

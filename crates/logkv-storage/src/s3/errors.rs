@@ -1,0 +1,81 @@
+//! Classifies the failures of S3 requests.
+
+use std::error::Error;
+use std::iter::successors;
+
+use object_store::RetryError;
+
+use crate::BucketError;
+
+/// The causes of a 400 or a 404 that a retry cannot change.
+const REFUSAL_CODES: [&str; 3] =
+    ["NoSuchBucket", "InvalidBucketName", "AuthorizationHeaderMalformed"];
+/// Failures that `object_store` reports without a status: one key of `DeleteObjects`, and the
+/// redirect that answers a request to the wrong region.
+const REFUSAL_MESSAGES: [&str; 2] = ["(code: AccessDenied)", "without LOCATION"];
+
+/// The status and the body of an error response.
+struct ErrorResponse<'a> {
+    status: u16,
+    body: &'a str,
+}
+
+impl<'a> ErrorResponse<'a> {
+    /// Returns the response that caused `error`, if one arrived.
+    fn find(error: &'a object_store::Error) -> Option<Self> {
+        let cause = iterate_causes(error).find_map(|cause| cause.downcast_ref::<RetryError>())?;
+        Some(Self { status: cause.status()?.as_u16(), body: cause.body().unwrap_or_default() })
+    }
+
+    /// Returns the text of the XML element `name`, or an empty string.
+    fn get_element(&self, name: &str) -> &'a str {
+        let rest = self.body.split_once(&format!("<{name}>")).unwrap_or_default().1;
+        rest.split_once('<').unwrap_or_default().0
+    }
+}
+
+fn iterate_causes<'a>(
+    error: &'a (dyn Error + 'static),
+) -> impl Iterator<Item = &'a (dyn Error + 'static)> {
+    successors(Some(error), |&cause| cause.source())
+}
+
+/// Returns the message of `error`, with each cause that it does not include. Of a response's body it
+/// keeps the code and the message, because other elements repeat the request's session token.
+fn describe_error(error: &object_store::Error, response: Option<&ErrorResponse>) -> String {
+    let causes = iterate_causes(error).map(ToString::to_string);
+    let message = causes.reduce(|message, cause| {
+        if message.contains(&cause) { message } else { format!("{message}: {cause}") }
+    });
+    let message = message.unwrap_or_default();
+    let Some(response) = response.filter(|response| !response.body.is_empty()) else {
+        return message;
+    };
+    let summary = match response.get_element("Code") {
+        "" => "the body is not an S3 error".to_owned(),
+        code => format!("{code}: {}", response.get_element("Message")),
+    };
+    message.replace(response.body, &summary)
+}
+
+/// Returns whether `error` is a response with `status`.
+pub(super) fn has_status(error: &object_store::Error, status: u16) -> bool {
+    ErrorResponse::find(error).is_some_and(|response| response.status == status)
+}
+
+/// Converts the failure of a request for `name`. Only S3's `NoSuchKey` proves that an object is absent:
+/// a read lease depends on that, and a proxy without a backend also answers 404.
+pub(super) fn classify_error(name: &str, error: &object_store::Error) -> BucketError {
+    let response = ErrorResponse::find(error);
+    let message = describe_error(error, response.as_ref());
+    match response.map(|response| (response.status, response.get_element("Code"))) {
+        Some((404, "NoSuchKey")) => BucketError::NotFound(name.into()),
+        Some((409 | 412, _)) => BucketError::Conflict(name.into()),
+        Some((401 | 403 | 501, _)) => BucketError::Refused(message),
+        Some((_, code)) if REFUSAL_CODES.contains(&code) => BucketError::Refused(message),
+        None if REFUSAL_MESSAGES.iter().any(|text| message.contains(text)) => {
+            BucketError::Refused(message)
+        }
+        _ => BucketError::Transient(message),
+    }
+}
