@@ -1,9 +1,9 @@
 //! The sparse file that holds the cached chunks of one object.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -37,7 +37,7 @@ impl CacheFile {
         let file = if complete_size_bytes.is_some() {
             File::open(path.with_added_extension(COMPLETE_EXTENSION))?
         } else {
-            fs::create_dir_all(directory)?;
+            create_private_directory(directory)?;
             let mut options = File::options();
             let options = options.read(true).write(true).create(true).truncate(true);
             options.open(path.with_added_extension(PARTIAL_EXTENSION))?
@@ -106,9 +106,14 @@ impl CacheFile {
     }
 }
 
+/// The files hold every tenant's keys and values, so other users of the host must not read them.
+fn create_private_directory(directory: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(directory)
+}
+
 /// Deletes the partial files in `directory`, and returns the name and size of each complete object.
 pub(super) fn list_complete_files(directory: &Path) -> io::Result<Vec<(String, u64)>> {
-    fs::create_dir_all(directory)?;
+    create_private_directory(directory)?;
     let mut objects = Vec::new();
     for entry in fs::read_dir(directory)? {
         let entry = entry?;

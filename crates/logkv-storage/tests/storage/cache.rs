@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -203,4 +204,10 @@ async fn memory_tier_is_bounded_and_keeps_only_resident_objects_on_disk() {
         assert_eq!(object.read(5..7, Priority::Foreground, Some).await.unwrap(), [7, 7][..]);
     }
     assert_eq!(bucket.count_requests("GET", ""), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_users_cannot_read_the_cache() {
+    let fixture = Fixture::new().await;
+    assert_eq!(fixture.get_path("").metadata().unwrap().permissions().mode() & 0o777, 0o700);
 }
