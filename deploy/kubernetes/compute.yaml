@@ -27,6 +27,17 @@ spec:
           maxSkew: 1
           whenUnsatisfiable: ScheduleAnyway
           labelSelector: { matchLabels: *labels }
+      # On the active sequencer's host, each latest read waits for a bucket request.
+      affinity:
+        podAntiAffinity:
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm:
+                topologyKey: kubernetes.io/hostname
+                labelSelector:
+                  matchLabels:
+                    app.kubernetes.io/name: logkv
+                    app.kubernetes.io/component: sequencer
       containers:
         - name: compute
           image: logkv
