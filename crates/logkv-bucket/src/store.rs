@@ -30,7 +30,9 @@ pub(crate) struct ObjectMetadata {
 
 impl ObjectMetadata {
     pub(crate) fn from_file(metadata: fs::Metadata) -> io::Result<Self> {
-        Ok(Self { size_bytes: metadata.len(), last_modified: metadata.modified()? })
+        // As in S3, a copy is newer than its source, even if `cp -p` kept the modification time.
+        let last_modified = metadata.modified()?.max(metadata.created().unwrap_or(UNIX_EPOCH));
+        Ok(Self { size_bytes: metadata.len(), last_modified })
     }
 
     /// Identifies a version of an object. It is not a digest, which would cost more than the copy.

@@ -2,6 +2,7 @@
 
 mod backpressure;
 mod bucket_faults;
+mod copies;
 mod damaged_objects;
 mod request_counts;
 mod stripes;

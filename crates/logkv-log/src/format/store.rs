@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
+use logkv_protocol::Timestamp;
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,9 @@ pub struct StoreDescriptor {
     pub store_id: u128,
     /// Random. Whoever can read the bucket can already read every tenant's data.
     secret: [u128; 2],
+    /// Where this object was read, and when it was stored there. It tells a store from its copies.
+    #[serde(skip)]
+    location: String,
 }
 
 impl Stored for StoreDescriptor {
@@ -26,7 +30,14 @@ impl Stored for StoreDescriptor {
 impl StoreDescriptor {
     /// Reads the descriptor.
     pub async fn read(bucket: &BucketClient) -> Result<Self, BucketError> {
-        bucket.get_stored(DESCRIPTOR_NAME).await
+        let (descriptor, object) = futures::join!(
+            bucket.get_stored::<Self>(DESCRIPTOR_NAME),
+            bucket.head(DESCRIPTOR_NAME)
+        );
+        // The GET's error comes first, because it names the cause.
+        let (descriptor, creation_time) = (descriptor?, Timestamp::from(object?.last_modified));
+        let location = format!("{} {creation_time}", bucket.get_bucket().get_url());
+        Ok(Self { location, ..descriptor })
     }
 
     /// Reads the descriptor, and creates the store if the bucket has none.
@@ -39,7 +50,8 @@ impl StoreDescriptor {
             probe_atomic_create(bucket).await?;
             let [store_id, secret @ ..] =
                 [(); 3].map(|()| bucket.get_environment().get_random_u128());
-            bucket.create(DESCRIPTOR_NAME, Self { store_id, secret }.encode().into()).await?;
+            let descriptor = Self { store_id, secret, location: String::new() };
+            bucket.create(DESCRIPTOR_NAME, descriptor.encode().into()).await?;
         }
         Self::read(bucket).await
     }
@@ -47,6 +59,11 @@ impl StoreDescriptor {
     /// Returns the key for one `purpose`, such as signing tokens.
     pub fn derive_key(&self, purpose: &str) -> [u8; 32] {
         blake3::derive_key(purpose, self.secret.map(u128::to_le_bytes).as_flattened())
+    }
+
+    /// Like [`Self::derive_key`], but a copy of the bucket has another key.
+    pub fn derive_location_key(&self, purpose: &str) -> [u8; 32] {
+        blake3::keyed_hash(&self.derive_key(purpose), self.location.as_bytes()).into()
     }
 }
 

@@ -1,4 +1,7 @@
 //! Mutual authentication: each side proves that it has read the store's secret from the bucket.
+//!
+//! A copy of the bucket has the same secret, and claims that name the original's sequencers. The key
+//! therefore also depends on the store's location, so that the two clusters refuse each other.
 
 use std::io;
 use std::time::Duration;
@@ -17,7 +20,7 @@ pub struct Credentials([u8; 32]);
 
 impl Credentials {
     pub fn new(store: &StoreDescriptor) -> Self {
-        Self(store.derive_key("logkv 1 sequencer handshake"))
+        Self(store.derive_location_key("logkv 1 sequencer handshake"))
     }
 
     fn create_proof(&self, side: &str, nonce: u128) -> blake3::Hash {
@@ -27,7 +30,7 @@ impl Credentials {
     fn check_proof(&self, side: &str, nonce: u128, proof: [u8; 32]) -> io::Result<()> {
         // `Hash` compares in constant time.
         if self.create_proof(side, nonce) != proof {
-            let message = format!("the {side} does not have this store's secret");
+            let message = format!("the {side} belongs to another store, or to a copy of this one");
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
         }
         Ok(())

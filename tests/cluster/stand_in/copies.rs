@@ -1,0 +1,34 @@
+//! A copy of a bucket is a store of its own, although its newest claim names the original's sequencer.
+
+use std::process::Command;
+
+use rustix::process::Signal;
+
+use crate::support::{Cluster, create_get_request, send_signal, sleep_ms};
+
+#[tokio::test]
+async fn cluster_on_a_copy_does_not_join_the_running_original() {
+    let (original, mut copy) = tokio::join!(Cluster::start(&[]), Cluster::start(&[]));
+    original.create_client().put("acme", "key", "original").await.unwrap();
+    copy.stop_processes().await;
+    std::fs::remove_dir_all(copy.get_path("bucket")).unwrap();
+    // An object's modification time has a resolution of 1 s.
+    sleep_ms(1000).await;
+    let bucket_id = original.read_description().bucket.pid.unwrap();
+    send_signal(bucket_id, Signal::STOP);
+    let mut command = Command::new("cp");
+    let status =
+        command.arg("-pR").arg(original.get_path("bucket")).arg(copy.get_path("")).status();
+    send_signal(bucket_id, Signal::CONT);
+    assert!(status.unwrap().success());
+    copy.restart_processes().await;
+
+    let read_value = async |cluster: &Cluster| {
+        let request = create_get_request("acme", "key", None);
+        cluster.create_client().get(request).await.unwrap().value.unwrap()
+    };
+    assert_eq!(read_value(&copy).await, "original");
+    copy.create_client().put("acme", "key", "copy").await.unwrap();
+    assert_eq!(read_value(&original).await, "original");
+    assert_eq!(read_value(&copy).await, "copy");
+}
