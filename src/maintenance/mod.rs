@@ -13,6 +13,7 @@ use indicatif::{HumanBytes, HumanCount};
 use logkv_index::{IndexConfig, IndexContext, Progress, rebuild_index, verify_store};
 use logkv_log::audit::RetainedLog;
 use logkv_log::format::StoreDescriptor;
+use logkv_runtime::ThreadPool;
 use logkv_storage::{BucketClient, BucketError, CacheConfig, ObjectCache};
 
 use self::location::LocationArguments;
@@ -20,7 +21,6 @@ use self::sequencer::SequencerLink;
 use crate::commands::{create_progress, escape_text, print_json, print_line, report_error};
 use crate::roles::machine;
 use crate::roles::network::TlsArguments;
-use crate::roles::process::build_runtime;
 
 const MEMORY_SIZE_BYTES: u64 = 256 << 20;
 const MAX_CACHE_SIZE_BYTES: u64 = 8 << 30;
@@ -75,7 +75,7 @@ impl MaintenanceArguments {
             bar.set_length(length);
             bar.set_position(position);
         };
-        let outcome = build_runtime("worker", machine::get_core_count())?.block_on(async {
+        let outcome = ThreadPool::Stream.build_runtime("worker", machine::get_core_count())?.block_on(async {
             let (bucket, _lock) = self.location.open_bucket().await?;
             let bucket = BucketClient::new(self.tls.create_environment()?, bucket);
             let store = open_store(bucket, cache).await?;

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::Args;
 use logkv_bucket::{BucketConfig, BucketServer, Profile};
+use logkv_runtime::ThreadPool;
 use tokio::net::TcpSocket;
 
 use super::process::{
@@ -64,7 +65,7 @@ pub fn run_bucket(arguments: BucketArguments) -> Result<ExitCode> {
         secret_access_key: read_required_variable("AWS_SECRET_ACCESS_KEY")?,
         admin_token: read_required_variable("LOGKV_ADMIN_TOKEN")?,
     };
-    arguments.process.run_role(async |shutdown| {
+    arguments.process.run_role(ThreadPool::Stream, async |shutdown| {
         let server = BucketServer::open(config)
             .with_context(|| format!("cannot open --data-dir {}", arguments.data_dir.display()))?;
         let listener = bind_socket(arguments.listen)?.listen(LISTEN_BACKLOG)?;

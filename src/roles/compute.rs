@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::Args;
 use logkv_compute::{Node, NodeConfig};
+use logkv_runtime::ThreadPool;
 use logkv_server::{AllowedOrigin, ServerConfig};
 use logkv_storage::CacheConfig;
 
@@ -61,7 +62,7 @@ pub struct ComputeArguments {
 
 /// Serves until SIGINT or SIGTERM, and then drains.
 pub fn run_compute(arguments: ComputeArguments) -> Result<ExitCode> {
-    arguments.process.run_role(async |shutdown| {
+    arguments.process.run_role(ThreadPool::Request, async |shutdown| {
         logkv_server::install_metrics_recorder();
         let Endpoint { environment, listener, address } = arguments.network.open_endpoint().await?;
         let url = format!("{}://{address}", arguments.network.get_scheme());

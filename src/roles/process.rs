@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
-use tokio::runtime::{Builder, Runtime};
+use logkv_runtime::ThreadPool;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
@@ -47,9 +47,10 @@ impl ProcessArguments {
         self.threads.map_or_else(machine::get_core_count, usize::from)
     }
 
-    /// Runs `role` with a token that SIGINT or SIGTERM cancels.
+    /// Runs `role` on threads of `pool`, with a token that SIGINT or SIGTERM cancels.
     pub fn run_role(
         &self,
+        pool: ThreadPool,
         role: impl AsyncFnOnce(CancellationToken) -> Result<()>,
     ) -> Result<ExitCode> {
         if self.exit_with_parent {
@@ -60,7 +61,7 @@ impl ProcessArguments {
         machine::raise_open_file_limit();
         #[cfg(target_os = "linux")]
         crate::allocator::start_prefaulting()?;
-        let runtime = build_runtime("worker", self.get_thread_count())?;
+        let runtime = pool.build_runtime("worker", self.get_thread_count())?;
         let result = runtime.block_on(async { role(watch_shutdown_signals()?).await });
         runtime.shutdown_background();
         result.map(|()| ExitCode::SUCCESS)
@@ -79,16 +80,6 @@ impl ProcessArguments {
         }
         Ok(())
     }
-}
-
-/// Builds a runtime whose threads are called `name`.
-pub fn build_runtime(name: &str, thread_count: usize) -> Result<Runtime> {
-    let runtime = Builder::new_multi_thread()
-        .worker_threads(thread_count)
-        .thread_name(name)
-        .enable_all()
-        .build();
-    runtime.with_context(|| format!("cannot start {thread_count} threads"))
 }
 
 /// Returns a token that the first SIGINT or SIGTERM cancels. A second signal exits at once.

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use logkv_log::sequencer::SequencerConfig;
+use logkv_runtime::ThreadPool;
 
 use super::machine;
 use super::network::{Endpoint, NetworkArguments};
@@ -106,7 +107,7 @@ fn parse_retention(text: &str) -> Result<Duration> {
 
 /// Serves or stands by until SIGINT or SIGTERM, and then hands over.
 pub fn run_sequencer(arguments: SequencerArguments) -> Result<ExitCode> {
-    arguments.process.run_role(async |shutdown| {
+    arguments.process.run_role(ThreadPool::Request, async |shutdown| {
         let Endpoint { environment, listener, address } = arguments.network.open_endpoint().await?;
         if let Some(address) = arguments.metrics_listen {
             let listener =

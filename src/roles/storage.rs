@@ -5,12 +5,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use clap::Args;
 use logkv_log::format::StoreDescriptor;
-use logkv_runtime::Environment;
+use logkv_runtime::{Environment, ThreadPool};
 use logkv_storage::{Bucket, BucketClient, BucketError, S3Bucket, StripedBucket};
 use object_store::aws::AmazonS3Builder;
 use tokio::runtime::Handle;
-
-use super::process::build_runtime;
 
 /// The location of a store.
 #[derive(Args)]
@@ -61,8 +59,8 @@ impl StorageArguments {
         worker_thread_count: usize,
     ) -> Result<BucketClient> {
         // Leaked because it serves until the process exits, and async code may not drop a runtime.
-        let runtime =
-            Box::leak(Box::new(build_runtime("transfer", worker_thread_count.div_ceil(2))?));
+        let runtime = ThreadPool::Stream.build_runtime("transfer", worker_thread_count.div_ceil(2));
+        let runtime = Box::leak(Box::new(runtime?));
         let bucket = self.stripes.open_bucket(&self.bucket_url, runtime.handle());
         Ok(BucketClient::new(environment, bucket.with_context(|| self.describe_failure())?))
     }

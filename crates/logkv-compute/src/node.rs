@@ -8,7 +8,7 @@ use logkv_log::feed::{LogClient, create_timeout_error};
 use logkv_log::format::StoreDescriptor;
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::{Error, Result, Timestamp, Txid};
-use logkv_runtime::{Backoff, Environment, Task};
+use logkv_runtime::{Backoff, Environment, Task, ThreadPool};
 use logkv_storage::{BucketClient, BucketError, CacheConfig, ObjectCache};
 use tokio_util::sync::CancellationToken;
 
@@ -111,7 +111,9 @@ impl Node {
             tokens,
         });
         let _tasks = [
-            environment.spawn_task(run_replica_manager(state.clone())),
+            environment
+                .with_pool(ThreadPool::Stream)
+                .spawn_task(run_replica_manager(state.clone())),
             environment.spawn_task(run_admission_controller(state.clone())),
         ];
         Ok(Self(Arc::new(RunningNode { state, _tasks })))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use logkv_runtime::Environment;
+use logkv_runtime::{Environment, ThreadPool};
 use logkv_storage::{BucketClient, ObjectCache};
 use tokio::sync::Semaphore;
 
@@ -89,7 +89,7 @@ impl IndexContext {
     pub fn new(bucket: BucketClient, cache: Arc<ObjectCache>, config: IndexConfig) -> Arc<Self> {
         let part_capacity_bytes = config.memory_size_bytes / 5 * 2;
         Arc::new(Self {
-            environment: bucket.get_environment().clone(),
+            environment: bucket.get_environment().with_pool(ThreadPool::Stream),
             parts: PartCache::new(part_capacity_bytes),
             rows: RowCache::new(config.memory_size_bytes - part_capacity_bytes),
             image_permits: Semaphore::new(MAX_CONCURRENT_IMAGES),

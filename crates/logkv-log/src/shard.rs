@@ -123,10 +123,10 @@ pub trait ShardSink: Send + Sync {
     /// connection ended. Their txids may be assigned again.
     fn discard_uncommitted(&self);
 
-    /// Without a sequencer: every transaction of the shard up to `txid` has been appended and stays in
-    /// the log, so [`Self::discard_uncommitted`] keeps it. Reads that name a txid may use it, but
-    /// watches may not, since a later barrier can still be lower. No [`Self::commit`] follows before
-    /// the next [`Self::reset`].
+    /// Every transaction of the shard up to `txid` has been appended and stays in the log, so
+    /// [`Self::discard_uncommitted`] keeps it. Reads may use it. Watches wait for [`Self::commit`],
+    /// since without a sequencer a later barrier can still be lower. Unlike the other calls, it may
+    /// overlap [`Self::append_slice`] and a lower [`Self::commit`].
     fn mark_durable(&self, _txid: Txid) {}
 
     /// No later slice can follow, because a committed segment is missing or corrupt. This holds until

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
-use crate::{Instant, Network, SystemPlatform, Task, TcpNetwork};
+use crate::{Instant, Network, SystemPlatform, Task, TcpNetwork, ThreadPool};
 
 /// The operating system services of one process.
 pub trait Platform: Send + Sync {
@@ -31,8 +31,10 @@ pub trait Platform: Send + Sync {
     /// Runs `task` until it completes or the process ends.
     fn spawn(&self, task: BoxFuture<'static, ()>);
 
-    /// Runs `task` on threads that yield the processor to all other work, and that it may occupy.
-    fn spawn_background(&self, task: BoxFuture<'static, ()>);
+    /// Like [`Self::spawn`], on the threads of `pool` if the platform has several kinds.
+    fn spawn_in_pool(&self, _pool: ThreadPool, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
 
     /// Runs `work` on a thread where it may block.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
@@ -48,6 +50,7 @@ pub struct TimeoutError;
 pub struct Environment {
     platform: Arc<dyn Platform>,
     network: Arc<dyn Network>,
+    pool: ThreadPool,
 }
 
 impl fmt::Debug for Environment {
@@ -59,7 +62,7 @@ impl fmt::Debug for Environment {
 impl Environment {
     /// Combines a platform and a network.
     pub fn new(platform: Arc<dyn Platform>, network: Arc<dyn Network>) -> Self {
-        Self { platform, network }
+        Self { platform, network, pool: ThreadPool::Request }
     }
 
     /// Uses the operating system, plain TCP, and the Tokio runtime of the calling thread.
@@ -72,7 +75,12 @@ impl Environment {
 
     /// Returns this environment with another network, such as one that adds TLS.
     pub fn with_network(&self, network: Arc<dyn Network>) -> Self {
-        Self::new(self.platform.clone(), network)
+        Self { network, ..self.clone() }
+    }
+
+    /// Returns this environment with another pool for the tasks that it spawns.
+    pub fn with_pool(&self, pool: ThreadPool) -> Self {
+        Self { pool, ..self.clone() }
     }
 
     /// Returns the network.
@@ -149,7 +157,7 @@ impl Environment {
 
     /// Runs `future` as a task that nothing owns.
     pub fn spawn(&self, future: impl Future<Output = ()> + Send + 'static) {
-        self.platform.spawn(Box::pin(future));
+        self.platform.spawn_in_pool(self.pool, Box::pin(future));
     }
 
     /// Runs `future` as a task that ends when the returned handle is dropped.
@@ -167,9 +175,7 @@ impl Environment {
         &self,
         future: impl Future<Output = T> + Send + 'static,
     ) -> Task<T> {
-        let (task, handle) = future.remote_handle();
-        self.platform.spawn_background(Box::pin(task));
-        Task(handle)
+        self.with_pool(ThreadPool::Background).spawn_task(future)
     }
 
     /// Runs `work` off the async threads and returns its result.

@@ -14,6 +14,7 @@ mod system;
 mod task;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod threads;
 mod time;
 mod tls;
 
@@ -24,6 +25,7 @@ pub use hyper_support::HyperTimer;
 pub use network::{Connection, Listener, Network, Transport};
 pub use system::{SystemPlatform, TcpNetwork};
 pub use task::Task;
+pub use threads::ThreadPool;
 pub use time::Instant;
 pub use tls::{TlsError, TlsNetwork, create_tls_connector, start_tls};
 pub use tokio_rustls::TlsConnector;

@@ -2,7 +2,6 @@
 #![allow(clippy::disallowed_methods, reason = "this module is their replacement")]
 
 use std::io;
-use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
@@ -10,9 +9,9 @@ use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Handle, Runtime};
 
-use crate::{Connection, Instant, Listener, Network, Platform};
+use crate::{Connection, Instant, Listener, Network, Platform, ThreadPool};
 
 /// Leases depend on a clock that counts suspended time. On macOS, `CLOCK_MONOTONIC` does.
 #[cfg(target_os = "linux")]
@@ -67,35 +66,14 @@ impl Platform for SystemPlatform {
         self.runtime.spawn(task);
     }
 
-    fn spawn_background(&self, task: BoxFuture<'static, ()>) {
-        get_background_runtime(self.runtime.metrics().num_workers()).spawn(task);
+    fn spawn_in_pool(&self, pool: ThreadPool, task: BoxFuture<'static, ()>) {
+        let runtime = pool.get_runtime(self.runtime.metrics().num_workers());
+        runtime.map_or(&self.runtime, Runtime::handle).spawn(task);
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        // A new thread inherits its creator's priority, so background tasks use their own pool.
+        // A new thread inherits its creator's priority, so each runtime uses its own threads.
         Handle::try_current().as_ref().unwrap_or(&self.runtime).spawn_blocking(work);
-    }
-}
-
-fn get_background_runtime(thread_count: usize) -> &'static Runtime {
-    static RUNTIME: OnceLock<Runtime> = OnceLock::new();
-    RUNTIME.get_or_init(|| {
-        Builder::new_multi_thread()
-            .worker_threads(thread_count)
-            .thread_name("background")
-            .on_thread_start(lower_thread_priority)
-            .enable_time()
-            .build()
-            .expect("a runtime without an I/O driver needs only threads")
-    })
-}
-
-/// Only on Linux does a nice value belong to a thread instead of the process.
-fn lower_thread_priority() {
-    if cfg!(target_os = "linux")
-        && let Err(error) = rustix::process::nice(10)
-    {
-        tracing::warn!(%error, "cannot lower the priority of a background thread");
     }
 }
 

@@ -180,10 +180,6 @@ impl Platform for TestHost {
         });
     }
 
-    fn spawn_background(&self, task: BoxFuture<'static, ()>) {
-        self.spawn(task);
-    }
-
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
         self.spawn(Box::pin(async { work() }));
     }

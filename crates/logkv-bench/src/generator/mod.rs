@@ -116,6 +116,7 @@ pub fn spawn_thread(
 ) -> Result<JoinHandle<ThreadResult>> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let run_thread = move || {
+        logkv_runtime::ThreadPool::Request.schedule_current_thread();
         let result = runtime.block_on(phases::run_phases(plan, settings, shared.clone(), history));
         result.unwrap_or_else(|error| {
             shared.stop_run(format!("{error:#}"));

@@ -27,8 +27,9 @@ pub use streams::Cursor;
 use crate::dataset::{Tenant, ValueId};
 use crate::generator::Recorder;
 
-/// The observations that one tick verifies, so that a backlog does not delay requests.
-const MAX_TICK_OBSERVATION_COUNT: usize = 4096;
+/// A tick verifies half as many observations again as it added, and this many more, so that the backlog that one commit
+/// releases does not delay requests.
+const EXTRA_TICK_OBSERVATION_COUNT: usize = 128;
 
 pub enum Observation {
     /// A get or a row. The txid of an absent version is ignored.
@@ -118,11 +119,12 @@ impl Verifier {
 
     /// Closes the current round and verifies the rounds that no pending write precedes.
     pub fn verify_rounds(&mut self, recorder: &mut Recorder) {
-        let observations = Vec::with_capacity(self.current_round.observations.len() * 5 / 4);
+        let added_count = self.current_round.observations.len();
+        let observations = Vec::with_capacity(added_count * 5 / 4);
         let next_round = Round { pending_write_count: 0, observations };
         self.rounds.push_back(std::mem::replace(&mut self.current_round, next_round));
         let mut count = 0;
-        while count < MAX_TICK_OBSERVATION_COUNT
+        while count < added_count * 3 / 2 + EXTRA_TICK_OBSERVATION_COUNT
             && let Some(round) = self.rounds.pop_front_if(|round| round.pending_write_count == 0)
         {
             self.verified_round_count += 1;

@@ -29,6 +29,8 @@ const CREDIT_RETURN_BYTES: u64 = INITIAL_WATCH_CREDIT_BYTES / 4;
 /// The product of these two is below the message limit, so that no request ends the call.
 const MAX_BATCH_COMMANDS: usize = 256;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
+/// Each update wakes a subscriber, and the requests on this thread would wait behind all of them.
+const MAX_UPDATES_PER_TURN: usize = 16;
 /// The silence after which the node is probed. Its heartbeats are too rare to detect a pause.
 const PROBE_TICK_COUNT: u32 = 2;
 /// The time without watches after which the connection closes.
@@ -131,8 +133,12 @@ impl Multiplexer {
         loop {
             let batch = node.require_message(updates.message().await)?;
             self.silent_tick_count.store(0, Ordering::Relaxed);
-            batch.updates.into_iter().for_each(|update| self.deliver_update(update));
-            tokio::task::yield_now().await;
+            let mut updates = batch.updates.into_iter();
+            while updates.len() > 0 {
+                let turn = updates.by_ref().take(MAX_UPDATES_PER_TURN);
+                turn.for_each(|update| self.deliver_update(update));
+                tokio::task::yield_now().await;
+            }
         }
     }
 

@@ -10,7 +10,7 @@ use logkv_log::feed::{ClusterView, NodeReport, ShardReport, ShardRoute};
 use logkv_log::shard::{Generation, ShardId};
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::{Error, Txid};
-use logkv_runtime::{Instant, Task};
+use logkv_runtime::{Instant, Task, ThreadPool};
 
 use super::Replica;
 use crate::changes::{Dispatcher, SubscriptionEnd};
@@ -153,7 +153,8 @@ impl Manager {
     }
 
     fn update_indexers(&mut self) {
-        let (environment, node_id) = (&self.state.environment, self.state.log.get_node_id());
+        let environment = self.state.environment.with_pool(ThreadPool::Stream);
+        let node_id = self.state.log.get_node_id();
         let get_generation = |route: &ShardRoute| {
             route.indexer.filter(|(node, _)| *node == node_id).map(|(_, generation)| generation)
         };

@@ -74,6 +74,9 @@ impl Shared {
             });
         }
         drop(channel);
+        if self.barrier_replies.borrow().1 < head.committed_txid {
+            self.received_slices.lock().mark_committed(view.epoch, head.committed_txid);
+        }
         self.record_head(head);
         self.barrier_replies.send_replace((id, head.committed_txid));
     }

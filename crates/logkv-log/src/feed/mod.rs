@@ -7,6 +7,7 @@
 mod barriers;
 mod control;
 mod fallback;
+mod received;
 mod subscription;
 mod view;
 mod writes;
@@ -20,13 +21,14 @@ use arc_swap::{ArcSwap, Guard};
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::v1::Status;
 use logkv_protocol::{Error, Result, Timestamp, Txid};
-use logkv_runtime::{Environment, Task};
+use logkv_runtime::{Environment, Task, ThreadPool};
 use logkv_storage::BucketClient;
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
 use self::barriers::Barriers;
 use self::fallback::Fallback;
+use self::received::ReceivedSlices;
 use self::writes::WriteLane;
 pub use self::writes::{WriteBatch, WriteSink};
 use crate::format::{Epoch, RequestIdentity, StoreDescriptor};
@@ -72,6 +74,7 @@ struct Shared {
     view_changes: watch::Sender<()>,
     /// The ID and the txid of the last answered barrier.
     barrier_replies: watch::Sender<(u64, Txid)>,
+    received_slices: Mutex<ReceivedSlices>,
     committed_txid: AtomicU64,
     floor_txid: AtomicU64,
     write_lanes: [WriteLane; WRITE_CONNECTION_COUNT],
@@ -145,6 +148,7 @@ impl LogClient {
             view: ArcSwap::default(),
             view_changes: watch::Sender::default(),
             barrier_replies: watch::Sender::default(),
+            received_slices: Mutex::default(),
             committed_txid: 0.into(),
             floor_txid: 0.into(),
             write_lanes: Default::default(),
@@ -152,8 +156,9 @@ impl LogClient {
             store_time_origin_us: 0.into(),
             fallback: Fallback::default(),
         });
+        let stream_environment = environment.with_pool(ThreadPool::Stream);
         let lanes = (0..WRITE_CONNECTION_COUNT)
-            .map(|index| environment.spawn_task(writes::run_lane(shared.clone(), index)));
+            .map(|index| stream_environment.spawn_task(writes::run_lane(shared.clone(), index)));
         let control = environment.spawn_task(control::run_control_connection(shared.clone()));
         Self { _tasks: lanes.chain([control]).collect(), shared }
     }
@@ -260,11 +265,10 @@ impl LogClient {
 
     /// Feeds a shard to `sink`, until the task is dropped or the shard is split.
     pub fn subscribe_shard(&self, shard_id: ShardId, sink: Arc<dyn ShardSink>) -> Task {
-        self.shared.environment.spawn_task(subscription::run_subscription(
-            self.shared.clone(),
-            shard_id,
-            sink,
-        ))
+        self.shared
+            .environment
+            .with_pool(ThreadPool::Stream)
+            .spawn_task(subscription::run_subscription(self.shared.clone(), shard_id, sink))
     }
 
     /// Tells the sequencer what this node holds.

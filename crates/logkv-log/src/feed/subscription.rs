@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_protocol::Txid;
+use logkv_runtime::ThreadPool;
 use logkv_storage::BucketError;
 use parking_lot::Mutex;
 
@@ -38,6 +39,28 @@ struct Subscription {
     progress: Mutex<Progress>,
 }
 
+/// A connection's entry in [`Shared::received_slices`].
+struct Registration<'a> {
+    subscription: &'a Subscription,
+    id: u64,
+}
+
+impl Registration<'_> {
+    fn set_received_txid(&self, txid: Txid) {
+        self.subscription.shared.received_slices.lock().set_received_txid(self.id, txid);
+    }
+}
+
+/// Commits the slices that barriers made readable, so that the next connection starts after them.
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        let txid = self.subscription.shared.received_slices.lock().remove_connection(self.id);
+        if self.subscription.get_complete_txid().is_some_and(|marked_txid| marked_txid < txid) {
+            self.subscription.commit_slices(txid);
+        }
+    }
+}
+
 pub(super) async fn run_subscription(
     shared: Arc<Shared>,
     shard_id: ShardId,
@@ -63,13 +86,17 @@ impl Subscription {
         };
         applied_txid.inspect(|_| sink.discard_uncommitted());
         let purpose = Purpose::Shard { epoch: link.epoch, shard_id: self.shard_id, applied_txid };
+        let environment = shared.environment.with_pool(ThreadPool::Stream);
         let (_, mut receiver) =
-            open_connection::<()>(&shared.environment, &shared.credentials, &link.address, purpose)
+            open_connection::<()>(&environment, &shared.credentials, &link.address, purpose)
                 .await?;
+        let id = shared.received_slices.lock().add_connection(link.epoch, sink.clone());
+        let registration = Registration { subscription: self, id };
         loop {
             match receiver.receive().await? {
                 (ShardMessage::Reset(state, floor_txid), _) => {
                     shared.record_head(Head { committed_txid: state.watermark, floor_txid });
+                    registration.set_received_txid(Txid::ZERO);
                     sink.reset(&state);
                     *progress.lock() = Progress::Committed(state.watermark);
                 }
@@ -77,10 +104,9 @@ impl Subscription {
                     verify_slice(&slice).map_err(io::Error::other)?;
                     sink.append_slice(slice);
                 }
-                (ShardMessage::Commit(txid), _) => {
-                    shared.record_head(Head { committed_txid: txid, floor_txid: Txid::ZERO });
-                    sink.commit(txid);
-                    *progress.lock() = Progress::Committed(txid);
+                (ShardMessage::Commit { txid, sent_txid }, _) => {
+                    registration.set_received_txid(sent_txid);
+                    self.commit_slices(txid);
                 }
                 (ShardMessage::State(state, floor_txid), _) => {
                     shared.record_head(Head { committed_txid: floor_txid, floor_txid });
@@ -90,6 +116,12 @@ impl Subscription {
                 (ShardMessage::Unreadable(cause), _) => sink.report_unreadable_segment(&cause),
             }
         }
+    }
+
+    fn commit_slices(&self, txid: Txid) {
+        self.shared.record_head(Head { committed_txid: txid, floor_txid: Txid::ZERO });
+        self.sink.commit(txid);
+        *self.progress.lock() = Progress::Committed(txid);
     }
 
     fn get_complete_txid(&self) -> Option<Txid> {

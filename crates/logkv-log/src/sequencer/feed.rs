@@ -227,7 +227,7 @@ impl Subscription<'_> {
     fn send_mark(&mut self, complete_txid: Txid, head: Head) {
         let txid = complete_txid.min(head.committed_txid);
         if txid > self.marked_txid {
-            self.sender.send(&ShardMessage::Commit(txid));
+            self.sender.send(&ShardMessage::Commit { txid, sent_txid: complete_txid });
             self.marked_txid = txid;
         }
     }

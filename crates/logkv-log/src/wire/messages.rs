@@ -208,7 +208,8 @@ pub enum ShardMessage {
     Reset(ShardState, Txid),
     /// The slice is the payload.
     Slice,
-    Commit(Txid),
+    /// Every slice up to `sent_txid` precedes the mark, and those up to `txid` are committed.
+    Commit { txid: Txid, sent_txid: Txid },
     /// The floor is at least as new as the state.
     State(ShardState, Txid),
     /// The shard was split.

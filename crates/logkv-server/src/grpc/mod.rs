@@ -3,6 +3,7 @@
 mod health;
 mod pipeline;
 mod services;
+mod streams;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -126,6 +127,7 @@ impl Services {
         if operation == "pipeline" && !is_admin {
             return Ok(pipeline::serve_pipeline(&session, request.into_body()));
         }
+        let environment = self.context.get_environment();
         let (service, limit) = (SessionService(session), MAX_MESSAGE_BYTES);
         let Ok(response) = if is_admin {
             AdminServer::new(service).max_decoding_message_size(limit).oneshot(request).await
@@ -135,6 +137,9 @@ impl Services {
         match Status::from_header_map(response.headers()) {
             // Clients expect this code for an unknown method or compression.
             Some(status) if status.code() != Code::Unimplemented => Err(convert_status(status)),
+            _ if matches!(operation, "history" | "multiplex_watches") => {
+                Ok(response.map(|body| streams::poll_in_stream_pool(environment, body)))
+            }
             _ => Ok(response),
         }
     }

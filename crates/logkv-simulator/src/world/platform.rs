@@ -92,10 +92,6 @@ impl Platform for SimulatedPlatform {
         self.world.spawn_in_process(self.process, task);
     }
 
-    fn spawn_background(&self, task: BoxFuture<'static, ()>) {
-        self.spawn(task);
-    }
-
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
         let delay = self.world.sleep(self.random.draw_duration(0..=MAX_BLOCKING_DELAY_MS));
         self.spawn(Box::pin(async move {

@@ -10,6 +10,7 @@ use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, WeakShared, try_join_all};
+use logkv_runtime::ThreadPool;
 use parking_lot::Mutex;
 
 use super::ObjectCache;
@@ -216,7 +217,8 @@ impl CachedObject {
         let start = chunks.start as u64 * self.chunk_size_bytes;
         let end = self.size_bytes.min(chunks.end as u64 * self.chunk_size_bytes);
         let start_fetch = || {
-            let (object, environment) = (self.clone(), bucket.get_environment().clone());
+            let (object, environment) =
+                (self.clone(), bucket.get_environment().with_pool(ThreadPool::Stream));
             let fetch = async move {
                 let mut outcome = bucket.get_range(&object.name, start..end).await;
                 match outcome.clone() {

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use logkv_runtime::{Environment, Instant, Platform, TcpNetwork};
+use logkv_runtime::{Environment, Instant, Platform, TcpNetwork, ThreadPool};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -62,7 +62,10 @@ impl Platform for VirtualPlatform {
         });
     }
 
-    fn spawn_background(&self, mut task: BoxFuture<'static, ()>) {
+    fn spawn_in_pool(&self, pool: ThreadPool, mut task: BoxFuture<'static, ()>) {
+        if pool != ThreadPool::Background {
+            return self.spawn(task);
+        }
         self.spawn(Box::pin(std::future::poll_fn(move |context| {
             let (start, outcome) = (get_cpu_time(), task.poll_unpin(context));
             BACKGROUND_CPU_TIME.set(BACKGROUND_CPU_TIME.get() + get_cpu_time() - start);

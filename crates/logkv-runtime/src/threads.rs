@@ -1,0 +1,83 @@
+//! The thread pools of a process, and how the kernel schedules their threads.
+//!
+//! A request passes through several tasks, and each would wait behind whatever else its pool has
+//! queued. So work that comes in large pieces has pools of its own, which a request's thread preempts
+//! (journal/thread-pools.md).
+
+use std::sync::OnceLock;
+
+use tokio::runtime::{Builder, Runtime};
+
+/// The threads that run a task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ThreadPool {
+    /// Short tasks that a caller waits for.
+    Request,
+    /// Work that must keep up with the log but may wait a few milliseconds, such as indexing slices
+    /// and delivering them to watches.
+    Stream,
+    /// Long computations such as compaction, which yield the processor to all other work.
+    Background,
+}
+
+impl ThreadPool {
+    /// Returns the pool's runtime, which the first call starts. Requests use the caller's own.
+    pub(crate) fn get_runtime(self, thread_count: usize) -> Option<&'static Runtime> {
+        static STREAM: OnceLock<Runtime> = OnceLock::new();
+        static BACKGROUND: OnceLock<Runtime> = OnceLock::new();
+        let (runtime, name) = match self {
+            Self::Request => return None,
+            Self::Stream => (&STREAM, "stream"),
+            Self::Background => (&BACKGROUND, "background"),
+        };
+        let start = || self.build_runtime(name, thread_count).expect("a thread pool must start");
+        Some(runtime.get_or_init(start))
+    }
+
+    /// Builds a runtime whose threads are called `name`, and are scheduled as this pool's.
+    pub fn build_runtime(self, name: &str, thread_count: usize) -> std::io::Result<Runtime> {
+        Builder::new_multi_thread()
+            .worker_threads(thread_count)
+            .thread_name(name)
+            .on_thread_start(move || self.schedule_current_thread())
+            .enable_all()
+            .build()
+    }
+
+    /// Makes the kernel schedule the calling thread as one of this pool. It needs no privilege.
+    #[cfg(target_os = "linux")]
+    pub fn schedule_current_thread(self) {
+        /// From Linux 6.12, a thread that wakes preempts one with a longer time slice.
+        const REQUEST_SLICE_NS: u64 = 500_000;
+        const BACKGROUND_NICE_INCREMENT: i32 = 10;
+
+        let (policy, sched_runtime, nice_increment) = match self {
+            Self::Request => (libc::SCHED_OTHER, REQUEST_SLICE_NS, 0),
+            Self::Stream => (libc::SCHED_OTHER, 0, 0),
+            Self::Background => (libc::SCHED_BATCH, 0, BACKGROUND_NICE_INCREMENT),
+        };
+        let process_id = Some(rustix::process::getpid());
+        let process_nice = rustix::process::getpriority_process(process_id).unwrap_or_default();
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: policy as u32,
+            sched_flags: 0,
+            sched_nice: process_nice + nice_increment,
+            sched_priority: 0,
+            sched_runtime,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        #[allow(unsafe_code, reason = "sched_setattr has no safe form")]
+        // SAFETY: the kernel only reads `attributes`, whose `size` is its length.
+        let status = unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+        if status != 0 {
+            let error = std::io::Error::last_os_error();
+            tracing::debug!(%error, pool = ?self, "cannot set a thread's scheduling attributes");
+        }
+    }
+
+    /// Does nothing, since only Linux schedules the threads of a process differently.
+    #[cfg(not(target_os = "linux"))]
+    pub fn schedule_current_thread(self) {}
+}
