@@ -1,9 +1,9 @@
 //! The sparse file that holds the cached chunks of one object.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -37,9 +37,10 @@ impl CacheFile {
         let file = if complete_size_bytes.is_some() {
             File::open(path.with_added_extension(COMPLETE_EXTENSION))?
         } else {
-            create_private_directory(directory)?;
+            fs::create_dir_all(directory)?;
+            // The file holds tenants' keys and values, and its directory may be in `/tmp`.
             let mut options = File::options();
-            let options = options.read(true).write(true).create(true).truncate(true);
+            let options = options.read(true).write(true).create(true).truncate(true).mode(0o600);
             options.open(path.with_added_extension(PARTIAL_EXTENSION))?
         };
         Ok(Self {
@@ -106,14 +107,9 @@ impl CacheFile {
     }
 }
 
-/// The files hold every tenant's keys and values, so other users of the host must not read them.
-fn create_private_directory(directory: &Path) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(directory)
-}
-
 /// Deletes the partial files in `directory`, and returns the name and size of each complete object.
 pub(super) fn list_complete_files(directory: &Path) -> io::Result<Vec<(String, u64)>> {
-    create_private_directory(directory)?;
+    fs::create_dir_all(directory)?;
     let mut objects = Vec::new();
     for entry in fs::read_dir(directory)? {
         let entry = entry?;

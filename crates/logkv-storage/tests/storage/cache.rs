@@ -209,5 +209,7 @@ async fn memory_tier_is_bounded_and_keeps_only_resident_objects_on_disk() {
 #[tokio::test(start_paused = true)]
 async fn other_users_cannot_read_the_cache() {
     let fixture = Fixture::new().await;
-    assert_eq!(fixture.get_path("").metadata().unwrap().permissions().mode() & 0o777, 0o700);
+    fixture.read_object("a").await;
+    let metadata = fixture.get_path("index+a.object").metadata().unwrap();
+    assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
 }
