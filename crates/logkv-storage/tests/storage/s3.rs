@@ -1,6 +1,9 @@
 //! What `S3Bucket` sends, and how it classifies S3's responses.
 
-use logkv_storage::{Bucket, BucketError, S3Bucket};
+use std::sync::Arc;
+
+use logkv_runtime::Environment;
+use logkv_storage::{Bucket, BucketClient, BucketError, S3Bucket};
 use object_store::aws::AmazonS3Builder;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
@@ -187,4 +190,23 @@ async fn listing_that_is_not_sorted_or_ignores_start_after_is_refused() {
     for _ in 0..2 {
         assert_eq!(get_kind(bucket.list("p/", "p/b", 5).await), "Refused");
     }
+}
+
+#[tokio::test]
+async fn response_that_stalls_in_its_body_is_replaced_and_its_connection_is_closed() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let bucket = S3Bucket::new("s3://bucket", create_builder(&listener), Handle::current());
+    let client = BucketClient::new(Environment::from_system(), Arc::new(bucket.unwrap()));
+    let send_body = async |body: &str| {
+        let mut stream = BufReader::new(listener.accept().await.unwrap().0);
+        while stream.read_line(&mut String::new()).await.unwrap() > 2 {}
+        let headers = "etag: \"1\"\r\nlast-modified: Fri, 01 Jan 2027 00:00:00 GMT";
+        let response = format!("HTTP/1.1 200 OK\r\n{headers}\r\ncontent-length: 5\r\n\r\n{body}");
+        stream.write_all(response.as_bytes()).await.unwrap();
+        stream
+    };
+    let serve = async { (send_body("va").await, send_body("value").await) };
+    let (outcome, (mut stalled, _)) = tokio::join!(client.get("name", 0), serve);
+    assert_eq!(outcome, Ok("value".into()));
+    assert_eq!(stalled.read(&mut [0]).await.unwrap_or(0), 0);
 }
