@@ -236,21 +236,13 @@ pub async fn manage_retention(
     connection: &Connection,
     arguments: RetentionArguments,
 ) -> Result<()> {
-    let current_ms = connection.client.get_status().await?.retention_ms;
-    let retention_ms = arguments.duration.map_or(current_ms, convert_to_milliseconds);
-    let text = format_retention(retention_ms);
-    if retention_ms < current_ms && !arguments.destroy_history {
-        return Err(Error::invalid_argument(format!(
-            "retention {text} is shorter than the current {}, and would permanently delete all \
-             tenants' older history; add --destroy-history to confirm",
-            format_retention(current_ms)
-        ))
-        .into());
+    let RetentionArguments { duration, destroy_history } = arguments;
+    if let Some(retention_ms) = duration.map(convert_to_milliseconds) {
+        let request = v1::SetRetentionRequest { retention_ms, destroy_history };
+        connection.client.set_retention(request).await?;
     }
-    if arguments.duration.is_some() {
-        connection.client.set_retention(v1::SetRetentionRequest { retention_ms }).await?;
-    }
-    connection.print_result(&json!({"retention_ms": retention_ms}), &text)
+    let retention_ms = connection.client.get_status().await?.retention_ms;
+    connection.print_result(&json!({"retention_ms": retention_ms}), &format_retention(retention_ms))
 }
 
 /// Prefers whole days, because months and years have no fixed length.

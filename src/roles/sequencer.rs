@@ -9,14 +9,13 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use logkv_log::sequencer::SequencerConfig;
+use logkv_protocol::limits::MIN_RETENTION;
 use logkv_runtime::ThreadPool;
 
 use super::machine;
 use super::network::{Endpoint, NetworkArguments};
 use super::process::{ProcessArguments, announce_readiness, parse_socket_address};
 use super::storage::StorageArguments;
-
-const MIN_RETENTION: Duration = Duration::from_secs(1);
 
 /// The arguments of `logkv sequencer`.
 #[derive(Args)]

@@ -28,7 +28,10 @@ pub async fn generate_fixture() -> Fixture {
     sleep(3 * INITIAL_RETENTION).await;
 
     let (retention_ms, tenant) = (RETENTION.as_millis() as u64, TENANTS[0].into());
-    admin.set_retention(v1::SetRetentionRequest { retention_ms }).await.unwrap();
+    admin
+        .set_retention(v1::SetRetentionRequest { retention_ms, destroy_history: true })
+        .await
+        .unwrap();
     let limits =
         v1::TenantLimits { writes_per_s: Some(500), reads_per_s: None, watch_count: Some(7) };
     let request = v1::SetTenantLimitsRequest { tenant, limits: Some(limits) };

@@ -162,7 +162,8 @@ def test_read_below_the_retention_floor_is_refused(own_cluster, tenant):
     with own_cluster.create_client(tenant) as client:
         first = client.put("key", "old")
         second = client.put("key", "new")
-        own_cluster.send_request("PUT", "/v1/retention", {"retention_ms": 2000})
+        body = {"retention_ms": 2000, "destroy_history": True}
+        own_cluster.send_request("PUT", "/v1/retention", body)
 
         def get_refusal():
             try:

@@ -57,7 +57,7 @@ impl Client {
         .map(drop)
     }
 
-    /// Changes the retention. Shortening it destroys history.
+    /// Changes the retention. Shortening it needs `destroy_history`.
     pub async fn set_retention(&self, request: v1::SetRetentionRequest) -> Result<()> {
         self.call_admin(Effect::Idempotent, request, |mut admin, request| async move {
             admin.set_retention(request).await

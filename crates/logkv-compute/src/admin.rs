@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use logkv_client::{Client, ClientConfig};
 use logkv_log::state::SettingsChange;
+use logkv_protocol::limits::MIN_RETENTION;
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::{parse_page_limit, validate_key_part};
 use logkv_protocol::{Error, Result, Tenant, TenantHash};
@@ -14,8 +15,6 @@ use crate::access::{Claims, MAX_TOKEN_TTL, Principal};
 
 const DEFAULT_TOKEN_TTL: Duration = Duration::from_secs(90 * 24 * 3600);
 const TOKEN_ID_DIGITS: usize = 16;
-/// A shorter retention would expire a read's snapshot before it is served.
-const MIN_RETENTION: Duration = Duration::from_secs(1);
 /// A page of tenants ends after this time, since counting a tenant's keys takes time.
 const TENANT_PAGE_DURATION: Duration = Duration::from_secs(2);
 
@@ -78,7 +77,7 @@ impl Session {
             .await
     }
 
-    /// Changes the retention. Shortening it destroys history.
+    /// Changes the retention. Shortening it needs `destroy_history`.
     pub async fn set_retention(
         &self,
         request: v1::SetRetentionRequest,
@@ -89,6 +88,14 @@ impl Session {
             let message =
                 format!("retention is {retention:?}; expected at least {MIN_RETENTION:?}");
             return Err(Error::invalid_argument(message));
+        }
+        let current = self.get_state().log.get_control_state().await?.settings.retention;
+        if retention < current && !request.destroy_history {
+            return Err(Error::invalid_argument(format!(
+                "retention {retention:?} is shorter than the current {current:?}, and would \
+                 permanently delete all tenants' older history; confirm with destroy_history \
+                 (--destroy-history)"
+            )));
         }
         self.change_settings(SettingsChange::SetRetention(retention)).await
     }

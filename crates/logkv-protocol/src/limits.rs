@@ -39,3 +39,5 @@ pub const AVAILABILITY_TIMEOUT: Duration = Duration::from_secs(10);
 pub const MAX_BACKPRESSURE_DELAY: Duration = Duration::from_secs(1);
 /// The retention of a new store.
 pub const DEFAULT_RETENTION: Duration = Duration::from_secs(90 * 24 * 3600);
+/// A shorter retention would expire a read's snapshot before it is served.
+pub const MIN_RETENTION: Duration = Duration::from_secs(1);

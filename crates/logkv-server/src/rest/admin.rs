@@ -46,6 +46,8 @@ struct RevocationBody {
 #[serde(deny_unknown_fields)]
 struct RetentionBody {
     retention_ms: u64,
+    #[serde(default)]
+    destroy_history: bool,
 }
 
 pub(super) async fn get_status(call: Call) -> Result<Response> {
@@ -109,8 +111,10 @@ pub(super) async fn revoke_token(call: Call) -> Result<Response> {
 
 pub(super) async fn set_retention(call: Call) -> Result<Response> {
     call.query.reject_unknown()?;
-    let RetentionBody { retention_ms } = call.payload.read_json(MAX_BODY_BYTES).await?;
-    call.session.set_retention(v1::SetRetentionRequest { retention_ms }).await.map(acknowledge_call)
+    let RetentionBody { retention_ms, destroy_history } =
+        call.payload.read_json(MAX_BODY_BYTES).await?;
+    let request = v1::SetRetentionRequest { retention_ms, destroy_history };
+    call.session.set_retention(request).await.map(acknowledge_call)
 }
 
 pub(super) async fn request_handoff(call: Call) -> Result<Response> {

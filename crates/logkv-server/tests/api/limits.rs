@@ -153,6 +153,9 @@ async fn history_past_retention_is_refused_and_the_state_remains() {
         apis[0].scan(v1::ScanRequest { limit: Some(1), ..Default::default() }).await.unwrap();
     let floor_txid = apis[0].delete("00000").await.unwrap();
     let reply = apis[0].http.send("PUT", "/v1/retention", &[], r#"{"retention_ms": 1000}"#).await;
+    assert_eq!(reply.status, 400, "a shorter retention needs destroy_history");
+    let body = r#"{"retention_ms": 1000, "destroy_history": true}"#;
+    let reply = apis[0].http.send("PUT", "/v1/retention", &[], body).await;
     assert_eq!(reply.status, 200, "{reply:?}");
     for api in &apis {
         wait_until(async || api.get("key", create_point(old_txid)).await.is_err()).await;
