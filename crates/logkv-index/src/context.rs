@@ -55,8 +55,8 @@ impl Default for IndexConfig {
             block_size_bytes: 8 << 10,
             key_file_entry_count: 128 << 10,
             flush_file_size_bytes: 6 << 20,
-            // A file just over the allocator's chunk of 32 MiB would occupy two.
-            file_size_bytes: 24 << 20,
+            // With its last value, a file nearly fills one of the allocator's chunks of 32 MiB.
+            file_size_bytes: 30 << 20,
             inline_value_bytes: 64,
             flush_record_count: 400_000,
             flush_size_bytes: 512 << 20,
@@ -64,7 +64,7 @@ impl Default for IndexConfig {
             min_window_size_bytes: 256 << 20,
             max_inline_file_count: 64,
             window_list_length: 64,
-            min_snapshot_interval: Duration::from_secs(24),
+            min_snapshot_interval: Duration::from_secs(40),
             deletion_delay: Duration::from_secs(5),
             page_work_limit: 50_000,
             prefetches_current_state: true,

@@ -187,12 +187,12 @@ impl Shard {
         });
     }
 
-    fn run_image(&mut self, interval: Duration) {
+    fn run_image(&mut self, schedule: planner::SnapshotSchedule) {
         match self.image {
             None if planner::is_image_due(
                 self.image_bytes as u64,
                 &self.deltas,
-                interval,
+                schedule,
                 self.now,
                 &self.config,
             ) =>
@@ -251,7 +251,7 @@ fn simulate_shard(
     let mut intervals = (0..).map(|step| FLUSH_CYCLE + Duration::from_millis(50) * step);
     let (flush_interval, end) =
         (intervals.find(is_due).unwrap(), Timestamp::default() + WARM_UP + DEFAULT_RETENTION);
-    let snapshot_interval = planner::get_snapshot_interval(DEFAULT_RETENTION, range, config);
+    let snapshot_schedule = planner::SnapshotSchedule::new(DEFAULT_RETENTION, range, config);
     while shard.now < end {
         shard.now = shard.now + flush_interval;
         if shard.now <= Timestamp::default() + WARM_UP {
@@ -259,7 +259,7 @@ fn simulate_shard(
         }
         shard.flush_tail(writes_per_s * flush_interval.as_secs_f64());
         shard.run_merges();
-        shard.run_image(snapshot_interval);
+        shard.run_image(snapshot_schedule);
         shard.totals.resident_bytes +=
             shard.get_open_window_size() * flush_interval.div_duration_f64(DEFAULT_RETENTION);
     }

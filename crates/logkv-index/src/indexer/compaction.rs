@@ -6,6 +6,7 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use logkv_protocol::HashRange;
+use logkv_protocol::limits::MAX_VALUE_BYTES;
 use logkv_runtime::Task;
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketError, Priority};
@@ -219,7 +220,7 @@ impl Compaction {
             if file.size_bytes >= file_size_bytes {
                 self.add_value_file(std::mem::take(&mut file)).await?;
             } else if file.size_bytes - file.bytes.len() >= READ_BATCH_BYTES {
-                file.bytes.reserve_exact(file_size_bytes + READ_BATCH_BYTES - file.bytes.len());
+                file.bytes.reserve_exact(file_size_bytes + MAX_VALUE_BYTES - file.bytes.len());
                 file.read_pending_values().await?;
             }
         }

@@ -81,11 +81,11 @@ impl Jobs {
         let is_due = || {
             let (deltas, now) =
                 (self.summarize_deltas(&window.deltas), context.environment.get_wall_time().into());
-            let interval = planner::get_snapshot_interval(retention, *range, &context.config);
+            let schedule = planner::SnapshotSchedule::new(retention, *range, &context.config);
             planner::is_image_due(
                 window.image.get_size(*range),
                 &deltas,
-                interval,
+                schedule,
                 now,
                 &context.config,
             )

@@ -57,22 +57,37 @@ pub fn is_tail_full(
             || size_bytes as f64 >= config.flush_size_bytes as f64 * share)
 }
 
-/// Returns the longest time from a shard's transaction to the start of the image that covers it.
-pub fn get_snapshot_interval(
-    retention: Duration,
-    range: HashRange,
-    config: &IndexConfig,
-) -> Duration {
-    // Spreading the shards' deadlines keeps their images from being built all at once.
-    let stagger = 1.0 - 0.3 * (range.first.0 as f64 / u64::MAX as f64);
-    config.min_snapshot_interval.max(retention.mul_f64(SNAPSHOT_INTERVAL_SHARE)).mul_f64(stagger)
+/// The times at which a shard starts the images that retention needs.
+#[derive(Clone, Copy, Debug)]
+pub struct SnapshotSchedule {
+    /// The longest time from a transaction to the start of the image that covers it.
+    interval: Duration,
+    /// Spreads the shards' images evenly over the interval.
+    phase: Duration,
+}
+
+impl SnapshotSchedule {
+    /// Returns the schedule of the shard with `range`.
+    pub fn new(retention: Duration, range: HashRange, config: &IndexConfig) -> Self {
+        let interval = config.min_snapshot_interval.max(retention.mul_f64(SNAPSHOT_INTERVAL_SHARE));
+        Self { interval, phase: interval.mul_f64(range.first.0 as f64 / u64::MAX as f64) }
+    }
+
+    fn is_due(self, commit_time: Timestamp, now: Timestamp) -> bool {
+        let get_period =
+            |time: Timestamp| u128::from((time + self.phase).0) / self.interval.as_micros().max(1);
+        // The least age keeps a fast clock from causing an image after every flush. An empty delta
+        // has its indexer's wall time, which may have been far in the future.
+        get_period(now) > get_period(commit_time) && now - commit_time >= self.interval / 4
+            || commit_time - now >= self.interval
+    }
 }
 
 /// Returns whether the window with `deltas` should end with a new image.
 pub fn is_image_due(
     image_size_bytes: u64,
     deltas: &[DeltaSummary],
-    snapshot_interval: Duration,
+    schedule: SnapshotSchedule,
     now: Timestamp,
     config: &IndexConfig,
 ) -> bool {
@@ -80,9 +95,7 @@ pub fn is_image_due(
     let limit_bytes =
         config.min_window_size_bytes.max(image_size_bytes * DELTA_BYTES_PER_IMAGE_BYTE);
     deltas.first().is_some_and(|first| {
-        // An empty delta has its indexer's wall time, which may have been far in the future.
-        let distance = (now - first.first_commit_time).max(first.first_commit_time - now);
-        distance >= snapshot_interval || delta_size_bytes >= limit_bytes
+        schedule.is_due(first.first_commit_time, now) || delta_size_bytes >= limit_bytes
     })
 }
 
@@ -119,7 +132,25 @@ pub fn summarize_merge(inputs: &[DeltaSummary], rewrites_sources: bool) -> Delta
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
+    use logkv_protocol::TenantHash;
+
     use super::*;
+
+    #[test]
+    fn images_of_shards_are_spread_and_each_is_due_within_the_interval() {
+        let (config, commit_time) = (IndexConfig::default(), Timestamp(1_800_000_000_000_000));
+        let get_delay_s = |shard_index: u64| {
+            let range = HashRange { first: TenantHash(shard_index << 60), ..HashRange::ALL };
+            let schedule = SnapshotSchedule::new(Duration::from_secs(30), range, &config);
+            let is_due =
+                |s: &u64| schedule.is_due(commit_time, commit_time + Duration::from_secs(*s));
+            (0..=config.min_snapshot_interval.as_secs()).find(is_due).unwrap()
+        };
+        let delays_s: BTreeSet<_> = (0..16).map(get_delay_s).collect();
+        assert!(delays_s.len() >= 12, "{delays_s:?}");
+    }
 
     #[test]
     fn delta_count_and_rewrites_grow_logarithmically() {
