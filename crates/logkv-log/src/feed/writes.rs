@@ -23,6 +23,9 @@ use crate::wire::{
     Purpose, ReadSet, Sender, WriteHeader, WriteOutcome, WriteReply, open_connection,
 };
 
+/// A system call and two wakeups for each client's batch would cost more than its writes. Timers round
+/// this up to the next millisecond.
+const WRITE_INTERVAL: Duration = Duration::from_micros(100);
 const MAX_PENDING_BYTES: usize = 384 << 20;
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -251,6 +254,7 @@ async fn serve_lane(shared: &Shared, lane: &WriteLane, link: Option<Link>) -> io
     let environment = shared.environment.with_pool(ThreadPool::Stream);
     let (sender, mut receiver) =
         open_connection(&environment, &shared.credentials, &link.address, purpose).await?;
+    sender.set_write_interval(WRITE_INTERVAL);
     let _connected = Connected(lane);
     {
         let mut state = lane.0.lock();

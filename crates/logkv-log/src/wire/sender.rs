@@ -77,6 +77,8 @@ struct Queue {
     /// Includes the frames that are being written.
     size_bytes: usize,
     is_closed: bool,
+    /// See [`Sender::set_write_interval`].
+    write_interval: Duration,
 }
 
 #[derive(Default)]
@@ -123,19 +125,23 @@ impl Outbox {
                     self.push_frame(|frames| frames.push_message(&(), 0), Bytes::new());
                 }
             }
-            let is_closed = {
+            let (is_closed, write_interval) = {
                 let mut queue = self.queue.lock();
                 std::mem::swap(&mut frames, &mut queue.frames);
-                queue.is_closed
+                (queue.is_closed, queue.write_interval)
             };
             if is_closed {
                 return stream.shutdown().await;
             }
             let size_bytes = frames.write_all(&mut stream).await?;
-            let mut queue = self.queue.lock();
-            queue.size_bytes = queue.size_bytes.saturating_sub(size_bytes);
-            drop(queue);
+            {
+                let mut queue = self.queue.lock();
+                queue.size_bytes = queue.size_bytes.saturating_sub(size_bytes);
+            }
             self.has_drained.notify_waiters();
+            if !write_interval.is_zero() && (1..MAX_RETAINED_BYTES).contains(&size_bytes) {
+                environment.sleep(write_interval).await;
+            }
         }
     }
 }
@@ -171,6 +177,11 @@ impl<T> Sender<T> {
     /// Changes the message type, after the handshake.
     pub fn cast<U>(&self) -> Sender<U> {
         Sender::new(self.outbox.clone())
+    }
+
+    /// Makes the messages that follow a small write within `interval` share the next one.
+    pub fn set_write_interval(&self, interval: Duration) {
+        self.outbox.queue.lock().write_interval = interval;
     }
 
     /// Waits until at most `size_bytes` are unwritten, or the connection has ended.
