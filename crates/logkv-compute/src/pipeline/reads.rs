@@ -1,10 +1,13 @@
 //! The gets and scans of one batch that this node serves.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt;
+use logkv_index::ShardIndex;
+use logkv_log::shard::ShardId;
 use logkv_protocol::v1::point;
 use logkv_protocol::{Result, Txid};
 use logkv_runtime::Instant;
@@ -100,33 +103,34 @@ impl Pipeline {
         self.outbox.send_responses(responses);
     }
 
-    /// Serves the reads shard by shard. Those of a shard that has not applied their txid wait for it
-    /// in another task, so that they delay no other shard.
-    async fn serve_reads(self: &Arc<Self>, mut reads: Vec<LocalRead>, start: Instant) {
+    /// Serves the reads in order. Those of a shard that has not applied their txid wait for it in
+    /// another task, so that they delay no other shard.
+    async fn serve_reads(self: &Arc<Self>, reads: Vec<LocalRead>, start: Instant) {
         let table = Arc::clone(&self.session.get_state().routing.get_table());
         let mut output = Output::new(self, &reads, start);
-        reads.sort_unstable_by_key(|read| read.read.tenant_hash);
-        while let Some(last) = reads.last() {
+        let mut deferred = BTreeMap::<ShardId, Vec<LocalRead>>::new();
+        let (state, read_count) = (self.session.get_state(), reads.len() as u64);
+        let sample_index = (state.environment.get_random_u64() % read_count.max(1)) as usize;
+        self.outbox.wait_for_capacity().await;
+        for (read_index, read) in reads.into_iter().enumerate() {
             let shard =
-                table.find_shard(last.read.tenant_hash).expect("a table with a shard has all");
-            let first_index =
-                reads.partition_point(|read| read.read.tenant_hash < shard.range.first);
-            let shard_reads = &reads[first_index..];
-            let txid = shard_reads.iter().map(|read| read.txid).max().unwrap_or_default();
-            let replica = shard.replica.as_ref();
-            if let Some(replica) = replica {
-                replica.read_count.fetch_add(shard_reads.len() as u64, Relaxed);
+                table.find_shard(read.read.tenant_hash).expect("a table with a shard has all");
+            // A random read stands for all, since every thread updates these counters.
+            if let Some(replica) = shard.replica.as_ref().filter(|_| read_index == sample_index) {
+                replica.read_count.fetch_add(read_count, Relaxed);
             }
-            match shard.index.as_ref().filter(|index| index.get_applied_txid() >= txid) {
-                Some(index) => output.execute_reads(index, reads.drain(first_index..)).await,
-                None => self.defer_reads(reads.split_off(first_index), txid, start),
+            match shard.index.as_ref().filter(|index| index.get_applied_txid() >= read.txid) {
+                Some(index) => output.execute_read(index, read).await,
+                None => deferred.entry(shard.id).or_default().push(read),
             }
         }
         output.flush();
+        deferred.into_values().for_each(|reads| self.defer_reads(reads, start));
     }
 
-    /// Serves the reads of one shard once it has applied `txid`.
-    fn defer_reads(self: &Arc<Self>, reads: Vec<LocalRead>, txid: Txid, start: Instant) {
+    /// Serves the reads of one shard once it has applied their txids.
+    fn defer_reads(self: &Arc<Self>, reads: Vec<LocalRead>, start: Instant) {
+        let txid = reads.iter().map(|read| read.txid).max().unwrap_or_default();
         let pipeline = self.clone();
         self.session.get_state().environment.spawn(async move {
             let (state, hash) = (pipeline.session.get_state(), reads[0].read.tenant_hash);
@@ -138,7 +142,10 @@ impl Pipeline {
                         .iter()
                         .all(|read| index.get_range().contains(read.read.tenant_hash)) =>
                 {
-                    output.execute_reads(&index, reads.into_iter()).await;
+                    pipeline.outbox.wait_for_capacity().await;
+                    for read in reads {
+                        output.execute_read(&index, read).await;
+                    }
                 }
                 // The shard was split or has moved.
                 Ok(_) => reads.into_iter().for_each(|read| output.start_waiting_read(read)),
@@ -166,29 +173,20 @@ impl<'a> Output<'a> {
         Self { pipeline, responses, get_count: 0, scan_count: 0, start }
     }
 
-    async fn execute_reads(
-        &mut self,
-        index: &logkv_index::ShardIndex,
-        reads: impl Iterator<Item = LocalRead>,
-    ) {
+    async fn execute_read(&mut self, index: &ShardIndex, local: LocalRead) {
         let state = self.pipeline.session.get_state();
-        self.pipeline.outbox.wait_for_capacity().await;
-        for local in reads {
-            let Some(result) = local.read.execute(state, index, [local.txid; 2]).now_or_never()
-            else {
-                self.start_waiting_read(local);
-                continue;
-            };
-            match local.read.get_kind() {
-                OperationKind::Get => self.get_count += 1,
-                _ => self.scan_count += 1,
-            }
-            self.responses.push(local.id, result);
-            if self.responses.is_full() {
-                self.flush();
-                self.pipeline.outbox.wait_for_capacity().await;
-                self.responses.reserve(usize::MAX);
-            }
+        let Some(result) = local.read.execute(state, index, [local.txid; 2]).now_or_never() else {
+            return self.start_waiting_read(local);
+        };
+        match local.read.get_kind() {
+            OperationKind::Get => self.get_count += 1,
+            _ => self.scan_count += 1,
+        }
+        self.responses.push(local.id, result);
+        if self.responses.is_full() {
+            self.flush();
+            self.pipeline.outbox.wait_for_capacity().await;
+            self.responses.reserve(usize::MAX);
         }
     }
 

@@ -4,6 +4,7 @@
 //! its points to txids, waits until its replica has applied them, and calls [`Read::execute`].
 
 mod cursor;
+mod get_query;
 mod points;
 
 use std::pin::pin;
@@ -18,6 +19,7 @@ use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash, Txid};
 
 use self::cursor::Continuation;
 pub use self::cursor::expand_scan_cursor;
+use self::get_query::GetQuery;
 pub(crate) use self::points::get_point_kind;
 use crate::Session;
 use crate::node::NodeState;
@@ -33,7 +35,7 @@ pub(crate) struct Read {
 }
 
 enum Query {
-    Get(v1::GetRequest),
+    Get(GetQuery),
     Scan(Box<(v1::ScanRequest, Continuation)>),
     Diff(Box<(v1::DiffRequest, Continuation)>),
 }
@@ -85,8 +87,9 @@ impl Session {
 
     pub(crate) fn prepare_get(&self, request: v1::GetRequest) -> Result<Read> {
         validate_key(&request.key)?;
-        let tenant_hash = self.authorize_keys(&request.tenant, Scope::Read, [&*request.key])?.hash;
-        Ok(Read { tenant_hash, query: Query::Get(request) })
+        let tenant = self.authorize_keys(&request.tenant, Scope::Read, [&*request.key])?;
+        let query = Query::Get(GetQuery::new(tenant, &request.key, request.as_of));
+        Ok(Read { tenant_hash: tenant.hash, query })
     }
 
     pub(crate) fn prepare_scan(&self, mut request: v1::ScanRequest) -> Result<Read> {
@@ -149,7 +152,7 @@ fn create_mismatch_error() -> Error {
 impl Read {
     pub fn get_tenant(&self) -> Tenant<'_> {
         let name = match &self.query {
-            Query::Get(request) => &request.tenant,
+            Query::Get(get) => get.tenant.as_str(),
             Query::Scan(scan) => &scan.0.tenant,
             Query::Diff(diff) => &diff.0.tenant,
         };
@@ -176,7 +179,7 @@ impl Read {
     /// Returns the point of a get or a scan, or the second point of a diff. `None` is the latest txid.
     pub fn get_point(&self) -> Option<&point::Kind> {
         get_point_kind(match &self.query {
-            Query::Get(request) => &request.as_of,
+            Query::Get(get) => &get.as_of,
             Query::Scan(scan) => &scan.0.as_of,
             Query::Diff(diff) => &diff.0.to,
         })
@@ -185,7 +188,7 @@ impl Read {
     /// Returns the request that another node serves in the same way.
     pub fn into_operation(self) -> Operation {
         match self.query {
-            Query::Get(request) => Operation::Get(request),
+            Query::Get(get) => Operation::Get(get.into_request()),
             Query::Scan(scan) => Operation::Scan(scan.0),
             Query::Diff(diff) => Operation::Diff(diff.0),
         }
@@ -220,7 +223,7 @@ impl Read {
         let read = async {
             state.check_retention(snapshots[0].min(snapshots[1]))?;
             match &self.query {
-                Query::Get(request) => self.execute_get(index, request, snapshots[0]).await,
+                Query::Get(get) => self.execute_get(index, &get.key, snapshots[0]).await,
                 Query::Scan(scan) => {
                     Box::pin(self.execute_scan(state, index, scan, snapshots[0])).await
                 }
@@ -239,13 +242,8 @@ impl Read {
         }
     }
 
-    async fn execute_get(
-        &self,
-        index: &ShardIndex,
-        request: &v1::GetRequest,
-        at: Txid,
-    ) -> Result<Outcome> {
-        let version = index.get(self.get_tenant(), request.key.as_bytes(), at).await?;
+    async fn execute_get(&self, index: &ShardIndex, key: &[u8], at: Txid) -> Result<Outcome> {
+        let version = index.get(self.get_tenant(), key, at).await?;
         let (value, txid) =
             version.map_or((None, 0), |version| (Some(version.value), version.txid));
         Ok(Outcome::Get(v1::GetResponse { value, txid, read_txid: at.0 }))
