@@ -1,13 +1,14 @@
 //! Reaches the sequencer, or runs one for as long as the command if the store has none.
 
 use std::io::ErrorKind;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use logkv_log::feed::LogClient;
 use logkv_log::format::{CHECKPOINT_PREFIX, Epoch, EpochClaim, StoreDescriptor};
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
-use logkv_runtime::Task;
+use logkv_runtime::{Task, TcpNetwork};
 use logkv_storage::{BucketClient, BucketError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -19,14 +20,14 @@ pub struct SequencerLink {
     pub log: LogClient,
     bucket: BucketClient,
     /// The sequencer in this process.
-    own_sequencer: Option<Task<Result<(), BucketError>>>,
+    _own_sequencer: Option<Task<Result<(), BucketError>>>,
 }
 
 impl SequencerLink {
     pub async fn open(bucket: &BucketClient, store: &StoreDescriptor) -> Result<Self> {
         let (environment, log) =
             (bucket.get_environment(), LogClient::start(bucket.clone(), store, String::new()));
-        let mut link = Self { log, bucket: bucket.clone(), own_sequencer: None };
+        let link = Self { log, bucket: bucket.clone(), _own_sequencer: None };
         if environment.timeout(TAKEOVER_TIMEOUT, link.wait_until_connected()).await.is_ok() {
             return Ok(link);
         }
@@ -46,15 +47,22 @@ impl SequencerLink {
                 ),
             }
         }
+        Self::start_own_sequencer(bucket, store).await
+    }
+
+    /// It has no TLS, because it listens on loopback, which the host's certificate need not name.
+    async fn start_own_sequencer(bucket: &BucketClient, store: &StoreDescriptor) -> Result<Self> {
+        let environment = bucket.get_environment().with_network(Arc::new(TcpNetwork));
+        let bucket = BucketClient::new(environment.clone(), bucket.get_bucket().clone());
         let listener = environment.get_network().listen("127.0.0.1:0").await?;
         let config = SequencerConfig::new(listener.get_address());
-        link.own_sequencer = Some(environment.spawn_task(run_sequencer(
-            bucket.clone(),
-            listener,
-            config,
-            Default::default(),
-        )));
-        Ok(link)
+        let sequencer = run_sequencer(bucket.clone(), listener, config, Default::default());
+        let _own_sequencer = Some(environment.spawn_task(sequencer));
+        Ok(Self {
+            log: LogClient::start(bucket.clone(), store, String::new()),
+            bucket,
+            _own_sequencer,
+        })
     }
 
     async fn wait_until_connected(&self) {

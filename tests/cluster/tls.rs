@@ -16,12 +16,16 @@ struct Deployment {
 impl Deployment {
     async fn create() -> Self {
         let cluster = Cluster::start(&["--sequencers=1", "--compute-nodes=1"]).await;
+        let deployment = Self { certificate_path: cluster.get_path("certificate.pem"), cluster };
+        deployment.write_certificate("127.0.0.1");
+        deployment
+    }
+
+    fn write_certificate(&self, host: &str) {
         let CertifiedKey { cert, signing_key } =
-            generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
-        let certificate_path = cluster.get_path("certificate.pem");
-        std::fs::write(&certificate_path, cert.pem()).unwrap();
-        std::fs::write(cluster.get_path("key.pem"), signing_key.serialize_pem()).unwrap();
-        Self { cluster, certificate_path }
+            generate_simple_self_signed([host.to_owned()]).unwrap();
+        std::fs::write(&self.certificate_path, cert.pem()).unwrap();
+        std::fs::write(self.cluster.get_path("key.pem"), signing_key.serialize_pem()).unwrap();
     }
 
     fn create_command(&self, arguments: &[&str]) -> Command {
@@ -92,6 +96,10 @@ async fn roles_serve_clients_peers_and_metrics_over_tls() {
         deployment.fetch_text(metrics_url.clone()).await.find("\nlogkv_sequencer_active 1")
     })
     .await;
+    // Without a sequencer, the command runs its own on an address that no certificate names.
+    drop((sequencer, nodes));
+    deployment.write_certificate("node.example");
+    deployment.run_command(deployment.create_command(&["rebuild-index"]), true).await;
 }
 
 #[tokio::test]
