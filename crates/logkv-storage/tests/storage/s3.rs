@@ -210,3 +210,12 @@ async fn response_that_stalls_in_its_body_is_replaced_and_its_connection_is_clos
     assert_eq!(outcome, Ok("value".into()));
     assert_eq!(stalled.read(&mut [0]).await.unwrap_or(0), 0);
 }
+
+#[tokio::test]
+async fn plaintext_endpoint_names_the_variable_that_allows_it() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let builder = create_builder(&listener).with_allow_http(false);
+    let bucket = S3Bucket::new("s3://bucket", builder, Handle::current()).unwrap();
+    let message = bucket.get("name", None).await.unwrap_err().to_string();
+    assert!(message.contains("AWS_ALLOW_HTTP=true"), "{message}");
+}
