@@ -76,7 +76,7 @@ fn print_summary(status: &v1::Status) -> Result<()> {
         ("sequencer", format!("{}, epoch {}", status.sequencer_address, status.epoch)),
         ("standbys", format_list(&status.standby_addresses)),
         ("shards", status.shards.len().to_string()),
-        ("index", format!("{live_size} live, {stored_size} stored")),
+        ("index", format!("{stored_size}, of which {live_size} in the newest snapshots")),
         ("unindexed tail", format_tail(status.tail_record_count, status.tail_size_bytes)),
     ];
     print_section(rows.map(|(name, value)| [name.to_owned(), value]))
