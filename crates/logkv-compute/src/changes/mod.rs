@@ -8,6 +8,7 @@
 mod dispatcher;
 mod mailbox;
 mod multiplexer;
+mod read_ahead;
 mod relay;
 mod remote_replay;
 mod replay;

@@ -1,7 +1,4 @@
 //! The transactions of a txid range: history, and the catch-up of a watch.
-//!
-//! A cold page takes a bucket round trip, so a long replay reads ahead. It divides the range by the
-//! txids that one page has covered so far, and reads several parts at once.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,137 +6,42 @@ use std::sync::Arc;
 use futures::TryFutureExt;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use logkv_index::{HistoryPage, HistoryQuery};
+use logkv_index::{HistoryPage, HistoryQuery, ShardIndex};
 use logkv_protocol::limits::BATCH_SIZE_BYTES;
 use logkv_protocol::{Error, Result, Txid, v1};
-use logkv_runtime::Task;
 use prost::Message;
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::Topic;
+use super::read_ahead::{PageSource, ReadAhead, TxidRange};
 use super::remote_replay::replay_in_chunks;
 use crate::Session;
 use crate::node::NodeState;
 use crate::read::get_point_kind;
 
-/// The most parts that one replay reads at once.
-const MAX_PARTS: usize = 32;
-/// The bytes that a part should hold. It is less than a page, so that most parts take one.
-const PART_SIZE_BYTES: usize = 3 << 20;
-/// A page also ends with its window, or after a number of files or matches.
-const MAX_PAGES_PER_PART: usize = 3;
+/// A page of the index can be small: it also ends with its window, or after a number of files or
+/// matches. One read joins this many, while they hold less than [`MAX_JOINED_BYTES`].
+const MAX_JOINED_PAGES: usize = 3;
+const MAX_JOINED_BYTES: usize = 1 << 20;
 /// The bytes of a replay that count as one get in its tenant's usage.
 const BYTES_PER_USAGE_UNIT: usize = 2 << 10;
 
 pub(super) type BatchStream = BoxStream<'static, Result<v1::ChangeBatch>>;
 
-/// The read of the first pages of the txids above the previous part and up to `through`.
-struct Part {
-    through: Txid,
-    page: Task<Result<HistoryPage>>,
-    _permit: Option<OwnedSemaphorePermit>,
-}
-
 struct LocalReplay {
     state: Arc<NodeState>,
     topic: Arc<Topic>,
+    pages: ReadAhead<LocalSource>,
+    /// The rest of the last page.
+    transactions: VecDeque<v1::Transaction>,
     /// Every transaction up to this txid, inclusive, was returned or is in `transactions`.
     position: Txid,
-    through: Txid,
-    transactions: VecDeque<v1::Transaction>,
-    /// In txid order, and contiguous from `position`.
-    parts: VecDeque<Part>,
-    /// The txids in each new part.
-    part_length: u64,
-    /// Doubles with each page, so that a short replay reads nothing ahead.
-    part_count: usize,
 }
 
 impl LocalReplay {
-    fn start_part(
-        &self,
-        after: Txid,
-        through: Txid,
-        _permit: Option<OwnedSemaphorePermit>,
-    ) -> Part {
-        let (state, topic) = (self.state.clone(), self.topic.clone());
-        let page = async move {
-            while let Some(delay) = state.admission.get_retry_delay(topic.tenant_hash) {
-                state.environment.sleep(delay).await;
-            }
-            let _permit = state.changes.page_reads.acquire().await;
-            let mut pages = HistoryPage { resume_txid: after, ..HistoryPage::default() };
-            for _ in 0..MAX_PAGES_PER_PART {
-                let (tenant, selector) = (topic.get_tenant(), &topic.selector);
-                let query = HistoryQuery { tenant, selector, after: pages.resume_txid, through };
-                let read = async {
-                    let index = state.acquire_index(topic.tenant_hash, through).await?;
-                    let page = index.read_history(query);
-                    page.or_else(|error| state.confirm_corruption(&index, error)).await
-                };
-                let page = state.limit_wait(read).await?;
-                pages.transactions.extend(page.transactions);
-                pages.resume_txid = page.resume_txid;
-                pages.read_size_bytes += page.read_size_bytes;
-                if pages.resume_txid == through || pages.read_size_bytes >= PART_SIZE_BYTES {
-                    break;
-                }
-            }
-            Ok(pages)
-        };
-        // A full part takes milliseconds to copy, which gets must not wait behind. The catch-up of a
-        // watch is usually one small part.
-        let environment = &self.state.environment;
-        let page = match self.part_count {
-            1 => environment.spawn_task(page),
-            _ => environment.spawn_background_task(page),
-        };
-        Part { through, page, _permit }
-    }
-
-    fn start_parts(&mut self) {
-        while self.parts.len() < self.part_count {
-            let after = self.parts.back().map_or(self.position, |part| part.through);
-            let permit = self.state.changes.read_ahead_pages.clone().try_acquire_owned().ok();
-            if after == self.through || (permit.is_none() && !self.parts.is_empty()) {
-                return;
-            }
-            let through = Txid(after.0.saturating_add(self.part_length)).min(self.through);
-            self.parts.push_back(self.start_part(after, through, permit));
-        }
-    }
-
-    async fn read_page(&mut self) -> Result<()> {
-        self.start_parts();
-        let Part { through, page, _permit } =
-            self.parts.pop_front().expect("position is below through");
-        let page = page.await?;
-        let page_length = page.resume_txid.0 - self.position.0;
-        (self.position, self.transactions) = (page.resume_txid, page.transactions.into());
-        // The next length comes from this part's own, since many parts started before it ended.
-        let max_length = match self.position == through {
-            true => self.part_length.max(page_length.saturating_mul(2)),
-            false => page_length,
-        };
-        let full_length = page_length as f64 * PART_SIZE_BYTES as f64 / page.read_size_bytes as f64;
-        self.part_length = max_length.min(full_length as u64).max(1);
-        if (through.0 - self.position.0) / 2 > self.part_length {
-            // The tenant's writes became denser, so the rest is divided again.
-            self.parts.clear();
-        } else if self.position < through && !self.parts.is_empty() {
-            self.parts.push_front(self.start_part(self.position, through, _permit));
-        }
-        self.part_count = MAX_PARTS.min(2 * self.part_count);
-        self.start_parts();
-        Ok(())
-    }
-
     async fn read_batch(mut self) -> Result<Option<(v1::ChangeBatch, Self)>> {
         if self.transactions.is_empty() {
-            if self.position == self.through {
-                return Ok(None);
-            }
-            self.read_page().await?;
+            let Some(page) = self.pages.read_page().await? else { return Ok(None) };
+            (self.position, self.transactions) = (page.resume_txid, page.transactions.into());
         }
         let (mut batch, mut size_bytes) = (v1::ChangeBatch::default(), 0);
         while size_bytes < BATCH_SIZE_BYTES
@@ -153,6 +55,64 @@ impl LocalReplay {
             .admission
             .add_usage(self.topic.tenant_hash, 1 + size_bytes / BYTES_PER_USAGE_UNIT);
         Ok(Some((batch, self)))
+    }
+}
+
+/// A topic on this node's replica.
+#[derive(Clone)]
+struct LocalSource {
+    state: Arc<NodeState>,
+    topic: Arc<Topic>,
+}
+
+impl LocalSource {
+    fn create_query(&self, (after, through): TxidRange) -> HistoryQuery<'_> {
+        let (tenant, selector) = (self.topic.get_tenant(), &self.topic.selector);
+        HistoryQuery { tenant, selector, after, through }
+    }
+
+    async fn acquire_index(&self, txid: Txid) -> Result<Arc<ShardIndex>> {
+        self.state.acquire_index(self.topic.tenant_hash, txid).await
+    }
+}
+
+/// A plan that fails is left undivided, so that its read reports the error in txid order.
+impl PageSource for LocalSource {
+    async fn read_page(self, (after, through): TxidRange) -> Result<HistoryPage> {
+        let state = &self.state;
+        while let Some(delay) = state.admission.get_retry_delay(self.topic.tenant_hash) {
+            state.environment.sleep(delay).await;
+        }
+        let _permit = state.changes.page_reads.acquire().await;
+        let mut pages = HistoryPage { resume_txid: after, ..HistoryPage::default() };
+        for _ in 0..MAX_JOINED_PAGES {
+            let query = self.create_query((pages.resume_txid, through));
+            let read = async {
+                let index = self.acquire_index(through).await?;
+                let page = index.read_history(query);
+                page.or_else(|error| state.confirm_corruption(&index, error)).await
+            };
+            let page = state.limit_wait(read).await?;
+            pages.transactions.extend(page.transactions);
+            pages.resume_txid = page.resume_txid;
+            pages.read_size_bytes += page.read_size_bytes;
+            if pages.resume_txid == through || pages.read_size_bytes >= MAX_JOINED_BYTES {
+                break;
+            }
+        }
+        Ok(pages)
+    }
+
+    async fn list_window_ends(self, (after, through): TxidRange) -> Vec<Txid> {
+        let index = self.state.limit_wait(self.acquire_index(through)).await;
+        index.map(|index| index.list_window_ends(after, through)).unwrap_or_default()
+    }
+
+    async fn list_page_ends(self, txids: TxidRange) -> Vec<Txid> {
+        let _permit = self.state.changes.page_reads.acquire().await;
+        let query = self.create_query(txids);
+        let plan = async { self.acquire_index(query.through).await?.list_page_ends(query).await };
+        self.state.limit_wait(plan).await.unwrap_or_else(|_| vec![query.through])
     }
 }
 
@@ -178,15 +138,14 @@ pub(super) fn replay_range(
         let permits = state.changes.remote_replays.clone();
         return replay_in_chunks(state.environment.clone(), permits, (after, through), open_stream);
     }
+    let source = LocalSource { state: state.clone(), topic: topic.clone() };
+    let permits = state.changes.read_ahead_pages.clone();
     let replay = LocalReplay {
         state: state.clone(),
         topic: topic.clone(),
-        position: after,
-        through,
+        pages: ReadAhead::new(state.environment.clone(), source, permits, (after, through)),
         transactions: VecDeque::new(),
-        parts: VecDeque::new(),
-        part_length: u64::MAX,
-        part_count: 1,
+        position: after,
     };
     stream::try_unfold(replay, LocalReplay::read_batch).boxed()
 }

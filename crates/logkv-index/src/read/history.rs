@@ -11,15 +11,15 @@ use logkv_protocol::v1::Transaction;
 use logkv_protocol::{HashRange, KeySelector, Result, Tenant, Txid};
 use logkv_storage::{BucketError, Priority};
 
-use super::matches::{MAX_TRANSACTIONS_PER_PAGE, find_matches};
+use super::matches::{MAX_TRANSACTIONS_PER_PAGE, Matches, find_matches};
 use crate::ShardIndex;
 use crate::layer::{ExtentRead, Run, SourceFile, read_extents};
-use crate::shard::ReadError;
+use crate::shard::{ReadError, Window};
 
 /// The transactions that a page reads. Fewer bytes are returned if not all their changes match.
 const PAGE_READ_BYTES: usize = 4 << 20;
 /// The source files whose directories a page reads, in parallel.
-const MAX_SOURCES_PER_PAGE: usize = 32;
+const MAX_SOURCES_PER_PAGE: usize = 64;
 pub(super) const PRIORITY: Priority = Priority::CatchUp;
 
 /// The transactions of `tenant` in `(after, through]` that change a selected key.
@@ -49,6 +49,27 @@ struct Candidates {
     complete_txid: Txid,
 }
 
+/// Transactions or chunks in the layers, which include every match up to `complete_txid`.
+struct Locations<'a> {
+    /// In txid order, each with its highest txid.
+    reads: Vec<(Txid, ExtentRead<'a>)>,
+    complete_txid: Txid,
+}
+
+impl<'a> Locations<'a> {
+    /// Yields the reads of each page, and the txid at which it ends.
+    fn into_pages(self) -> impl Iterator<Item = (Vec<ExtentRead<'a>>, Txid)> {
+        let (mut reads, mut is_complete) = (self.reads.into_iter(), false);
+        std::iter::from_fn(move || {
+            let get_size = |read: &ExtentRead<'_>| read.extent.length as usize;
+            let page =
+                (!is_complete).then(|| take_page(&mut reads, self.complete_txid, get_size))?;
+            is_complete = page.1 == self.complete_txid;
+            Some(page)
+        })
+    }
+}
+
 impl ShardIndex {
     /// Returns the first page of `query`.
     pub async fn read_history(&self, query: HistoryQuery<'_>) -> Result<HistoryPage> {
@@ -72,81 +93,110 @@ impl ShardIndex {
         })
     }
 
+    /// Returns the ascending txids in `(after, through)` at which a window, a list of windows or the
+    /// layers end. No page of history crosses one.
+    pub fn list_window_ends(&self, after: Txid, through: Txid) -> Vec<Txid> {
+        let Some(view) = self.partitions.get_view() else { return Vec::new() };
+        let closed_ends = view.manifest.closed_windows.iter().map(|window| window.end_txid);
+        let ends = closed_ends.chain([view.manifest.get_watermark()]);
+        let mut ends: Vec<_> = ends.filter(|end| after < *end && *end < through).collect();
+        ends.dedup();
+        ends
+    }
+
+    /// Returns the ascending ends of the first pages of `query`, at least one, and reads no
+    /// transaction. The pages between them can then be read at once.
+    pub async fn list_page_ends(&self, query: HistoryQuery<'_>) -> Result<Vec<Txid>> {
+        self.retry_read(|| async {
+            let view = self.partitions.get_partition(query.tenant.hash).read().get_view()?;
+            if query.after >= view.manifest.get_watermark().min(query.through) {
+                return Ok(vec![query.through]);
+            }
+            let window = view.load_window(&self.context, query.after).await?;
+            let pages = self.locate_transactions(&window, query).await?.into_pages();
+            Ok(pages.map(|(_, end)| end).collect())
+        })
+        .await
+    }
+
     async fn find_candidates(&self, query: HistoryQuery<'_>) -> Result<Candidates, ReadError> {
         let view = {
             let contents = self.partitions.get_partition(query.tenant.hash).read();
             let view = contents.get_view()?;
             if query.after >= view.manifest.get_watermark().min(query.through) {
-                let transactions =
+                let mut transactions =
                     contents.tail.iterate_transactions(query.tenant.name, query.after);
-                let (slices, complete_txid) = take_page(transactions, query.through, Bytes::len);
+                let (slices, complete_txid) =
+                    take_page(&mut transactions, query.through, Bytes::len);
                 return Ok(Candidates { slices, complete_txid });
             }
             view
         };
         let window = view.load_window(&self.context, query.after).await?;
+        let mut pages = self.locate_transactions(&window, query).await?.into_pages();
+        let (reads, complete_txid) = pages.next().expect("locations have at least one page");
+        Ok(Candidates { slices: read_extents(reads, PRIORITY).await?, complete_txid })
+    }
+
+    /// Locates the first transactions of `query` in `window`, which holds those just above `after`.
+    async fn locate_transactions<'a>(
+        &self,
+        window: &'a Window,
+        query: HistoryQuery<'_>,
+    ) -> Result<Locations<'a>, BucketError> {
         let is_relevant =
             |run: &&Run| run.meta.through_txid > query.after && run.meta.after_txid < query.through;
         let deltas: Vec<_> =
             window.runs[1..].iter().map(|run| &**run).filter(is_relevant).collect();
         let through = deltas.last().map_or(query.through, |run| run.meta.through_txid);
         let query = HistoryQuery { through: through.min(query.through), ..query };
-        let (reads, complete_txid) =
-            match find_matches(&deltas, query, self.context.config.page_work_limit).await? {
-                Some(found) => {
-                    take_page(found.transactions.into_iter(), found.complete_txid, |read| {
-                        read.extent.length as usize
-                    })
-                }
-                None => find_chunks(&deltas, query).await?,
-            };
-        Ok(Candidates { slices: read_extents(reads, PRIORITY).await?, complete_txid })
+        match find_matches(&deltas, query, self.context.config.page_work_limit).await? {
+            Some(Matches { transactions, complete_txid }) => {
+                Ok(Locations { reads: transactions.into_iter().collect(), complete_txid })
+            }
+            None => find_chunks(&deltas, query).await,
+        }
     }
 }
 
-/// Takes the items that fit in a page, and returns the txid up to which that is all of them.
+/// Takes the items that fill a page or reach `through`. Each has its highest txid. Returns the txid up
+/// to which they are all the items.
 fn take_page<T>(
-    items: impl Iterator<Item = (Txid, T)>,
+    items: &mut impl Iterator<Item = (Txid, T)>,
     through: Txid,
     get_size: impl Fn(&T) -> usize,
 ) -> (Vec<T>, Txid) {
     let (mut page, mut size_bytes) = (Vec::new(), 0);
-    for (txid, item) in items.take_while(|(txid, _)| *txid <= through) {
-        if page.len() == MAX_TRANSACTIONS_PER_PAGE || size_bytes >= PAGE_READ_BYTES {
-            return (page, Txid(txid.0 - 1));
-        }
+    for (txid, item) in items {
         size_bytes += get_size(&item);
         page.push(item);
+        let is_full = page.len() == MAX_TRANSACTIONS_PER_PAGE || size_bytes >= PAGE_READ_BYTES;
+        if is_full || txid >= through {
+            return (page, txid.min(through));
+        }
     }
     (page, through)
 }
 
-/// Returns the tenant's next chunks, and the txid up to which they hold all its transactions.
+/// Returns the tenant's chunks in the first batch of source files that has any.
 async fn find_chunks<'a>(
     deltas: &[&'a Run],
     query: HistoryQuery<'_>,
-) -> Result<(Vec<ExtentRead<'a>>, Txid), BucketError> {
+) -> Result<Locations<'a>, BucketError> {
     let range = HashRange { first: query.tenant.hash, last: query.tenant.hash };
-    let sources = list_sources(deltas, range, query);
-    let (mut reads, mut size_bytes, mut complete_txid) = (Vec::new(), 0, query.after);
+    let (sources, mut reads) = (list_sources(deltas, range, query), Vec::new());
     for batch in sources.chunks(MAX_SOURCES_PER_PAGE) {
-        if complete_txid > query.after {
-            return Ok((reads, complete_txid));
+        if let Some(&(last_txid, _)) = reads.last() {
+            return Ok(Locations { reads, complete_txid: query.through.min(last_txid) });
         }
         let loads: Vec<_> =
             batch.iter().map(|source| source.load_chunks(range, PRIORITY)).collect();
         for (chunks, source) in try_join_all(loads).await?.into_iter().zip(batch) {
-            for chunk in chunks.iter().filter(|chunk| chunk.last_txid > query.after) {
-                reads.push(source.locate_chunk(chunk));
-                (size_bytes, complete_txid) =
-                    (size_bytes + chunk.extent.length as usize, chunk.last_txid);
-                if size_bytes >= PAGE_READ_BYTES || complete_txid >= query.through {
-                    return Ok((reads, complete_txid));
-                }
-            }
+            let chunks = chunks.iter().filter(|chunk| chunk.last_txid > query.after);
+            reads.extend(chunks.map(|chunk| (chunk.last_txid, source.locate_chunk(chunk))));
         }
     }
-    Ok((reads, query.through))
+    Ok(Locations { reads, complete_txid: query.through })
 }
 
 /// Returns the source files that may hold a transaction of `query`.

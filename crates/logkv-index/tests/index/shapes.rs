@@ -1,9 +1,9 @@
 //! Data whose shape defeats a naive index. Costs are asserted as pages, requests and bytes.
 
-use logkv_index::{IndexConfig, RangeQuery};
+use logkv_index::{HistoryQuery, IndexConfig, RangeQuery};
 use logkv_protocol::limits::{MAX_VALUE_BYTES, PAGE_SIZE_BYTES};
 use logkv_protocol::v1::Mutation;
-use logkv_protocol::{KeySelector, Txid};
+use logkv_protocol::{KeySelector, Tenant, Txid};
 
 use crate::fixture::{
     Fixture, TENANT, create_put, create_query, create_small_config, create_value, format_key,
@@ -198,6 +198,38 @@ fn replay_of_one_key_or_a_small_tenant_reads_little_of_a_large_store() {
             assert!(
                 read_bytes <= max_read_bytes,
                 "{read_bytes} bytes for {transaction_count} transactions"
+            );
+        }
+    });
+}
+
+#[test]
+fn each_planned_page_of_a_replay_is_one_full_read() {
+    run_on_virtual_time(6, async |environment| {
+        let config = IndexConfig { min_window_size_bytes: 16 << 20, ..create_small_config() };
+        let fixture = Fixture::start(&environment, config).await;
+        let create_write =
+            |serial| create_put(TENANT, format_key(serial % 500), create_value(serial, 2000));
+        fixture.write_range(0..25_000, create_write).await;
+        fixture.wait_until_indexed().await;
+        let (node, through) = (fixture.start_cold_node(), fixture.store.get_head_txid());
+        let (index, selector) = (node.get_index(TENANT), &KeySelector::Prefix(String::new()));
+        let tenant = Tenant::parse(TENANT).unwrap();
+        let query = HistoryQuery { tenant, selector, after: Txid::ZERO, through };
+        let mut ends = vec![Txid::ZERO];
+        while let Some(&after) = ends.last().filter(|end| **end < through) {
+            ends.extend(index.list_page_ends(HistoryQuery { after, ..query }).await.unwrap());
+        }
+        let read_bytes = node.bucket.take_counts().read_bytes;
+        assert!(read_bytes < 100_000, "{read_bytes} bytes for the plan");
+        let window_ends = index.list_window_ends(Txid::ZERO, through);
+        assert!(window_ends.len() >= 2 && window_ends.iter().all(|end| ends.contains(end)));
+        for &[after, end] in ends.array_windows() {
+            let query = HistoryQuery { after, through: end, ..query };
+            let page = index.read_history(query).await.unwrap();
+            assert_eq!((page.resume_txid, page.transactions.len() as u64), (end, end.0 - after.0));
+            assert!(
+                page.read_size_bytes >= 4 << 20 || end == through || window_ends.contains(&end)
             );
         }
     });
