@@ -10,12 +10,15 @@ from logkv._routing import RoutingTable
 from logkv.v1 import logkv_pb2 as v1
 
 
-@pytest.mark.parametrize("url", ["http://node:80", "HTTP://Node/", " node:80\r\n", "node"])
+@pytest.mark.parametrize("url", ["http://[::1]:80", "HTTP://[::1]/", " [::1]:80\r\n", "[::1]"])
 def test_spellings_of_one_endpoint_are_equal(url):
-    assert parse_endpoint(url) == "http://node:80"
+    assert parse_endpoint(url) == "http://[::1]:80"
 
 
-@pytest.mark.parametrize("url", ["", "ftp://node", "node/v1", "node:99999", "a@node", "http://:1"])
+@pytest.mark.parametrize(
+    "url",
+    ["", "node:80", "ftp://node", "localhost/v1", "localhost:99999", "a@localhost", "http://:1"],
+)
 def test_malformed_endpoint_is_refused(url):
     with pytest.raises(ValueError, match=f"endpoint '{url}'"):
         parse_endpoint(url)
@@ -23,7 +26,7 @@ def test_malformed_endpoint_is_refused(url):
 
 def test_missing_setting_names_its_variable():
     with pytest.raises(ValueError, match="LOGKV_TOKEN"):
-        logkv.Client("node", tenant="tenant")
+        logkv.Client("localhost", tenant="tenant")
 
 
 @pytest.mark.parametrize(
@@ -54,7 +57,7 @@ def create_table(seed, node_urls, node_indexes):
 
 
 def test_replicas_precede_seeds_and_seeds_precede_other_nodes():
-    table = create_table("http://seed:1", ["other:1", "replica:1"], [1])
+    table = create_table("http://seed:1", ["http://other:1", "http://replica:1"], [1])
     unavailable_urls = set()
     for expected in ["http://replica:1", "http://seed:1", "http://other:1", "http://seed:1"]:
         assert table.select_url("tenant", unavailable_urls, None) == expected

@@ -22,7 +22,7 @@ pub use backoff::Backoff;
 pub use environment::{Environment, Platform, TimeoutError};
 pub use hash::{HashMap, HashSet};
 pub use hyper_support::HyperTimer;
-pub use network::{Connection, Listener, Network, Transport};
+pub use network::{Connection, Listener, Network, Transport, is_loopback_address};
 pub use system::{SystemPlatform, TcpNetwork};
 pub use task::Task;
 pub use threads::ThreadPool;

@@ -1,6 +1,7 @@
 //! Byte-stream connections between processes.
 
 use std::io;
+use std::net::IpAddr;
 
 use async_trait::async_trait;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -36,4 +37,15 @@ pub trait Listener: Send + Sync {
 
     /// Returns the bound address, with the selected port.
     fn get_address(&self) -> String;
+}
+
+/// Returns whether the host of `address`, which is `host:port`, is `localhost` or a loopback address.
+pub fn is_loopback_address(address: &str) -> bool {
+    let host = get_host(address);
+    host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback())
+}
+
+/// Returns the host of `host:port`, without the brackets of an IPv6 address.
+pub(crate) fn get_host(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']'])
 }

@@ -15,6 +15,7 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::server::TlsStream;
 use tokio_rustls::{Accept, TlsAcceptor, TlsConnector};
 
+use crate::network::get_host;
 use crate::{Connection, Listener, Network};
 
 /// A certificate or a key cannot be used.
@@ -59,8 +60,8 @@ pub async fn start_tls(
     address: &str,
     connection: Connection,
 ) -> io::Result<Connection> {
-    let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
-    let server_name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+    let server_name =
+        ServerName::try_from(get_host(address).to_owned()).map_err(io::Error::other)?;
     Ok(Box::new(connector.connect(server_name, connection).await?))
 }
 

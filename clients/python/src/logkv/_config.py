@@ -1,5 +1,6 @@
 """The settings of a client, checked once."""
 
+import ipaddress
 import os
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -61,5 +62,15 @@ def parse_endpoint(url: str) -> str:
         raise ValueError(message) from None
     if not parts.hostname or parts.path.strip("/") or parts.query or "@" in parts.netloc:
         raise ValueError(message)
+    # For another host, guessing `http` would send the token over the network in plain text.
+    if "://" not in text and not _is_loopback_host(parts.hostname):
+        raise ValueError(message)
     host = f"[{parts.hostname}]" if ":" in parts.hostname else parts.hostname
     return f"{parts.scheme}://{host}:{port}"
+
+
+def _is_loopback_host(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"

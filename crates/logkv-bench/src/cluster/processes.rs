@@ -1,7 +1,6 @@
 //! The cluster's processes on this machine, and the machine's memory and disk.
 
 use std::collections::{BTreeMap, HashMap};
-use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -102,9 +101,7 @@ fn get_address(url: &str) -> &str {
 }
 
 fn is_loopback(url: &str) -> bool {
-    let host =
-        get_address(url).rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
-    host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback())
+    logkv_runtime::is_loopback_address(get_address(url))
 }
 
 /// Detects that memory or disk space is about to run out.

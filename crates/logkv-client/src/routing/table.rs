@@ -139,7 +139,11 @@ mod tests {
 
     #[test]
     fn replicas_precede_seeds_and_seeds_precede_other_nodes() {
-        let table = create_table("seed:1", &["other:1", "a:1", "b:1"], vec![1, 2]);
+        let table = create_table(
+            "http://seed:1",
+            &["http://other:1", "http://a:1", "http://b:1"],
+            vec![1, 2],
+        );
         for expected in ["a:1", "b:1", "seed:1", "other:1", "seed:1"] {
             assert_eq!(select_address(&table), expected);
             table.nodes[table.select_index(Some(TenantHash(1)), None)].set_available(false);

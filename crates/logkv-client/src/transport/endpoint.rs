@@ -5,6 +5,7 @@ use std::fmt;
 use http::Uri;
 use http::uri::{Authority, Scheme};
 use logkv_protocol::{Error, Result};
+use logkv_runtime::is_loopback_address;
 
 /// A parsed `http` or `https` URL without a path.
 #[derive(Clone, Debug)]
@@ -16,7 +17,8 @@ pub(crate) struct Endpoint {
 }
 
 impl Endpoint {
-    /// Parses `url`. Its scheme is `http` if it has none.
+    /// Parses `url`. Only a loopback address may omit `http://`: for another host, that guess would
+    /// send the token over the network in plain text.
     pub fn parse(url: &str) -> Result<Self> {
         let create_error = |cause: &dyn fmt::Display| {
             Error::invalid_argument(format!(
@@ -24,7 +26,8 @@ impl Endpoint {
             ))
         };
         let text = url.trim().to_ascii_lowercase();
-        let text = if text.contains("://") { text } else { format!("http://{text}") };
+        let has_scheme = text.contains("://");
+        let text = if has_scheme { text } else { format!("http://{text}") };
         let uri: Uri = text.parse().map_err(|error| create_error(&error))?;
         let (scheme, default_port) = match uri.scheme_str() {
             Some("http") => (Scheme::HTTP, 80),
@@ -41,7 +44,11 @@ impl Endpoint {
             Some(_) => authority.port_u16().ok_or_else(|| create_error(&"the port is invalid"))?,
             None => return Err(create_error(&"it has a user name")),
         };
-        Ok(Self { address: format!("{}:{port}", authority.host()), scheme, authority })
+        let address = format!("{}:{port}", authority.host());
+        if !has_scheme && !is_loopback_address(&address) {
+            return Err(create_error(&"it has no scheme"));
+        }
+        Ok(Self { address, scheme, authority })
     }
 
     pub fn uses_tls(&self) -> bool {
@@ -62,16 +69,23 @@ mod tests {
 
     #[test]
     fn spellings_of_one_endpoint_are_equal() {
-        for url in ["http://node:80", "HTTP://Node/", " node:80\r\n", "node"] {
-            assert_eq!(Endpoint::parse(url).unwrap().to_string(), "http://node:80", "{url}");
+        for url in ["http://localhost:80", "HTTP://LocalHost/", " localhost:80\r\n", "localhost"] {
+            assert_eq!(Endpoint::parse(url).unwrap().to_string(), "http://localhost:80", "{url}");
         }
         assert_eq!(Endpoint::parse("https://[::1]").unwrap().address, "[::1]:443");
     }
 
     #[test]
     fn malformed_endpoint_is_refused() {
-        for url in ["", "ftp://node", "http://node/v1", "node:99999", "http://a@node", "http://:1"]
-        {
+        for url in [
+            "",
+            "node:80",
+            "ftp://node",
+            "http://node/v1",
+            "localhost:99999",
+            "http://a@node",
+            "http://:1",
+        ] {
             assert!(Endpoint::parse(url).unwrap_err().message.contains(url), "{url}");
         }
     }

@@ -1,9 +1,9 @@
 //! The settings of a sequencer process.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use logkv_protocol::limits::DEFAULT_RETENTION;
+use logkv_runtime::is_loopback_address;
 
 use crate::state::TailSize;
 
@@ -51,10 +51,8 @@ pub struct SequencerConfig {
 impl SequencerConfig {
     /// Returns the defaults.
     pub fn new(address: String) -> Self {
-        let is_loopback =
-            address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback());
         Self {
-            is_single_host: is_loopback || address.starts_with("localhost:"),
+            is_single_host: is_loopback_address(&address),
             address,
             retention: DEFAULT_RETENTION,
             shard_count: 16,
