@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 
-use logkv_protocol::Error;
 use logkv_protocol::limits::BATCH_SIZE_BYTES;
 use logkv_protocol::v1::Transaction;
+use logkv_protocol::{Error, Txid};
 use parking_lot::Mutex;
 use prost::Message;
 
@@ -136,11 +136,18 @@ impl Mailbox {
         matches!(self.state.lock().end, Some(SubscriptionEnd::Overflowed))
     }
 
-    pub fn poll_delivery(&self, context: &mut Context<'_>) -> Poll<Delivery> {
+    /// Also returns the source's txid. That is read under the lock, so every match up to it is
+    /// queued, and a later one is followed by a request for progress that this call does not consume.
+    pub fn poll_delivery(
+        &self,
+        context: &mut Context<'_>,
+        get_published_txid: impl FnOnce() -> Txid,
+    ) -> Poll<(Delivery, Txid)> {
         let mut state = self.state.lock();
+        let published_txid = get_published_txid();
         if state.transactions.is_empty() {
             if let Some(end) = &state.end {
-                return Poll::Ready(Delivery::End(end.clone()));
+                return Poll::Ready((Delivery::End(end.clone()), published_txid));
             }
             if !state.is_progress_due {
                 state.waker = Some(context.waker().clone());
@@ -160,7 +167,7 @@ impl Mailbox {
         if is_complete {
             state.transactions.shrink_to(16);
         }
-        Poll::Ready(Delivery::Transactions { transactions, is_complete })
+        Poll::Ready((Delivery::Transactions { transactions, is_complete }, published_txid))
     }
 }
 

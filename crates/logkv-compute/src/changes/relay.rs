@@ -96,7 +96,11 @@ impl Drop for Relay {
 impl Fanout {
     fn publish_batch(&self, batch: v1::ChangeBatch) {
         let guard = self.subscribers.lock();
-        let (mailboxes, is_progress_mark) = (&guard.0.0, batch.transactions.is_empty());
+        let mailboxes = &guard.0.0;
+        // A subscriber may take the transactions before `relayed_txid` changes, and the upstream
+        // watch does not repeat a txid.
+        let has_progress =
+            batch.transactions.last().is_none_or(|last| last.txid < batch.resume_txid);
         for mut transaction in batch.transactions {
             // The values are slices of a message that holds the updates of other topics too.
             let values = transaction.changes.iter_mut().filter_map(|change| change.value.as_mut());
@@ -106,7 +110,7 @@ impl Fanout {
             publish_transaction(mailboxes, transaction);
         }
         self.relayed_txid.store(batch.resume_txid, Ordering::Release);
-        if is_progress_mark {
+        if has_progress {
             mailboxes.iter().for_each(|mailbox| mailbox.request_progress());
         }
     }
@@ -145,4 +149,43 @@ async fn run_upstream(state: Arc<NodeState>, topic: Arc<Topic>, fanout: Arc<Fano
     guard.0.0.drain(..).for_each(|mailbox| mailbox.end_subscription(&end));
     guard.1 = Some(end);
     fanout.start.cancel();
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::{Context, Poll, Wake, Waker};
+
+    use super::*;
+    use crate::changes::mailbox::BufferBudget;
+
+    /// Reads its mailbox at the instant of each wakeup, as a task on another thread may.
+    struct EagerSubscriber {
+        fanout: Fanout,
+        mailbox: Arc<Mailbox>,
+        seen_txid: AtomicU64,
+    }
+
+    impl Wake for EagerSubscriber {
+        fn wake(self: Arc<Self>) {
+            let waker = Waker::from(self.clone());
+            let get_txid = || Txid(self.fanout.relayed_txid.load(Ordering::Acquire));
+            while let Poll::Ready((_, txid)) =
+                self.mailbox.poll_delivery(&mut Context::from_waker(&waker), get_txid)
+            {
+                self.seen_txid.store(txid.0, Ordering::Relaxed);
+            }
+        }
+    }
+
+    #[test]
+    fn subscriber_that_reads_at_once_learns_the_resume_txid_of_a_batch() {
+        let (fanout, mailbox) = (Fanout::default(), Mailbox::new(BufferBudget::new(1000).into()));
+        fanout.subscribers.lock().0.0.push(mailbox.clone());
+        let subscriber = Arc::new(EagerSubscriber { fanout, mailbox, seen_txid: 0.into() });
+        subscriber.clone().wake();
+        let transactions = vec![v1::Transaction { txid: 5, ..Default::default() }];
+        let batch = v1::ChangeBatch { transactions, resume_txid: 9, through_txid: None };
+        subscriber.fanout.publish_batch(batch);
+        assert_eq!(subscriber.seen_txid.load(Ordering::Relaxed), 9);
+    }
 }

@@ -1,7 +1,6 @@
 //! The cursor of one watch.
 
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -34,15 +33,12 @@ struct Subscription {
 impl Subscription {
     /// Returns the next delivery, and a txid up to which a complete delivery holds every match.
     async fn receive_delivery(&self) -> (Delivery, Txid) {
-        std::future::poll_fn(|context| -> Poll<_> {
-            // It is read first: whatever was published up to it is in the mailbox by then.
-            let published_txid = match &self.source {
-                Source::Local(dispatcher, _) => dispatcher.get_dispatched_txid(),
-                Source::Remote(relay) => relay.get_relayed_txid(),
-            };
-            self.mailbox.poll_delivery(context).map(|delivery| (delivery, published_txid))
-        })
-        .await
+        let get_published_txid = || match &self.source {
+            Source::Local(dispatcher, _) => dispatcher.get_dispatched_txid(),
+            Source::Remote(relay) => relay.get_relayed_txid(),
+        };
+        std::future::poll_fn(|context| self.mailbox.poll_delivery(context, get_published_txid))
+            .await
     }
 }
 
