@@ -5,6 +5,9 @@ start while a write to the stream is in progress share the next message. While o
 a tick without a response sends an empty batch, which a live node answers at once however slow its
 requests are. The connection fails when the node stays silent. Silence is counted in ticks and not
 in seconds, so a blocked event loop does not look like a failed node.
+
+A node that reaches no sequencer answers probes but no request, and does not know that it has left
+the topology. So the connection reports slow requests, and its owner asks another node.
 """
 
 import asyncio
@@ -30,6 +33,8 @@ M = TypeVar("M", bound=Message)
 _SERVICE = "/logkv.v1.KeyValue"
 _TICK_INTERVAL_S = 0.1
 _STREAM_PROBE_INTERVAL_S = 1.0
+_SLOW_REQUEST_INTERVAL_S = 1.0
+"""A request of this age is reported, once per interval."""
 _IDLE_TIMEOUT_S = 60.0
 """Releases the connections to nodes that have left, and those of a client that is never closed."""
 _FAILOVER_TICK_COUNT = 10
@@ -62,7 +67,13 @@ class Exchange:
 
 
 class Connection:
-    def __init__(self, url: str, config: Config, on_version: Callable[[int], None]) -> None:
+    def __init__(
+        self,
+        url: str,
+        config: Config,
+        on_version: Callable[[int], None],
+        on_slow_request: Callable[[], None],
+    ) -> None:
         self.url = url
         self.error: LogkvError | None = None
         """Why the connection ended. Invariant: once it is set, it does not change."""
@@ -73,6 +84,8 @@ class Connection:
         self._idle_timer = asyncio.get_running_loop().call_later(_IDLE_TIMEOUT_S, self._check_idle)
         self._timeout = config.timeout
         self._on_version = on_version
+        self._on_slow_request = on_slow_request
+        self._next_slow_report_time = 0.0
         self._metadata = (("authorization", f"Bearer {config.token}"),)
         self._channel = _create_channel(url, config)
         self._clock_offset_ns = 0
@@ -179,6 +192,13 @@ class Connection:
             for exchange in self._exchanges:
                 exchange.complete_with(error)
 
+    def abandon_requests(self, error: LogkvError) -> None:
+        """Fails the requests that have no response with `error`, and keeps the connection."""
+        self._unsent_requests.clear()
+        for exchange in self._exchanges:
+            if exchange.ids:
+                exchange.complete_with(error)
+
     async def _run_exchange(
         self, requests: Sequence[v1.Request], deadline: float, retry_count: int
     ) -> Exchange:
@@ -229,12 +249,13 @@ class Connection:
         while True:
             await self._is_write_due.wait()
             self._is_write_due.clear()
-            batch = bytearray()
-            while self._unsent_requests and len(batch) < BATCH_SIZE_BYTES:
-                batch += self._unsent_requests.popleft()
+            batch, size_bytes = [], 0
+            while self._unsent_requests and size_bytes < BATCH_SIZE_BYTES:
+                batch.append(self._unsent_requests.popleft())
+                size_bytes += len(batch[-1])
             if self._unsent_requests:
                 self._is_write_due.set()
-            await self._call.write(bytes(batch))
+            await self._call.write(b"".join(batch))
 
     async def _send_probes(self) -> None:
         """Detects a silent node on behalf of the calls beside the pipeline."""
@@ -275,7 +296,15 @@ class Connection:
         for exchange in self._exchanges:
             if exchange.deadline <= now:
                 exchange.complete_with(self._create_timeout_error())
+        self._report_slow_requests(now)
         self._schedule_tick()
+
+    def _report_slow_requests(self, now: float) -> None:
+        slow_deadline = now + self._timeout - _SLOW_REQUEST_INTERVAL_S
+        is_due = now >= self._next_slow_report_time
+        if is_due and any(each.ids and each.deadline <= slow_deadline for each in self._exchanges):
+            self._next_slow_report_time = now + _SLOW_REQUEST_INTERVAL_S
+            self._on_slow_request()
 
     def _check_idle(self) -> None:
         self._idle_timer = asyncio.get_running_loop().call_later(_IDLE_TIMEOUT_S, self._check_idle)

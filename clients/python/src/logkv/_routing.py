@@ -6,6 +6,7 @@ import contextlib
 import itertools
 import math
 import random
+import time
 from collections.abc import Coroutine, Sequence
 from typing import Any
 
@@ -46,6 +47,8 @@ class RoutingTable:
                 if (url := parse_endpoint(url)).startswith(scheme):
                     urls_by_index[index] = url
         self.seeds = seeds
+        self.listed_urls = set(urls_by_index.values())
+        """The nodes in the topology. A seed stays in `urls` without that."""
         self.urls = list(dict.fromkeys([*seeds, *urls_by_index.values()]))
         self._first_hashes = [route.first_hash for route in topology.routes]
         self._replicas = [
@@ -128,13 +131,21 @@ class Router:
             raise RuntimeError("the client belongs to another event loop or process; create one")
 
     def _create_connection(self, url: str) -> Connection:
-        def handle_version(version: int) -> None:
-            is_current = self.config.is_direct or version == self._topology_version
-            if not is_current and not self._is_fetching_topology:
-                self._is_fetching_topology = True
-                self._spawn_task(self._fetch_topology(connection))
+        handled_version: int | None = None
 
-        connection = Connection(url, self.config, handle_version)
+        def handle_version(version: int) -> None:
+            nonlocal handled_version
+            # Only a change counts: a node without a sequencer repeats a stale version.
+            is_known = version in (handled_version, self._topology_version)
+            if (is_known and self._topology_version is not None) or self._refresh_topology(url):
+                handled_version = version
+
+        def handle_slow_request() -> None:
+            other_urls = set(self._table.urls) - self._unavailable_urls - {url}
+            if other_urls:
+                self._refresh_topology(random.choice(list(other_urls)))
+
+        connection = Connection(url, self.config, handle_version, handle_slow_request)
         connection.task.add_done_callback(lambda _: self._handle_disconnect(connection))
         return connection
 
@@ -161,15 +172,33 @@ class Router:
                 await asyncio.sleep(get_retry_delay(retry_count, error))
         self._unavailable_urls.discard(url)
 
-    async def _fetch_topology(self, connection: Connection) -> None:
+    def _refresh_topology(self, url: str) -> bool:
+        """Returns whether a fetch from `url` has started."""
+        if self.config.is_direct or self._is_fetching_topology:
+            return False
+        self._is_fetching_topology = True
+        self._spawn_task(self._fetch_topology(url))
+        return True
+
+    async def _fetch_topology(self, url: str) -> None:
         """Replaces the table. After a failure, the next response starts another fetch."""
-        with contextlib.suppress(LogkvError):
+        try:
+            deadline = time.monotonic() + self.config.timeout
+            connection = await self.open_connection(url, deadline, retry_count=0)
             call = connection.stream_responses(
                 "GetTopology", v1.GetTopologyRequest(), v1.Topology, retry_count=0
             )
             async with contextlib.aclosing(call):
-                topology = await anext(call)
-            self._table = RoutingTable(self.config.endpoints, topology)
-            self._topology_version = topology.version
+                self._apply_topology(await anext(call))
+        except LogkvError:
+            self._topology_version = None
         await asyncio.sleep(_MIN_TOPOLOGY_INTERVAL_S)
         self._is_fetching_topology = False
+
+    def _apply_topology(self, topology: v1.Topology) -> None:
+        """Replaces the table, and retries the requests on the nodes that have left it."""
+        previous, self._table = self._table, RoutingTable(self.config.endpoints, topology)
+        self._topology_version = topology.version
+        for url in previous.listed_urls - self._table.listed_urls:
+            if connection := self._connections.get(url):
+                connection.abandon_requests(UnavailableError(f"{url} has left the topology"))

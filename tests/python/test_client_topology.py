@@ -1,0 +1,98 @@
+"""The Python client against mock nodes, one of which is cut off from the sequencer."""
+
+import contextlib
+import math
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+import pytest
+
+import logkv
+from cluster import wait_until
+from logkv._sync_client import _run_coroutine
+from logkv.v1 import logkv_pb2 as v1
+
+TXID = 7
+
+
+class MockNode:
+    """Answers every probe. While it is partitioned, it records requests and answers none."""
+
+    def __init__(self, executor):
+        self.topology, self.is_partitioned = v1.Topology(), False
+        self.requests, self.topology_fetch_count = [], 0
+        handlers = {
+            "Pipeline": grpc.stream_stream_rpc_method_handler(
+                self.answer_batches, v1.RequestBatch.FromString, v1.ResponseBatch.SerializeToString
+            ),
+            "GetTopology": grpc.unary_unary_rpc_method_handler(
+                self.get_topology, response_serializer=v1.Topology.SerializeToString
+            ),
+        }
+        service = grpc.method_handlers_generic_handler("logkv.v1.KeyValue", handlers)
+        self.server = grpc.server(executor, [service])
+        self.url = f"http://127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}"
+        self.server.start()
+
+    def get_topology(self, request, context):
+        self.topology_fetch_count += 1
+        return self.topology
+
+    def answer_batches(self, batches, context):
+        for batch in batches:
+            self.requests.extend(batch.requests)
+            write = v1.WriteResponse(txid=TXID)
+            yield v1.ResponseBatch(
+                responses=[
+                    v1.Response(id=request.id, write=write)
+                    for request in batch.requests
+                    if not self.is_partitioned
+                ],
+                topology_version=self.topology.version,
+                time_us=time.time_ns() // 1000,
+            )
+
+
+def create_topology(version, nodes):
+    """Routes every tenant to the first of `nodes`."""
+    urls = [node.url for node in nodes]
+    return v1.Topology(version=version, node_urls=urls, routes=[v1.Route(node_indexes=[0])])
+
+
+@pytest.fixture
+def nodes():
+    with ThreadPoolExecutor(16) as executor, contextlib.ExitStack() as stack:
+        nodes = [MockNode(executor) for _ in range(2)]
+        for node in nodes:
+            node.topology = create_topology(1, nodes)
+            stack.callback(lambda server=node.server: server.stop(None).wait())
+        yield nodes
+
+
+@pytest.mark.parametrize("seed_index", [0, 1])
+def test_write_moves_from_a_node_that_has_left_the_topology(nodes, seed_index):
+    partitioned, healthy = nodes
+    with logkv.Client(nodes[seed_index].url, "token", tenant="tenant") as client:
+        client.put("first", "value")
+        wait_until(lambda: len(client._client._router._table.urls) > 1, "the topology is loaded")
+        partitioned.is_partitioned, healthy.topology = True, create_topology(2, [healthy])
+        assert client.put("second", "value").txid == TXID
+        assert healthy.requests[-1].put == partitioned.requests[-1].put
+        request_count = len(partitioned.requests)
+        client.put("third", "value")
+        assert len(partitioned.requests) == request_count
+
+
+def test_stale_version_does_not_bring_back_an_old_topology(nodes):
+    partitioned, healthy = nodes
+    with logkv.Client(partitioned.url, "token", tenant="tenant") as client:
+        router = client._client._router
+        client.put("first", "value")
+        wait_until(lambda: router._table.listed_urls, "the topology is loaded")
+        partitioned.is_partitioned, healthy.topology = True, create_topology(2, [healthy])
+        client.put("second", "value")
+        wait_until(lambda: not router._is_fetching_topology, "another fetch may start")
+        _run_coroutine(lambda: router._connections[partitioned.url].probe_node(math.inf, 0))
+        wait_until(lambda: not router._is_fetching_topology, "no fetch is in progress")
+        assert (partitioned.topology_fetch_count, router._table.listed_urls) == (1, {healthy.url})
