@@ -140,9 +140,10 @@ class AsyncClient:
         `conditions` maps keys to their required versions, where 0 requires an absent key.
         `request_id` repeats a write that raised `OutcomeUnknownError`.
         """
-        request = v1.TransactRequest(
-            tenant=self.tenant, request_id=request_id.bytes if request_id else None
-        )
+        # Filled in place, because a constructor copies the messages that it takes.
+        message = v1.Request()
+        request = message.transact
+        request.tenant, request.request_id = self.tenant, request_id.bytes if request_id else b""
         for key, txid in (conditions or {}).items():
             # Assigned, because the constructor would read `None` as 0.
             request.conditions.add(key=key).txid = txid
@@ -150,7 +151,7 @@ class AsyncClient:
             request.mutations.add(key=key, value=encode_value(value))
         for key in _list_keys(deletes):
             request.mutations.add(key=key)
-        return decode_commit((await self._execute_request(v1.Request(transact=request))).write)
+        return decode_commit((await self._execute_request(message)).write)
 
     async def scan(
         self,
@@ -248,7 +249,7 @@ class AsyncClient:
         return v1.Request(get=v1.GetRequest(tenant=self.tenant, key=key, as_of=as_of))
 
     def _create_put(self, key: str, value: Value) -> v1.Request:
-        return v1.Request(put=v1.PutRequest(tenant=self.tenant, key=key, value=encode_value(value)))
+        return v1.Request(put={"tenant": self.tenant, "key": key, "value": encode_value(value)})
 
     def _create_scan(self, prefix: str, as_of: Point | None, limit: int) -> v1.ScanRequest:
         return v1.ScanRequest(
@@ -256,8 +257,8 @@ class AsyncClient:
         )
 
 
-def _decode_entries(page: v1.ScanResponse) -> list[Entry]:
-    return [Entry(item.key, item.value, item.txid) for item in page.items]
+def _decode_entries(page: v1.ScanResponse) -> Iterable[Entry]:
+    return (Entry(item.key, item.value, item.txid) for item in page.items)
 
 
 def _list_keys(keys: Iterable[str]) -> list[str]:

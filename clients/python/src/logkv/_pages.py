@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import AsyncGenerator, Callable
-from typing import TypeVar
+from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable
+from typing import Any, TypeVar
 
 from logkv._errors import NODE_FAILURES, TRANSIENT_ERRORS, LogkvError
 from logkv._requests import execute_request
@@ -17,27 +17,52 @@ from logkv.v1 import logkv_pb2 as v1
 T = TypeVar("T")
 
 
-async def generate_scan_pages(
-    router: Router, request: v1.ScanRequest, decode_items: Callable[[v1.ScanResponse], list[T]]
+def generate_scan_pages(
+    router: Router, request: v1.ScanRequest, decode_items: Callable[[v1.ScanResponse], Iterable[T]]
 ) -> AsyncGenerator[Page[T], None]:
-    while True:
-        page = (await execute_request(router, request.tenant, v1.Request(scan=request))).scan
-        yield Page(decode_items(page), page.read_txid, is_last=not page.next_cursor)
-        request = v1.ScanRequest(
-            tenant=request.tenant, limit=request.limit, cursor=page.next_cursor
-        )
+    async def read_page(cursor: str) -> tuple[Page[T], str]:
+        scan = request
+        if cursor:
+            scan = v1.ScanRequest(tenant=request.tenant, limit=request.limit, cursor=cursor)
+        page = (await execute_request(router, request.tenant, v1.Request(scan=scan))).scan
+        return Page(decode_items(page), page.read_txid, not page.next_cursor), page.next_cursor
+
+    return _follow_cursors(read_page)
 
 
-async def generate_diff_pages(
+def generate_diff_pages(
     router: Router, request: v1.DiffRequest
 ) -> AsyncGenerator[Page[Difference], None]:
-    while True:
-        page = (await execute_request(router, request.tenant, v1.Request(diff=request))).diff
-        items = [decode_difference(item) for item in page.items]
-        yield Page(items, page.to_txid, is_last=not page.next_cursor)
-        request = v1.DiffRequest(
-            tenant=request.tenant, limit=request.limit, cursor=page.next_cursor
-        )
+    async def read_page(cursor: str) -> tuple[Page[Difference], str]:
+        diff = request
+        if cursor:
+            diff = v1.DiffRequest(tenant=request.tenant, limit=request.limit, cursor=cursor)
+        page = (await execute_request(router, request.tenant, v1.Request(diff=diff))).diff
+        items = map(decode_difference, page.items)
+        return Page(items, page.to_txid, not page.next_cursor), page.next_cursor
+
+    return _follow_cursors(read_page)
+
+
+async def _follow_cursors(
+    read_page: Callable[[str], Coroutine[Any, Any, tuple[Page[T], str]]],
+) -> AsyncGenerator[Page[T], None]:
+    """Yields pages. From the second on, the node reads the next while the caller decodes one.
+
+    Many callers read only the first page, so nothing is read ahead of it.
+    """
+    page, cursor = await read_page("")
+    yield page
+    page, cursor = await read_page(cursor)
+    while cursor:
+        next_read = asyncio.create_task(read_page(cursor))
+        try:
+            yield page
+            page, cursor = await next_read
+        finally:
+            # Cancelling a task that has failed keeps asyncio from logging its exception.
+            next_read.cancel()
+    yield page
 
 
 async def generate_change_pages(
@@ -86,6 +111,4 @@ def _advance_request(
     if isinstance(request, v1.HistoryRequest):
         request.through.txid = batch.through_txid
         is_last = batch.resume_txid >= batch.through_txid
-    return Page(
-        [decode_transaction(each) for each in batch.transactions], batch.resume_txid, is_last
-    )
+    return Page(map(decode_transaction, batch.transactions), batch.resume_txid, is_last)

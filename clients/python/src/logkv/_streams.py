@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Iterable
 from dataclasses import dataclass
 from typing import Generic, Self, TypeVar
 
@@ -11,7 +11,8 @@ T = TypeVar("T")
 
 @dataclass(slots=True)
 class Page(Generic[T]):
-    items: list[T]
+    items: Iterable[T]
+    """May decode lazily, and is iterated once."""
     txid: int
     is_last: bool
 

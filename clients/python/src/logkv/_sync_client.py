@@ -67,7 +67,8 @@ class Stream(BaseStream[T]):
 
     def close(self) -> None:
         """Ends the stream, and any iteration over it."""
-        _run_coroutine(self._stream.close)
+        if self._buffer.has_more_pages:
+            _run_coroutine(self._stream.close)
 
     def __enter__(self) -> Self:
         return self

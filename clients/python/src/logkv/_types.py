@@ -106,7 +106,7 @@ def decode_commit(response: v1.WriteResponse) -> Commit:
 
 def decode_transaction(message: v1.Transaction) -> Transaction:
     changes = [
-        Change(change.key, change.value if change.HasField("value") else None)
+        Change(change.key, change.value or (b"" if change.HasField("value") else None))
         for change in message.changes
     ]
     commit_time, request_id = _decode_time(message.commit_time_us), UUID(bytes=message.request_id)
@@ -114,13 +114,13 @@ def decode_transaction(message: v1.Transaction) -> Transaction:
 
 
 def decode_difference(message: v1.Difference) -> Difference:
-    # `from` is a Python keyword, so the fields are read by name.
-    versions = {field.name: value for field, value in message.ListFields()}
-    old, new = (
-        None if version is None else Entry(message.key, version.value, version.txid)
-        for version in (versions.get("from"), versions.get("to"))
+    # `from` is a Python keyword. An absent side reads as txid 0, which no version has.
+    key, old, new = message.key, getattr(message, "from"), message.to
+    return Difference(
+        key,
+        Entry(key, old.value, txid) if (txid := old.txid) else None,
+        Entry(key, new.value, txid) if (txid := new.txid) else None,
     )
-    return Difference(message.key, old, new)
 
 
 def _decode_time(time_us: int) -> datetime:
