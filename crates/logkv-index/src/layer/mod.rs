@@ -2,6 +2,7 @@
 
 mod block;
 mod builder;
+mod changes;
 mod cursor;
 mod entry;
 mod filter;

@@ -1,12 +1,23 @@
 //! One page of the keys whose values differ between two txids.
+//!
+//! It merges the keys of both snapshots, and after a few equal ones seeks to the next changed key.
+
+use std::time::Duration;
 
 use logkv_protocol::limits::PAGE_SIZE_BYTES;
 use logkv_protocol::v1::{Difference, Version};
 use logkv_protocol::{Result, Txid};
+use logkv_storage::BucketError;
 
+use super::changed_keys::ChangedKeys;
 use super::merge::{KeyMerger, RangeQuery, Step, convert_key, read_values};
 use crate::ShardIndex;
 use crate::shard::ReadError;
+
+/// The consecutive keys without a change after which a search costs less than merging further.
+const EQUAL_KEYS_BEFORE_SEARCH: usize = 2;
+/// On a cold node, every seek may wait for the bucket. A page ends at a search after this time.
+const MAX_SEARCH_DURATION: Duration = Duration::from_millis(200);
 
 /// The result of [`ShardIndex::diff`].
 #[derive(Debug, Default, PartialEq)]
@@ -34,6 +45,7 @@ impl ShardIndex {
             self.take_snapshot(&query, to, usize::MAX)
         )?;
         let work_limit = self.context.config.page_work_limit;
+        let mut changed_keys = ChangedKeys::open([&old, &new], &query, work_limit);
         let (old, new) = futures::try_join!(
             KeyMerger::open(&mut old, &query, work_limit),
             KeyMerger::open(&mut new, &query, work_limit)
@@ -41,6 +53,9 @@ impl ShardIndex {
         let mut mergers = [old, new];
         let mut steps = [mergers[0].next_row().await?, mergers[1].next_row().await?];
         let (mut items, mut values, mut size_bytes) = (Vec::new(), Vec::new(), 0);
+        let environment = self.context.bucket.get_environment();
+        let (deadline, mut equal_count) = (environment.get_instant() + MAX_SEARCH_DURATION, 0);
+        let has_time = || environment.get_instant() < deadline;
         let next_start = loop {
             let Some(key) = steps.iter().filter_map(Step::get_key).min().map(<[u8]>::to_vec) else {
                 break None;
@@ -50,6 +65,16 @@ impl ShardIndex {
                 .any(|step| matches!(step, Step::Pause(pause_key) if *pause_key == key));
             if is_paused || items.len() == query.limit || size_bytes >= PAGE_SIZE_BYTES {
                 break Some(key);
+            }
+            if equal_count == EQUAL_KEYS_BEFORE_SEARCH
+                && let Some(changed_keys) = &mut changed_keys
+            {
+                match changed_keys.find_next_key(&key, &has_time).await? {
+                    Some(key) if has_time() => seek_mergers(&mut mergers, &mut steps, &key).await?,
+                    next_start => break next_start,
+                }
+                equal_count = 0;
+                continue;
             }
             let mut sides = [None, None];
             for ((side, step), merger) in sides.iter_mut().zip(&mut steps).zip(&mut mergers) {
@@ -62,6 +87,7 @@ impl ShardIndex {
             let [from, to] = sides.each_ref().map(|side| {
                 side.as_ref().map(|(txid, _)| Version { txid: txid.0, ..Version::default() })
             });
+            equal_count = if from == to { equal_count + 1 } else { 0 };
             if from != to {
                 size_bytes += key.len()
                     + sides.iter().flatten().map(|(_, value)| value.get_length()).sum::<usize>();
@@ -78,4 +104,19 @@ impl ShardIndex {
         });
         Ok(DiffPage { items, next_start })
     }
+}
+
+/// Moves each of `steps` that is below `key` to the first step at or above it.
+async fn seek_mergers<'a>(
+    mergers: &mut [KeyMerger<'a>; 2],
+    steps: &mut [Step<'a>; 2],
+    key: &[u8],
+) -> Result<(), BucketError> {
+    for (merger, step) in mergers.iter_mut().zip(steps) {
+        if step.get_key().is_some_and(|step_key| step_key < key) {
+            merger.seek(key).await?;
+            *step = merger.next_row().await?;
+        }
+    }
+    Ok(())
 }

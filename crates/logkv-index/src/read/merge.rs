@@ -32,10 +32,10 @@ pub struct RangeQuery<'a> {
 
 /// The part of the tail and the window that a page reads.
 pub(super) struct Snapshot {
-    window: Arc<Window>,
-    tail_rows: VecDeque<(Vec<u8>, VisibleVersion)>,
+    pub window: Arc<Window>,
+    pub tail_rows: VecDeque<(Vec<u8>, VisibleVersion)>,
     /// The first key of the tail that was not copied, at which the page must end.
-    tail_end: Option<Vec<u8>>,
+    pub tail_end: Option<Vec<u8>>,
     /// Whether the copy ended at the requested number of rows, as opposed to the work limit.
     has_reached_row_limit: bool,
     pub at: Txid,

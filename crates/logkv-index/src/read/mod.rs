@@ -3,6 +3,7 @@
 //! The caller guarantees that every txid is at most [`crate::ShardIndex::get_applied_txid`]. Each
 //! future is ready on its first poll if the data is cached, and otherwise fetches from all runs at once.
 
+mod changed_keys;
 mod diff;
 mod get;
 mod history;

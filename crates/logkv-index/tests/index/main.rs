@@ -1,6 +1,7 @@
 //! Tests of the index through its public interface.
 
 mod cost;
+mod diffs;
 mod faults;
 mod fixture;
 mod properties;
