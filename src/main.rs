@@ -72,10 +72,19 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+/// Zeroing a huge page for each thread is half of the CPU time of a short command.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn set_huge_pages(is_enabled: bool) {
+    #[cfg(target_os = "linux")]
+    rustix::thread::disable_transparent_huge_pages(!is_enabled).ok();
+}
+
 fn main() -> ExitCode {
     allocator::retain_freed_memory();
-    run_command(Arguments::parse().command)
-        .unwrap_or_else(|error| commands::report_error(&error, false))
+    set_huge_pages(false);
+    let command = Arguments::parse().command;
+    set_huge_pages(!matches!(&command, Command::Client(command) if command.is_short()));
+    run_command(command).unwrap_or_else(|error| commands::report_error(&error, false))
 }
 
 #[cfg(test)]

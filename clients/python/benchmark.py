@@ -1,87 +1,143 @@
-"""Times the client against a running cluster.
+"""The Python side of `logkv-interface-bench`, which docs/benchmarks.md describes.
 
-Usage: python clients/python/benchmark.py logkv-data/cluster.json
+It reads a run from standard input, prints a line once it has connected, and then prints the timing.
+One caller uses the blocking client, and several share an asyncio client.
 """
 
 import asyncio
+import itertools
 import json
 import os
-import random
-import statistics
 import sys
 import time
-from collections.abc import Callable
-from pathlib import Path
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import logkv
 
-KEY_COUNT = 100_000
-VALUE_SIZE_BYTES = 100
-SEQUENTIAL_GET_COUNT = 5000
-TASK_COUNT = 256
+Request = dict[str, Any]
 
 
-def report_rate(name: str, run_operations: Callable[[], int]) -> None:
-    """Prints the rate and the client CPU time of `run_operations`, which returns its count."""
-    start_time, start_cpu_time = time.perf_counter(), time.process_time()
-    count = run_operations()
-    duration, cpu_time = time.perf_counter() - start_time, time.process_time() - start_cpu_time
-    print(f"{name:24}{count / duration:>10,.0f}/s{cpu_time / count * 1e6:>8.1f} us of CPU each")
+class Run:
+    """Hands out the requests, and records the latency and checks the size of each answer."""
+
+    def __init__(self, settings: dict[str, Any]) -> None:
+        self._settings = settings
+        self._requests = itertools.islice(
+            itertools.cycle(settings["requests"]), min(settings["max_request_count"], sys.maxsize)
+        )
+        self._latencies_s: list[float] = []
+        print("connected", flush=True)
+        self._start_time, self._start_cpu_time = time.perf_counter(), time.process_time()
+
+    def generate_requests(self) -> Iterator[tuple[Request, list[int]]]:
+        """Yields each request with a list, which the caller fills with the sizes of its values."""
+        deadline = self._start_time + self._settings["duration_s"]
+        while (send_time := time.perf_counter()) < deadline and (item := next(self._requests, ())):
+            (request, expected), sizes = item, list[int]()
+            yield request, sizes
+            self._latencies_s.append(time.perf_counter() - send_time)
+            if (count := {"row_count": len(sizes), "size_bytes": sum(sizes)}) != expected:
+                raise SystemExit(f"the answer has {count}; expected {expected}")
+
+    def print_timing(self) -> None:
+        """Prints the result of the run."""
+        timing = {
+            "duration_s": time.perf_counter() - self._start_time,
+            "client_cpu_time_s": time.process_time() - self._start_cpu_time,
+            "latencies_s": self._latencies_s,
+        }
+        print(json.dumps(timing), flush=True)
 
 
-def time_sequential_gets(client: logkv.Client, values: dict[str, bytes]) -> int:
-    """Prints the latency of one get at a time."""
-    latencies_ms = []
-    for key in random.sample(list(values), SEQUENTIAL_GET_COUNT):
-        start_time = time.perf_counter()
-        entry = client.get(key)
-        latencies_ms.append((time.perf_counter() - start_time) * 1000)
-        check_entries([entry], values)
-    percentiles = statistics.quantiles(latencies_ms, n=100)
-    print(f"{'get latency':24}p50 {percentiles[49]:.2f} ms, p99 {percentiles[98]:.2f} ms")
-    return SEQUENTIAL_GET_COUNT
+def start_call(client: Any, request: Request, page_rows: int) -> Any:
+    """Calls the method of either client that runs `request`."""
+    match request["op"]:
+        case "get":
+            return client.get(request["key"], as_of=request["as_of"])
+        case "scan":
+            page_size = request["limit"] or page_rows
+            return client.scan(start_after=request["start_after"], page_size=page_size)
+        case "diff":
+            return client.diff(old=request["from"], page_size=page_rows)
+        case "history":
+            return client.history(key=request["key"])
+        case "watch":
+            return client.watch(after=request["after"])
+        case "put":
+            return client.put(request["key"], os.urandom(request["value_size_bytes"]))
+    return client.transact(dict.fromkeys(request["keys"], os.urandom(request["value_size_bytes"])))
 
 
-async def run_concurrent_gets(settings: dict[str, Any], values: dict[str, bytes]) -> int:
-    """Reads every key from `TASK_COUNT` tasks that share a client."""
-    keys = iter(values)
-    async with logkv.AsyncClient(**settings) as client:
-
-        async def read_keys() -> int:
-            return check_entries([await client.get(key) for key in keys], values)
-
-        return sum(await asyncio.gather(*(read_keys() for _ in range(TASK_COUNT))))
+def list_sizes(request: Request, result: logkv.Entry | logkv.Commit | None) -> list[int]:
+    """Returns the sizes of the values that a get read or a write wrote."""
+    if isinstance(result, logkv.Commit):
+        return [request["value_size_bytes"]] * (len(request.get("keys", ())) or 1)
+    return [len(result.value)] if result else []
 
 
-def check_entries(entries: list[logkv.Entry | None], values: dict[str, bytes]) -> int:
-    """Returns the number of `entries`, after comparing each with `values`."""
-    for entry in entries:
-        if entry is None or entry.value != values[entry.key]:
-            raise SystemExit(f"read {entry}, which was not written")
-    return len(entries)
+SIZE_READERS: dict[str, Callable[[Any], list[int]]] = {
+    "scan": lambda entry: [len(entry.value)],
+    "diff": lambda difference: [len(difference.new.value)],
+    "history": lambda transaction: [len(change.value) for change in transaction.changes],
+}
+SIZE_READERS["watch"] = SIZE_READERS["history"]
 
 
-def run_benchmark(cluster_path: Path) -> None:
-    """Writes `KEY_COUNT` keys to a new tenant, and reads them in each way."""
-    cluster = json.loads(cluster_path.read_text())
-    settings: dict[str, Any] = {
-        "endpoint": [node["url"] for node in cluster["compute_nodes"]],
-        "token": cluster["admin_token"],
-        "tenant": f"python-benchmark-{os.urandom(4).hex()}",
-    }
-    values = {f"key/{index:08}": os.urandom(VALUE_SIZE_BYTES) for index in range(KEY_COUNT)}
-    with logkv.Client(**settings) as client:
-        report_rate("put_many", lambda: len(client.put_many(values)))
-        report_rate("get_many", lambda: check_entries([*client.get_many(values).values()], values))
-        report_rate("scan", lambda: check_entries(list(client.scan()), values))
-        report_rate("history", lambda: sum(1 for _ in client.history()))
-        report_rate("get, one at a time", lambda: time_sequential_gets(client, values))
-    name = f"get, {TASK_COUNT} asyncio tasks"
-    report_rate(name, lambda: asyncio.run(run_concurrent_gets(settings, values)))
+def get_row_limit(request: Request) -> int | None:
+    """Returns the number of rows after which the caller closes a stream."""
+    return request.get("limit") or request.get("row_count")
+
+
+def time_blocking_calls(options: dict[str, Any], settings: dict[str, Any], page_rows: int) -> None:
+    """Runs one caller."""
+    with logkv.Client(**options) as client:
+        client.get("key")
+        run = Run(settings)
+        for request, sizes in run.generate_requests():
+            result = start_call(client, request, page_rows)
+            if not (read_sizes := SIZE_READERS.get(request["op"])):
+                sizes += list_sizes(request, result)
+                continue
+            with result as stream:
+                all_sizes = itertools.chain.from_iterable(map(read_sizes, stream))
+                sizes += itertools.islice(all_sizes, get_row_limit(request))
+        run.print_timing()
+
+
+async def time_concurrent_calls(
+    options: dict[str, Any], settings: dict[str, Any], page_rows: int
+) -> None:
+    """Runs each caller as a task."""
+
+    async def run_caller() -> None:
+        for request, sizes in run.generate_requests():
+            result = await start_call(client, request, page_rows)
+            if not (read_sizes := SIZE_READERS.get(request["op"])):
+                sizes += list_sizes(request, result)
+                continue
+            row_limit = get_row_limit(request)
+            async with result as stream:
+                async for item in stream:
+                    sizes += read_sizes(item)
+                    if len(sizes) == row_limit:
+                        break
+
+    async with logkv.AsyncClient(**options) as client:
+        await client.get("key")
+        run = Run(settings)
+        await asyncio.gather(*(run_caller() for _ in range(settings["caller_count"])))
+        run.print_timing()
+
+
+def run_benchmark(target: dict[str, str], run: dict[str, Any], page_rows: int) -> None:
+    """Times `run` against `target`."""
+    options = {"endpoint": target["url"], "token": target["token"], "tenant": target["tenant"]}
+    if run["caller_count"] == 1:
+        time_blocking_calls(options, run, page_rows)
+    else:
+        asyncio.run(time_concurrent_calls(options, run, page_rows))
 
 
 if __name__ == "__main__":
-    if len(sys.argv) != 2:
-        raise SystemExit(__doc__)
-    run_benchmark(Path(sys.argv[1]))
+    run_benchmark(**json.load(sys.stdin))

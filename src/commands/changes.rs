@@ -7,9 +7,7 @@ use futures::stream::BoxStream;
 use logkv_protocol::{Timestamp, json, v1};
 
 use super::connection::Connection;
-use super::output::{
-    append_line, encode_json_lines, escape_field, print_bytes, print_json, print_json_text,
-};
+use super::output::{append_line, escape_field, print_bytes, print_json, print_json_text};
 use super::parameters::{Point, RangeArguments, SelectorArguments};
 
 pub const WATCH_EXAMPLES: &str = "Examples:
@@ -98,17 +96,12 @@ async fn print_transactions(
         }
         remaining_count -= transactions.len();
         if connection.is_json {
-            print_json_text(&encode_transactions(transactions)?)?;
+            print_json_text(&json::encode_lines(&transactions))?;
         } else {
             print_bytes(format_transactions(&transactions).as_bytes())?;
         }
     }
     Ok(through_txid)
-}
-
-/// Encodes each transaction as one line of JSON.
-pub fn encode_transactions(transactions: Vec<v1::Transaction>) -> Result<Vec<u8>> {
-    encode_json_lines(transactions.into_iter().map(json::Transaction::from))
 }
 
 fn format_transactions(transactions: &[v1::Transaction]) -> String {

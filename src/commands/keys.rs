@@ -7,12 +7,11 @@ use anyhow::Result;
 use clap::Args;
 use logkv_protocol::limits::{MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES};
 use logkv_protocol::{Error, ErrorCode, RequestId, json, v1};
-use serde::Serialize;
 
 use super::bulk::restore::delete_prefix;
 use super::connection::Connection;
 use super::input::{Input, get_max_json_bytes};
-use super::output::{print_json, print_value};
+use super::output::{print_json_text, print_value};
 use super::parameters::SnapshotArguments;
 
 pub const PUT_EXAMPLES: &str = "Examples:
@@ -193,13 +192,6 @@ async fn commit_transaction(
     connection.print_result(&commit, &format!("txid {}", commit.txid))
 }
 
-#[derive(Serialize)]
-struct GetResult {
-    #[serde(flatten)]
-    entry: json::Entry,
-    read_txid: u64,
-}
-
 pub async fn get_key(connection: &Connection, arguments: GetArguments) -> Result<()> {
     let (tenant, key) = (&connection.tenant, arguments.key);
     let as_of = arguments.snapshot.into_point();
@@ -212,8 +204,6 @@ pub async fn get_key(connection: &Connection, arguments: GetArguments) -> Result
     if !connection.is_json {
         return print_value(&value);
     }
-    print_json(&GetResult {
-        entry: json::Entry { key, value: Some(value.into()), txid },
-        read_txid,
-    })
+    let (entry, read_txid) = (&v1::Entry { key, value, txid }, Some(read_txid));
+    print_json_text(&json::encode_lines([json::Entry { entry, keys_only: false, read_txid }]))
 }

@@ -47,16 +47,24 @@ impl Escaped<'_> {
 
 impl Display for Escaped<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for chunk in self.bytes.utf8_chunks() {
-            let (text, mut start) = (chunk.valid(), 0);
-            for (index, unsafe_text) in text.match_indices(|c| self.needs_escape(c)) {
-                write!(formatter, "{}{}", &text[start..index], unsafe_text.escape_default())?;
-                start = index + unsafe_text.len();
-            }
-            formatter.write_str(&text[start..])?;
-            chunk.invalid().iter().try_for_each(|byte| write!(formatter, "\\x{byte:02x}"))?;
+        // A fold has no early exit, so the compiler vectorizes it.
+        let is_plain = |byte: &u8| matches!(byte, b' '..=b'~') & (*byte != b'\\');
+        if self.bytes.iter().fold(true, |are_plain, byte| are_plain & is_plain(byte)) {
+            return formatter.write_str(str::from_utf8(self.bytes).expect("ASCII is UTF-8"));
         }
-        Ok(())
+        // Binary values have an escape every other byte, and a formatter call costs more than a push.
+        let mut text = String::with_capacity(2 * self.bytes.len());
+        for chunk in self.bytes.utf8_chunks() {
+            for character in chunk.valid().chars() {
+                match self.needs_escape(character) {
+                    true => text.extend(character.escape_default()),
+                    false => text.push(character),
+                }
+            }
+            // An invalid byte is not ASCII, so its escape is `\xNN`.
+            text.extend(chunk.invalid().escape_ascii().map(char::from));
+        }
+        formatter.write_str(&text)
     }
 }
 
@@ -105,17 +113,14 @@ pub fn print_json_text(json: &[u8]) -> Result<()> {
 
 /// Prints `value` as one line of JSON.
 pub fn print_json(value: &impl Serialize) -> Result<()> {
-    print_json_text(&encode_json_lines([value])?)
+    print_json_text(&encode_json_line(value)?)
 }
 
-/// Encodes each of `values` as one line of JSON.
-pub fn encode_json_lines(values: impl IntoIterator<Item = impl Serialize>) -> Result<Vec<u8>> {
-    let mut lines = Vec::new();
-    for value in values {
-        serde_json::to_writer(&mut lines, &value)?;
-        lines.push(b'\n');
-    }
-    Ok(lines)
+/// Encodes `value` as one line of JSON.
+pub fn encode_json_line(value: &impl Serialize) -> Result<Vec<u8>> {
+    let mut line = serde_json::to_vec(value)?;
+    line.push(b'\n');
+    Ok(line)
 }
 
 /// Prints rows of escaped cells in aligned columns.

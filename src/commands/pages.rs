@@ -3,8 +3,8 @@
 use anyhow::Result;
 use clap::Args;
 use itertools::{Either, Itertools};
+use logkv_protocol::json::AppendJson;
 use logkv_protocol::{json, v1};
-use serde::Serialize;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::connection::Connection;
@@ -130,7 +130,7 @@ impl JsonListing {
     fn print_items(
         &mut self,
         leading_fields: &str,
-        items: impl Iterator<Item = impl Serialize>,
+        items: impl Iterator<Item = impl AppendJson>,
     ) -> Result<()> {
         let mut text = Vec::new();
         if !std::mem::replace(&mut self.is_open, true) {
@@ -138,7 +138,7 @@ impl JsonListing {
         }
         for item in items {
             text.extend(std::mem::replace(&mut self.has_items, true).then_some(b','));
-            serde_json::to_writer(&mut text, &item)?;
+            item.append_json(&mut text);
         }
         print_json_text(&text)
     }
@@ -189,7 +189,7 @@ pub async fn scan_keys(connection: &Connection, arguments: ScanArguments) -> Res
         if !page.prefixes.is_empty() {
             prefixes.get_or_insert_default().extend(page.prefixes);
         }
-        let items = page.items.into_iter().map(|entry| json::Entry::new(entry, keys_only));
+        let items = json::Entry::iterate_rows(&page.items, keys_only);
         listing.print_items(&format!(r#""read_txid":{}"#, page.read_txid), items)
     };
     let next_cursor = print_pages(paging, read_page, print_page).await?;
@@ -231,7 +231,7 @@ pub async fn diff_keys(connection: &Connection, arguments: DiffArguments) -> Res
             return print_bytes(format_differences(&page.items).as_bytes());
         }
         let fields = format!(r#""from_txid":{},"to_txid":{}"#, page.from_txid, page.to_txid);
-        listing.print_items(&fields, page.items.into_iter().map(json::Difference::from))
+        listing.print_items(&fields, page.items.iter())
     };
     let next_cursor = print_pages(arguments.paging, read_page, print_page).await?;
     finish_listing(connection, None, next_cursor)

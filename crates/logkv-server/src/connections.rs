@@ -11,7 +11,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::response::Response;
-use futures::FutureExt;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use hyper::body::Incoming;
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
@@ -136,8 +137,8 @@ where
             }
             if connections.len() < limit.saturating_add(MAX_EXCESS_CONNECTIONS) {
                 let served = self.clone().serve_connection(connection, is_excess).boxed();
-                // A child token, since each poll of a token takes its lock.
-                let served = abort.child_token().run_until_cancelled_owned(served);
+                let aborted = poll_only_when_woken(abort.clone().cancelled_owned()).boxed();
+                let served = futures::future::select(aborted, served);
                 let gauge = metrics::gauge!("logkv_server_connections");
                 gauge.increment(1);
                 let served = served.map(move |_| gauge.decrement(1));
@@ -171,11 +172,11 @@ where
                 std::future::pending().await
             }
         };
+        let wait_until_closing = closing.run_until_cancelled(wait_until_request_is_late);
         tokio::select! {
             biased;
             result = served.as_mut() => return log_connection_end(result),
-            () = closing.cancelled() => {}
-            () = wait_until_request_is_late => {}
+            () = poll_only_when_woken(wait_until_closing) => {}
         }
         served.as_mut().graceful_shutdown();
         let is_in_use = has_request.load(Relaxed) && !is_excess;
@@ -184,6 +185,11 @@ where
             log_connection_end(result);
         }
     }
+}
+
+/// Each poll of a cancellation token takes two locks, and a connection's task wakes twice per get.
+async fn poll_only_when_woken(future: impl Future) {
+    FuturesUnordered::from_iter([future]).next().await;
 }
 
 fn log_connection_end(result: Result<(), axum::BoxError>) {

@@ -39,7 +39,7 @@ pub async fn serve(
     let environment = node.get_environment().clone();
     let context = Arc::new(Context::new(node, shutdown));
     let grpc = grpc::Services::new(context.clone());
-    let services = Arc::new((grpc, rest::create_router(context.clone(), &config)));
+    let services = Arc::new((grpc, rest::Routes::new(context.clone(), &config)));
     let handle_request = move |request| handle_request(services.clone(), request);
     let drain = async {
         context.shutdown.cancelled().await;
@@ -71,18 +71,17 @@ pub async fn serve_metrics(
 }
 
 async fn handle_request(
-    services: Arc<(grpc::Services, axum::Router)>,
+    services: Arc<(grpc::Services, rest::Routes)>,
     request: Request,
 ) -> axum::response::Response {
-    let (grpc, router) = &*services;
+    let (grpc, routes) = &*services;
     let content_type = request.headers().get(CONTENT_TYPE);
     let is_grpc = request.version() == http::Version::HTTP_2
         && content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"));
     let mut response = if is_grpc {
         grpc.handle_call(request).await.map(axum::body::Body::new)
     } else {
-        let Ok(response) = router.clone().oneshot(request).await;
-        response
+        routes.handle_request(request).await
     };
     let time = grpc.get_context().node.get_time();
     response.headers_mut().insert(SERVER_TIME_HEADER, time.0.into());

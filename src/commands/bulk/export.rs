@@ -19,9 +19,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::export_file::ExportFile;
 use super::snapshot::read_pages;
 use super::{create_progress, prefetch_items, set_progress_style};
-use crate::commands::changes::encode_transactions;
 use crate::commands::connection::Connection;
-use crate::commands::output::{encode_json_lines, print_json_text};
+use crate::commands::output::{encode_json_line, print_json_text};
 use crate::commands::parameters::{Point, RangeArguments, SnapshotArguments};
 
 pub const EXAMPLES: &str = "Examples:
@@ -94,24 +93,24 @@ struct Chunk {
 }
 
 impl Chunk {
-    fn from_page(page: v1::ScanResponse) -> Result<Self> {
-        Ok(Self {
+    fn from_page(page: v1::ScanResponse) -> Self {
+        Self {
             row_count: page.items.len(),
             end_txid: page.read_txid,
             resume_txid: None,
             last_row: page.items.last().map(|entry| LastRow::Key(entry.key.clone())),
-            lines: encode_json_lines(page.items.into_iter().map(|e| json::Entry::new(e, false)))?,
-        })
+            lines: json::encode_lines(json::Entry::iterate_rows(&page.items, false)),
+        }
     }
 
-    fn from_batch(batch: v1::ChangeBatch) -> Result<Self> {
-        Ok(Self {
+    fn from_batch(batch: v1::ChangeBatch) -> Self {
+        Self {
             row_count: batch.transactions.len(),
             end_txid: batch.through_txid.unwrap_or(batch.resume_txid),
             resume_txid: Some(batch.resume_txid),
             last_row: batch.transactions.last().map(|last| LastRow::Transaction(last.txid)),
-            lines: encode_transactions(batch.transactions)?,
-        })
+            lines: json::encode_lines(&batch.transactions),
+        }
     }
 
     fn get_position(&self) -> Option<Position> {
@@ -125,13 +124,16 @@ type Chunks = BoxStream<'static, Result<Chunk>>;
 
 fn read_snapshot(connection: &Connection, request: v1::ScanRequest) -> Chunks {
     let request = v1::ScanRequest { tenant: connection.tenant.clone(), ..request };
-    read_pages(&connection.client, request).map(|page| Chunk::from_page(page?)).boxed()
+    prefetch_items(
+        read_pages(&connection.client, request).map(|page| Ok(Chunk::from_page(page?))).boxed(),
+    )
 }
 
 fn read_history(connection: &Connection, prefix: &str, range: RangeArguments) -> Chunks {
     let request = range.into_request(&connection.tenant, KeySelector::Prefix(prefix.to_owned()));
-    let batches = prefetch_items(connection.client.history(request));
-    batches.map(|batch| Chunk::from_batch(batch?)).boxed()
+    prefetch_items(
+        connection.client.history(request).map(|batch| Ok(Chunk::from_batch(batch?))).boxed(),
+    )
 }
 
 fn create_range(after: u64, through: u64) -> RangeArguments {
@@ -179,7 +181,7 @@ async fn verify_checkpoint(
             let v1::GetResponse { value, txid, read_txid } = connection.client.get(request).await?;
             let items = value.map(|value| v1::Entry { key, value, txid }).into_iter().collect();
             let page = v1::ScanResponse { read_txid, items, ..Default::default() };
-            stream::iter([Chunk::from_page(page)]).boxed()
+            stream::iter([Ok(Chunk::from_page(page))]).boxed()
         }
     };
     let chunks: Vec<Chunk> = chunks.try_collect().await?;
@@ -257,7 +259,7 @@ async fn copy_rows(
         progress.count_chunk(&chunk, result.row_count);
     }
     if selection.history {
-        write_lines(&encode_json_lines([json::HistoryEnd { through_txid: result.txid }])?, None)?;
+        write_lines(&encode_json_line(&json::HistoryEnd { through_txid: result.txid })?, None)?;
     }
     Ok(result)
 }

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use super::batch::{Batch, hash_key};
 use crate::commands::connection::Connection;
-use crate::commands::output::encode_json_lines;
+use crate::commands::output::encode_json_line;
 
 /// One line of the file.
 #[derive(Serialize, Deserialize)]
@@ -234,7 +234,7 @@ impl Journal {
     }
 
     fn append_record(&mut self, record: &Record) -> Result<()> {
-        let result = self.file.write_all(&encode_json_lines([record])?);
+        let result = self.file.write_all(&encode_json_line(record)?);
         result.with_context(|| format!("cannot write {}", self.path.display()))
     }
 }

@@ -16,7 +16,7 @@ use super::writer::{BulkWriter, WriteSummary};
 use super::{create_progress, prefetch_items};
 use crate::commands::changes::append_mutation;
 use crate::commands::connection::Connection;
-use crate::commands::output::{encode_json_lines, print_bytes, print_json_text};
+use crate::commands::output::{print_bytes, print_json_text};
 use crate::commands::parameters::Point;
 
 pub const EXAMPLES: &str = "Examples:
@@ -123,7 +123,7 @@ async fn list_changes(
         snapshots = page_snapshots;
         WriteSummary::count_mutations(&mut summary, &mutations);
         if connection.is_json {
-            print_json_text(&encode_json_lines(mutations.into_iter().map(json::Mutation::from))?)?;
+            print_json_text(&json::encode_lines(&mutations))?;
         } else {
             let mut text = String::new();
             mutations.iter().for_each(|mutation| append_mutation(&mut text, mutation));

@@ -1,9 +1,10 @@
 //! The steps that every `/v1` request shares.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::{FromRequestParts, RawPathParams, Request};
+use axum::extract::Request;
 use axum::handler::Handler;
 use axum::response::Response;
 use bytes::{Bytes, BytesMut};
@@ -15,6 +16,7 @@ use hyper::body::Body as _;
 use logkv_compute::Session;
 use logkv_protocol::{Error, Result};
 use logkv_runtime::Environment;
+use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 
 use super::query::Query;
@@ -41,6 +43,26 @@ pub(super) struct Call {
 #[derive(Clone)]
 pub(super) struct Operation<H>(pub &'static str, pub H);
 
+impl<H, F> Operation<H>
+where
+    H: Fn(Call) -> F,
+    F: Future<Output = Result<Response>>,
+{
+    pub async fn handle_request(&self, context: &Context, request: Request) -> Response {
+        let Self(name, handle_call) = self;
+        let result = match parse_call(context, request) {
+            Ok(call) => handle_call(call).await,
+            Err(error) => Err(error),
+        };
+        count_call("http", name, &result);
+        let mut response = result.unwrap_or_else(|error| create_error_response(&error));
+        let headers = response.headers_mut();
+        headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+        headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+        response
+    }
+}
+
 impl<H, F> Handler<Call, Arc<Context>> for Operation<H>
 where
     H: Fn(Call) -> F + Clone + Send + Sync + 'static,
@@ -49,29 +71,26 @@ where
     type Future = BoxFuture<'static, Response>;
 
     fn call(self, request: Request, context: Arc<Context>) -> Self::Future {
-        let Self(name, handle_call) = self;
-        Box::pin(async move {
-            let result = match parse_call(&context, request).await {
-                Ok(call) => handle_call(call).await,
-                Err(error) => Err(error),
-            };
-            count_call("http", name, &result);
-            let mut response = result.unwrap_or_else(|error| create_error_response(&error));
-            let headers = response.headers_mut();
-            headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
-            headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
-            response
-        })
+        Box::pin(async move { self.handle_request(&context, request).await })
     }
 }
 
-async fn parse_call(context: &Context, request: Request) -> Result<Call> {
-    let (mut parts, body) = request.into_parts();
+/// Returns the tenant of a path below a tenant, and the key if it names one. Both are still encoded.
+pub(super) fn split_path(path: &str) -> Option<(&str, Option<&str>)> {
+    let (tenant, rest) = path.strip_prefix("/v1/tenants/")?.split_once('/')?;
+    Some((tenant, rest.strip_prefix("keys/")))
+}
+
+fn decode_path_part(name: &str, text: &str) -> Result<String> {
+    percent_decode_str(text).decode_utf8().map(Cow::into_owned).map_err(|_| {
+        Error::invalid_argument(format!("{name} {text:.80} is not UTF-8 after percent-decoding"))
+    })
+}
+
+fn parse_call(context: &Context, request: Request) -> Result<Call> {
+    let (parts, body) = request.into_parts();
     let session = context.open_session(&parts.headers, &parts.extensions)?;
-    let path = RawPathParams::from_request_parts(&mut parts, &())
-        .await
-        .map_err(|rejection| Error::invalid_argument(rejection.body_text()))?;
-    let mut path_values = path.iter().map(|(_, value)| value.to_owned());
+    let (tenant, key) = split_path(parts.uri.path()).unwrap_or_default();
     let headers = Headers(parts.headers);
     if let Some(encoding) = headers.get_text(&CONTENT_ENCODING)?.filter(|name| *name != "identity")
     {
@@ -82,8 +101,8 @@ async fn parse_call(context: &Context, request: Request) -> Result<Call> {
     Ok(Call {
         environment: context.get_environment().clone(),
         session,
-        tenant: path_values.next().unwrap_or_default(),
-        key: path_values.next().unwrap_or_default(),
+        tenant: decode_path_part("tenant", tenant)?,
+        key: decode_path_part("key", key.unwrap_or_default())?,
         query: Query::parse(parts.uri.query().unwrap_or_default())?,
         headers,
         payload: Payload(body),
@@ -93,6 +112,12 @@ async fn parse_call(context: &Context, request: Request) -> Result<Call> {
 pub(super) struct Headers(HeaderMap);
 
 impl Headers {
+    /// Returns an empty map with this one's memory, which hyper then reuses for the next request.
+    pub fn into_empty_map(mut self) -> HeaderMap {
+        self.0.clear();
+        self.0
+    }
+
     /// Returns the value of a header that may occur once.
     pub fn get_text(&self, name: &HeaderName) -> Result<Option<&str>> {
         let mut values = self.0.get_all(name).iter();

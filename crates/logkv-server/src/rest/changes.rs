@@ -10,13 +10,13 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
 use http::HeaderName;
 use http::header::CONTENT_TYPE;
+use logkv_protocol::json::AppendJson;
 use logkv_protocol::{Error, Result, Txid, json, v1};
 use logkv_runtime::Environment;
-use serde::Serialize;
 
 use super::call::Call;
 use super::query::parse_integer;
-use super::response::append_json_line;
+use super::response::{append_json_line, estimate_json_size};
 
 pub(super) const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 /// Turns off the response buffer of nginx and of proxies that follow it.
@@ -77,6 +77,7 @@ fn encode_batches(batches: Batches, encoder: impl Encoder) -> impl Stream<Item =
         let next_state = match batches.next().await.unwrap_or_else(create_end_error) {
             Ok(batch) => {
                 let resume_txid = Some(batch.resume_txid);
+                output.reserve(estimate_json_size(&batch));
                 let is_complete = encoder.append_batch(&mut output, batch);
                 (!is_complete).then_some((batches, encoder, resume_txid))
             }
@@ -115,7 +116,7 @@ struct HistoryEncoder;
 impl Encoder for HistoryEncoder {
     fn append_batch(&self, output: &mut Vec<u8>, batch: v1::ChangeBatch) -> bool {
         for transaction in batch.transactions {
-            append_json_line(output, &json::Transaction::from(transaction));
+            append_transaction_line(output, &transaction);
         }
         let end = batch.through_txid.filter(|through_txid| batch.resume_txid >= *through_txid);
         if let Some(through_txid) = end {
@@ -137,24 +138,40 @@ impl Encoder for EventEncoder {
         let has_progress = transactions.last().is_none_or(|last| last.txid < resume_txid);
         for transaction in transactions {
             let txid = Some(transaction.txid);
-            append_event(output, "transaction", txid, &json::Transaction::from(transaction));
+            append_event(output, "transaction", txid, |output| {
+                append_transaction_line(output, &transaction);
+            });
         }
         if has_progress {
-            append_event(output, "progress", Some(resume_txid), &json::Progress { resume_txid });
+            append_event(output, "progress", Some(resume_txid), |output| {
+                append_json_line(output, &json::Progress { resume_txid });
+            });
         }
         false
     }
 
     fn append_error(&self, output: &mut Vec<u8>, error: &Error) {
-        append_event(output, "error", error.resume_txid, &json::ErrorBody::from(error));
+        append_event(output, "error", error.resume_txid, |output| {
+            append_json_line(output, &json::ErrorBody::from(error));
+        });
     }
+}
+
+fn append_transaction_line(output: &mut Vec<u8>, transaction: &v1::Transaction) {
+    transaction.append_json(output);
+    output.push(b'\n');
 }
 
 /// The `id` follows the `data`, so a parser that acts on each line of a truncated event does not
 /// resume after a transaction that it never received.
-fn append_event(output: &mut Vec<u8>, name: &str, id: Option<u64>, data: &impl Serialize) {
+fn append_event(
+    output: &mut Vec<u8>,
+    name: &str,
+    id: Option<u64>,
+    append_data: impl FnOnce(&mut Vec<u8>),
+) {
     write!(output, "event: {name}\ndata: ").expect("a Vec accepts every write");
-    append_json_line(output, data);
+    append_data(output);
     if let Some(id) = id {
         writeln!(output, "id: {id}").expect("a Vec accepts every write");
     }

@@ -1,8 +1,8 @@
 //! Reads, writes, scans and diffs.
 
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use bytes::Bytes;
-use http::header::{ETAG, IF_MATCH, IF_NONE_MATCH};
+use http::header::{CONTENT_TYPE, ETAG, IF_MATCH, IF_NONE_MATCH};
 use http::{HeaderName, HeaderValue};
 use logkv_compute::{Session, expand_scan_cursor};
 use logkv_protocol::limits::{MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES};
@@ -10,7 +10,9 @@ use logkv_protocol::{Error, ErrorCode, RequestId, Result, json, v1};
 
 use super::call::{Call, Headers};
 use super::query::parse_integer;
-use super::response::{create_error_response, create_json_response};
+use super::response::{
+    create_error_response, create_json_response, create_page_response, estimate_json_size,
+};
 
 pub(super) const TXID_HEADER: HeaderName = HeaderName::from_static("logkv-txid");
 pub(super) const READ_TXID_HEADER: HeaderName = HeaderName::from_static("logkv-read-txid");
@@ -20,7 +22,7 @@ pub(super) const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempote
 const MAX_TRANSACTION_BODY_BYTES: usize = 6 * MAX_TRANSACTION_BYTES + (1 << 20);
 
 pub(super) async fn get_key(
-    Call { session, tenant, key, mut query, .. }: Call,
+    Call { session, tenant, key, mut query, headers, .. }: Call,
 ) -> Result<Response> {
     let as_of = query.take_point("as_of")?;
     query.reject_unknown()?;
@@ -29,7 +31,13 @@ pub(super) async fn get_key(
     let mut response = match value {
         Some(value) => {
             let etag = HeaderValue::try_from(format!("\"{txid}\"")).expect("it is ASCII");
-            ([(TXID_HEADER, txid.into()), (ETAG, etag)], value).into_response()
+            let mut headers = headers.into_empty_map();
+            headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/octet-stream"));
+            headers.insert(TXID_HEADER, txid.into());
+            headers.insert(ETAG, etag);
+            let mut response = Response::new(value.into());
+            *response.headers_mut() = headers;
+            response
         }
         None => {
             let message = format!("key {key:?} has no value at txid {read_txid}");
@@ -82,8 +90,9 @@ pub(super) async fn scan_keys(Call { session, tenant, mut query, .. }: Call) -> 
     query.reject_unknown()?;
     expand_scan_cursor(&mut request)?;
     let (keys_only, has_delimiter) = (request.keys_only, !request.delimiter.is_empty());
-    let response = session.scan(request).await?;
-    Ok(create_json_response(&json::ScanPage::new(response, keys_only, has_delimiter)))
+    let response = &session.scan(request).await?;
+    let page = json::ScanPage { response, keys_only, has_delimiter };
+    Ok(create_page_response(&page, estimate_json_size(response)))
 }
 
 pub(super) async fn diff_keys(Call { session, tenant, mut query, .. }: Call) -> Result<Response> {
@@ -96,7 +105,8 @@ pub(super) async fn diff_keys(Call { session, tenant, mut query, .. }: Call) -> 
         cursor: query.take_text("cursor"),
     };
     query.reject_unknown()?;
-    Ok(create_json_response(&json::DiffPage::from(session.diff(request).await?)))
+    let response = session.diff(request).await?;
+    Ok(create_page_response(&response, estimate_json_size(&response)))
 }
 
 async fn commit_transaction(session: &Session, request: v1::TransactRequest) -> Result<Response> {

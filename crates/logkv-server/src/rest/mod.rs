@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
@@ -20,19 +21,48 @@ use http::header::{
 };
 use http::{HeaderName, Method, StatusCode, Uri};
 use logkv_protocol::{Error, SERVER_TIME_HEADER};
+use tower::ServiceExt;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
-use self::call::Operation;
+use self::call::{Operation, split_path};
 use self::response::create_error_response;
+use crate::connections::Request;
 use crate::context::Context;
 use crate::telemetry::render_metrics;
 use crate::{AllowedOrigin, ServerConfig};
 
 const OPENAPI_DOCUMENT: &str = include_str!("../../openapi.json");
+const GET_NAME: &str = "get";
 const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(3600);
 
-pub(crate) fn create_router(context: Arc<Context>, config: &ServerConfig) -> Router {
-    let key_routes = get(Operation("get", keys::get_key))
+pub(crate) struct Routes {
+    context: Arc<Context>,
+    router: Router,
+    has_cors: bool,
+}
+
+impl Routes {
+    pub fn new(context: Arc<Context>, config: &ServerConfig) -> Self {
+        let (router, has_cors) =
+            (create_router(context.clone(), config), !config.allowed_origins.is_empty());
+        Self { context, router, has_cors }
+    }
+
+    /// A get skips the router, whose allocations cost a tenth of it (journal/interface-costs.md).
+    pub async fn handle_request(&self, request: Request) -> Response {
+        let is_get = request.method() == Method::GET
+            && matches!(split_path(request.uri().path()), Some((_, Some(_))));
+        if is_get && !self.has_cors {
+            let operation = Operation(GET_NAME, keys::get_key);
+            return operation.handle_request(&self.context, request.map(Body::new)).await;
+        }
+        let Ok(response) = self.router.clone().oneshot(request).await;
+        response
+    }
+}
+
+fn create_router(context: Arc<Context>, config: &ServerConfig) -> Router {
+    let key_routes = get(Operation(GET_NAME, keys::get_key))
         .put(Operation("put", keys::put_key))
         .delete(Operation("delete", keys::delete_key));
     let limit_routes = get(Operation("get_tenant_limits", admin::get_limits))

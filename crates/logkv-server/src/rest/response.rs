@@ -1,11 +1,14 @@
 //! JSON responses and errors.
 
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, StatusCode};
-use logkv_protocol::json::ErrorBody;
+use logkv_protocol::json::{AppendJson, ErrorBody};
 use logkv_protocol::{Error, ErrorCode};
 use serde::Serialize;
+
+/// The headers of an error with all additions. A map that grows rehashes its entries.
+const RESPONSE_HEADER_COUNT: usize = 7;
 
 /// Appends `value` and a line feed. JSON escapes line breaks, so it is one line.
 pub(super) fn append_json_line(output: &mut Vec<u8>, value: &impl Serialize) {
@@ -16,7 +19,26 @@ pub(super) fn append_json_line(output: &mut Vec<u8>, value: &impl Serialize) {
 pub(super) fn create_json_response(value: &impl Serialize) -> Response {
     let mut body = Vec::with_capacity(128);
     append_json_line(&mut body, value);
-    ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], body).into_response()
+    add_json_type(body)
+}
+
+/// Returns a capacity that holds Base64, and the field names of all but the smallest rows.
+pub(super) fn estimate_json_size(message: &impl prost::Message) -> usize {
+    message.encoded_len() * 3 / 2 + 256
+}
+
+pub(super) fn create_page_response(page: &impl AppendJson, capacity_bytes: usize) -> Response {
+    let mut body = Vec::with_capacity(capacity_bytes);
+    page.append_json(&mut body);
+    body.push(b'\n');
+    add_json_type(body)
+}
+
+fn add_json_type(body: Vec<u8>) -> Response {
+    let mut response = Response::new(body.into());
+    response.headers_mut().reserve(RESPONSE_HEADER_COUNT);
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    response
 }
 
 pub(super) fn create_error_response(error: &Error) -> Response {

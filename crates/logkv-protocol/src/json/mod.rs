@@ -1,0 +1,213 @@
+//! The JSON shapes of the HTTP interface, the command line and export files.
+//!
+//! Each type corresponds to the gRPC message of the same meaning. A value is `"value"` if it is
+//! UTF-8 and `"value_base64"` otherwise. Types that describe a write reject unknown fields, so that
+//! a misspelled `conditions` cannot turn into an unconditional write.
+
+mod rows;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub use self::rows::{AppendJson, Entry, ScanPage, encode_lines};
+use crate::{Error, RequestId, Result, Timestamp, v1};
+
+/// The result of a write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    /// The transaction's ID.
+    pub txid: u64,
+    /// RFC 3339.
+    pub commit_time: String,
+}
+
+impl From<v1::WriteResponse> for Commit {
+    fn from(response: v1::WriteResponse) -> Self {
+        Self { txid: response.txid, commit_time: Timestamp(response.commit_time_us).to_string() }
+    }
+}
+
+/// The kind of a mutation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Operation {
+    /// Sets a key.
+    Put,
+    /// Deletes a key.
+    Delete,
+}
+
+/// A put or a delete. A put has exactly one of the value fields, and a delete has neither.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Mutation {
+    /// The kind.
+    pub op: Operation,
+    /// The key.
+    pub key: String,
+    /// A value that is valid UTF-8.
+    pub value: Option<String>,
+    /// Any value, in standard Base64 with padding.
+    pub value_base64: Option<String>,
+}
+
+impl TryFrom<Mutation> for v1::Mutation {
+    type Error = Error;
+
+    fn try_from(Mutation { op, key, value, value_base64 }: Mutation) -> Result<Self> {
+        let value = match (op, value, value_base64) {
+            (Operation::Put, Some(text), None) => text.into_bytes(),
+            (Operation::Put, None, Some(text)) => STANDARD.decode(text).map_err(|error| {
+                Error::invalid_argument(format!("value_base64 is not standard Base64: {error}"))
+            })?,
+            (Operation::Delete, None, None) => return Ok(Self::delete(key)),
+            (Operation::Put, ..) => {
+                return Err(Error::invalid_argument(format!(
+                    "put of key {key:?} needs exactly one of value and value_base64"
+                )));
+            }
+            (Operation::Delete, ..) => {
+                return Err(Error::invalid_argument(format!(
+                    "delete of key {key:?} has a value; expected none"
+                )));
+            }
+        };
+        Ok(Self::put(key, value))
+    }
+}
+
+/// Requires that a key's current version is `txid`, or with 0 that the key is absent.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Condition {
+    /// The key.
+    pub key: String,
+    /// The expected version.
+    pub txid: u64,
+}
+
+/// The body of a request for a transaction.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TransactionRequest {
+    /// All must hold.
+    #[serde(default)]
+    pub conditions: Vec<Condition>,
+    /// At least one.
+    pub mutations: Vec<Mutation>,
+}
+
+impl TransactionRequest {
+    /// Returns the gRPC request for `tenant`, without a request ID.
+    pub fn into_message(self, tenant: String) -> Result<v1::TransactRequest> {
+        let convert_condition = |Condition { key, txid }| v1::Condition { key, txid };
+        Ok(v1::TransactRequest {
+            tenant,
+            conditions: self.conditions.into_iter().map(convert_condition).collect(),
+            mutations: self.mutations.into_iter().map(TryInto::try_into).collect::<Result<_>>()?,
+            request_id: Bytes::new(),
+        })
+    }
+}
+
+fn format_request_id(bytes: &[u8]) -> Option<String> {
+    Some(RequestId(bytes.try_into().ok()?).to_string())
+}
+
+/// The last line of a complete replay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryEnd {
+    /// The end of the replayed range, inclusive.
+    pub through_txid: u64,
+}
+
+/// The data of a watch's `progress` event.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Every match up to this txid, inclusive, has been sent.
+    pub resume_txid: u64,
+}
+
+/// An error response, or the last line or event of a stream that failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErrorBody {
+    /// The error.
+    pub error: ErrorDetails,
+}
+
+/// The fields of an [`Error`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErrorDetails {
+    /// See [`ErrorCode::get_name`](crate::ErrorCode::get_name).
+    pub code: String,
+    /// Names the parameters and their values.
+    pub message: String,
+    /// With `history_expired`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retention_floor_txid: Option<u64>,
+    /// With `future_txid`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub committed_txid: Option<u64>,
+    /// When a watch or a replay ends.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resume_txid: Option<u64>,
+    /// With `throttled`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u64>,
+    /// With `outcome_unknown`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub request_id: Option<String>,
+}
+
+impl From<&Error> for ErrorBody {
+    fn from(error: &Error) -> Self {
+        let error = ErrorDetails {
+            code: error.get_code().get_name().to_owned(),
+            message: error.message.clone(),
+            retention_floor_txid: error.retention_floor_txid,
+            committed_txid: error.committed_txid,
+            resume_txid: error.resume_txid,
+            retry_after_ms: error.retry_after_ms,
+            request_id: error.request_id.as_deref().and_then(format_request_id),
+        };
+        Self { error }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, from_slice, from_value, json};
+
+    use super::*;
+
+    #[test]
+    fn mutations_round_trip_through_json() {
+        let cases = [
+            (v1::Mutation::put("k", ""), json!({"op": "put", "key": "k", "value": ""})),
+            (
+                v1::Mutation::put("k", vec![0xff]),
+                json!({"op": "put", "key": "k", "value_base64": "/w=="}),
+            ),
+            (v1::Mutation::delete("k"), json!({"op": "delete", "key": "k"})),
+        ];
+        for (message, expected) in cases {
+            assert_eq!(from_slice::<Value>(&encode_lines([&message])).unwrap(), expected);
+            assert_eq!(from_value::<Mutation>(expected).unwrap().try_into(), Ok(message));
+        }
+    }
+
+    #[test]
+    fn ambiguous_mutations_are_rejected() {
+        for input in [
+            json!({"op": "put", "key": "k"}),
+            json!({"op": "put", "key": "k", "value": "", "value_base64": ""}),
+            json!({"op": "put", "key": "k", "value_base64": "*"}),
+            json!({"op": "delete", "key": "k", "value": ""}),
+        ] {
+            let mutation: Mutation = from_value(input.clone()).unwrap();
+            assert!(v1::Mutation::try_from(mutation).is_err(), "{input} was accepted");
+        }
+    }
+}
