@@ -25,10 +25,15 @@ use crate::statistics::OperationKind;
 const CONFLICT_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(10), Duration::from_millis(50));
 
+/// A mutation is indexed by each replica, matched to watches, flushed and compacted. In gets, it
+/// costs this much, and one more for each of these bytes.
+const MUTATION_COST: usize = 4;
+const BYTES_PER_COST_UNIT: usize = 512;
+
 /// A transaction that is valid and that its session may write.
 pub(crate) struct Write {
     request: v1::TransactRequest,
-    tenant_hash: TenantHash,
+    pub tenant_hash: TenantHash,
     request_id: RequestId,
     /// Equal for every attempt of the transaction, and part of the stored format.
     content_hash: u64,
@@ -50,6 +55,13 @@ fn compute_content_hash(request: &v1::TransactRequest) -> u64 {
 impl Write {
     pub fn has_conditions(&self) -> bool {
         !self.request.conditions.is_empty()
+    }
+
+    /// Returns the write's cost, in gets.
+    pub fn get_cost(&self) -> usize {
+        let values = self.request.mutations.iter().filter_map(|mutation| mutation.value.as_ref());
+        let size_bytes: usize = values.map(|value| value.len()).sum();
+        MUTATION_COST * self.request.mutations.len() + size_bytes / BYTES_PER_COST_UNIT
     }
 
     fn get_tenant(&self) -> Tenant<'_> {
@@ -112,6 +124,7 @@ impl Session {
         let run = async {
             self.check_token()?;
             let write = self.prepare_write(request)?;
+            self.get_state().admission.admit_task(write.tenant_hash, write.get_cost())?;
             if write.has_conditions() {
                 return Box::pin(self.run_conditional_write(write)).await;
             }

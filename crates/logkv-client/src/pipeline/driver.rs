@@ -21,6 +21,7 @@ use logkv_runtime::{Backoff, Instant};
 
 use super::in_flight::InFlightRequests;
 use super::stream::{PipelineStream, append_request, start_unary_call};
+use super::throttle::Throttle;
 use super::{PendingRequest, RECONNECT_TICK_COUNT, TICK_INTERVAL};
 use crate::retry;
 use crate::routing::{Node, Router};
@@ -41,6 +42,7 @@ pub(super) struct Driver {
     /// Requests that have not been sent to this node.
     backlog: VecDeque<PendingRequest>,
     in_flight: InFlightRequests,
+    throttle: Throttle,
     unary_calls: FuturesUnordered<BoxFuture<'static, v1::Response>>,
     /// The ticks since the last response, counted only while one is expected.
     silent_tick_count: u32,
@@ -61,6 +63,7 @@ impl Driver {
             node: node.clone(),
             backlog: VecDeque::new(),
             in_flight: InFlightRequests::default(),
+            throttle: Throttle::new(&router.environment),
             unary_calls: FuturesUnordered::new(),
             silent_tick_count: 0,
             is_probe_due: false,
@@ -194,9 +197,18 @@ impl Driver {
 
     /// Moves requests from the backlog to `batch`, or with `use_unary` to calls of their own.
     fn fill_batch(&mut self, batch: &mut Vec<u8>, stream: &PipelineStream) {
+        if self.throttle.is_active() {
+            self.throttle.advance_time(self.router.environment.get_instant());
+        }
         while batch.len() < BATCH_SIZE_BYTES
             && let Some(mut request) = self.backlog.pop_front()
         {
+            if !self.throttle.take_credit(request.get_class()) {
+                let message = "not sent, because the node is refusing the tenant's requests";
+                let error = Error::throttled(message, TICK_INTERVAL);
+                self.router.retry_or_fail(request, error, &self.node);
+                continue;
+            }
             request.assign_request_id(|| self.router.connector.clock.create_request_id());
             let (id, request) = self.in_flight.insert_request(request);
             if self.router.config.use_unary {
@@ -228,7 +240,14 @@ impl Driver {
 
     fn handle_response(&mut self, response: v1::Response) {
         // A request that timed out or moved to another node is no longer in flight here.
-        let Some(request) = self.in_flight.remove_request(response.id) else { return };
+        let Some(mut request) = self.in_flight.remove_request(response.id) else { return };
+        match &response.outcome {
+            Some(Outcome::Error(error)) if error.code() == v1::ErrorCode::Throttled => {
+                let now = self.router.environment.get_instant();
+                self.throttle.record_refusal(request.get_class(), now);
+            }
+            _ => self.throttle.record_answer(request.get_class()),
+        }
         let error = match response.outcome {
             Some(Outcome::Error(error)) => error.into(),
             Some(outcome) => return request.succeed(outcome, &self.router.budget),

@@ -11,6 +11,7 @@ mod in_flight;
 mod queue;
 mod request;
 mod stream;
+mod throttle;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -91,14 +92,15 @@ impl Router {
         error: Error,
         node: &Arc<Node>,
     ) {
-        let delay = retry::get_delay(&self.environment, request.retry_count.into(), &error);
-        let retry_time = self.environment.get_instant() + delay;
         let is_throttled = error.get_code() == ErrorCode::Throttled;
         let permit =
             is_throttled.then(|| self.throttled_retries.clone().try_acquire_owned().ok()).flatten();
-        let is_final = is_throttled && permit.is_none();
+        if is_throttled && permit.is_none() {
+            return request.fail(error, &self.budget);
+        }
+        let delay = retry::get_delay(&self.environment, request.retry_count.into(), &error);
+        let retry_time = self.environment.get_instant() + delay;
         if !request.record_error(&error, self.connector.clock.get_time())
-            || is_final
             || retry_time >= request.deadline
         {
             return request.fail(error, &self.budget);

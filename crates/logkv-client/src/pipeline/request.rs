@@ -9,6 +9,7 @@ use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{Error, ErrorCode, RequestId, Result, TenantHash, Timestamp};
 use logkv_runtime::Instant;
 
+use super::throttle::RequestClass;
 use super::{MemoryBudget, ResponseSink};
 use crate::retry;
 
@@ -68,6 +69,11 @@ impl PendingRequest {
             tag,
             sink: sink.clone(),
         })
+    }
+
+    pub fn get_class(&mut self) -> RequestClass {
+        let is_write = get_request_id_field(&mut self.operation).is_some();
+        RequestClass { tenant_hash: self.tenant_hash, is_write }
     }
 
     /// Gives a write its request ID if it has none. This happens when it is first sent, because

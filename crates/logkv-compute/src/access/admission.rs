@@ -1,12 +1,11 @@
-//! The limits on reads and watches: each tenant's own, and fair sharing when the node is overloaded.
+//! The limits on requests and watches: each tenant's own, and fair sharing when the node is overloaded.
 //!
-//! Every read adds its cost to its tenant's usage, which restarts each interval. The node is
-//! overloaded while batches of reads wait too long for a thread. The controller then lowers one cap
-//! on the usage of all tenants until the wait is short again, so the heaviest are refused first.
+//! Each pipeline measures how long its requests wait. Other requests have a task each, so their delay
+//! is that of a timer. While a queue is overloaded, its delay sets a limit on each tenant's usage.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use logkv_protocol::{Error, Result, Tenant, TenantHash};
@@ -14,30 +13,27 @@ use logkv_runtime::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use super::overload::OverloadDetector;
+use super::usage::{DECAY_INTERVAL, TARGET_DELAY, TenantUsages, UsageLimit};
 use crate::node::NodeState;
 
-const INTERVAL: Duration = Duration::from_millis(100);
-/// Tenants whose hashes collide share a counter.
-const USAGE_COUNTER_COUNT: usize = 16 << 10;
-/// An interval is congested if nearly all its batches wait longer than this for a thread. A stalled
-/// thread delays only some, and refusing reads would not help them.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(5);
-/// A burst, such as the backlog after a handoff, is over before this many intervals.
-const MIN_CONGESTED_INTERVALS: u32 = 30;
-const MIN_DELAYED_PERCENT: u64 = 80;
-/// Usage up to this, in gets per interval, is never refused.
-const MIN_USAGE_CAP: u32 = 8;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// `logkv_node_overloaded` is 1 for this many intervals after a refusal.
+const REPORTED_INTERVAL_COUNT: u64 = 20;
 /// A tenant with a rate limit may use this much of it at once.
 const RATE_BURST: Duration = Duration::from_secs(1);
 const MAX_WAITING_REQUESTS: usize = 64 << 10;
 const MAX_WATCHES_PER_NODE: u64 = 1_000_000;
 
 pub(crate) struct Admission {
-    usages: Box<[AtomicU32]>,
-    /// `u32::MAX` unless the node is overloaded.
-    usage_cap: AtomicU32,
-    delayed_batch_count: AtomicU64,
-    batch_count: AtomicU64,
+    usages: TenantUsages,
+    /// For requests that are not pipelined. It is [`UsageLimit::NONE`] unless the node is overloaded.
+    task_limit: AtomicU32,
+    /// For replays, which wait instead of failing and so need no evidence of overload.
+    replay_limit: AtomicU32,
+    /// Whether a request was refused in this interval.
+    has_refused: AtomicBool,
+    intervals_since_refusal: AtomicU64,
     /// For each tenant with a rate limit, when its reads so far would end at exactly that rate.
     rate_schedules: Mutex<BTreeMap<TenantHash, Instant>>,
     watch_counts: Arc<Mutex<WatchCounts>>,
@@ -67,10 +63,11 @@ impl Drop for WatchPermit {
 impl Default for Admission {
     fn default() -> Self {
         Self {
-            usages: (0..USAGE_COUNTER_COUNT).map(|_| AtomicU32::new(0)).collect(),
-            usage_cap: u32::MAX.into(),
-            delayed_batch_count: 0.into(),
-            batch_count: 0.into(),
+            usages: TenantUsages::default(),
+            task_limit: UsageLimit::NONE.0.into(),
+            replay_limit: UsageLimit::NONE.0.into(),
+            has_refused: false.into(),
+            intervals_since_refusal: REPORTED_INTERVAL_COUNT.into(),
             rate_schedules: Mutex::default(),
             watch_counts: Arc::default(),
             waiting_requests: Arc::new(Semaphore::new(MAX_WAITING_REQUESTS)),
@@ -80,73 +77,89 @@ impl Default for Admission {
 
 impl Admission {
     pub fn is_overloaded(&self) -> bool {
-        self.usage_cap.load(Relaxed) != u32::MAX
+        self.intervals_since_refusal.load(Relaxed) < REPORTED_INTERVAL_COUNT
     }
 
     pub fn get_watch_count(&self) -> u64 {
         self.watch_counts.lock().total
     }
 
-    /// Records how long a batch of reads waited for a thread.
-    pub fn record_queue_delay(&self, delay: Duration) {
-        self.batch_count.fetch_add(1, Relaxed);
-        if delay > MAX_QUEUE_DELAY {
-            self.delayed_batch_count.fetch_add(1, Relaxed);
+    /// Records `delay` in the `detector` of its queue, and returns the limit that applies to it.
+    pub fn compute_limit(
+        &self,
+        detector: &mut OverloadDetector,
+        now: Instant,
+        delay: Duration,
+    ) -> UsageLimit {
+        let is_overloaded = detector.record_delay(now, delay);
+        if is_overloaded || detector.is_congested() {
+            self.usages.start_tracking();
         }
+        if is_overloaded { self.usages.compute_limit(delay) } else { UsageLimit::NONE }
+    }
+
+    /// Adds `cost` to the usage of the tenant with `hash`, unless that has reached `limit`.
+    pub fn admit_request(&self, hash: TenantHash, cost: usize, limit: UsageLimit) -> Result<()> {
+        if !self.usages.is_over_limit(hash, limit) {
+            self.add_usage(hash, cost);
+            return Ok(());
+        }
+        if !self.has_refused.load(Relaxed) {
+            self.has_refused.store(true, Relaxed);
+        }
+        Err(Error::throttled("the node is overloaded; the tenant has used its share", RETRY_DELAY))
+    }
+
+    /// Like [`Self::admit_request`], for a request with a task of its own.
+    pub fn admit_task(&self, hash: TenantHash, cost: usize) -> Result<()> {
+        self.admit_request(hash, cost, UsageLimit(self.task_limit.load(Relaxed)))
     }
 
     /// Adds `cost`, in gets, to the usage of the tenant with `hash`.
     pub fn add_usage(&self, hash: TenantHash, cost: usize) {
-        self.get_usage(hash).fetch_add(cost as u32, Relaxed);
+        self.usages.add_usage(hash, cost);
     }
 
-    /// Returns the time after which to ask again, if the tenant has used its share.
+    /// Returns the time after which a replay asks again, if its tenant has used its share.
     pub fn get_retry_delay(&self, hash: TenantHash) -> Option<Duration> {
-        let cap = self.usage_cap.load(Relaxed);
-        (cap != u32::MAX && self.get_usage(hash).load(Relaxed) >= cap).then_some(INTERVAL)
+        let limit = UsageLimit(self.replay_limit.load(Relaxed));
+        self.usages.is_over_limit(hash, limit).then_some(RETRY_DELAY)
     }
 
-    fn get_usage(&self, hash: TenantHash) -> &AtomicU32 {
-        &self.usages[hash.0 as usize % USAGE_COUNTER_COUNT]
-    }
-
-    /// Starts an interval. `congested_count` counts the consecutive congested ones.
-    fn adjust_usage_cap(&self, congested_count: &mut u32) {
-        let batch_count = self.batch_count.swap(0, Relaxed).max(1);
-        let delayed_percent = 100 * self.delayed_batch_count.swap(0, Relaxed) / batch_count;
-        *congested_count =
-            if delayed_percent >= MIN_DELAYED_PERCENT { *congested_count + 1 } else { 0 };
-        let used = self.usages.iter().filter(|usage| usage.load(Relaxed) > 0);
-        let max_usage = used.map(|usage| usage.swap(0, Relaxed)).max().unwrap_or(0);
-        let cap = self.usage_cap.load(Relaxed);
-        let min_count = if self.is_overloaded() { 1 } else { MIN_CONGESTED_INTERVALS };
-        let next_cap = if *congested_count >= min_count {
-            (cap.min(max_usage) / 3 * 2).max(MIN_USAGE_CAP)
-        } else if max_usage >= cap {
-            cap.saturating_add(cap / 8)
-        } else {
-            u32::MAX
-        };
-        self.usage_cap.store(next_cap, Relaxed);
+    /// Starts an interval, whose timer was late by `delay`.
+    fn update_limits(&self, detector: &mut OverloadDetector, now: Instant, delay: Duration) {
+        self.usages.decay_counters();
+        if delay > TARGET_DELAY {
+            self.usages.start_tracking();
+        }
+        self.task_limit.store(self.compute_limit(detector, now, delay).0, Relaxed);
+        self.replay_limit.store(self.usages.compute_limit(delay).0, Relaxed);
+        match self.has_refused.swap(false, Relaxed) {
+            true => self.intervals_since_refusal.store(0, Relaxed),
+            false => drop(self.intervals_since_refusal.fetch_add(1, Relaxed)),
+        }
     }
 }
 
 pub(crate) async fn run_admission_controller(state: Arc<NodeState>) {
-    let mut congested_count = 0;
+    let (environment, mut detector) = (&state.environment, OverloadDetector::default());
     loop {
-        state.environment.sleep(INTERVAL).await;
-        state.admission.adjust_usage_cap(&mut congested_count);
+        let deadline = environment.get_instant() + DECAY_INTERVAL;
+        environment.sleep_until(deadline).await;
+        let now = environment.get_instant();
+        state.admission.update_limits(&mut detector, now, now - deadline);
     }
 }
 
 impl NodeState {
-    /// Admits one read that this node serves.
+    /// Admits one read that this node serves in a task of its own.
     pub fn admit_read(&self, tenant: Tenant<'_>) -> Result<()> {
-        if let Some(delay) = self.admission.get_retry_delay(tenant.hash) {
-            let message = format!("the node is overloaded and tenant {tenant} has used its share");
-            return Err(Error::throttled(message, delay));
-        }
-        self.admission.add_usage(tenant.hash, 1);
+        self.admission.admit_task(tenant.hash, 1)?;
+        self.check_read_rate(tenant)
+    }
+
+    /// Counts one read against the `reads_per_s` of `tenant`, if it has one.
+    pub fn check_read_rate(&self, tenant: Tenant<'_>) -> Result<()> {
         let view = self.log.get_view();
         match view.settings.tenant_limits.get(tenant.name).and_then(|limits| limits.reads_per_s) {
             Some(reads_per_s) => self.apply_rate_limit(tenant, reads_per_s),
@@ -200,33 +213,25 @@ impl NodeState {
 mod tests {
     use super::*;
 
-    const HEAVY: TenantHash = TenantHash(1);
-    const LIGHT: TenantHash = TenantHash(2);
-
-    /// Runs one interval, and returns the admitted reads of each tenant.
-    fn run_interval(admission: &Admission, congested_count: &mut u32, delay_ms: u64) -> [usize; 2] {
-        let admitted = [(HEAVY, 10_000), (LIGHT, 5)].map(|(hash, offered_count)| {
-            let admitted = (0..offered_count).filter(|_| admission.get_retry_delay(hash).is_none());
-            admitted.map(|_| admission.add_usage(hash, 1)).count()
-        });
-        admission.record_queue_delay(Duration::from_millis(delay_ms));
-        admission.adjust_usage_cap(congested_count);
-        admitted
-    }
+    const HEAVY: TenantHash = TenantHash(1 << 20 | 1);
+    const LIGHT: TenantHash = TenantHash(2 << 20 | 2);
 
     #[test]
-    fn overload_refuses_only_the_heavy_tenant_and_ends() {
-        let (admission, mut count) = (Admission::default(), 0);
-        for _ in 0..MIN_CONGESTED_INTERVALS {
-            assert_eq!(run_interval(&admission, &mut count, 50), [10_000, 5]);
-        }
-        for _ in 0..30 {
-            let [heavy_count, light_count] = run_interval(&admission, &mut count, 50);
-            assert!(heavy_count < 10_000 && light_count == 5, "{heavy_count}, {light_count}");
-        }
-        for _ in 0..100 {
-            run_interval(&admission, &mut count, 0);
-        }
-        assert!(!admission.is_overloaded());
+    fn late_timers_delay_heavy_replays_at_once_and_refuse_heavy_tasks_later() {
+        let (admission, mut detector) = (Admission::default(), OverloadDetector::default());
+        let mut now = Instant::default();
+        let mut run_intervals = |interval_count, delay_ms| {
+            for _ in 0..interval_count {
+                admission.admit_task(HEAVY, 10_000).ok();
+                admission.admit_task(LIGHT, 5).unwrap();
+                now = now + DECAY_INTERVAL;
+                admission.update_limits(&mut detector, now, Duration::from_millis(delay_ms));
+            }
+            assert_eq!(admission.get_retry_delay(LIGHT), None);
+            (admission.get_retry_delay(HEAVY).is_some(), admission.is_overloaded())
+        };
+        assert_eq!(run_intervals(3, 50), (true, false));
+        assert_eq!(run_intervals(40, 50), (true, true));
+        assert_eq!(run_intervals(40, 0), (false, false));
     }
 }

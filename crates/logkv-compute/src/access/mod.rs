@@ -1,7 +1,9 @@
 //! Who may do what, and how much of it.
 
 mod admission;
+mod overload;
 mod tokens;
+mod usage;
 
 use std::sync::Arc;
 
@@ -9,7 +11,9 @@ use logkv_protocol::v1::Scope;
 use logkv_protocol::{Error, ErrorCode, Result, Tenant};
 
 pub(crate) use self::admission::{Admission, WatchPermit, run_admission_controller};
+pub(crate) use self::overload::OverloadDetector;
 pub(crate) use self::tokens::{Claims, MAX_TOKEN_TTL, Principal, TokenAuthority};
+pub(crate) use self::usage::UsageLimit;
 use crate::Node;
 use crate::node::NodeState;
 

@@ -3,9 +3,14 @@
 //! A batch stays a batch: its writes go to the sequencer in one message, its forwarded reads to
 //! their replicas in one call, and its local reads share one barrier and one task. Only a request
 //! that must wait for something else gets a task of its own.
+//!
+//! Large reads have a lane of their own, which runs few at a time, so they delay the others little.
+//! A local read is admitted just before it runs, so that an overloaded lane drains at once.
 
+mod lane;
 mod outbox;
 mod reads;
+mod wake_timer;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,9 +24,14 @@ use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{Error, Result, v1};
 use logkv_runtime::Instant;
+use tokio::sync::Semaphore;
 
-use self::outbox::{Outbox, OutboxReceiver, Responses};
+use self::lane::{Lane, LaneAdmission};
+use self::outbox::{
+    MAX_QUEUED_BYTES, MAX_QUEUED_BYTES_FOR_LARGE_READS, Outbox, OutboxReceiver, Responses,
+};
 use self::reads::LocalReads;
+use self::wake_timer::WakeTimer;
 use crate::Session;
 use crate::read::Read;
 use crate::routing::{Location, RoutingTable};
@@ -30,12 +40,17 @@ use crate::write::{Write, convert_outcome};
 
 /// A second of writes at the sequencer's limit would fit in two streams.
 const MAX_IN_FLIGHT_REQUESTS: usize = 512 << 10;
+/// Two threads produce more than one connection carries.
+const MAX_LARGE_READ_TASKS: usize = 2;
 const WRITE_RESPONSE_BYTES: usize = 32;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 struct Pipeline {
     session: Session,
     outbox: Arc<Outbox>,
+    main_lane: Lane,
+    large_read_lane: Lane,
+    large_read_permits: Semaphore,
 }
 
 /// The requests of one batch, by the way that they are served.
@@ -55,7 +70,13 @@ impl Session {
         requests: BoxStream<'static, Result<v1::RequestBatch>>,
     ) -> BoxStream<'static, Result<Bytes>> {
         let (state, receiver) = (self.get_state().clone(), OutboxReceiver(Arc::default()));
-        let pipeline = Arc::new(Pipeline { session: self.clone(), outbox: receiver.0.clone() });
+        let pipeline = Arc::new(Pipeline {
+            session: self.clone(),
+            outbox: receiver.0.clone(),
+            main_lane: Lane::new(MAX_QUEUED_BYTES),
+            large_read_lane: Lane::new(MAX_QUEUED_BYTES_FOR_LARGE_READS),
+            large_read_permits: Semaphore::new(MAX_LARGE_READ_TASKS),
+        });
         let reader = state.environment.spawn_task(async move {
             pipeline.outbox.finish(pipeline.receive_batches(requests).await);
         });
@@ -75,22 +96,25 @@ impl Pipeline {
         mut requests: BoxStream<'static, Result<v1::RequestBatch>>,
     ) -> Result<()> {
         let mut shutdown = std::pin::pin!(self.session.get_state().shutdown.cancelled());
+        let environment = &self.session.get_state().environment;
+        // The input has not been empty since it last woke this task.
+        let input_timer = WakeTimer::new(environment, environment.get_instant());
         loop {
-            self.outbox.wait_for_capacity().await;
+            self.outbox.wait_for_capacity(MAX_QUEUED_BYTES).await;
             let batch = tokio::select! {
                 biased;
                 () = &mut shutdown => return Err(Error::unavailable("the node is shutting down")),
-                batch = requests.next() => batch,
+                batch = input_timer.wait_for(requests.next()) => batch,
             };
             match batch.transpose()? {
                 Some(batch) if batch.requests.is_empty() => self.outbox.answer_probe(),
-                Some(batch) => self.start_requests(batch.requests),
+                Some(batch) => self.start_requests(batch.requests, input_timer.get_wake_instant()),
                 None => return Ok(()),
             }
         }
     }
 
-    fn start_requests(self: &Arc<Self>, requests: Vec<v1::Request>) {
+    fn start_requests(self: &Arc<Self>, requests: Vec<v1::Request>, ready_instant: Instant) {
         let state = self.session.get_state();
         let start = state.environment.get_instant();
         let admission = if self.outbox.begin_requests(requests.len()) >= MAX_IN_FLIGHT_REQUESTS {
@@ -100,16 +124,17 @@ impl Pipeline {
             self.session.check_token()
         };
         let (mut sorted, table) = (SortedRequests::default(), state.routing.get_table());
+        let arrivals = self.main_lane.admit_arrivals(state, ready_instant);
         sorted.local_reads.reserve(requests.len());
         for v1::Request { id, operation } in requests {
             let outcome = admission
                 .clone()
-                .and_then(|()| self.sort_request(id, operation, &table, &mut sorted));
+                .and_then(|()| self.sort_request(id, operation, &table, &arrivals, &mut sorted));
             if let Err(error) = outcome {
                 sorted.refusals.push(id, Err(error));
             }
         }
-        self.start_local_reads(sorted.local_reads, start);
+        self.start_local_reads(sorted.local_reads, start, ready_instant);
         if !sorted.forwarded_reads.is_empty() {
             state
                 .routing
@@ -125,20 +150,28 @@ impl Pipeline {
         id: u64,
         operation: Option<Operation>,
         table: &RoutingTable,
+        arrivals: &LaneAdmission<'_>,
         sorted: &mut SortedRequests,
     ) -> Result<()> {
         let read = match operation {
             Some(Operation::Get(request)) => self.session.prepare_get(request)?,
             Some(Operation::Scan(request)) => self.session.prepare_scan(request)?,
             Some(Operation::Diff(request)) => self.session.prepare_diff(request)?,
-            Some(Operation::Put(request)) => return self.sort_write(id, request.into(), sorted),
-            Some(Operation::Delete(request)) => return self.sort_write(id, request.into(), sorted),
-            Some(Operation::Transact(request)) => return self.sort_write(id, request, sorted),
+            Some(Operation::Put(request)) => {
+                return self.sort_write(id, request.into(), arrivals, sorted);
+            }
+            Some(Operation::Delete(request)) => {
+                return self.sort_write(id, request.into(), arrivals, sorted);
+            }
+            Some(Operation::Transact(request)) => {
+                return self.sort_write(id, request, arrivals, sorted);
+            }
             None => return Err(Error::invalid_argument(format!("request {id} has no operation"))),
         };
         match table.find_shard(read.tenant_hash).map(|shard| shard.location) {
             Some(Location::Local) => sorted.local_reads.add_read(self, id, read),
             Some(Location::Remote) if !self.session.is_forwarded() => {
+                arrivals.admit_request(read.tenant_hash, 1)?;
                 sorted.forwarded_reads.push((id, read.into_operation()));
                 Ok(())
             }
@@ -150,9 +183,11 @@ impl Pipeline {
         self: &Arc<Self>,
         id: u64,
         request: v1::TransactRequest,
+        arrivals: &LaneAdmission<'_>,
         sorted: &mut SortedRequests,
     ) -> Result<()> {
         let write = self.session.prepare_write(request)?;
+        arrivals.admit_request(write.tenant_hash, write.get_cost())?;
         if !write.has_conditions() {
             sorted.writes.push((id, write));
             return Ok(());
@@ -185,7 +220,7 @@ impl Pipeline {
             })?;
         let start = state.environment.get_instant();
         state.environment.spawn(async move {
-            pipeline.outbox.wait_for_capacity().await;
+            pipeline.outbox.wait_for_capacity(MAX_QUEUED_BYTES).await;
             pipeline.outbox.send_response(id, request.await);
             pipeline.record_requests(kind, 1, start);
             drop(permit);

@@ -15,7 +15,9 @@ use tokio::sync::Notify;
 use crate::statistics::record_error;
 
 /// No request is read or started while more than this waits for the client.
-const MAX_QUEUED_BYTES: usize = 8 << 20;
+pub(super) const MAX_QUEUED_BYTES: usize = 8 << 20;
+/// No large read starts while more than this waits, so that other responses do not queue behind many.
+pub(super) const MAX_QUEUED_BYTES_FOR_LARGE_READS: usize = BATCH_SIZE_BYTES;
 
 /// Copying fewer bytes than this into the previous message costs less than another write.
 const MAX_MERGED_BYTES: usize = 32 << 10;
@@ -120,8 +122,9 @@ impl Outbox {
         self.update_state(|state| state.end = Some(result));
     }
 
-    pub async fn wait_for_capacity(&self) {
-        let has_capacity = || self.state.lock().size_bytes <= MAX_QUEUED_BYTES;
+    /// Waits until at most `max_bytes` are queued, which is one of the two limits.
+    pub async fn wait_for_capacity(&self, max_bytes: usize) {
+        let has_capacity = || self.state.lock().size_bytes <= max_bytes;
         while !has_capacity() {
             let capacity = self.capacity.notified();
             if !has_capacity() {
@@ -138,9 +141,10 @@ impl OutboxReceiver {
     pub fn poll_batch(&self, context: &mut Context<'_>) -> Poll<Option<Result<ResponseFrame>>> {
         let mut state = self.0.state.lock();
         if let Some(batch) = state.batches.pop_front() {
-            let was_full = state.size_bytes > MAX_QUEUED_BYTES;
+            let previous_size_bytes = state.size_bytes;
             state.size_bytes -= batch.get_size();
-            if was_full && state.size_bytes <= MAX_QUEUED_BYTES {
+            let is_crossed = |limit| (state.size_bytes..previous_size_bytes).contains(limit);
+            if [MAX_QUEUED_BYTES, MAX_QUEUED_BYTES_FOR_LARGE_READS].iter().any(is_crossed) {
                 self.0.capacity.notify_waiters();
             }
             return Poll::Ready(Some(Ok(batch)));

@@ -13,12 +13,17 @@ use logkv_protocol::{Result, Txid};
 use logkv_runtime::Instant;
 
 use super::Pipeline;
+use super::lane::LaneAdmission;
 use super::outbox::Responses;
+use super::wake_timer::WakeTimer;
 use crate::read::Read;
 use crate::statistics::OperationKind;
 
 /// A larger batch is divided among threads.
 const MAX_READS_PER_TASK: usize = 512;
+
+/// A scan that may return more rows is a large read.
+const MAX_SMALL_READ_ROWS: usize = 100;
 
 /// Sizes a response buffer, which then rarely grows.
 const TYPICAL_ROW_BYTES: usize = 1536;
@@ -30,8 +35,24 @@ struct LocalRead {
     txid: Txid,
 }
 
+/// When and where some reads wait.
+#[derive(Clone, Copy)]
+struct Schedule {
+    start: Instant,
+    /// Their arrival, moved later by the time for which they waited for something other than a thread
+    /// or the client.
+    ready_instant: Instant,
+    is_large: bool,
+}
+
 #[derive(Default)]
 pub(super) struct LocalReads {
+    small: ReadGroup,
+    large: ReadGroup,
+}
+
+#[derive(Default)]
+struct ReadGroup {
     latest: Vec<LocalRead>,
     /// Reads at a txid that is known to be committed, which need no sequencer.
     committed: Vec<LocalRead>,
@@ -39,21 +60,24 @@ pub(super) struct LocalReads {
 
 impl LocalReads {
     pub fn reserve(&mut self, read_count: usize) {
-        self.latest.reserve(read_count);
+        self.small.latest.reserve(read_count);
     }
+
     pub fn add_read(&mut self, pipeline: &Arc<Pipeline>, id: u64, read: Read) -> Result<()> {
         let state = pipeline.session.get_state();
+        let is_large = read.get_max_row_count() > MAX_SMALL_READ_ROWS;
+        let group = if is_large { &mut self.large } else { &mut self.small };
         let (reads, txid) = match read.get_point() {
             _ if read.get_kind() == OperationKind::Diff => {
                 return pipeline.start_routed_read(id, read);
             }
-            None => (&mut self.latest, Txid::ZERO),
+            None => (&mut group.latest, Txid::ZERO),
             Some(&point::Kind::Txid(txid)) if txid <= state.log.get_committed_txid().0 => {
-                (&mut self.committed, Txid(txid))
+                (&mut group.committed, Txid(txid))
             }
             Some(_) => return pipeline.start_routed_read(id, read),
         };
-        state.admit_read(read.get_tenant())?;
+        state.check_read_rate(read.get_tenant())?;
         reads.push(LocalRead { id, read, txid });
         Ok(())
     }
@@ -69,8 +93,26 @@ fn split_reads(mut reads: Vec<LocalRead>) -> impl Iterator<Item = Vec<LocalRead>
 }
 
 impl Pipeline {
+    pub(super) fn start_local_reads(
+        self: &Arc<Self>,
+        reads: LocalReads,
+        start: Instant,
+        ready_instant: Instant,
+    ) {
+        for (group, is_large) in [(reads.large, true), (reads.small, false)] {
+            self.start_read_group(group, Schedule { start, ready_instant, is_large });
+        }
+    }
+
+    /// Waits until the outbox has capacity for the lane of `schedule`.
+    async fn admit_reads(&self, schedule: Schedule) -> LaneAdmission<'_> {
+        let lane = if schedule.is_large { &self.large_read_lane } else { &self.main_lane };
+        self.outbox.wait_for_capacity(lane.max_queued_bytes).await;
+        lane.admit_reads(self.session.get_state(), schedule.ready_instant)
+    }
+
     /// Starts one task for an ordinary batch. Starting a second would wake another thread.
-    pub(super) fn start_local_reads(self: &Arc<Self>, reads: LocalReads, start: Instant) {
+    fn start_read_group(self: &Arc<Self>, reads: ReadGroup, mut schedule: Schedule) {
         let state = self.session.get_state();
         let (mut latest, mut committed) = (split_reads(reads.latest), split_reads(reads.committed));
         while let (latest, committed) = (latest.next(), committed.next())
@@ -81,18 +123,21 @@ impl Pipeline {
             state.environment.spawn(async move {
                 let (state, mut committed) =
                     (pipeline.session.get_state(), committed.unwrap_or_default());
-                state.admission.record_queue_delay(state.environment.get_instant() - start);
                 // Without a sequencer, the reads that need no barrier do not wait for one.
                 if latest.is_none() || !state.log.is_connected() {
-                    pipeline.serve_reads(mem::take(&mut committed), start).await;
+                    pipeline.serve_reads(mem::take(&mut committed), schedule).await;
                 }
                 let Some((mut reads, barrier)) = latest else { return };
-                match barrier.await {
+                let wait_start = state.environment.get_instant();
+                let timer = WakeTimer::new(&state.environment, wait_start);
+                match timer.wait_for(barrier).await {
                     Ok(txid) => reads.iter_mut().for_each(|read| read.txid = txid),
                     Err(error) => pipeline.fail_reads(mem::take(&mut reads), &error),
                 }
                 reads.append(&mut committed);
-                pipeline.serve_reads(reads, start).await;
+                schedule.ready_instant =
+                    schedule.ready_instant + (timer.get_wake_instant() - wait_start);
+                pipeline.serve_reads(reads, schedule).await;
             });
         }
     }
@@ -105,13 +150,16 @@ impl Pipeline {
 
     /// Serves the reads in order. Those of a shard that has not applied their txid wait for it in
     /// another task, so that they delay no other shard.
-    async fn serve_reads(self: &Arc<Self>, reads: Vec<LocalRead>, start: Instant) {
+    async fn serve_reads(self: &Arc<Self>, reads: Vec<LocalRead>, schedule: Schedule) {
+        let _permit = match schedule.is_large {
+            true => self.large_read_permits.acquire().await.ok(),
+            false => None,
+        };
         let table = Arc::clone(&self.session.get_state().routing.get_table());
-        let mut output = Output::new(self, &reads, start);
+        let mut output = Output::start(self, &reads, schedule).await;
         let mut deferred = BTreeMap::<ShardId, Vec<LocalRead>>::new();
         let (state, read_count) = (self.session.get_state(), reads.len() as u64);
         let sample_index = (state.environment.get_random_u64() % read_count.max(1)) as usize;
-        self.outbox.wait_for_capacity().await;
         for (read_index, read) in reads.into_iter().enumerate() {
             let shard =
                 table.find_shard(read.read.tenant_hash).expect("a table with a shard has all");
@@ -125,24 +173,25 @@ impl Pipeline {
             }
         }
         output.flush();
-        deferred.into_values().for_each(|reads| self.defer_reads(reads, start));
+        deferred.into_values().for_each(|reads| self.defer_reads(reads, schedule));
     }
 
     /// Serves the reads of one shard once it has applied their txids.
-    fn defer_reads(self: &Arc<Self>, reads: Vec<LocalRead>, start: Instant) {
+    fn defer_reads(self: &Arc<Self>, reads: Vec<LocalRead>, schedule: Schedule) {
         let txid = reads.iter().map(|read| read.txid).max().unwrap_or_default();
         let pipeline = self.clone();
         self.session.get_state().environment.spawn(async move {
             let (state, hash) = (pipeline.session.get_state(), reads[0].read.tenant_hash);
             let wait = async { state.acquire_replica(hash).await.wait_for_txid(txid).await };
-            let mut output = Output::new(&pipeline, &reads, start);
-            match state.limit_wait(wait).await {
+            let outcome = state.limit_wait(wait).await;
+            let schedule = Schedule { ready_instant: state.environment.get_instant(), ..schedule };
+            let mut output = Output::start(&pipeline, &reads, schedule).await;
+            match outcome {
                 Ok(Some(index))
                     if reads
                         .iter()
                         .all(|read| index.get_range().contains(read.read.tenant_hash)) =>
                 {
-                    pipeline.outbox.wait_for_capacity().await;
                     for read in reads {
                         output.execute_read(&index, read).await;
                     }
@@ -162,19 +211,24 @@ struct Output<'a> {
     responses: Responses,
     get_count: usize,
     scan_count: usize,
-    start: Instant,
+    schedule: Schedule,
+    admission: LaneAdmission<'a>,
 }
 
 impl<'a> Output<'a> {
-    fn new(pipeline: &'a Arc<Pipeline>, reads: &[LocalRead], start: Instant) -> Self {
+    async fn start(pipeline: &'a Arc<Pipeline>, reads: &[LocalRead], schedule: Schedule) -> Self {
+        let admission = pipeline.admit_reads(schedule).await;
         let mut responses = Responses::default();
         let row_count: usize = reads.iter().map(|read| read.read.get_max_row_count()).sum();
         responses.reserve(row_count * TYPICAL_ROW_BYTES);
-        Self { pipeline, responses, get_count: 0, scan_count: 0, start }
+        Self { pipeline, responses, get_count: 0, scan_count: 0, schedule, admission }
     }
 
     async fn execute_read(&mut self, index: &ShardIndex, local: LocalRead) {
         let state = self.pipeline.session.get_state();
+        if let Err(error) = self.admission.admit_request(local.read.tenant_hash, 1) {
+            return self.responses.push(local.id, Err(error));
+        }
         let Some(result) = local.read.execute(state, index, [local.txid; 2]).now_or_never() else {
             return self.start_waiting_read(local);
         };
@@ -183,9 +237,12 @@ impl<'a> Output<'a> {
             _ => self.scan_count += 1,
         }
         self.responses.push(local.id, result);
-        if self.responses.is_full() {
+        if self.schedule.is_large {
+            tokio::task::yield_now().await;
+        }
+        if self.responses.is_full() || self.schedule.is_large {
             self.flush();
-            self.pipeline.outbox.wait_for_capacity().await;
+            self.admission = self.pipeline.admit_reads(self.schedule).await;
             self.responses.reserve(usize::MAX);
         }
     }
@@ -205,12 +262,12 @@ impl<'a> Output<'a> {
         self.pipeline.record_requests(
             OperationKind::Get,
             mem::take(&mut self.get_count),
-            self.start,
+            self.schedule.start,
         );
         self.pipeline.record_requests(
             OperationKind::Scan,
             mem::take(&mut self.scan_count),
-            self.start,
+            self.schedule.start,
         );
     }
 }

@@ -1,0 +1,122 @@
+//! A pipeline whose responses are read more slowly than one tenant requests them, in virtual time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::channel::mpsc;
+use logkv_compute::{Node, NodeConfig, Session};
+use logkv_log::sequencer::{SequencerConfig, run_sequencer};
+use logkv_protocol::v1::request::Operation;
+use logkv_protocol::v1::response::Outcome;
+use logkv_protocol::{ErrorCode, v1};
+use logkv_runtime::Environment;
+use logkv_runtime::testing::TestNetwork;
+use logkv_storage::{BucketClient, CacheConfig, MemoryBucket};
+use prost::Message;
+use tempfile::TempDir;
+
+const TENANT_COUNT: u64 = 20;
+const HEAVY_VALUE_BYTES: usize = 100_000;
+/// The client reads 100 heavy responses a second.
+const RESPONSE_BYTES_PER_S: f64 = 100.0 * HEAVY_VALUE_BYTES as f64;
+const BATCH_INTERVAL: Duration = Duration::from_millis(10);
+const BATCH_COUNT: u64 = 2000;
+const HEAVY_REQUESTS_PER_BATCH: u64 = 20;
+const FRAME_HEADER_BYTES: usize = 5;
+
+async fn start_session(environment: &Environment, cache_directory: &TempDir) -> Session {
+    let bucket = Arc::new(MemoryBucket::new(environment.clone()));
+    let bucket = BucketClient::new(environment.clone(), bucket);
+    let listener = environment.get_network().listen("host").await.unwrap();
+    let config = SequencerConfig { is_single_host: true, ..SequencerConfig::new("host".into()) };
+    tokio::spawn(run_sequencer(bucket.clone(), listener, config, Default::default()));
+    let cache = CacheConfig {
+        directory: cache_directory.path().into(),
+        capacity_bytes: 1 << 30,
+        memory_capacity_bytes: 64 << 20,
+        chunk_size_bytes: 64 << 10,
+    };
+    let mut config = NodeConfig::new("http://node:1".into(), cache);
+    config.admin_token = Some("admin".into());
+    let node = Node::start(bucket, config).await.unwrap();
+    environment.sleep(Duration::from_secs(2)).await;
+    node.authenticate("admin").unwrap()
+}
+
+#[derive(Debug, Default)]
+struct Totals {
+    served_count: u64,
+    throttled_count: u64,
+    max_latency: Duration,
+}
+
+/// Sends 20 times as many `heavy_operation`s as the client can read, and a get of another tenant in
+/// each batch. Returns the heavy and the light totals of the batches from `first_batch_index` on.
+async fn run_flood(heavy_operation: Operation, first_batch_index: u64) -> [Totals; 2] {
+    let environment = TestNetwork::new(1).create_host("host").get_environment();
+    let cache_directory = TempDir::new().unwrap();
+    let session = start_session(&environment, &cache_directory).await;
+    let mutations = vec![v1::Mutation::put("key", vec![0; HEAVY_VALUE_BYTES])];
+    let write = v1::TransactRequest { tenant: "heavy".into(), mutations, ..Default::default() };
+    session.transact(write).await.unwrap();
+
+    let (sender, requests) = mpsc::unbounded();
+    let mut frames = session.run_pipeline(requests.boxed());
+    let start = environment.get_instant();
+    let get_send_instant = move |batch_index: u64| start + BATCH_INTERVAL * batch_index as u32;
+    let sender_environment = environment.clone();
+    environment.spawn(async move {
+        for batch_index in 0..BATCH_COUNT {
+            sender_environment.sleep_until(get_send_instant(batch_index)).await;
+            let light_operation = create_get(&format!("light-{}", batch_index % TENANT_COUNT));
+            let requests = (0..=HEAVY_REQUESTS_PER_BATCH).map(|index| v1::Request {
+                id: batch_index * 100 + index,
+                operation: Some(
+                    [&heavy_operation, &light_operation][usize::from(index == 0)].clone(),
+                ),
+            });
+            sender.unbounded_send(Ok(v1::RequestBatch { requests: requests.collect() })).unwrap();
+        }
+    });
+    let mut totals = <[Totals; 2]>::default();
+    while let Some(frame) = frames.next().await.transpose().unwrap() {
+        environment.sleep(Duration::from_secs_f64(frame.len() as f64 / RESPONSE_BYTES_PER_S)).await;
+        let responses = v1::ResponseBatch::decode(&frame[FRAME_HEADER_BYTES..]).unwrap().responses;
+        for response in responses.iter().filter(|response| response.id / 100 >= first_batch_index) {
+            let totals = &mut totals[usize::from(response.id % 100 == 0)];
+            let latency = environment.get_instant() - get_send_instant(response.id / 100);
+            totals.max_latency = totals.max_latency.max(latency);
+            match &response.outcome {
+                Some(Outcome::Error(error)) => {
+                    assert_eq!(error.code(), ErrorCode::Throttled, "{error:?}");
+                    totals.throttled_count += 1;
+                }
+                _ => totals.served_count += 1,
+            }
+        }
+    }
+    totals
+}
+
+fn create_get(tenant: &str) -> Operation {
+    Operation::Get(v1::GetRequest { tenant: tenant.into(), key: "key".into(), as_of: None })
+}
+
+#[tokio::test(start_paused = true)]
+async fn flood_of_gets_is_throttled_to_the_capacity_and_the_delay_stays_bounded() {
+    let [heavy, light] = run_flood(create_get("heavy"), BATCH_COUNT / 2).await;
+    assert!(heavy.served_count >= 900 && heavy.throttled_count > 0, "{heavy:?}");
+    assert_eq!(light.served_count, BATCH_COUNT / 2, "{light:?}");
+    // The outbox alone holds 0.84 s of responses.
+    assert!(light.max_latency < Duration::from_millis(1500), "{light:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn flood_of_large_scans_does_not_delay_gets_even_at_its_start() {
+    let scan = v1::ScanRequest { tenant: "heavy".into(), limit: Some(1000), ..Default::default() };
+    let [heavy, light] = run_flood(Operation::Scan(scan), 0).await;
+    assert!(heavy.served_count >= 1800 && heavy.throttled_count > 0, "{heavy:?}");
+    assert_eq!(light.served_count, BATCH_COUNT, "{light:?}");
+    assert!(light.max_latency < Duration::from_millis(200), "{light:?}");
+}
