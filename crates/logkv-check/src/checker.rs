@@ -25,7 +25,7 @@ impl Checker {
     }
 
     /// Checks every rule.
-    pub fn finish(self) -> Report {
+    pub fn into_report(self) -> Report {
         let histories: Vec<_> = self.tenants.iter().collect();
         let timeline = Timeline::build(self.tenants.values());
         let logs: Vec<Log> = histories.par_iter().map(|(_, history)| Log::build(history)).collect();
@@ -34,7 +34,8 @@ impl Checker {
             .collect();
         let txid_report = rules::check_txid_uniqueness(&checks);
         let tenant_reports = checks.into_par_iter().map(TenantCheck::check_rules);
-        let mut report = tenant_reports.reduce(Report::default, Report::merge).merge(txid_report);
+        let mut report =
+            tenant_reports.reduce(Report::default, Report::merge_with).merge_with(txid_report);
         report.record_count = self.record_count;
         report.tenant_count = self.tenants.len() as u64;
         if self.record_count == 0 {
@@ -51,5 +52,5 @@ pub fn check_records(records: impl IntoIterator<Item = Record>) -> Result<Report
     for (line, record) in (1..).zip(records) {
         checker.add_record(line, record)?;
     }
-    Ok(checker.finish())
+    Ok(checker.into_report())
 }

@@ -31,7 +31,7 @@ pub enum InputError {
 pub fn check_reader(reader: impl BufRead) -> Result<Report, InputError> {
     let mut checker = Checker::default();
     read_json_lines(reader, |line, record| checker.add_record(line, record))?;
-    Ok(checker.finish())
+    Ok(checker.into_report())
 }
 
 /// Passes each line's number and value to `consume`, in order. Accepts CRLF, byte order marks and

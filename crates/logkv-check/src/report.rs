@@ -108,7 +108,7 @@ impl Report {
     }
 
     /// Adds the findings of `other`.
-    pub(crate) fn merge(mut self, other: Self) -> Self {
+    pub(crate) fn merge_with(mut self, other: Self) -> Self {
         self.violation_count += other.violation_count;
         for (rule, count) in other.violation_counts {
             *self.violation_counts.entry(rule).or_default() += count;

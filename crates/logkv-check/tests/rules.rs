@@ -215,9 +215,9 @@ fn linearizability_is_checked_without_a_log() {
         let gets = [create_get([2, 3], "k", Some("v"), 5), create_get([4, 5], "k", value, 5)];
         check_history(&[&[create_put([1, 9], "k", "v", 5)], &gets[..]].concat())
     };
-    let (good, bad) = (check_second_get(Some("v")), check_second_get(None));
-    assert_eq!((good.violation_count, good.registers.decided_key_count), (0, 1));
-    assert_eq!(bad.violation_counts, [(Rule::NotLinearizable, 1)].into());
+    let (current, stale) = (check_second_get(Some("v")), check_second_get(None));
+    assert_eq!((current.violation_count, current.registers.decided_key_count), (0, 1));
+    assert_eq!(stale.violation_counts, [(Rule::NotLinearizable, 1)].into());
 }
 
 #[test]

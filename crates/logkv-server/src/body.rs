@@ -30,7 +30,7 @@ pub(crate) struct RequestBody {
 }
 
 impl RequestBody {
-    pub fn wrap(
+    pub fn wrap_request(
         request: Request<Incoming>,
         environment: &Environment,
         timeout: Duration,

@@ -156,7 +156,8 @@ where
         let (has_request, closing) = (AtomicBool::new(false), self.closing.child_token());
         let service = hyper::service::service_fn(|request: http::Request<Incoming>| {
             has_request.store(true, Relaxed);
-            let mut request = RequestBody::wrap(request, environment, config.receive_timeout);
+            let mut request =
+                RequestBody::wrap_request(request, environment, config.receive_timeout);
             if is_excess {
                 let marker = ConnectionLimitExceeded(config.max_connection_count);
                 request.extensions_mut().insert(marker);

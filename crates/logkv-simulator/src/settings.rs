@@ -55,7 +55,7 @@ pub struct Settings {
 
 impl Settings {
     /// Draws each setting independently.
-    pub fn draw(random: &Random) -> Self {
+    pub fn from_random(random: &Random) -> Self {
         let sequencer = draw_sequencer_config(random);
         let mut settings = Self {
             sequencer_count: random.choose_item(&[1, 2, 2, 2, 3, 3]),

@@ -71,7 +71,7 @@ pub fn run_script<F: Future<Output = Result<()>> + Send + 'static>(
     script: impl FnOnce(Arc<Simulation>) -> F + Send + 'static,
 ) -> Result<Summary> {
     let outcome = run_world(seed, |world, random| {
-        let mut settings = Settings::draw(&random);
+        let mut settings = Settings::from_random(&random);
         configure(&mut settings);
         run_phases(world, random, settings, script)
     });

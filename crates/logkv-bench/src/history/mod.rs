@@ -59,5 +59,5 @@ fn check_records(
         checker.add_record(line, record)?;
     }
     file.as_mut().map_or(Ok(()), Write::flush).context("cannot write the history")?;
-    Ok(checker.finish())
+    Ok(checker.into_report())
 }

@@ -56,7 +56,7 @@ struct Line {
 }
 
 impl Line {
-    fn validate(&self) -> Result<()> {
+    fn validate_fields(&self) -> Result<()> {
         logkv_protocol::Tenant::parse(&self.tenant)?;
         let needs_key = matches!(self.op, Kind::Put | Kind::Delete | Kind::Get);
         ensure!(self.key.is_some() || !needs_key, "a put, a delete or a get needs key");
@@ -237,7 +237,7 @@ fn read_trace(path: &Path, multiple: f64) -> Result<Vec<(String, Vec<Line>)>> {
         line.at_us = (line.at_us as f64 / multiple) as u64;
         let create_error =
             |error| InputError::Malformed { line: number, message: format!("{error}") };
-        line.validate().map_err(create_error)?;
+        line.validate_fields().map_err(create_error)?;
         tenants.entry(std::mem::take(&mut line.tenant)).or_default().push(line);
         Ok(())
     })?;

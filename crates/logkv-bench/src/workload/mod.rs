@@ -150,7 +150,9 @@ impl Workload {
             workload.limits.extend(schedule.limits);
         }
         workload.apply_overrides(arguments);
-        workload.validate().with_context(|| format!("invalid workload {}", path.display()))?;
+        workload
+            .validate_fields()
+            .with_context(|| format!("invalid workload {}", path.display()))?;
         Ok(workload)
     }
 

@@ -13,11 +13,11 @@ const MAX_DURATION: Duration = Duration::from_secs(24 * 3600);
 const PERIODS: RangeInclusive<Duration> = Duration::from_millis(1)..=MAX_DURATION;
 
 impl Workload {
-    pub(super) fn validate(&self) -> Result<()> {
+    pub(super) fn validate_fields(&self) -> Result<()> {
         check_range("duration", self.duration, Duration::from_secs(1)..=MAX_DURATION)?;
-        self.data.validate()?;
-        self.operations.iter().try_for_each(OperationGroup::validate)?;
-        self.faults.iter().try_for_each(Fault::validate)?;
+        self.data.validate_fields()?;
+        self.operations.iter().try_for_each(OperationGroup::validate_fields)?;
+        self.faults.iter().try_for_each(Fault::validate_fields)?;
         check_range("the number of watches", self.count_watches(), 0..=10_000_000)?;
         for rate in self.watches.iter().filter_map(|group| group.consume_per_s) {
             check_range("watches.consume_per_s", rate, 0.001..=1e9)?;
@@ -27,7 +27,7 @@ impl Workload {
 }
 
 impl Data {
-    fn validate(&self) -> Result<()> {
+    fn validate_fields(&self) -> Result<()> {
         check_range("data.tenant_count", self.tenant_count, 1..=10_000_000)?;
         check_range("data.key_count", self.key_count, self.tenant_count.into()..=2_000_000_000)?;
         check_range("data.tenant_skew", self.tenant_skew, 0.0..=10.0)?;
@@ -44,7 +44,7 @@ impl Data {
 }
 
 impl OperationGroup {
-    fn validate(&self) -> Result<()> {
+    fn validate_fields(&self) -> Result<()> {
         let name = self.get_name();
         let get_field = |field: &str| format!("{field} of operation {name:?}");
         check_range(&get_field("rate_per_s"), self.rate_per_s, 0.001..=1e9)?;
@@ -84,7 +84,7 @@ impl OperationGroup {
 }
 
 impl Fault {
-    fn validate(&self) -> Result<()> {
+    fn validate_fields(&self) -> Result<()> {
         let (action, at) = (self.action, self.at);
         let requirement = if self.needs_target() { "needs a" } else { "takes no" };
         let has_valid_target = self.needs_target() == self.target.is_some();

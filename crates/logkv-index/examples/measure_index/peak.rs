@@ -35,7 +35,12 @@ struct Totals {
 }
 
 impl Totals {
-    async fn measure(&mut self, name: &'static str, count: u64, work: impl Future<Output = ()>) {
+    async fn measure_work(
+        &mut self,
+        name: &'static str,
+        count: u64,
+        work: impl Future<Output = ()>,
+    ) {
         let start = get_cpu_time();
         work.await;
         let (time, total_count) = self.operations.entry(name).or_default();
@@ -63,11 +68,13 @@ impl Run {
         let writes: Vec<_> = (0..count).map(|_| self.workload.draw_write()).collect();
         let segment = store.build_segment(&writes, Vec::new());
         self.totals.log_bytes += segment.bytes.len() as u64;
-        self.totals.measure("append", count, async { store.send_slices(&segment) }).await;
+        self.totals.measure_work("append", count, async { store.send_slices(&segment) }).await;
         store.commit_segment(segment);
         self.recent_txids.push_front(store.get_head_txid());
         self.recent_txids.truncate(20 * TICKS_PER_S as usize);
-        self.totals.measure("flush and compaction", count, store.environment.sleep(TICK)).await;
+        self.totals
+            .measure_work("flush and compaction", count, store.environment.sleep(TICK))
+            .await;
         let bucket_time = std::mem::take(&mut *self.objects.cpu_time.lock());
         self.totals
             .operations
@@ -95,7 +102,7 @@ impl Run {
             }
         };
         // Tokio's cooperative yields would run the indexer inside the measurement.
-        self.totals.measure(name, count, tokio::task::unconstrained(work)).await;
+        self.totals.measure_work(name, count, tokio::task::unconstrained(work)).await;
     }
 
     async fn run_second(&mut self) {

@@ -94,10 +94,14 @@ async fn measure_load(arguments: Arguments, objects: Arc<MemoryBucket>, relays: 
     }
     tokio::time::sleep(node::RAMP_DURATION + Duration::from_secs(1)).await;
     statistics.reset();
-    let (before, start) = (Reading::take(), Instant::now());
+    let (before, start) = (Reading::read_counters(), Instant::now());
     tokio::time::sleep(Duration::from_secs(arguments.seconds)).await;
     println!("nodes {}, shards {}", arguments.nodes, clients[0].get_view().shards.len());
-    print_report(&Reading::take().subtract(&before), start.elapsed().as_secs_f64(), &statistics);
+    print_report(
+        &Reading::read_counters().subtract_counters(&before),
+        start.elapsed().as_secs_f64(),
+        &statistics,
+    );
 }
 
 fn print_report(reading: &Reading, elapsed_s: f64, statistics: &Statistics) {

@@ -25,7 +25,7 @@ impl Counter {
         Self([AtomicUsize::new(0), AtomicUsize::new(0)])
     }
 
-    fn record(&self, size_bytes: usize) {
+    fn record_size(&self, size_bytes: usize) {
         self.0[0].fetch_add(1, Relaxed);
         self.0[1].fetch_add(size_bytes, Relaxed);
     }
@@ -48,7 +48,7 @@ pub struct Reading {
 }
 
 impl Reading {
-    pub fn take() -> Self {
+    pub fn read_counters() -> Self {
         let counters = [
             (&READS, 1),
             (&WRITES, 1),
@@ -64,7 +64,7 @@ impl Reading {
         }
     }
 
-    pub fn subtract(&self, earlier: &Self) -> Self {
+    pub fn subtract_counters(&self, earlier: &Self) -> Self {
         Self {
             counts: std::array::from_fn(|index| self.counts[index] - earlier.counts[index]),
             sequencer_cpu_s: [0, 1].map(|i| self.sequencer_cpu_s[i] - earlier.sequencer_cpu_s[i]),
@@ -96,7 +96,7 @@ static ALLOCATOR: CountingAllocator = CountingAllocator;
 unsafe impl GlobalAlloc for CountingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         if COUNTS_ALLOCATIONS.get() {
-            ALLOCATIONS.record(layout.size());
+            ALLOCATIONS.record_size(layout.size());
         }
         unsafe { MiMalloc.alloc(layout) }
     }
@@ -141,7 +141,7 @@ impl AsyncRead for Metered<Connection> {
     ) -> Poll<io::Result<()>> {
         let start = buffer.filled().len();
         let outcome = Pin::new(&mut self.0).poll_read(context, buffer);
-        outcome.map_ok(|()| READS.record(buffer.filled().len() - start))
+        outcome.map_ok(|()| READS.record_size(buffer.filled().len() - start))
     }
 }
 
@@ -160,7 +160,7 @@ impl AsyncWrite for Metered<Connection> {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let outcome = Pin::new(&mut self.0).poll_write_vectored(context, slices);
-        outcome.map(|outcome| outcome.inspect(|size_bytes| WRITES.record(*size_bytes)))
+        outcome.map(|outcome| outcome.inspect(|size_bytes| WRITES.record_size(*size_bytes)))
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -162,7 +162,7 @@ async fn shutdown_answers_requests_in_flight_and_ends_streams_with_a_cause() {
     for api in cluster.list_tenant_apis("acme", ADMIN_TOKEN) {
         watches.push(api.watch(None, None).await.unwrap());
     }
-    let idle_input = api.authorize(stream::pending::<v1::RequestBatch>());
+    let idle_input = api.create_authorized_request(stream::pending::<v1::RequestBatch>());
     let pipeline = api.create_grpc_client().pipeline(idle_input).await.unwrap().into_inner();
     let head = format_put_head("content-length: 1\r\nexpect: 100-continue");
     let mut upload = send_bytes(&api, head.as_bytes()).await;

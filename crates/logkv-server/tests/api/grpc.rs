@@ -41,7 +41,7 @@ async fn pipeline_answers_each_request_once_whatever_the_others_do() {
     };
     let requests: Vec<_> = (0..REQUEST_COUNT).map(create_request).collect();
     let batches = requests.chunks(700).map(|chunk| v1::RequestBatch { requests: chunk.into() });
-    let batches = api.authorize(stream::iter(Vec::from_iter(batches)));
+    let batches = api.create_authorized_request(stream::iter(Vec::from_iter(batches)));
     let output = api.create_grpc_client().pipeline(batches).await.unwrap().into_inner();
     let mut responses =
         limit_time(output.map_ok(|batch| batch.responses).try_concat()).await.unwrap();
@@ -91,7 +91,8 @@ async fn undecodable_message_gets_an_error_with_a_code() {
 async fn response_and_refusal_carry_the_server_time() {
     let (_cluster, api) = start_server(ADMIN_TOKEN).await;
     let (mut grpc, start) = (api.create_grpc_client(), Timestamp::from(SystemTime::now()));
-    let response = grpc.get_topology(api.authorize(v1::GetTopologyRequest {})).await.unwrap();
+    let response =
+        grpc.get_topology(api.create_authorized_request(v1::GetTopologyRequest {})).await.unwrap();
     let refusal = grpc.get_topology(v1::GetTopologyRequest {}).await.unwrap_err();
     assert_eq!(refusal.code(), Code::Unauthenticated);
     for metadata in [response.metadata(), refusal.metadata()] {
@@ -145,7 +146,11 @@ async fn status_details_are_a_standard_status_within_the_metadata_limit() {
         mutations: vec![v1::Mutation::delete(key)],
         ..Default::default()
     };
-    let status = api.create_grpc_client().transact(api.authorize(request)).await.unwrap_err();
+    let status = api
+        .create_grpc_client()
+        .transact(api.create_authorized_request(request))
+        .await
+        .unwrap_err();
     // Go's library turns a status whose details have another code into `Internal`.
     let details = tonic_types::Status::decode(status.details()).unwrap();
     assert_eq!((details.code, &*details.message), (status.code().into(), status.message()));

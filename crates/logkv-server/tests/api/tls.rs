@@ -19,7 +19,7 @@ struct Identity {
 }
 
 impl Identity {
-    fn generate(host: &str) -> Self {
+    fn generate_for_host(host: &str) -> Self {
         let mut parameters = CertificateParams::default();
         parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         parameters.distinguished_name.push(DnType::CommonName, "test authority");
@@ -63,7 +63,7 @@ fn connect_client(url: String, authority: &str, timeout_s: u64) -> Client {
 
 #[tokio::test]
 async fn clients_peers_and_the_feed_work_over_tls() {
-    let identity = Identity::generate("127.0.0.1");
+    let identity = Identity::generate_for_host("127.0.0.1");
     let cluster = start_cluster(&identity).await;
     for node_index in 0..cluster.nodes.len() {
         // A peer that never completes its handshake delays no other.
@@ -81,7 +81,7 @@ async fn clients_peers_and_the_feed_work_over_tls() {
 
 #[tokio::test]
 async fn plaintext_and_unverified_connections_fail() {
-    let identity = Identity::generate("127.0.0.1");
+    let identity = Identity::generate_for_host("127.0.0.1");
     let cluster = start_cluster(&identity).await;
     for process in [&cluster.nodes[0], &cluster.sequencers[0]] {
         let (mut plaintext, mut response) =
@@ -90,7 +90,7 @@ async fn plaintext_and_unverified_connections_fail() {
         limit_time(plaintext.read_to_end(&mut response)).await.unwrap();
         assert_eq!(response[0], 21, "expected a TLS alert");
     }
-    let other_authority = Identity::generate("127.0.0.1").authority;
+    let other_authority = Identity::generate_for_host("127.0.0.1").authority;
     let other_name = cluster.get_url(0).replace("127.0.0.1", "localhost");
     for (url, authority) in
         [(cluster.get_url(0), &other_authority), (other_name, &identity.authority)]
@@ -103,7 +103,7 @@ async fn plaintext_and_unverified_connections_fail() {
 
 #[test]
 fn unusable_pem_is_named_and_the_key_is_not_quoted() {
-    let generate = || Identity::generate("127.0.0.1");
+    let generate = || Identity::generate_for_host("127.0.0.1");
     let key = generate().key;
     for (identity, name) in [
         (Identity { certificate: key.clone(), ..generate() }, "the certificate"),

@@ -88,7 +88,7 @@ impl<'a> Connection<'a> {
     }
 
     /// Adds the connection to the history, and returns its resume token and its error.
-    fn finish(self, create_operation: fn(Stream) -> Operation) -> (Snapshot, Option<Error>) {
+    fn record_stream(self, create_operation: fn(Stream) -> Operation) -> (Snapshot, Option<Error>) {
         let operation = create_operation(self.record);
         self.workload.add_record(self.tenant, self.invocation, operation, self.error.as_ref());
         (self.position, self.error)
@@ -116,7 +116,7 @@ impl Workload {
             self.count_event("replays");
             connection.record.end = Some(End::Complete);
         }
-        connection.finish(Operation::Replay).1.map_or(Ok(()), Err)
+        connection.record_stream(Operation::Replay).1.map_or(Ok(()), Err)
     }
 
     /// Runs one subscription after another, until one reaches the final txid.
@@ -192,7 +192,7 @@ impl Workload {
             }
         };
         self.world.run_with_timeout(lifetime, receive_batches).await;
-        connection.finish(Operation::Watch)
+        connection.record_stream(Operation::Watch)
     }
 }
 

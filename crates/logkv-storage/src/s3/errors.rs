@@ -22,7 +22,7 @@ struct ErrorResponse<'a> {
 
 impl<'a> ErrorResponse<'a> {
     /// Returns the response that caused `error`, if one arrived.
-    fn find(error: &'a object_store::Error) -> Option<Self> {
+    fn from_error(error: &'a object_store::Error) -> Option<Self> {
         let cause = iterate_causes(error).find_map(|cause| cause.downcast_ref::<RetryError>())?;
         Some(Self { status: cause.status()?.as_u16(), body: cause.body().unwrap_or_default() })
     }
@@ -60,13 +60,13 @@ fn describe_error(error: &object_store::Error, response: Option<&ErrorResponse>)
 
 /// Returns whether `error` is a response with `status`.
 pub(super) fn has_status(error: &object_store::Error, status: u16) -> bool {
-    ErrorResponse::find(error).is_some_and(|response| response.status == status)
+    ErrorResponse::from_error(error).is_some_and(|response| response.status == status)
 }
 
 /// Converts the failure of a request for `name`. Only S3's `NoSuchKey` proves that an object is absent:
 /// a read lease depends on that, and a proxy without a backend also answers 404.
 pub(super) fn classify_error(name: &str, error: &object_store::Error) -> BucketError {
-    let response = ErrorResponse::find(error);
+    let response = ErrorResponse::from_error(error);
     let message = describe_error(error, response.as_ref());
     match response.map(|response| (response.status, response.get_element("Code"))) {
         Some((404, "NoSuchKey")) => BucketError::NotFound(name.into()),

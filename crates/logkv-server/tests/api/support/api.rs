@@ -90,7 +90,7 @@ impl Api {
         KeyValueClient::new(self.channel.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES)
     }
 
-    pub fn authorize<T>(&self, message: T) -> Request<T> {
+    pub fn create_authorized_request<T>(&self, message: T) -> Request<T> {
         let (mut request, value) = (Request::new(message), format!("Bearer {}", self.http.token));
         request.metadata_mut().insert("authorization", value.parse().unwrap());
         request
@@ -130,13 +130,23 @@ impl Api {
     async fn call_unary(&self, operation: Operation) -> Result<Outcome, Status> {
         let mut grpc = self.create_grpc_client();
         let response = match operation {
-            Operation::Get(get) => grpc.get(self.authorize(get)).await?.map(Outcome::Get),
-            Operation::Scan(scan) => grpc.scan(self.authorize(scan)).await?.map(Outcome::Scan),
-            Operation::Diff(diff) => grpc.diff(self.authorize(diff)).await?.map(Outcome::Diff),
-            Operation::Put(put) => grpc.put(self.authorize(put)).await?.map(Outcome::Write),
-            Operation::Delete(key) => grpc.delete(self.authorize(key)).await?.map(Outcome::Write),
+            Operation::Get(get) => {
+                grpc.get(self.create_authorized_request(get)).await?.map(Outcome::Get)
+            }
+            Operation::Scan(scan) => {
+                grpc.scan(self.create_authorized_request(scan)).await?.map(Outcome::Scan)
+            }
+            Operation::Diff(diff) => {
+                grpc.diff(self.create_authorized_request(diff)).await?.map(Outcome::Diff)
+            }
+            Operation::Put(put) => {
+                grpc.put(self.create_authorized_request(put)).await?.map(Outcome::Write)
+            }
+            Operation::Delete(key) => {
+                grpc.delete(self.create_authorized_request(key)).await?.map(Outcome::Write)
+            }
             Operation::Transact(txn) => {
-                grpc.transact(self.authorize(txn)).await?.map(Outcome::Write)
+                grpc.transact(self.create_authorized_request(txn)).await?.map(Outcome::Write)
             }
         };
         Ok(response.into_inner())
@@ -144,7 +154,7 @@ impl Api {
 
     async fn call_pipeline(&self, operation: Operation) -> Result<Outcome, Status> {
         let requests = vec![v1::Request { id: 7, operation: Some(operation) }];
-        let batches = self.authorize(stream::iter([v1::RequestBatch { requests }]));
+        let batches = self.create_authorized_request(stream::iter([v1::RequestBatch { requests }]));
         let batches = self.create_grpc_client().pipeline(batches).await?.into_inner();
         let responses = batches.map_ok(|batch| batch.responses).try_concat().await?;
         match <[_; 1]>::try_from(responses).unwrap() {
@@ -231,7 +241,10 @@ impl Api {
             Interface::Http => rest::replay_history(&self.http, request).await?,
             Interface::Client => self.client.history(request),
             Interface::Unary | Interface::Pipeline => {
-                let call = self.create_grpc_client().history(self.authorize(request)).await;
+                let call = self
+                    .create_grpc_client()
+                    .history(self.create_authorized_request(request))
+                    .await;
                 call.map_err(convert_status)?.into_inner().map_err(convert_status).boxed()
             }
         };
@@ -253,7 +266,8 @@ impl Api {
             Interface::Client => self.client.watch_once(request),
             Interface::Pipeline => self.multiplex_watch(request).await.map_err(convert_status)?,
             Interface::Unary => {
-                let call = self.create_grpc_client().watch(self.authorize(request)).await;
+                let call =
+                    self.create_grpc_client().watch(self.create_authorized_request(request)).await;
                 call.map_err(convert_status)?.into_inner().map_err(convert_status).boxed()
             }
         };
@@ -270,7 +284,7 @@ impl Api {
             sender.send(v1::WatchCommandBatch { commands }).ok();
         };
         send_command(Action::Open(request));
-        let commands = self.authorize(UnboundedReceiverStream::new(commands));
+        let commands = self.create_authorized_request(UnboundedReceiverStream::new(commands));
         let batches = self.create_grpc_client().multiplex_watches(commands).await?.into_inner();
         let updates = batches.map_ok(|batch| stream::iter(batch.updates).map(Ok)).try_flatten();
         let convert_update = move |update: Result<v1::WatchUpdate, Status>| match update
