@@ -18,6 +18,7 @@ use tempfile::{NamedTempFile, TempPath};
 use crate::Statistics;
 use crate::paths::{decode_path, encode_key};
 
+const STAGING_FILE_PREFIX: &str = ".tmp";
 const KEY_LOCK_COUNT: usize = 4096;
 const LOCK_ATTEMPT_COUNT: usize = 100;
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -80,7 +81,11 @@ impl Store {
         let staging_directory = directory.join("staging");
         fs::create_dir_all(&staging_directory)?;
         for entry in fs::read_dir(&staging_directory)? {
-            fs::remove_file(entry?.path())?;
+            // The directory may have held a user's files before it became a bucket.
+            let entry = entry?;
+            if entry.file_name().to_string_lossy().starts_with(STAGING_FILE_PREFIX) {
+                fs::remove_file(entry.path())?;
+            }
         }
         let store = Self {
             objects_directory,
@@ -133,7 +138,7 @@ impl Store {
     }
 
     pub(crate) fn create_staging_file(&self) -> io::Result<NamedTempFile> {
-        NamedTempFile::new_in(&self.staging_directory)
+        NamedTempFile::with_prefix_in(STAGING_FILE_PREFIX, &self.staging_directory)
     }
 
     /// Stores `object` as `key` if `is_allowed` accepts the current version, atomically.

@@ -286,3 +286,14 @@ async fn reference_download_takes_at_least_its_transfer_time() {
     assert_eq!(bucket.read_object("large").await.unwrap().len(), 27_000_000);
     assert!(start_time.elapsed() >= Duration::from_millis(320));
 }
+
+#[tokio::test]
+async fn start_deletes_only_its_own_staged_files() {
+    let directory = tempdir().unwrap();
+    let staging = directory.path().join("staging");
+    std::fs::create_dir(&staging).unwrap();
+    let paths = [".tmpAbc123", "settings.toml"].map(|name| staging.join(name));
+    paths.iter().for_each(|path| std::fs::write(path, "contents").unwrap());
+    TestBucket::start(directory.path(), Profile::Instant).await;
+    assert_eq!(paths.map(|path| path.exists()), [false, true]);
+}
