@@ -49,3 +49,7 @@ not told apart. The rejected options were not built.
 
 The manual also required empty cache directories for a copy. That was never needed, because the name of
 every cached object has 64 random bits.
+
+`logkv verify --data-dir COPY` had the same fault. It took a cluster for running if the port in its
+`cluster.json` was open, and so verified the original. It now tests the directory's lock, as the client
+commands do.

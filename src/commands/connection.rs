@@ -10,6 +10,7 @@ use logkv_protocol::Tenant;
 use serde::{Deserialize, Serialize};
 
 use super::output::{print_json, print_line, print_notice};
+use crate::up::is_cluster_stopped;
 
 const DEFAULT_CLUSTER_PATH: &str = "logkv-data/cluster.json";
 const DEFAULT_TENANT: &str = "default";
@@ -138,13 +139,6 @@ fn resolve_credentials(
         ))),
         None => Ok((endpoints, cluster.admin_token)),
     }
-}
-
-/// `logkv up` locks its directory while it runs. Without this check a command would retry until
-/// its timeout, and send the admin token to any program that has taken over a node's port.
-fn is_cluster_stopped(cluster_path: &Path) -> bool {
-    let lock_file = std::fs::File::open(cluster_path.with_file_name("lock"));
-    lock_file.is_ok_and(|file| file.try_lock_shared().is_ok())
 }
 
 fn read_cluster_file(path: &Path) -> Result<ClusterFile> {

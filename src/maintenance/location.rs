@@ -11,11 +11,12 @@ use logkv_bucket::{BucketConfig, BucketServer, Profile};
 use logkv_storage::{Bucket, S3Bucket};
 use object_store::aws::AmazonS3Builder;
 use serde::Deserialize;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use crate::roles::storage::StripeArguments;
+use crate::up::is_cluster_stopped;
 
 const STAND_IN_NAME: &str = "logkv";
 
@@ -68,7 +69,7 @@ impl LocationArguments {
             .data_dir
             .as_ref()
             .map_or(self.cluster.clone(), |directory| directory.join("cluster.json"));
-        if let Some(bucket) = connect_to_cluster(&path, &self.stripes).await? {
+        if let Some(bucket) = connect_to_cluster(&path, &self.stripes)? {
             return Ok((bucket, None));
         }
         let path = std::path::absolute(&path)?;
@@ -84,10 +85,7 @@ impl LocationArguments {
 }
 
 /// Returns the bucket that the file at `path` names, unless there is no file or its stand-in is stopped.
-async fn connect_to_cluster(
-    path: &Path,
-    stripes: &StripeArguments,
-) -> Result<Option<Arc<dyn Bucket>>> {
+fn connect_to_cluster(path: &Path, stripes: &StripeArguments) -> Result<Option<Arc<dyn Bucket>>> {
     let bytes = match std::fs::read(path) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
         outcome => outcome.with_context(|| format!("cannot read {}", path.display()))?,
@@ -97,7 +95,7 @@ async fn connect_to_cluster(
     let Some(url) = &bucket.url else {
         return Ok(Some(stripes.open_bucket(&bucket.store_url, &Handle::current())?));
     };
-    if TcpStream::connect(url.trim_start_matches("http://")).await.is_err() {
+    if is_cluster_stopped(path) {
         return Ok(None);
     }
     let get_variable = |name: &str| {
@@ -116,6 +114,9 @@ fn connect_to_stand_in(
     let builder = AmazonS3Builder::new()
         .with_endpoint(endpoint)
         .with_allow_http(true)
+        // `HTTP_PROXY` applies unless a proxy is configured, so this one is configured and excluded.
+        .with_proxy_url(endpoint)
+        .with_proxy_excludes("127.0.0.1")
         .with_access_key_id(key_id)
         .with_secret_access_key(secret);
     Ok(Arc::new(S3Bucket::new(store_url, builder, Handle::current())?))

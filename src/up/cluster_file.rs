@@ -34,6 +34,13 @@ pub fn remove_cluster_file(directory: &Path) -> Result<()> {
     }
 }
 
+/// Returns whether no `logkv up` holds the lock of the directory with the cluster file `path`. The
+/// file's addresses may then belong to any program, or to the cluster that it was copied from.
+pub fn is_cluster_stopped(path: &Path) -> bool {
+    let lock_file = std::fs::File::open(path.with_file_name("lock"));
+    lock_file.is_ok_and(|file| file.try_lock_shared().is_ok())
+}
+
 /// Writes `cluster.json`, given the ID of each process by its name.
 pub fn write_cluster_file(plan: &ClusterPlan, process_ids: &BTreeMap<String, u32>) -> Result<()> {
     let bucket = plan.get_processes(Role::Bucket).next();

@@ -16,6 +16,7 @@ use bytesize::ByteSize;
 use clap::{Args, value_parser};
 use logkv_bucket::Profile;
 
+pub use self::cluster_file::is_cluster_stopped;
 use self::plan::{ClusterPlan, Role};
 use self::supervisor::Supervisor;
 use crate::roles::machine;

@@ -32,3 +32,14 @@ async fn cluster_on_a_copy_does_not_join_the_running_original() {
     assert_eq!(read_value(&original).await, "original");
     assert_eq!(read_value(&copy).await, "copy");
 }
+
+#[tokio::test]
+async fn verify_reads_a_copied_directory_although_its_cluster_file_names_the_original() {
+    let cluster = Cluster::start(&[]).await;
+    std::fs::create_dir_all(cluster.get_path("copy/bucket")).unwrap();
+    for name in ["cluster.json", "lock"] {
+        std::fs::copy(cluster.get_path(name), cluster.get_path("copy").join(name)).unwrap();
+    }
+    let mut command = cluster.create_command(&["verify", "--data-dir=copy"]);
+    cluster.assert_failure(&mut command, "the bucket holds no store").await;
+}

@@ -128,3 +128,15 @@ async fn demo_has_history_and_live_traffic_in_each_tenant() {
         wait_until("the demo has written again", has_new_writes).await;
     }
 }
+
+#[tokio::test]
+async fn verify_reaches_the_stand_in_without_the_configured_proxy() {
+    let cluster = Cluster::start(&[]).await;
+    // It is bound but does not listen, so it refuses connections.
+    let proxy = tokio::net::TcpSocket::new_v4().unwrap();
+    proxy.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let mut command = cluster.create_command(&["verify", "--data-dir=."]);
+    command.env("HTTP_PROXY", format!("http://{}", proxy.local_addr().unwrap()));
+    let output = tokio::process::Command::from(command).output().await.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
