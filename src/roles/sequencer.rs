@@ -122,6 +122,11 @@ pub fn run_sequencer(arguments: SequencerArguments) -> Result<ExitCode> {
         let config = create_config(&arguments, address);
         let bucket =
             arguments.storage.open_bucket(environment, arguments.process.get_thread_count())?;
+        let bucket = bucket.with_probe_bucket(arguments.storage.open_on_threads(
+            ThreadPool::Request,
+            "probe",
+            1,
+        )?);
         arguments.storage.check_access(&bucket).await?;
         announce_readiness("sequencer", &config.address);
         let sequencer = logkv_log::sequencer::run_sequencer(bucket, listener, config, shutdown);

@@ -58,11 +58,22 @@ impl StorageArguments {
         environment: Environment,
         worker_thread_count: usize,
     ) -> Result<BucketClient> {
+        let bucket =
+            self.open_on_threads(ThreadPool::Stream, "transfer", worker_thread_count.div_ceil(2))?;
+        Ok(BucketClient::new(environment, bucket))
+    }
+
+    /// Opens the bucket with its own connections, on `thread_count` new threads called `name`.
+    pub fn open_on_threads(
+        &self,
+        pool: ThreadPool,
+        name: &str,
+        thread_count: usize,
+    ) -> Result<Arc<dyn Bucket>> {
         // Leaked because it serves until the process exits, and async code may not drop a runtime.
-        let runtime = ThreadPool::Stream.build_runtime("transfer", worker_thread_count.div_ceil(2));
-        let runtime = Box::leak(Box::new(runtime?));
+        let runtime = Box::leak(Box::new(pool.build_runtime(name, thread_count)?));
         let bucket = self.stripes.open_bucket(&self.bucket_url, runtime.handle());
-        Ok(BucketClient::new(environment, bucket.with_context(|| self.describe_failure())?))
+        bucket.with_context(|| self.describe_failure())
     }
 
     /// Fails if the bucket does not exist, cannot be reached or refuses the credentials.

@@ -28,13 +28,20 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(120);
 /// The operating system and a Tokio runtime.
 pub struct SystemPlatform {
     runtime: Handle,
+    has_pools: bool,
 }
 
 impl SystemPlatform {
     /// Uses the Tokio runtime of the calling thread.
     #[expect(clippy::new_without_default, reason = "it panics outside a Tokio runtime")]
     pub fn new() -> Self {
-        Self { runtime: Handle::current() }
+        Self { runtime: Handle::current(), has_pools: true }
+    }
+
+    /// Like [`Self::new`], but runs every [`ThreadPool`] on that runtime, so that blocking or dropping
+    /// it pauses or ends all tasks.
+    pub fn without_pools() -> Self {
+        Self { has_pools: false, ..Self::new() }
     }
 }
 
@@ -67,6 +74,7 @@ impl Platform for SystemPlatform {
     }
 
     fn spawn_in_pool(&self, pool: ThreadPool, task: BoxFuture<'static, ()>) {
+        let pool = if self.has_pools { pool } else { ThreadPool::Request };
         let runtime = pool.get_runtime(self.runtime.metrics().num_workers());
         runtime.map_or(&self.runtime, Runtime::handle).spawn(task);
     }

@@ -41,16 +41,26 @@ pub enum CreateOutcome {
 pub struct BucketClient {
     environment: Environment,
     bucket: Arc<dyn Bucket>,
+    probe_bucket: Arc<dyn Bucket>,
     limiter: Arc<Limiter>,
     priority: Priority,
     is_eager: bool,
+    min_hedge_delay: Duration,
 }
 
 impl BucketClient {
     /// Creates a client with [`Priority::Control`].
     pub fn new(environment: Environment, bucket: Arc<dyn Bucket>) -> Self {
         let limiter = Arc::new(Limiter::new(environment.get_instant()));
-        Self { environment, bucket, limiter, priority: Priority::Control, is_eager: false }
+        Self {
+            environment,
+            probe_bucket: bucket.clone(),
+            bucket,
+            limiter,
+            priority: Priority::Control,
+            is_eager: false,
+            min_hedge_delay: Duration::ZERO,
+        }
     }
 
     /// Returns a handle whose requests have `priority`, under the same limit.
@@ -61,6 +71,22 @@ impl BucketClient {
     /// Returns a handle that, if `is_eager`, starts each request with two attempts.
     pub fn with_eager_hedging(&self, is_eager: bool) -> Self {
         Self { is_eager, ..self.clone() }
+    }
+
+    /// Returns a handle that hedges no request before `min_hedge_delay`.
+    pub fn with_min_hedge_delay(&self, min_hedge_delay: Duration) -> Self {
+        Self { min_hedge_delay, ..self.clone() }
+    }
+
+    /// Returns a handle whose lease probes use `probe_bucket`: the same objects, through connections
+    /// and threads that no transfer occupies.
+    pub fn with_probe_bucket(&self, probe_bucket: Arc<dyn Bucket>) -> Self {
+        Self { probe_bucket, ..self.clone() }
+    }
+
+    /// Returns the bucket for lease probes.
+    pub fn get_probe_bucket(&self) -> &Arc<dyn Bucket> {
+        &self.probe_bucket
     }
 
     /// Returns the environment.
@@ -194,7 +220,7 @@ impl BucketClient {
         let transfer_time = Duration::from_secs_f64(size_bytes as f64 / TRANSFER_BYTES_PER_S);
         // Only commits justify the duplicates that a tight delay causes on a busy machine.
         let slack_factor = if self.priority == Priority::Control { 1 } else { 3 };
-        let hedge_delay = (HEDGE_DELAY + transfer_time) * slack_factor;
+        let hedge_delay = self.min_hedge_delay.max((HEDGE_DELAY + transfer_time) * slack_factor);
         let mut backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(2));
         let mut attempts = FuturesUnordered::new();
         let mut next_start = environment.get_instant();

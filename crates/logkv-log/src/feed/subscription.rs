@@ -87,8 +87,8 @@ impl Subscription {
         applied_txid.inspect(|_| sink.discard_uncommitted());
         let purpose = Purpose::Shard { epoch: link.epoch, shard_id: self.shard_id, applied_txid };
         let environment = shared.environment.with_pool(ThreadPool::Stream);
-        let (_, mut receiver) =
-            open_connection::<()>(&environment, &shared.credentials, &link.address, purpose)
+        let (sender, mut receiver) =
+            open_connection::<u8>(&environment, &shared.credentials, &link.address, purpose)
                 .await?;
         let id = shared.received_slices.lock().add_connection(link.epoch, sink.clone());
         let registration = Registration { subscription: self, id };
@@ -112,6 +112,7 @@ impl Subscription {
                     shared.record_head(Head { committed_txid: floor_txid, floor_txid });
                     sink.update_state(&state);
                 }
+                (ShardMessage::Ping, _) => sender.send(&0),
                 (ShardMessage::End, _) => return Ok(()),
                 (ShardMessage::Unreadable(cause), _) => sink.report_unreadable_segment(&cause),
             }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use logkv_protocol::{Timestamp, Txid};
+use logkv_runtime::Instant;
 use logkv_storage::CreateOutcome;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, broadcast, mpsc, watch};
@@ -20,14 +21,16 @@ use super::appender::{Appender, Now, Upload, Write};
 use super::clock::CommitClock;
 use super::cluster::Cluster;
 use super::feed::{FeedState, SharedSegment};
+use super::pacing::FeedBudget;
 use super::term::Term;
 use super::times::ChunkCache;
-use crate::format::{Position, SEAL, Segment};
+use super::uploads::UploadQueue;
+use crate::format::{Position, SEAL, Segment, SegmentHeader, SegmentPlan};
 use crate::reader::SegmentCache;
 use crate::state::{ControlRecord, LogState};
 use crate::wire::{Head, Sender, WriteOutcome, WriteReply};
 
-/// A sequencer that cannot commit a segment for this long lets another take over.
+/// A sequencer that has uploads and commits none for this long lets another take over.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(8);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_QUEUED_STANDBY_HEADERS: usize = 1024;
@@ -62,6 +65,7 @@ pub(super) struct ActiveSequencer {
     /// Invariant: advances before any acknowledgement or commit mark is sent.
     pub head: watch::Sender<CommittedHead>,
     pub feed: watch::Sender<FeedState>,
+    pub feed_budget: FeedBudget,
     pub committed_headers: broadcast::Sender<Bytes>,
     pub segments: SegmentCache,
     pub time_chunks: ChunkCache,
@@ -71,7 +75,8 @@ pub(super) struct ActiveSequencer {
     queue_capacity: Arc<Semaphore>,
     /// By connection ID.
     pub writers: Mutex<BTreeMap<u64, Sender<Vec<WriteReply>>>>,
-    durable_positions: Mutex<Vec<Position>>,
+    /// Each with the start of its upload.
+    finished_uploads: Mutex<Vec<(Arc<SegmentHeader>, Instant)>>,
     /// Wakes [`Self::run_appender`].
     signal: Notify,
 }
@@ -103,7 +108,8 @@ impl ActiveSequencer {
             writes,
             queue_capacity: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
             writers: Mutex::default(),
-            durable_positions: Mutex::default(),
+            finished_uploads: Mutex::default(),
+            feed_budget: FeedBudget::default(),
             signal: Notify::new(),
             process,
             term,
@@ -160,6 +166,7 @@ impl ActiveSequencer {
 
     async fn run_appender(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<WriteMessage>) {
         let environment = &self.process.environment;
+        let mut uploads = UploadQueue::new();
         let mut timer_deadline = environment.get_instant();
         let mut timer = environment.sleep_until(timer_deadline);
         loop {
@@ -182,7 +189,7 @@ impl ActiveSequencer {
             }
             let (deadline, replies) = {
                 let mut appender = self.appender.lock();
-                self.advance_appender(&mut appender, messages);
+                self.advance_appender(&mut appender, &mut uploads, messages);
                 self.min_commit_time_us.store(appender.min_commit_time.0, Ordering::Relaxed);
                 (appender.get_deadline(), std::mem::take(&mut appender.replies))
             };
@@ -201,49 +208,66 @@ impl ActiveSequencer {
     fn advance_appender(
         self: &Arc<Self>,
         appender: &mut Appender<Waiter>,
+        uploads: &mut UploadQueue<SegmentPlan>,
         messages: Vec<WriteMessage>,
     ) {
         let now = self.get_now();
-        let positions = std::mem::take(&mut *self.durable_positions.lock());
-        positions.into_iter().for_each(|position| appender.mark_durable(position));
-        let committed = appender.commit_segments();
+        let finished_uploads = std::mem::take(&mut *self.finished_uploads.lock());
+        for (header, start) in finished_uploads {
+            uploads.finish_upload(header.get_segment_size(), start, now.instant);
+            appender.mark_durable(header.position);
+        }
+        let committed = appender.commit_segments(now.instant);
         if !committed.is_empty() {
             self.publish_commit(&appender.state, committed, now);
         }
         while appender.release_delayed_write(now) {
-            self.start_due_upload(appender, now);
+            self.start_due_uploads(appender, uploads, now);
         }
         for write in messages.into_iter().flat_map(|(writes, _)| writes) {
             appender.submit_write(write, now);
-            self.start_due_upload(appender, now);
+            self.start_due_uploads(appender, uploads, now);
         }
-        self.start_due_upload(appender, now);
-        if appender
-            .get_oldest_upload_instant()
-            .is_some_and(|start| now.instant - start > COMMIT_TIMEOUT)
-        {
+        self.start_due_uploads(appender, uploads, now);
+        if appender.get_stall_start().is_some_and(|start| now.instant - start > COMMIT_TIMEOUT) {
             self.term.end_with("a segment upload does not finish");
         }
     }
 
-    fn start_due_upload(self: &Arc<Self>, appender: &mut Appender<Waiter>, now: Now) {
-        let Some(plan) = appender.cut_segment(now) else { return };
-        let header = plan.header.clone();
-        let segment = async { plan.assemble_segment() }.boxed().shared();
-        self.spawn(self.clone().upload_segment(segment.clone()));
-        self.feed.send_if_modified(|feed| feed.add_segment(header, segment, now.instant));
+    fn start_due_uploads(
+        self: &Arc<Self>,
+        appender: &mut Appender<Waiter>,
+        uploads: &mut UploadQueue<SegmentPlan>,
+        now: Now,
+    ) {
+        if let Some(plan) = appender.cut_segment(now) {
+            let size_bytes = plan.header.get_segment_size();
+            uploads.push_segment(plan, size_bytes);
+        }
+        // The feed gets a segment when its upload starts, so it cannot outrun the uploads on the link.
+        while let Some((plan, hedge_delay)) = uploads.start_upload() {
+            let header = plan.header.clone();
+            let segment = async { plan.assemble_segment() }.boxed().shared();
+            self.spawn(self.clone().upload_segment(segment.clone(), hedge_delay, now.instant));
+            self.feed.send_if_modified(|feed| feed.add_segment(header, segment, now.instant));
+        }
     }
 
-    async fn upload_segment(self: Arc<Self>, segment: SharedSegment) {
+    async fn upload_segment(
+        self: Arc<Self>,
+        segment: SharedSegment,
+        hedge_delay: Duration,
+        start: Instant,
+    ) {
         let segment = segment.await;
         self.segments.insert_segment(segment.clone());
         let Segment { header, bytes } = segment;
         let name = header.position.get_object_name();
         metrics::counter!("logkv_log_bytes_total").increment(bytes.len() as u64);
         let bucket = self.process.bucket.with_eager_hedging(self.process.config.is_hedging_eager);
-        match bucket.create_until_resolved(&name, bytes).await {
+        match bucket.with_min_hedge_delay(hedge_delay).create_until_resolved(&name, bytes).await {
             CreateOutcome::Created => {
-                self.durable_positions.lock().push(header.position);
+                self.finished_uploads.lock().push((header, start));
                 self.signal.notify_one();
             }
             CreateOutcome::Occupied(bytes) if bytes == SEAL => {

@@ -71,6 +71,7 @@ pub(super) struct Appender<R> {
     /// Invariant: every later segment has a commit time above this.
     pub min_commit_time: Timestamp,
     last_cut_instant: Instant,
+    last_commit_instant: Instant,
     batch: Vec<SummarizedTransaction>,
     batch_records: Vec<ControlRecord>,
     batch_size: TailSize,
@@ -103,6 +104,7 @@ impl<R> Appender<R> {
             cut_head: state.committed.head,
             min_commit_time: state.committed.head.commit_time,
             last_cut_instant: Instant::default(),
+            last_commit_instant: Instant::default(),
             batch: Vec::new(),
             batch_records: Vec::new(),
             batch_size: TailSize::default(),
@@ -136,6 +138,11 @@ impl<R> Appender<R> {
     /// Returns when the oldest uncommitted segment was cut.
     pub fn get_oldest_upload_instant(&self) -> Option<Instant> {
         self.uploads.get_oldest().map(|upload| upload.cut_instant)
+    }
+
+    /// Returns since when a segment has been uncommitted while no other was committed.
+    pub fn get_stall_start(&self) -> Option<Instant> {
+        self.get_oldest_upload_instant().map(|instant| instant.max(self.last_commit_instant))
     }
 
     /// Returns the commit time that a segment cut now would get, and promises no earlier one.
@@ -359,11 +366,12 @@ impl<R> Appender<R> {
     }
 
     /// Commits the contiguous durable prefix, and returns its segments.
-    pub fn commit_segments(&mut self) -> Vec<Upload> {
+    pub fn commit_segments(&mut self, now: Instant) -> Vec<Upload> {
         let segments = self.uploads.take_committed();
         if segments.is_empty() {
             return segments;
         }
+        self.last_commit_instant = now;
         let settings = self.state.committed.control.settings.clone();
         for Upload { header, .. } in &segments {
             self.state

@@ -8,6 +8,7 @@ use std::time::Duration;
 use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
 
+use super::churn::Churn;
 use super::placement::{Placement, Reports};
 use super::{Process, SequencerConfig};
 use crate::format::Epoch;
@@ -49,6 +50,7 @@ pub(super) struct Cluster {
     silent_nodes: BTreeSet<NodeId>,
     /// Until when `silent_nodes` keep their assignment.
     grace_deadline: Option<Instant>,
+    churn: Churn,
     connection_count: u64,
 }
 
@@ -69,6 +71,7 @@ impl Cluster {
             placed_nodes: None,
             silent_nodes: BTreeSet::new(),
             grace_deadline: None,
+            churn: Churn::default(),
             connection_count: 0,
         };
         cluster.publish_view();
@@ -165,9 +168,22 @@ impl Cluster {
         self.publish_view();
     }
 
-    /// Returns whether the placement must stay as it is for nodes that timed out. After a partition
-    /// from every node, the first to reconnect would otherwise get all shards, and the others none.
+    /// Returns whether the placement must stay as it is for now.
     pub fn should_wait_for_nodes(&mut self, now: Instant) -> bool {
+        let placed_urls = self.placed_nodes.iter().flat_map(BTreeMap::values).collect();
+        let current_urls = self.reports.keys().map(|id| &self.members[id].url).collect();
+        let shards = self.control.shards.iter().filter(|_| self.placed_nodes.is_none());
+        let indexers: BTreeSet<_> = shards.filter_map(|shard| shard.indexer).collect();
+        if self.churn.should_wait(&placed_urls, &current_urls, indexers.len(), now) {
+            // New nodes then hold their reads, instead of forwarding them to nodes that are gone.
+            self.publish_view();
+            return true;
+        }
+        self.should_wait_for_silent_nodes(now)
+    }
+
+    /// After a partition from every node, the first to reconnect would otherwise get all shards.
+    fn should_wait_for_silent_nodes(&mut self, now: Instant) -> bool {
         self.silent_nodes.retain(|id| !self.reports.contains_key(id));
         if self.reports.is_empty() {
             self.grace_deadline = Some(now + NODE_RETURN_GRACE);
@@ -182,6 +198,7 @@ impl Cluster {
 
     /// Adjusts the placement to the nodes that have reported, and publishes it.
     pub fn rebalance(&mut self) {
+        self.placement.replace_nodes(&self.find_restarted_nodes());
         let shard_ids: Vec<_> = self.control.shards.iter().map(|shard| shard.id).collect();
         self.placement.rebalance(&shard_ids, &self.reports, &self.draining, &self.config);
         let holders: BTreeSet<_> =
@@ -192,11 +209,28 @@ impl Cluster {
         self.publish_view();
     }
 
+    /// Maps each lost node to the new one at its URL, which may have its disk cache.
+    fn find_restarted_nodes(&self) -> BTreeMap<NodeId, NodeId> {
+        let Some(placed) = &self.placed_nodes else { return BTreeMap::new() };
+        let new_nodes = self.reports.keys().filter(|id| !placed.contains_key(id));
+        let mut new_nodes: BTreeMap<_, _> =
+            new_nodes.map(|id| (&self.members[id].url, *id)).collect();
+        let lost_nodes = placed.iter().filter(|(id, _)| !self.reports.contains_key(id));
+        lost_nodes.filter_map(|(id, url)| Some((*id, new_nodes.remove(url)?))).collect()
+    }
+
     fn publish_view(&mut self) {
+        let is_present =
+            |id: &NodeId| self.reports.contains_key(id) || self.silent_nodes.contains(id);
         let create_route = |shard: &ShardState| ShardRoute {
             id: shard.id,
             range: shard.range,
-            serving: self.placement.get_serving(shard.id, &self.reports),
+            serving: self
+                .placement
+                .get_serving(shard.id, &self.reports)
+                .into_iter()
+                .filter(is_present)
+                .collect(),
             assigned: self.placement.get_assigned(shard.id),
             indexer: shard.indexer.map(|node| (node, shard.generation)),
         };

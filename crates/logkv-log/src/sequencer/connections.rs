@@ -6,13 +6,13 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use logkv_runtime::{Connection, Listener};
-use tokio::sync::broadcast::error::RecvError;
 
 use super::Process;
 use super::active::ActiveSequencer;
 use super::appender::Write;
 use super::calls::answer_call;
-use super::feed::send_shard;
+use super::feed::serve_shard;
+use super::heartbeats::send_heartbeats;
 use super::lease::EchoTracker;
 use super::term::Term;
 use crate::format::{Epoch, RequestIdentity, SummarizedTransaction};
@@ -23,7 +23,6 @@ use crate::wire::{
     accept_connection,
 };
 
-const STANDBY_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
 /// A node that is silent for this long loses its shards.
 const NODE_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 const WAITING_NODE_INTERVAL: Duration = Duration::from_millis(250);
@@ -34,7 +33,7 @@ pub(super) async fn accept_connections(process: Arc<Process>, mut listener: Box<
         match listener.accept().await {
             Ok(connection) => {
                 let served = serve_connection(process.clone(), connection);
-                process.environment.spawn(async move {
+                process.request_environment.spawn(async move {
                     if let Err(error) = served.await {
                         tracing::debug!(%error, "connection ended");
                     }
@@ -49,19 +48,30 @@ pub(super) async fn accept_connections(process: Arc<Process>, mut listener: Box<
 }
 
 async fn serve_connection(process: Arc<Process>, connection: Connection) -> io::Result<()> {
-    let (purpose, sender, mut receiver) =
-        accept_connection(&process.environment, &process.credentials, connection).await?;
+    let environment = process.environment.clone();
+    let (purpose, sender, receiver) =
+        accept_connection(&environment, &process.credentials, connection).await?;
+    let environment = environment.with_pool(purpose.get_pool());
+    environment.spawn_task(serve_purpose(process, purpose, sender, receiver)).await
+}
+
+async fn serve_purpose(
+    process: Arc<Process>,
+    purpose: Purpose,
+    sender: Sender<()>,
+    mut receiver: Receiver,
+) -> io::Result<()> {
     let term = match purpose {
         Purpose::Control { .. } => wait_for_term(&process, &mut receiver).await,
-        Purpose::Standby { epoch, .. } | Purpose::Writes(epoch) | Purpose::Shard { epoch, .. } => {
-            find_term(&process, epoch).await
-        }
+        Purpose::Standby { epoch, .. }
+        | Purpose::Heartbeats(epoch)
+        | Purpose::Writes(epoch)
+        | Purpose::Shard { epoch, .. } => find_term(&process, epoch).await,
     };
     let term = term.ok_or_else(|| io::Error::other("this process does not hold the epoch"))?;
     let served = async {
-        if let Purpose::Standby { address, clock_id, .. } = purpose {
-            return serve_standby(&process, &term, address, &clock_id, sender.cast(), receiver)
-                .await;
+        if let Purpose::Heartbeats(_) = purpose {
+            return send_heartbeats(&process, &term, sender.cast(), receiver).await;
         }
         let Some(active) = term.wait_until_active().await else { return Ok(()) };
         match purpose {
@@ -82,13 +92,11 @@ async fn serve_connection(process: Arc<Process>, connection: Connection) -> io::
                 active.cluster.lock().remove_node(node_id, connection_id, is_silent);
                 outcome
             }
+            Purpose::Standby { address, clock_id, .. } => {
+                Err(serve_standby(&active, address, &clock_id, sender.cast(), receiver).await)
+            }
             Purpose::Shard { shard_id, applied_txid, .. } => {
-                let (mut receiver, sender) = (receiver, sender.cast());
-                tokio::select! {
-                    biased;
-                    Err(error) = send_shard(&active, shard_id, applied_txid, &sender) => Err(error),
-                    error = receiver.wait_until_closed() => Err(error),
-                }
+                serve_shard(&active, shard_id, applied_txid, &sender.cast(), receiver).await
             }
             _ => {
                 let connection_id = process.environment.get_random_u64();
@@ -125,57 +133,33 @@ async fn find_term(process: &Process, epoch: Epoch) -> Option<Arc<Term>> {
     process.term.borrow().clone().filter(|term| term.epoch == epoch && !term.handoff.is_cancelled())
 }
 
+/// Sends the committed headers, and returns why the connection ended.
 async fn serve_standby(
-    process: &Process,
-    term: &Term,
+    active: &ActiveSequencer,
     address: String,
     clock_id: &str,
     sender: Sender<u8>,
-    receiver: Receiver,
-) -> io::Result<()> {
-    let send_heartbeats = async {
-        loop {
-            sender.send(&0);
-            process.environment.sleep(STANDBY_HEARTBEAT_INTERVAL).await;
-        }
-    };
-    let mut membership = None;
+    mut receiver: Receiver,
+) -> io::Error {
+    let mut headers = active.committed_headers.subscribe();
+    active.cluster.lock().record_clock(clock_id);
+    let connection_id = active.cluster.lock().add_standby(address);
     let send_headers = async {
-        let Some(active) = term.wait_until_active().await else { return };
-        let mut headers = active.committed_headers.subscribe();
-        active.cluster.lock().record_clock(clock_id);
-        membership = Some((active.cluster.lock().add_standby(address), active.clone()));
         loop {
-            match headers.recv().await {
-                Ok(header) => sender.send_with_payload(&0, header),
-                Err(RecvError::Lagged(_)) => {}
-                Err(RecvError::Closed) => return,
+            // A standby that lags reads the skipped headers from the bucket.
+            if let Ok(header) = headers.recv().await {
+                sender.send_with_payload(&0, header);
             }
             sender.wait_until_drained(MAX_QUEUED_HEADER_BYTES).await;
         }
     };
-    let outcome = tokio::select! {
+    let error = tokio::select! {
         biased;
-        // The standby claims while the uploads in flight finish.
-        () = term.handoff.cancelled() => Ok(()),
-        () = send_heartbeats => Ok(()),
-        () = send_headers => Ok(()),
-        outcome = receive_waiting_node_reports(term, receiver) => outcome,
+        error = send_headers => error,
+        error = receiver.wait_until_closed() => error,
     };
-    membership.inspect(|(id, active)| active.cluster.lock().remove_standby(*id));
-    outcome
-}
-
-/// Hands over if nodes wait at the standby while no node is connected to this process.
-async fn receive_waiting_node_reports(term: &Term, mut receiver: Receiver) -> io::Result<()> {
-    loop {
-        receiver.receive::<u8>().await?;
-        let active = term.active.borrow().clone();
-        if active.is_some_and(|active| !active.cluster.lock().has_members()) {
-            tracing::warn!(%term.epoch, "nodes reach only the standby");
-            term.handoff.cancel();
-        }
-    }
+    active.cluster.lock().remove_standby(connection_id);
+    error
 }
 
 async fn serve_node(

@@ -73,8 +73,8 @@ fn plan_splits(
     node_count: usize,
     config: &SequencerConfig,
 ) -> Vec<ControlRecord> {
-    let min_shard_count = (node_count / config.replica_count.max(1)).clamp(1, MAX_SHARDS_FOR_NODES);
-    let max_width = u64::MAX >> min_shard_count.ilog2();
+    let min_shard_count = node_count.div_ceil(config.replica_count.max(1)).next_power_of_two();
+    let max_width = u64::MAX >> min_shard_count.min(MAX_SHARDS_FOR_NODES).ilog2();
     let plan_split = |(ShardState { id, range, summary, .. }, _): &ShardProgress| {
         let is_large = summary.live_size_bytes > config.split_size_bytes;
         let median = summary.median_hash.filter(|hash| *hash > range.first && *hash <= range.last);

@@ -4,6 +4,7 @@
 //! holder at all may be the one that is cut off, so it waits: briefly if nodes are waiting for it
 //! or the holder's port is closed, and otherwise longer after each term that it lost.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_runtime::Backoff;
@@ -48,7 +49,7 @@ impl Election {
     }
 
     /// Stands by until this process holds the newest claim, and returns that claim.
-    pub async fn win_claim(&mut self, process: &Process, standby: &Standby) -> EpochClaim {
+    pub async fn win_claim(&mut self, process: &Arc<Process>, standby: &Standby) -> EpochClaim {
         let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
         loop {
             match self.compete_for_claims(process, standby).await {
@@ -62,7 +63,7 @@ impl Election {
 
     async fn compete_for_claims(
         &mut self,
-        process: &Process,
+        process: &Arc<Process>,
         standby: &Standby,
     ) -> Result<EpochClaim, BucketError> {
         self.find_other_claim(process).await?;

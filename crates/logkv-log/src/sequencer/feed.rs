@@ -17,10 +17,11 @@ use logkv_storage::BucketError;
 use tokio::sync::watch;
 
 use super::active::ActiveSequencer;
+use super::pacing::Pacer;
 use crate::format::{Segment, SegmentHeader};
 use crate::shard::{ShardId, ShardState};
 use crate::state::{ControlState, LogState};
-use crate::wire::{Head, Sender, ShardMessage};
+use crate::wire::{Head, Receiver, Sender, ShardMessage};
 
 /// Slices wait at most this long to be sent together, which is far less than their upload takes.
 const FEED_INTERVAL: Duration = Duration::from_millis(25);
@@ -34,10 +35,10 @@ pub(super) type SharedSegment = Shared<BoxFuture<'static, Segment>>;
 
 /// It changes only under the appender's lock.
 pub(super) struct FeedState {
-    /// Every segment above `start_txid`, including all uncommitted ones.
+    /// Every segment above `start_txid`, up to `cut_txid`.
     segments: VecDeque<(Arc<SegmentHeader>, SharedSegment)>,
     start_txid: Txid,
-    /// The end of the segments that were cut.
+    /// The end of the segments whose upload has started.
     cut_txid: Txid,
     head: Head,
     control: Arc<ControlState>,
@@ -98,6 +99,7 @@ struct Update {
 struct Subscription<'a> {
     active: &'a ActiveSequencer,
     sender: &'a Sender<ShardMessage>,
+    pacer: Pacer<'a>,
     feed: watch::Receiver<FeedState>,
     /// The control state that `state` is from.
     control: Arc<ControlState>,
@@ -107,19 +109,43 @@ struct Subscription<'a> {
     marked_txid: Txid,
 }
 
-/// Serves a node that has applied the shard up to `applied_txid`, until the shard is split.
-pub(super) async fn send_shard(
+/// Serves a node that has applied the shard up to `applied_txid`, until the connection ends.
+pub(super) async fn serve_shard(
     active: &ActiveSequencer,
     shard_id: ShardId,
     applied_txid: Option<Txid>,
     sender: &Sender<ShardMessage>,
+    mut receiver: Receiver,
+) -> io::Result<()> {
+    let (answered_count, answers) = watch::channel(0);
+    let pacer = Pacer::new(&active.process.environment, &active.feed_budget, sender, answers);
+    let count_answers = async {
+        loop {
+            receiver.receive::<u8>().await?;
+            answered_count.send_modify(|count| *count += 1);
+        }
+    };
+    tokio::select! {
+        biased;
+        Err(error) = send_shard(active, shard_id, applied_txid, sender, pacer) => Err(error),
+        outcome = count_answers => outcome,
+    }
+}
+
+/// Sends the shard's updates until it is split.
+async fn send_shard<'a>(
+    active: &'a ActiveSequencer,
+    shard_id: ShardId,
+    applied_txid: Option<Txid>,
+    sender: &'a Sender<ShardMessage>,
+    pacer: Pacer<'a>,
 ) -> io::Result<()> {
     let feed = active.feed.subscribe();
     let control = feed.borrow().control.clone();
     if let Some(state) = control.find_shard(shard_id).cloned() {
         let (sent_txid, marked_txid) = (applied_txid, applied_txid.unwrap_or_default());
         let subscription =
-            Subscription { active, sender, feed, control, state, sent_txid, marked_txid };
+            Subscription { active, sender, pacer, feed, control, state, sent_txid, marked_txid };
         subscription.send_updates().await?;
     }
     sender.send(&ShardMessage::End);
@@ -147,7 +173,9 @@ impl Subscription<'_> {
                 self.sender.send(&ShardMessage::State(self.state.clone(), head.floor_txid));
                 sent_manifest_name.clone_from(&self.state.manifest_name);
             }
+            self.pacer.finish_burst().await;
             self.sender.wait_until_drained(MAX_QUEUED_SLICE_BYTES).await;
+            self.pacer.wait_for_next_update().await;
             self.feed.changed().await.map_err(io::Error::other)?;
         }
         Ok(())
@@ -175,8 +203,12 @@ impl Subscription<'_> {
         let segments = feed.segments.range(first_index..);
         let segments =
             segments.filter(|(header, _)| !header.find_slice(self.state.range).is_empty());
+        let old_headers: Vec<_> = old_headers.take_while(is_old).cloned().collect();
+        let headers = old_headers.iter().chain(segments.clone().map(|(header, _)| header));
+        let size_bytes = headers.map(|header| header.find_slice(self.state.range).len()).sum();
+        self.pacer.start_update(size_bytes, self.active.feed.receiver_count());
         Some(Update {
-            old_headers: old_headers.take_while(is_old).cloned().collect(),
+            old_headers,
             segments: segments.map(|(_, segment)| segment.clone()).collect(),
             cut_txid: feed.cut_txid,
             head: feed.head,
@@ -219,7 +251,9 @@ impl Subscription<'_> {
     async fn send_slice(&mut self, segment: &Segment, head: Head) {
         // Reads wait for marks, so a mark goes ahead of the slices that it does not cover.
         self.send_mark(segment.header.previous.last_txid, head);
-        self.sender.send_with_payload(&ShardMessage::Slice, segment.get_slice(self.state.range));
+        let slice = segment.get_slice(self.state.range);
+        self.pacer.reserve_bytes(slice.len()).await;
+        self.sender.send_with_payload(&ShardMessage::Slice, slice);
         self.sender.wait_until_drained(MAX_QUEUED_SLICE_BYTES).await;
     }
 

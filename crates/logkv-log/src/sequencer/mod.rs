@@ -1,6 +1,7 @@
 //! The sequencer process, which alternates between standing by and serving an epoch.
 //!
-//! 1. A standby follows the newest claim's holder until that fails (`standby`, `election`).
+//! 1. A standby follows the newest claim's holder until that fails (`standby`, `heartbeats`,
+//!    `election`).
 //! 2. It claims the next epoch, probes for a successor (`probes`) and seals its predecessors
 //!    (`takeover`).
 //! 3. It uploads its first segment, and waits until its predecessors' leases have expired.
@@ -10,6 +11,7 @@ mod active;
 mod admission;
 mod appender;
 mod calls;
+mod churn;
 mod clock;
 mod cluster;
 mod config;
@@ -19,23 +21,26 @@ mod coordinator;
 mod election;
 mod feed;
 mod gauges;
+mod heartbeats;
 mod lease;
 mod maintenance;
 #[cfg(test)]
 mod model;
+mod pacing;
 mod placement;
 mod probes;
 mod standby;
 mod takeover;
 mod term;
 mod times;
+mod uploads;
 mod weights;
 mod window;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use logkv_runtime::{Environment, Instant, Listener};
+use logkv_runtime::{Environment, Instant, Listener, ThreadPool};
 use logkv_storage::{BucketClient, BucketError};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -54,7 +59,10 @@ const WAITING_NODE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What lasts as long as the process.
 struct Process {
+    /// Spawns on the stream threads, which do all work on writes, segments and the placement.
     environment: Environment,
+    /// Spawns on the request threads, which run only barriers, heartbeats and lease probes.
+    request_environment: Environment,
     config: SequencerConfig,
     bucket: BucketClient,
     reader: LogReader,
@@ -86,10 +94,11 @@ pub async fn run_sequencer(
     config: SequencerConfig,
     shutdown: CancellationToken,
 ) -> Result<(), BucketError> {
-    let environment = bucket.get_environment().clone();
+    let environment = bucket.get_environment().with_pool(ThreadPool::Stream);
     let store = StoreDescriptor::read_or_create(&bucket).await?;
     let process = Arc::new(Process {
         environment: environment.clone(),
+        request_environment: environment.with_pool(ThreadPool::Request),
         config,
         reader: LogReader::new(bucket.clone(), store.store_id),
         bucket,
@@ -101,14 +110,21 @@ pub async fn run_sequencer(
         waiting_node_instant: Mutex::default(),
         shutdown,
     });
-    let _server =
-        environment.spawn_task(connections::accept_connections(process.clone(), listener));
+    let _server = process
+        .request_environment
+        .spawn_task(connections::accept_connections(process.clone(), listener));
     let _gauges = environment.spawn_task(gauges::run_gauges(process.clone()));
+    environment.spawn_task(run_terms(process)).await;
+    Ok(())
+}
+
+/// Alternates between standing by and serving, until the shutdown.
+async fn run_terms(process: Arc<Process>) {
     let mut election = Election::new();
     loop {
         let standby = Standby::start(&process);
         let claim = process.shutdown.run_until_cancelled(election.win_claim(&process, &standby));
-        let Some(claim) = claim.await else { return Ok(()) };
+        let Some(claim) = claim.await else { return };
         let end = term::run_term(&process, &claim, standby).await;
         election.record_term_end(&end);
         if end.is_log_damaged {

@@ -88,6 +88,13 @@ impl Placement {
         self.shards.insert(child, self.shards.get(&parent).cloned().unwrap_or_default());
     }
 
+    /// Gives the replicas of each key of `successors` to its value, which has none.
+    pub fn replace_nodes(&mut self, successors: &BTreeMap<NodeId, NodeId>) {
+        for node in self.shards.values_mut().flat_map(|replicas| &mut replicas.staying) {
+            *node = *successors.get(node).unwrap_or(node);
+        }
+    }
+
     /// Adjusts the assignment to the current `shards` and the nodes in `reports`.
     pub fn rebalance(
         &mut self,

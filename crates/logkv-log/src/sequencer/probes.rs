@@ -19,6 +19,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) async fn run_probes(process: Arc<Process>, term: Arc<Term>) {
     let environment = &process.environment;
     let name = EpochClaim::get_object_name(term.epoch.get_next());
+    let durations = metrics::histogram!("logkv_lease_probe_duration_seconds");
+    let failures = metrics::counter!("logkv_lease_probe_failures_total");
     let mut probes = FuturesUnordered::new();
     let mut timer = environment.sleep(Duration::ZERO);
     // Counted in probes, not in time, so that a pause without a successor does not end the term.
@@ -27,9 +29,12 @@ pub(super) async fn run_probes(process: Arc<Process>, term: Arc<Term>) {
         tokio::select! {
             biased;
             Some((number, start, outcome)) = probes.next() => match outcome {
-                Ok(Err(BucketError::NotFound(_))) => term.lease.send_modify(|lease| lease.confirm_probe(number, start)),
+                Ok(Err(BucketError::NotFound(_))) => {
+                    term.lease.send_modify(|lease| lease.confirm_probe(number, start));
+                    durations.record(environment.get_instant() - start);
+                }
                 Ok(Ok(_)) => return term.end_with("a successor has claimed the next epoch"),
-                Ok(Err(_)) | Err(_) => {}
+                Ok(Err(_)) | Err(_) => failures.increment(1),
             },
             () = &mut timer => {
                 timer = environment.sleep(PROBE_INTERVAL);
@@ -40,7 +45,7 @@ pub(super) async fn run_probes(process: Arc<Process>, term: Arc<Term>) {
                     return term.end_with("the bucket does not answer lease probes");
                 }
                 // A GET, because the 404 of a HEAD does not say whether the bucket itself is missing.
-                let probe = environment.timeout(PROBE_TIMEOUT, process.bucket.get_bucket().get(&name, None));
+                let probe = environment.timeout(PROBE_TIMEOUT, process.bucket.get_probe_bucket().get(&name, None));
                 probes.push(async move { (lease.started_count, start, probe.await) });
             }
         }

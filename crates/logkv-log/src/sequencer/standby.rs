@@ -9,17 +9,12 @@ use logkv_storage::BucketError;
 use tokio::sync::mpsc;
 
 use super::Process;
+use super::heartbeats::receive_heartbeats;
 use crate::format::{EpochClaim, SegmentHeader};
 use crate::state::LogState;
-use crate::wire::{Purpose, Receiver, Sender, open_connection};
+use crate::wire::{Purpose, open_connection};
 
 const MAX_QUEUED_HEADERS: usize = 4096;
-/// Nodes that wait here for this long cannot reach the holder, which is then told of them.
-const NODE_WAIT_THRESHOLD: Duration = Duration::from_secs(1);
-/// The extended silence timeouts, with and without waiting nodes.
-const MIN_EXTENDED_SILENCE: Duration = Duration::from_secs(1);
-const MAX_EXTENDED_SILENCE: Duration = Duration::from_secs(4);
-const WAITING_NODE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// How long a holder that does not answer keeps its epoch.
@@ -56,23 +51,30 @@ impl Standby {
     /// Follows the holder of `claim` until it should be replaced. Returns whether it was reached.
     pub async fn follow_sequencer(
         &self,
-        process: &Process,
+        process: &Arc<Process>,
         claim: &EpochClaim,
         timeouts: TakeoverTimeouts,
     ) -> bool {
-        let environment = &process.environment;
+        let environment = &process.request_environment;
         let (start, mut was_reached) = (environment.get_instant(), false);
+        let _headers = process.environment.spawn_task(receive_headers(
+            process.clone(),
+            claim.clone(),
+            self.headers.clone(),
+        ));
         loop {
-            let purpose = Purpose::Standby {
-                epoch: claim.epoch,
-                address: process.config.address.clone(),
-                clock_id: environment.get_clock_id(),
-            };
+            let purpose = Purpose::Heartbeats(claim.epoch);
             let connection =
                 open_connection::<u8>(environment, &process.credentials, &claim.address, purpose);
             let is_vacant = match connection.await {
                 Ok((sender, receiver)) => {
-                    match self.receive_headers(process, sender, receiver, timeouts).await {
+                    let heartbeats = receive_heartbeats(
+                        process.clone(),
+                        sender,
+                        receiver,
+                        timeouts.is_silence_extended,
+                    );
+                    match environment.spawn_task(heartbeats).await {
                         (true, ErrorKind::TimedOut) => return true,
                         // A live sequencer may close a connection, so it gets one more.
                         (true, _) => {
@@ -93,55 +95,33 @@ impl Standby {
             environment.sleep(RETRY_DELAY).await;
         }
     }
-
-    /// Receives headers and reports waiting nodes. Returns whether any message arrived, and how the
-    /// connection ended.
-    async fn receive_headers(
-        &self,
-        process: &Process,
-        sender: Sender<u8>,
-        mut receiver: Receiver,
-        timeouts: TakeoverTimeouts,
-    ) -> (bool, ErrorKind) {
-        receiver.set_silence_timeout(match timeouts.is_silence_extended {
-            true => MAX_EXTENDED_SILENCE,
-            false => process.config.takeover_timeout,
-        });
-        let mut has_received = false;
-        let mut wait_start = process.environment.get_instant();
-        loop {
-            let message = tokio::select! {
-                biased;
-                message = receiver.receive::<u8>() => message,
-                () = wait_for_waiting_nodes(process), if timeouts.is_silence_extended => {
-                    Err(ErrorKind::TimedOut.into())
-                }
-            };
-            match message {
-                Ok((_, payload)) if payload.is_empty() => {}
-                // A header that does not fit in the queue is read from the bucket later.
-                Ok((_, payload)) => drop(
-                    SegmentHeader::parse("feed", &payload)
-                        .map(|header| self.headers.try_send(header.into())),
-                ),
-                Err(error) => return (has_received, error.kind()),
-            }
-            has_received = true;
-            let now = process.environment.get_instant();
-            if !process.has_waiting_nodes() {
-                wait_start = now;
-            } else if now - wait_start >= NODE_WAIT_THRESHOLD {
-                sender.send(&0);
-            }
-        }
-    }
 }
 
-/// Returns once [`MIN_EXTENDED_SILENCE`] has passed and nodes are waiting for this process.
-async fn wait_for_waiting_nodes(process: &Process) {
-    process.environment.sleep(MIN_EXTENDED_SILENCE).await;
-    while !process.has_waiting_nodes() {
-        process.environment.sleep(WAITING_NODE_POLL_INTERVAL).await;
+/// Queues the headers that the holder of `claim` commits.
+async fn receive_headers(
+    process: Arc<Process>,
+    claim: EpochClaim,
+    headers: mpsc::Sender<Arc<SegmentHeader>>,
+) {
+    let environment = &process.environment;
+    loop {
+        let purpose = Purpose::Standby {
+            epoch: claim.epoch,
+            address: process.config.address.clone(),
+            clock_id: environment.get_clock_id(),
+        };
+        let connection =
+            open_connection::<()>(environment, &process.credentials, &claim.address, purpose);
+        if let Ok((_, mut receiver)) = connection.await {
+            while let Ok((_, payload)) = receiver.receive::<u8>().await {
+                // A header that does not fit in the queue is read from the bucket later.
+                drop(
+                    SegmentHeader::parse("feed", &payload)
+                        .map(|header| headers.try_send(header.into())),
+                );
+            }
+        }
+        environment.sleep(RETRY_DELAY).await;
     }
 }
 

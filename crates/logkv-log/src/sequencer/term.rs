@@ -97,7 +97,8 @@ pub(super) async fn run_term(
     process.term.send_replace(Some(term.clone()));
     process.pending_claim.send_replace(None);
     let _guard = TermGuard(process, &term);
-    let _probes = process.environment.spawn_task(probes::run_probes(process.clone(), term.clone()));
+    let _probes =
+        process.request_environment.spawn_task(probes::run_probes(process.clone(), term.clone()));
     let (mut pause_instant, mut is_log_damaged) = (None, false);
     let reason = tokio::select! {
         biased;

@@ -53,7 +53,9 @@ pub struct Receiver {
     buffer: BytesMut,
     max_frame_bytes: usize,
     outbox: Arc<Outbox>,
-    _writer: Task,
+    /// The future that writes the frames, until a task takes it.
+    writer: Option<BoxFuture<'static, ()>>,
+    writer_task: Option<Task>,
 }
 
 impl Drop for Receiver {
@@ -62,14 +64,15 @@ impl Drop for Receiver {
     }
 }
 
-/// Splits `connection`, and starts the task that writes to it.
+/// Splits `connection`. Frames are written in [`Receiver::receive_handshake`], and after
+/// [`Receiver::start_writer`].
 pub(super) fn create_channel(
     environment: &Environment,
     connection: Connection,
 ) -> (Sender<()>, Receiver) {
     let (stream, write_half) = tokio::io::split(connection);
     let outbox = Arc::new(Outbox::default());
-    let writer = environment.spawn_task({
+    let writer = Box::pin({
         let (environment, outbox) = (environment.clone(), outbox.clone());
         async move {
             // The receiver reports the failure, as the end of the stream or as silence.
@@ -88,15 +91,29 @@ pub(super) fn create_channel(
         buffer: BytesMut::new(),
         max_frame_bytes: MAX_HANDSHAKE_FRAME_BYTES,
         outbox: outbox.clone(),
-        _writer: writer,
+        writer: Some(writer),
+        writer_task: None,
     };
     (Sender::new(outbox), receiver)
 }
 
 impl Receiver {
-    /// Lifts the frame limit of the handshake.
-    pub(super) fn set_authenticated(&mut self) {
+    /// Receives a message of the handshake, and writes the queued frames meanwhile.
+    pub(super) async fn receive_handshake<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        let mut writer = self.writer.take().expect("the handshake precedes start_writer");
+        let message = tokio::select! {
+            biased;
+            () = &mut writer => Err(io::ErrorKind::BrokenPipe.into()),
+            message = self.receive() => message,
+        };
+        self.writer = Some(writer);
+        Ok(message?.0)
+    }
+
+    /// Ends the handshake: lifts its frame limit, and starts the task that writes the frames.
+    pub(super) fn start_writer(&mut self, environment: &Environment) {
         self.max_frame_bytes = MAX_FRAME_BYTES;
+        self.writer_task = self.writer.take().map(|writer| environment.spawn_task(writer));
     }
 
     /// Sets how long the peer may send nothing before [`Self::receive`] fails with `TimedOut`.

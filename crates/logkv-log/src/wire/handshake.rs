@@ -49,10 +49,10 @@ pub async fn open_connection<T>(
             create_channel(environment, environment.get_network().connect(address).await?);
         let nonce = environment.get_random_u128();
         sender.cast().send(&nonce);
-        let ((peer_nonce, proof), _) = receiver.receive().await?;
+        let (peer_nonce, proof) = receiver.receive_handshake().await?;
         credentials.check_proof("server", nonce, proof)?;
         sender.cast().send(&(*credentials.create_proof("client", peer_nonce).as_bytes(), purpose));
-        receiver.set_authenticated();
+        receiver.start_writer(environment);
         Ok((sender.cast(), receiver))
     };
     environment.timeout(CONNECT_TIMEOUT, handshake).await.map_err(|_| io::ErrorKind::TimedOut)?
@@ -66,11 +66,12 @@ pub async fn accept_connection(
 ) -> io::Result<(Purpose, Sender<()>, Receiver)> {
     let handshake = async {
         let (sender, mut receiver) = create_channel(environment, connection);
-        let (nonce, (peer_nonce, _)) = (environment.get_random_u128(), receiver.receive().await?);
+        let (nonce, peer_nonce) =
+            (environment.get_random_u128(), receiver.receive_handshake().await?);
         sender.cast().send(&(nonce, *credentials.create_proof("server", peer_nonce).as_bytes()));
-        let ((proof, purpose), _) = receiver.receive().await?;
+        let (proof, purpose): (_, Purpose) = receiver.receive_handshake().await?;
         credentials.check_proof("client", nonce, proof)?;
-        receiver.set_authenticated();
+        receiver.start_writer(&environment.with_pool(purpose.get_pool()));
         Ok((purpose, sender, receiver))
     };
     environment

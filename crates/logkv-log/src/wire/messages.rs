@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use logkv_protocol::v1::Status;
 use logkv_protocol::{Error, HashRange, Timestamp, Txid};
-use logkv_runtime::Instant;
+use logkv_runtime::{Instant, ThreadPool};
 use serde::{Deserialize, Serialize};
 
 use crate::format::{Epoch, RequestIdentity};
@@ -22,8 +22,20 @@ pub enum Purpose {
     Writes(Epoch),
     /// [`ShardMessage`] down, for a node that has applied the shard up to `applied_txid`.
     Shard { epoch: Epoch, shard_id: ShardId, applied_txid: Option<Txid> },
-    /// `u8` heartbeats down, each with a committed segment's header or nothing as its payload.
+    /// `u8` down, each with a committed segment's header as its payload.
     Standby { epoch: Epoch, address: String, clock_id: String },
+    /// `u8` heartbeats down, and a `u8` up while nodes wait at the standby.
+    Heartbeats(Epoch),
+}
+
+impl Purpose {
+    /// Returns the threads on which the sequencer serves the connection.
+    pub fn get_pool(&self) -> ThreadPool {
+        match self {
+            Self::Control { .. } | Self::Heartbeats(_) => ThreadPool::Request,
+            Self::Writes(_) | Self::Shard { .. } | Self::Standby { .. } => ThreadPool::Stream,
+        }
+    }
 }
 
 /// A reading of the sending node's monotonic clock, which only that node interprets.
@@ -216,4 +228,6 @@ pub enum ShardMessage {
     End,
     /// The next segment is missing or corrupt, as the text says. The connection closes after it.
     Unreadable(String),
+    /// The node answers with a `u8`, which shows that it has received everything before.
+    Ping,
 }

@@ -174,6 +174,12 @@ impl<T> Sender<T> {
         Self { outbox, message_type: PhantomData }
     }
 
+    /// Returns a sender whose messages go nowhere.
+    #[cfg(test)]
+    pub fn create_unconnected() -> Self {
+        Self::new(Arc::default())
+    }
+
     /// Changes the message type, after the handshake.
     pub fn cast<U>(&self) -> Sender<U> {
         Sender::new(self.outbox.clone())

@@ -47,7 +47,8 @@ proptest! {
     ) {
         run_test(async |environment| {
             let (first, second) = tokio::io::duplex(buffer_bytes);
-            let (sender, _open) = create_channel(&environment, Box::new(first));
+            let (sender, mut open) = create_channel(&environment, Box::new(first));
+            open.start_writer(&environment);
             let (_, mut receiver) = create_channel(&environment, Box::new(second));
             for (text, payload, is_shared) in &messages {
                 match is_shared {

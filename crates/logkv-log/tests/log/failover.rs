@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use logkv_log::format::Position;
 use logkv_protocol::ErrorCode;
 use logkv_storage::testing::Fault;
 
@@ -249,4 +250,37 @@ async fn lost_committed_segment_stops_recovery_and_claims_until_it_is_restored()
         sequencers.iter().for_each(|sequencer| sequencer.host.kill_process());
         node.host.kill_process();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn silence_after_delayed_heartbeats_causes_no_takeover_but_a_pause_does() {
+    let store = Store::new(1);
+    let (active, _standby, node) = store.start_cluster().await;
+    for silence_ms in [200, 700, 800, 700] {
+        store.network.partition_hosts("a", "b");
+        sleep_ms(silence_ms).await;
+        store.network.heal_partitions();
+        node.put_keys("k", 200).await;
+    }
+    assert_eq!(store.get_newest_epoch().await.0, 1);
+    active.host.pause_process();
+    wait_until(2, || node.client.get_view().epoch.0 == 2).await;
+}
+
+/// The last segment is 20 s old when it commits, but no commit is far behind the previous one.
+#[tokio::test(start_paused = true)]
+async fn backlog_of_uploads_that_keeps_committing_does_not_end_the_epoch() {
+    let store = Store::new(1);
+    let (active, _standby, node) = store.start_cluster().await;
+    let start = tokio::time::Instant::now();
+    active.bucket.set_faults(move |request| {
+        let slot = Position::parse_object_name(&request.name)?.slot;
+        (start.elapsed() < Duration::from_millis(500 * slot)).then_some(Fault::Fail)
+    });
+    for index in 0..40 {
+        drop(node.submit_write(&node.create_write("acme", &index.to_string())));
+        sleep_ms(10).await;
+    }
+    sleep_ms(30_000).await;
+    assert_eq!((store.get_newest_epoch().await.0, store.read_log().await.len()), (1, 40));
 }

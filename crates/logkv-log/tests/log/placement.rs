@@ -9,29 +9,33 @@ use logkv_log::shard::NodeId;
 
 use crate::support::{Node, Store, sleep_ms, wait_until};
 
-/// Starts nodes that report their assigned shards as warm. The first shard has `hot_rate` in total.
 async fn start_nodes(store: &Store, node_count: usize, hot_rate: &Arc<AtomicU64>) -> Vec<Node> {
     let mut nodes = Vec::new();
     for index in 0..node_count {
-        let node = store.start_node(&format!("node{index}")).await;
-        let (client, hot_rate) = (node.client.clone(), hot_rate.clone());
-        node.host.get_environment().spawn(async move {
-            loop {
-                let view = client.get_view().clone();
-                let routes = view.shards.iter();
-                let held = routes.filter(|route| route.assigned.contains(&client.get_node_id()));
-                let shards = held.map(|route| {
-                    let rate = hot_rate.load(Relaxed) * u64::from(route.range.first.0 == 0);
-                    let requests_per_s = rate / route.assigned.len() as u64;
-                    (route.id, ShardReport { is_warm: true, requests_per_s })
-                });
-                client.report_status(NodeReport { shards: shards.collect(), watch_count: 0 });
-                sleep_ms(1000).await;
-            }
-        });
-        nodes.push(node);
+        nodes.push(start_node(store, index, hot_rate.clone()).await);
     }
     nodes
+}
+
+/// Starts a node that reports its assigned shards as warm. The first shard has `hot_rate` in total.
+async fn start_node(store: &Store, index: usize, hot_rate: Arc<AtomicU64>) -> Node {
+    let node = store.start_node(&format!("node{index}")).await;
+    let client = node.client.clone();
+    node.host.get_environment().spawn(async move {
+        loop {
+            let view = client.get_view().clone();
+            let routes = view.shards.iter();
+            let held = routes.filter(|route| route.assigned.contains(&client.get_node_id()));
+            let shards = held.map(|route| {
+                let rate = hot_rate.load(Relaxed) * u64::from(route.range.first.0 == 0);
+                let requests_per_s = rate / route.assigned.len() as u64;
+                (route.id, ShardReport { is_warm: true, requests_per_s })
+            });
+            client.report_status(NodeReport { shards: shards.collect(), watch_count: 0 });
+            sleep_ms(1000).await;
+        }
+    });
+    node
 }
 
 fn count_replicas(view: &ClusterView) -> BTreeMap<NodeId, usize> {
@@ -183,4 +187,31 @@ async fn shards_of_a_silent_node_move_to_the_others() {
     wait_until(20, || is_balanced(&nodes[0].client.get_view(), 4)).await;
     store.network.partition_hosts("a", "node3");
     wait_until(5, || is_balanced(&nodes[0].client.get_view(), 3)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_restart_in_a_wave_get_their_previous_shards_and_no_others() {
+    const NODE_COUNT: usize = 120;
+    let store = create_store();
+    let _active = store.start_sequencer("a");
+    let observer = store.start_node("").await;
+    let nodes = start_nodes(&store, NODE_COUNT, &Arc::default()).await;
+    wait_until(20, || is_balanced(&observer.client.get_view(), NODE_COUNT)).await;
+    assert_eq!(observer.client.get_view().shards.len(), 64);
+    let get_assignment = || -> Vec<Vec<_>> {
+        let view = observer.client.get_view();
+        let list_urls = |nodes: &[NodeId]| nodes.iter().map(|id| view.nodes[id].clone()).collect();
+        view.shards.iter().map(|route| list_urls(&route.assigned)).collect()
+    };
+    let expected = get_assignment();
+    nodes.iter().for_each(|node| node.host.kill_process());
+    let mut restarted = Vec::new();
+    for index in 0..1000 {
+        if index < NODE_COUNT {
+            restarted.push(start_node(&store, index, Arc::default()).await);
+        }
+        sleep_ms(5).await;
+        assert_eq!(get_assignment(), expected);
+    }
+    assert!(observer.client.get_view().nodes.contains_key(&restarted[0].client.get_node_id()));
 }

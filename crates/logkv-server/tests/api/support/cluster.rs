@@ -137,8 +137,13 @@ impl Cluster {
             let mut settings = SequencerConfig::new(listener.get_address());
             (settings.shard_count, settings.replica_count) = (config.node_count as u64, 1);
             (config.configure_sequencer)(&mut settings);
-            let bucket = BucketClient::new(environment, bucket);
-            async move { run_sequencer(bucket, listener, settings, shutdown).await.unwrap() }
+            async move {
+                // `kill` and `pause` act only on this runtime.
+                let platform = Arc::new(logkv_runtime::SystemPlatform::without_pools());
+                let environment = Environment::new(platform, environment.get_network().clone());
+                let bucket = BucketClient::new(environment, bucket);
+                run_sequencer(bucket, listener, settings, shutdown).await.unwrap()
+            }
         })
         .await
     }

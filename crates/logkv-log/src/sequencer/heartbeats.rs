@@ -1,0 +1,112 @@
+//! The connection by which a standby learns that the holder of an epoch is alive.
+//!
+//! It carries nothing else, and both ends run on the request threads, so neither a backlog of headers
+//! nor the work on segments looks like a failure. A congested link delays heartbeats before it loses them, so
+//! the timeout grows with the recent gaps between them (journal/sequencer-link.md).
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_runtime::Instant;
+
+use super::Process;
+use super::term::Term;
+use crate::wire::{Receiver, Sender};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
+/// The timeout is this multiple of the longest recent delay of a heartbeat.
+const DELAY_FACTOR: u32 = 8;
+/// Leaves time for a takeover to finish within 2 s of a pause.
+const MAX_ADAPTIVE_TIMEOUT: Duration = Duration::from_millis(1000);
+/// The longest delay counts for this long.
+const DELAY_RETENTION: Duration = Duration::from_secs(10);
+/// Nodes that wait here for this long cannot reach the holder, which is then told of them.
+const NODE_WAIT_THRESHOLD: Duration = Duration::from_secs(1);
+/// The extended silence timeouts, with and without waiting nodes.
+const MIN_EXTENDED_SILENCE: Duration = Duration::from_secs(1);
+const MAX_EXTENDED_SILENCE: Duration = Duration::from_secs(4);
+const WAITING_NODE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Serves a standby until the term is handed over.
+pub(super) async fn send_heartbeats(
+    process: &Process,
+    term: &Term,
+    sender: Sender<u8>,
+    receiver: Receiver,
+) -> io::Result<()> {
+    let send = async {
+        loop {
+            sender.send(&0);
+            process.environment.sleep(HEARTBEAT_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        // The standby claims while the uploads in flight finish.
+        () = term.handoff.cancelled() => Ok(()),
+        () = send => Ok(()),
+        outcome = receive_waiting_node_reports(term, receiver) => outcome,
+    }
+}
+
+/// Hands over if nodes wait at the standby while no node is connected to this process.
+async fn receive_waiting_node_reports(term: &Term, mut receiver: Receiver) -> io::Result<()> {
+    loop {
+        receiver.receive::<u8>().await?;
+        let active = term.active.borrow().clone();
+        if active.is_some_and(|active| !active.cluster.lock().has_members()) {
+            tracing::warn!(%term.epoch, "nodes reach only the standby");
+            term.handoff.cancel();
+        }
+    }
+}
+
+/// Receives heartbeats and reports waiting nodes. Returns whether any heartbeat arrived, and how the
+/// connection ended.
+pub(super) async fn receive_heartbeats(
+    process: Arc<Process>,
+    sender: Sender<u8>,
+    mut receiver: Receiver,
+    is_silence_extended: bool,
+) -> (bool, ErrorKind) {
+    let (mut last_instant, mut longest_delay) = (None, (Duration::ZERO, Instant::default()));
+    let mut wait_start = process.environment.get_instant();
+    loop {
+        let adaptive_timeout = (longest_delay.0 * DELAY_FACTOR).min(MAX_ADAPTIVE_TIMEOUT);
+        receiver.set_silence_timeout(match is_silence_extended {
+            true => MAX_EXTENDED_SILENCE,
+            false => process.config.takeover_timeout.max(adaptive_timeout),
+        });
+        let message = tokio::select! {
+            biased;
+            message = receiver.receive::<u8>() => message,
+            () = wait_for_waiting_nodes(&process), if is_silence_extended => {
+                Err(ErrorKind::TimedOut.into())
+            }
+        };
+        if let Err(error) = message {
+            return (last_instant.is_some(), error.kind());
+        }
+        let now = process.environment.get_instant();
+        let gap = now - last_instant.replace(now).unwrap_or(now);
+        metrics::histogram!("logkv_sequencer_heartbeat_gap_seconds").record(gap);
+        let delay = gap.saturating_sub(HEARTBEAT_INTERVAL);
+        if delay > longest_delay.0 || now - longest_delay.1 > DELAY_RETENTION {
+            longest_delay = (delay, now);
+        }
+        if !process.has_waiting_nodes() {
+            wait_start = now;
+        } else if now - wait_start >= NODE_WAIT_THRESHOLD {
+            sender.send(&0);
+        }
+    }
+}
+
+/// Returns once [`MIN_EXTENDED_SILENCE`] has passed and nodes are waiting for this process.
+async fn wait_for_waiting_nodes(process: &Process) {
+    process.environment.sleep(MIN_EXTENDED_SILENCE).await;
+    while !process.has_waiting_nodes() {
+        process.environment.sleep(WAITING_NODE_POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,134 @@
+//! The limit on the bytes of segment uploads in flight. It does no I/O.
+//!
+//! Uploads that share a saturated link all finish late, and nothing commits until the oldest does. So
+//! they start in slot order, and the bytes in flight are limited to those that finished within the last
+//! *horizon*. By Little's law the mean upload then takes one horizon when the link is the limit. When it
+//! is not, uploads take less than half of that, and the limit grows with each round
+//! (journal/sequencer-link.md).
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use logkv_runtime::Instant;
+
+/// Carries 200 MB/s to a bucket with the latency of S3.
+const MIN_LIMIT_BYTES: usize = 32 << 20;
+/// The horizon is twice the lowest recent latency, within these bounds. On a saturated link even that
+/// latency grows with the limit.
+const MIN_HORIZON: Duration = Duration::from_millis(400);
+const MAX_HORIZON: Duration = Duration::from_secs(1);
+const SAMPLE_RETENTION: Duration = Duration::from_secs(2);
+/// Multiples of the median latency below which an upload is not hedged. While uploads wait, a
+/// duplicate takes bandwidth from them.
+const HEDGE_FACTOR: f64 = 1.3;
+const BACKLOG_HEDGE_FACTOR: f64 = 3.0;
+
+struct Sample {
+    end: Instant,
+    size_bytes: usize,
+    latency: Duration,
+}
+
+/// The segments that were cut and whose upload has not finished.
+pub(super) struct UploadQueue<T> {
+    /// In slot order, each with its size.
+    waiting: VecDeque<(T, usize)>,
+    in_flight_bytes: usize,
+    limit_bytes: usize,
+    median_latency: Duration,
+    /// The uploads that finished within [`SAMPLE_RETENTION`], oldest first.
+    samples: VecDeque<Sample>,
+}
+
+impl<T> UploadQueue<T> {
+    pub fn new() -> Self {
+        let (waiting, in_flight_bytes, median_latency, samples) = Default::default();
+        Self { waiting, in_flight_bytes, limit_bytes: MIN_LIMIT_BYTES, median_latency, samples }
+    }
+
+    pub fn push_segment(&mut self, segment: T, size_bytes: usize) {
+        self.waiting.push_back((segment, size_bytes));
+    }
+
+    /// Returns the next segment if its upload may start, and the least delay before it is hedged.
+    pub fn start_upload(&mut self) -> Option<(T, Duration)> {
+        let has_capacity = self.in_flight_bytes < self.limit_bytes;
+        let (segment, size_bytes) = self.waiting.pop_front_if(|_| has_capacity)?;
+        self.in_flight_bytes += size_bytes;
+        let factor = if self.waiting.is_empty() { HEDGE_FACTOR } else { BACKLOG_HEDGE_FACTOR };
+        Some((segment, self.median_latency.mul_f64(factor)))
+    }
+
+    /// Records that an upload of `size_bytes` ran from `start` to `end`.
+    pub fn finish_upload(&mut self, size_bytes: usize, start: Instant, end: Instant) {
+        self.in_flight_bytes -= size_bytes;
+        while self.samples.pop_front_if(|sample| end - sample.end > SAMPLE_RETENTION).is_some() {}
+        self.samples.push_back(Sample { end, size_bytes, latency: end - start });
+        let mut latencies: Vec<_> = self.samples.iter().map(|sample| sample.latency).collect();
+        let middle = (latencies.len() - 1) / 2;
+        let (lower, median, _) = latencies.select_nth_unstable(middle);
+        self.median_latency = *median;
+        let horizon = (*lower.iter().min().unwrap_or(median) * 2).clamp(MIN_HORIZON, MAX_HORIZON);
+        let recent = self.samples.iter().rev().take_while(|sample| end - sample.end <= horizon);
+        self.limit_bytes = MIN_LIMIT_BYTES.max(recent.map(|sample| sample.size_bytes).sum());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SEGMENT_SIZE_BYTES: usize = 1 << 20;
+
+    /// Uploads a backlog for 10 s over a link that the transfers share equally, each followed by
+    /// `latency_ms` to `2 * latency_ms` in the bucket. Returns the count and the highest latency.
+    fn upload_backlog(link_bytes_per_ms: usize, latency_ms: u64) -> (usize, u64) {
+        let get_instant = |time_ms| Instant::from_origin(Duration::from_millis(time_ms));
+        let mut queue = UploadQueue::new();
+        (0..20_000).for_each(|slot| queue.push_segment(slot, SEGMENT_SIZE_BYTES));
+        // The start, the bytes left to send and the time left in the bucket.
+        let (mut uploads, mut latencies) = (Vec::new(), Vec::new());
+        for now_ms in 0..10_000 {
+            while let Some((slot, _)) = queue.start_upload() {
+                uploads.push((now_ms, SEGMENT_SIZE_BYTES, latency_ms + slot * 37 % latency_ms));
+            }
+            let sender_count = uploads.iter().filter(|upload| upload.1 > 0).count();
+            for (_, size_bytes, wait_ms) in &mut uploads {
+                match size_bytes {
+                    0 => *wait_ms -= 1,
+                    _ => *size_bytes = size_bytes.saturating_sub(link_bytes_per_ms / sender_count),
+                }
+            }
+            for (start_ms, ..) in uploads.extract_if(.., |upload| upload.2 == 0) {
+                queue.finish_upload(SEGMENT_SIZE_BYTES, get_instant(start_ms), get_instant(now_ms));
+                latencies.push(now_ms - start_ms);
+            }
+        }
+        (latencies.len(), latencies.into_iter().max().unwrap())
+    }
+
+    #[test]
+    fn saturated_link_stays_busy_and_every_upload_finishes_soon() {
+        let (count, max_latency_ms) = upload_backlog(50 << 10, 100);
+        assert!(count > 400 && max_latency_ms < 2000, "{count} uploads, {max_latency_ms} ms");
+    }
+
+    #[test]
+    fn limit_grows_to_the_rate_of_a_fast_link_at_any_bucket_latency() {
+        // The link carries 10,000. Equal shares make uploads finish together, which is the worst case.
+        for (latency_ms, min_count) in [(100, 7500), (500, 1500)] {
+            let (count, _) = upload_backlog(1 << 20, latency_ms);
+            assert!(count > min_count, "{count} uploads at {latency_ms} ms");
+        }
+    }
+
+    #[test]
+    fn hedge_delay_follows_the_median_and_is_longer_behind_a_backlog() {
+        let (mut queue, start) = (UploadQueue::new(), Instant::default());
+        (0..3).for_each(|slot| queue.push_segment(slot, 1));
+        assert_eq!(queue.start_upload(), Some((0, Duration::ZERO)));
+        queue.finish_upload(1, start, start + Duration::from_secs(1));
+        assert_eq!(queue.start_upload(), Some((1, Duration::from_secs(3))));
+        assert_eq!(queue.start_upload(), Some((2, Duration::from_millis(1300))));
+    }
+}
