@@ -58,6 +58,13 @@ impl Client {
         self.get_router().set_topology(topology);
     }
 
+    /// With an `offset`, requests wait for a replica instead of going to any other node, and all tenants
+    /// of a shard use the same replica, which `offset` selects. Nodes of a large cluster forward this way.
+    pub fn restrict_to_replicas(&self, offset: Option<std::num::NonZeroUsize>) {
+        let offset = offset.map_or(0, usize::from);
+        self.get_router().replica_offset.store(offset, std::sync::atomic::Ordering::Relaxed);
+    }
+
     /// Queues `requests`, and later calls `sink` exactly once for each, with its tag. It does not
     /// block and may be called from any thread. A request that is refused locally is completed
     /// before this call returns.

@@ -3,16 +3,21 @@
 //! A request for a shard that other nodes serve goes through a client whose topology is the
 //! sequencer's view. That client's only seed is this node, and a forwarded request is always served
 //! where it arrives, so a node loads the shard itself once every replica has failed.
+//!
+//! In a large cluster, hundreds of nodes would do that at once and take the bucket and the sequencer's
+//! link from everyone. There a request waits for the sequencer to replace the replicas, unless the node
+//! has no sequencer (journal/cold-restart.md).
 
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use arc_swap::{ArcSwap, Guard};
 use futures::TryFutureExt;
 use logkv_client::{Client, ClientConfig};
 use logkv_index::ShardIndex;
-use logkv_log::feed::ClusterView;
-use logkv_log::shard::ShardId;
+use logkv_log::feed::{ClusterView, MAX_SMALL_CLUSTER_NODES};
+use logkv_log::shard::{NodeId, ShardId};
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::{Error, ErrorCode, HashRange, Result, TenantHash, Txid, v1};
 use logkv_runtime::{Environment, Instant};
@@ -60,6 +65,8 @@ pub(crate) struct Routing {
     table_changes: watch::Sender<()>,
     pub peer_config: ClientConfig,
     pub peers: Client,
+    /// The version of the topology that `peers` has.
+    peer_topology_version: Mutex<Option<u64>>,
     /// When each shard that is not assigned to this node was last needed here.
     pub demands: Mutex<BTreeMap<ShardId, Instant>>,
     /// Wakes the replica manager.
@@ -80,6 +87,7 @@ impl Routing {
             table_changes: watch::Sender::default(),
             peers: Client::connect(environment.clone(), peer_config.clone())?,
             peer_config,
+            peer_topology_version: Mutex::default(),
             demands: Mutex::default(),
             manager_signal: Arc::default(),
         })
@@ -89,9 +97,25 @@ impl Routing {
         self.table.load()
     }
 
+    /// Chooses how to forward, for the node with `node_id`.
+    pub fn update_forwarding(&self, node_id: NodeId, has_sequencer: bool) {
+        let is_large = self.get_table().topology.node_urls.len() > MAX_SMALL_CLUSTER_NODES;
+        // One replica of each shard halves the connections between the nodes.
+        let offset = NonZeroUsize::MIN.saturating_add(node_id.0 as u16 as usize);
+        self.peers.restrict_to_replicas((is_large && has_sequencer).then_some(offset));
+    }
+
     pub fn publish_table(&self, table: RoutingTable) {
-        if table.topology.version != self.get_table().topology.version {
-            self.peers.set_topology(table.topology.clone());
+        let (topology, mut version) = (&table.topology, self.peer_topology_version.lock());
+        // The requests that wait for a shard without replicas would otherwise move to this node.
+        let keeps_routes = version.is_some()
+            && topology.node_urls.len() > MAX_SMALL_CLUSTER_NODES
+            && topology.routes.iter().any(|route| route.node_indexes.is_empty());
+        if !keeps_routes
+            && !table.shards.is_empty()
+            && version.replace(topology.version) != Some(topology.version)
+        {
+            self.peers.set_topology(topology.clone());
         }
         self.table.store(Arc::new(table));
         self.table_changes.send_replace(());

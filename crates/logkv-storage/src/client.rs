@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use logkv_runtime::{Backoff, Environment};
+use tokio::sync::watch;
 
 use crate::envelope::Stored;
 use crate::limiter::Limiter;
@@ -104,6 +105,12 @@ impl BucketClient {
         self.limiter.set_budget(requests_per_s);
     }
 
+    /// Returns the bytes that one connection transfers in the time that the budget allows for two
+    /// requests. Below this size, a larger request is cheaper than another one.
+    pub(crate) fn get_cheap_size(&self) -> u64 {
+        (2.0 * TRANSFER_BYTES_PER_S / self.limiter.get_budget()) as u64
+    }
+
     /// Creates `name` unless it exists. A conflict is resolved by reading the object back, since it
     /// may be an earlier attempt. After an error the object may exist, or may still appear.
     pub async fn create(&self, name: &str, payload: Bytes) -> Result<CreateOutcome, BucketError> {
@@ -142,6 +149,27 @@ impl BucketClient {
     pub async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, BucketError> {
         let size_bytes = range.end - range.start;
         self.run_attempts("get", size_bytes, || self.bucket.get(name, Some(range.clone()))).await
+    }
+
+    /// Like [`Self::get_range`], for a request whose priority may rise while it is queued.
+    pub(crate) async fn get_shared_range(
+        &self,
+        name: &str,
+        range: Range<u64>,
+        mut priorities: watch::Receiver<Priority>,
+    ) -> Result<Bytes, BucketError> {
+        let (client, _permit) = loop {
+            let priority = *priorities.borrow_and_update();
+            tokio::select! {
+                biased;
+                permit = self.limiter.acquire(&self.environment, priority) => break (self.with_priority(priority), permit),
+                Ok(()) = priorities.changed() => {}
+            }
+        };
+        let size_bytes = range.end - range.start;
+        client
+            .repeat_attempts("get", size_bytes, || self.bucket.get(name, Some(range.clone())))
+            .await
     }
 
     /// Reads and decodes a small object.
@@ -215,8 +243,17 @@ impl BucketClient {
         size_bytes: u64,
         start_attempt: impl Fn() -> F,
     ) -> Result<T, BucketError> {
+        let _permit = self.limiter.acquire(&self.environment, self.priority).await;
+        self.repeat_attempts(method, size_bytes, start_attempt).await
+    }
+
+    async fn repeat_attempts<T, F: Future<Output = Result<T, BucketError>>>(
+        &self,
+        method: &'static str,
+        size_bytes: u64,
+        start_attempt: impl Fn() -> F,
+    ) -> Result<T, BucketError> {
         let environment = &self.environment;
-        let _permit = self.limiter.acquire(environment, self.priority).await;
         let transfer_time = Duration::from_secs_f64(size_bytes as f64 / TRANSFER_BYTES_PER_S);
         // Only commits justify the duplicates that a tight delay causes on a busy machine.
         let slack_factor = if self.priority == Priority::Control { 1 } else { 3 };

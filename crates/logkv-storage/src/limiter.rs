@@ -21,6 +21,9 @@ const MIN_BUDGET_SHARE: f64 = 0.05;
 const DECREASE_INTERVAL: Duration = Duration::from_millis(500);
 /// Lets a cold read fetch from all its layers at once, however small the budget.
 const MIN_BURST_REQUESTS: f64 = 32.0;
+/// A process earns that burst over this time. Hundreds that start together would otherwise exceed the
+/// bucket's request rate with it.
+const BURST_RAMP_TIME: Duration = Duration::from_secs(32);
 /// What each success earns towards doubled attempts, so that they add little to an overloaded bucket.
 const DUPLICATES_PER_SUCCESS: f64 = 0.05;
 const MAX_DUPLICATE_TOKENS: f64 = 16.0;
@@ -64,6 +67,7 @@ struct Pace {
     budget_share: f64,
     token_count: f64,
     duplicate_token_count: f64,
+    start_time: Instant,
     refill_time: Instant,
     decrease_time: Instant,
 }
@@ -78,7 +82,8 @@ impl Pace {
         reserved_share: f64,
     ) -> Result<(), Duration> {
         let rate_per_s = self.budget_per_s * self.budget_share;
-        let burst = (rate_per_s / 4.0).max(MIN_BURST_REQUESTS);
+        let ramp_share = (now - self.start_time).div_duration_f64(BURST_RAMP_TIME).min(1.0);
+        let burst = (rate_per_s / 4.0).max(MIN_BURST_REQUESTS * ramp_share).max(2.0);
         let refill = (now - self.refill_time).as_secs_f64() * rate_per_s;
         (self.token_count, self.refill_time) = ((self.token_count + refill).min(burst), now);
         let mut deficit = 1.0 + burst * reserved_share - self.token_count;
@@ -101,6 +106,7 @@ impl Limiter {
                 budget_share: 1.0,
                 token_count: MIN_BURST_REQUESTS,
                 duplicate_token_count: 0.0,
+                start_time: now,
                 refill_time: now,
                 decrease_time: now,
             }),
@@ -118,6 +124,10 @@ impl Limiter {
     /// Returns the right to hedge one operation, unless too many are slow.
     pub fn try_hedge(&self) -> Option<SemaphorePermit<'_>> {
         self.hedges.try_acquire().ok()
+    }
+
+    pub fn get_budget(&self) -> f64 {
+        self.pace.lock().budget_per_s
     }
 
     pub fn set_budget(&self, requests_per_s: f64) {

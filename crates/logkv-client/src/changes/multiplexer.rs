@@ -21,7 +21,7 @@ use logkv_runtime::HashMap;
 use parking_lot::Mutex;
 use prost::Message;
 
-use crate::pipeline::{RECONNECT_TICK_COUNT, TICK_INTERVAL};
+use crate::pipeline::RECONNECT_TICK_COUNT;
 use crate::routing::{Node, Router};
 
 /// The consumed bytes that are returned in one command.
@@ -146,7 +146,7 @@ impl Multiplexer {
     async fn monitor_call(&self, router: &Arc<Router>, node: &Arc<Node>) -> Error {
         let mut idle_tick_count = 0;
         loop {
-            router.environment.sleep(TICK_INTERVAL).await;
+            router.environment.sleep(router.get_tick_interval()).await;
             let silent_tick_count = self.silent_tick_count.fetch_add(1, Ordering::Relaxed) + 1;
             if silent_tick_count.is_multiple_of(PROBE_TICK_COUNT) {
                 if silent_tick_count >= RECONNECT_TICK_COUNT || router.should_fail_over(node) {

@@ -101,7 +101,8 @@ impl Driver {
         self.silent_tick_count = 0;
         let mut open = pin!(PipelineStream::open(self.router.connector.clone(), self.node.clone()));
         let stream = loop {
-            match self.router.environment.timeout(TICK_INTERVAL, &mut open).await {
+            match self.router.environment.timeout(self.router.get_tick_interval(), &mut open).await
+            {
                 Ok(stream) => break stream?,
                 Err(_) => self.count_silent_tick()?,
             }
@@ -121,7 +122,7 @@ impl Driver {
                 return Ok(());
             }
             if tick.is_terminated() && self.expects_response() {
-                tick = self.router.environment.sleep(TICK_INTERVAL).fuse();
+                tick = self.router.environment.sleep(self.router.get_tick_interval()).fuse();
             }
             if response_count >= YIELD_RESPONSE_COUNT {
                 response_count = 0;

@@ -75,7 +75,7 @@ impl Router {
         let table = self.table.load();
         let mut batches = BTreeMap::<usize, Vec<PendingRequest>>::new();
         for request in requests {
-            let index = table.select_index(Some(request.tenant_hash), avoided);
+            let index = self.select_index(&table, Some(request.tenant_hash), avoided);
             batches.entry(index).or_default().push(request);
         }
         for (index, batch) in batches {

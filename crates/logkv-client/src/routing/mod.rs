@@ -5,7 +5,8 @@ mod table;
 mod topology;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use logkv_protocol::{Error, Result, TenantHash};
@@ -20,6 +21,11 @@ use crate::ClientConfig;
 use crate::pipeline::{MAX_THROTTLED_RETRIES, MemoryBudget, TICK_INTERVAL};
 use crate::transport::{Connector, Endpoint};
 
+/// A client has a connection to each node, so its ticks lengthen by one interval for each multiple of
+/// this count. Otherwise a slow cluster of hundreds of nodes would get more probes than requests.
+const NODES_PER_TICK_INTERVAL: usize = 48;
+const MAX_TICK_FACTOR: usize = 10;
+
 /// The state that a client's handles and tasks share.
 pub(crate) struct Router {
     pub environment: Environment,
@@ -29,6 +35,8 @@ pub(crate) struct Router {
     pub topology: TopologySignal,
     pub budget: MemoryBudget,
     pub throttled_retries: Arc<Semaphore>,
+    /// See [`crate::Client::restrict_to_replicas`]. 0 means no restriction.
+    pub replica_offset: AtomicUsize,
     /// Set once every handle is dropped. Each task then ends when its requests are complete.
     is_closed: AtomicBool,
 }
@@ -49,6 +57,7 @@ impl Router {
             } else {
                 0
             })),
+            replica_offset: AtomicUsize::new(0),
             is_closed: AtomicBool::new(false),
             environment,
             config,
@@ -58,7 +67,27 @@ impl Router {
     /// See [`RoutingTable::select_index`].
     pub fn select_node(&self, hash: Option<TenantHash>, avoided: Option<&Node>) -> Arc<Node> {
         let table = self.table.load();
-        table.nodes[table.select_index(hash, avoided)].clone()
+        table.nodes[self.select_index(&table, hash, avoided)].clone()
+    }
+
+    /// Returns the index in `table` of the node for `hash`.
+    pub fn select_index(
+        &self,
+        table: &RoutingTable,
+        hash: Option<TenantHash>,
+        avoided: Option<&Node>,
+    ) -> usize {
+        let offset = self.replica_offset.load(Ordering::Relaxed);
+        let replica = hash
+            .filter(|_| offset > 0)
+            .and_then(|hash| table.select_replica(hash, offset, avoided));
+        replica.unwrap_or_else(|| table.select_index(hash, avoided))
+    }
+
+    /// Returns the period of probes and timeout checks.
+    pub fn get_tick_interval(&self) -> Duration {
+        let factor = self.table.load().nodes.len() / NODES_PER_TICK_INTERVAL;
+        TICK_INTERVAL * factor.clamp(1, MAX_TICK_FACTOR) as u32
     }
 
     /// Returns whether `node` is not answering while another node may be.
@@ -69,7 +98,7 @@ impl Router {
     /// Probes `node` until work should move to another node. Callers race it against a response.
     pub async fn wait_for_failure(self: &Arc<Self>, node: &Arc<Node>) -> Error {
         loop {
-            self.environment.sleep(TICK_INTERVAL).await;
+            self.environment.sleep(self.get_tick_interval()).await;
             if self.should_fail_over(node) {
                 return node.create_silence_error();
             }

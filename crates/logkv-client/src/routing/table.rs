@@ -60,6 +60,24 @@ impl RoutingTable {
         preferred.or(fallback).unwrap_or_else(|| offset % self.seed_count)
     }
 
+    /// Like [`Self::select_index`], but returns only replicas, starting at `offset` for every tenant.
+    /// If none is available, returns one that queues the request.
+    pub fn select_replica(
+        &self,
+        hash: TenantHash,
+        offset: usize,
+        avoided: Option<&Node>,
+    ) -> Option<usize> {
+        let (replicas, _) = self.get_replicas(hash);
+        let get_rank = |index: &usize| {
+            let node = &*self.nodes[*index];
+            (!node.is_available(), avoided.is_some_and(|avoided| std::ptr::eq(avoided, node)))
+        };
+        rotate_range(0..replicas.len(), offset)
+            .map(|position| replicas[position])
+            .min_by_key(get_rank)
+    }
+
     /// Returns the replicas of `hash`, and the position of its own among them. Each replica takes a
     /// contiguous part of the shard, so it reads, and keeps cached, only some of the shard's files.
     fn get_replicas(&self, hash: TenantHash) -> (&[usize], usize) {
@@ -147,6 +165,16 @@ mod tests {
         for expected in ["a:1", "b:1", "seed:1", "other:1", "seed:1"] {
             assert_eq!(select_address(&table), expected);
             table.nodes[table.select_index(Some(TenantHash(1)), None)].set_available(false);
+        }
+    }
+
+    #[test]
+    fn restricted_selection_starts_at_its_offset_and_never_leaves_the_replicas() {
+        let table = create_table("http://seed:1", &["http://a:1", "http://b:1"], vec![0, 1]);
+        for expected in ["b:1", "a:1", "b:1"] {
+            let node = &table.nodes[table.select_replica(TenantHash(1), 1, None).unwrap()];
+            assert_eq!(node.endpoint.address, expected);
+            node.set_available(false);
         }
     }
 

@@ -66,6 +66,7 @@ pub(crate) async fn run_replica_manager(state: Arc<NodeState>) {
     let mut tick = environment.sleep(TICK_INTERVAL);
     loop {
         manager.update_replicas();
+        state.routing.update_forwarding(state.log.get_node_id(), state.log.is_connected());
         manager.update_indexers();
         manager.send_report();
         tokio::select! {

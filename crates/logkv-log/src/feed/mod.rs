@@ -42,6 +42,11 @@ pub use crate::wire::{
 /// One TCP connection between machines may carry less than a node writes.
 const WRITE_CONNECTION_COUNT: usize = 2;
 
+/// In a larger cluster packets, not bytes, limit the sequencer's link. A node then uses one connection,
+/// and all nodes together send at most one message of writes in [`WRITE_GAP`].
+pub const MAX_SMALL_CLUSTER_NODES: usize = 48;
+const WRITE_GAP: Duration = Duration::from_micros(30);
+
 /// The active sequencer.
 #[derive(Clone, Debug, PartialEq)]
 struct Link {
@@ -255,7 +260,12 @@ impl LogClient {
         if batch.is_empty() {
             return;
         }
-        let index = self.shared.next_lane.fetch_add(1, Ordering::Relaxed) % WRITE_CONNECTION_COUNT;
+        let (node_count, mut index) = (self.get_view().nodes.len(), 0);
+        if node_count > MAX_SMALL_CLUSTER_NODES {
+            self.shared.write_lanes[index].set_write_interval(WRITE_GAP * node_count as u32);
+        } else {
+            index = self.shared.next_lane.fetch_add(1, Ordering::Relaxed) % WRITE_CONNECTION_COUNT;
+        }
         self.shared.write_lanes[index].submit_batch(
             batch,
             sink,

@@ -173,6 +173,11 @@ impl WriteLane {
         state.batches.insert(first_id, batch);
     }
 
+    /// Sets the least time between two small messages on the current connection.
+    pub fn set_write_interval(&self, interval: Duration) {
+        self.0.lock().sender.iter().for_each(|sender| sender.set_write_interval(interval));
+    }
+
     fn handle_replies(&self, replies: Vec<WriteReply>) {
         let mut replies = replies.into_iter().peekable();
         let mut outcomes = Vec::new();

@@ -12,6 +12,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, WeakShared, try_join_all};
 use logkv_runtime::ThreadPool;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use super::ObjectCache;
 use super::file::CacheFile;
@@ -20,11 +21,14 @@ use crate::{BucketError, Priority};
 /// The size of one request when a whole object is fetched.
 const PREFETCH_RANGE_BYTES: u64 = 8 << 20;
 
+/// A budget that makes only smaller requests cheap has enough requests for chunks.
+const MIN_WHOLE_FETCH_LIMIT_BYTES: u64 = 1 << 20;
+
 /// More than one tenant's replay causes in one object.
 const MAX_RANGE_MISSES: u64 = 8;
 
-/// Weak, because a fetch holds its object. Its task keeps it alive.
-type Fetch = WeakShared<BoxFuture<'static, Result<Bytes, BucketError>>>;
+/// A fetch and its priority. Weak, because a fetch holds its object. Its task keeps it alive.
+type Fetch = (WeakShared<BoxFuture<'static, Result<Bytes, BucketError>>>, watch::Sender<Priority>);
 
 /// The handle of an immutable object, which stays valid when its bytes are evicted.
 pub struct CachedObject {
@@ -37,8 +41,8 @@ pub struct CachedObject {
     file: ArcSwapOption<CacheFile>,
     /// Serializes changes of `file` and of the cache's size.
     write_lock: Mutex<()>,
-    /// The fetches in flight, by their first and end chunk and their priority.
-    fetches: Mutex<BTreeMap<(usize, usize, Priority), Fetch>>,
+    /// The fetches in flight, by their first and end chunk.
+    fetches: Mutex<BTreeMap<(usize, usize), Fetch>>,
     is_resident: AtomicBool,
     is_obsolete: AtomicBool,
     /// Set by a read, and moved into `last_use_ms` by an eviction pass.
@@ -122,7 +126,9 @@ impl CachedObject {
         }
         let cache = self.get_cache()?;
         let is_popular = self.range_miss_count.fetch_add(1, Relaxed) >= MAX_RANGE_MISSES;
-        if is_popular && self.is_resident() && cache.has_capacity(self.size_bytes) {
+        if is_popular && self.is_resident() && cache.has_capacity(self.size_bytes)
+            || self.is_fetched_whole(&cache)
+        {
             self.prefetch(priority).await?;
         }
         if self.is_complete() {
@@ -198,6 +204,11 @@ impl CachedObject {
             tracing::warn!(self.name, "discarding a corrupt cache file");
             self.discard_file();
         }
+        let chunks = if self.is_fetched_whole(&cache) {
+            self.get_chunks(&(0..self.size_bytes))
+        } else {
+            chunks
+        };
         let offset = chunks.start as u64 * self.chunk_size_bytes;
         let bytes = self.fetch_chunks(chunks, priority).await?;
         cache.miss_count.fetch_add(1, Relaxed);
@@ -206,21 +217,33 @@ impl CachedObject {
         decode(Bytes::copy_from_slice(bytes)).ok_or_else(|| self.describe_corruption(&range))
     }
 
+    /// Returns whether a miss shares the request of the object's prefetch. A node of a large cluster has
+    /// so few requests a second that fetching chunks would delay the prefetch by minutes.
+    fn is_fetched_whole(&self, cache: &ObjectCache) -> bool {
+        let cheap_size_bytes = cache.bucket.get_cheap_size();
+        self.is_resident()
+            && cheap_size_bytes > MIN_WHOLE_FETCH_LIMIT_BYTES
+            && self.size_bytes <= cheap_size_bytes
+            && (self.size_bytes <= PREFETCH_RANGE_BYTES || cache.fits_in_memory(self.size_bytes))
+            && cache.has_capacity(self.size_bytes)
+    }
+
     /// Joins or starts the fetch of `chunks`, which completes even if every waiter is cancelled.
     async fn fetch_chunks(
         self: &Arc<Self>,
         chunks: Range<usize>,
         priority: Priority,
     ) -> Result<Bytes, BucketError> {
-        let bucket = self.get_cache()?.bucket.with_priority(priority);
-        let key = (chunks.start, chunks.end, priority);
+        let bucket = self.get_cache()?.bucket.clone();
+        let key = (chunks.start, chunks.end);
         let start = chunks.start as u64 * self.chunk_size_bytes;
         let end = self.size_bytes.min(chunks.end as u64 * self.chunk_size_bytes);
-        let start_fetch = || {
+        let start_fetch = |priorities| {
             let (object, environment) =
                 (self.clone(), bucket.get_environment().with_pool(ThreadPool::Stream));
             let fetch = async move {
-                let mut outcome = bucket.get_range(&object.name, start..end).await;
+                let mut outcome =
+                    bucket.get_shared_range(&object.name, start..end, priorities).await;
                 match outcome.clone() {
                     Ok(bytes) if bytes.len() as u64 == end - start => {
                         let object = object.clone();
@@ -238,12 +261,18 @@ impl CachedObject {
             fetch
         };
         let fetch = {
-            // A fetch with a lower priority may wait for as long as higher ones use the budget.
             let mut fetches = self.fetches.lock();
-            let urgent = fetches.range((key.0, key.1, Priority::Control)..=key).next();
-            urgent.and_then(|(_, fetch)| fetch.upgrade()).unwrap_or_else(|| {
-                let fetch = start_fetch();
-                fetches.extend(fetch.downgrade().map(|fetch| (key, fetch)));
+            let running = fetches.get(&key).and_then(|(fetch, priorities)| {
+                // With a lower priority it may wait for as long as higher ones use the budget.
+                priorities.send_if_modified(|current| {
+                    std::mem::replace(current, priority.min(*current)) > priority
+                });
+                fetch.upgrade()
+            });
+            running.unwrap_or_else(|| {
+                let (priorities, receiver) = watch::channel(priority);
+                let fetch = start_fetch(receiver);
+                fetches.extend(fetch.downgrade().map(|fetch| (key, (fetch, priorities))));
                 fetch
             })
         };

@@ -213,3 +213,15 @@ async fn other_users_cannot_read_the_cache() {
     let metadata = fixture.get_path("index+a.object").metadata().unwrap();
     assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
 }
+
+#[tokio::test(start_paused = true)]
+async fn small_budget_fetches_a_resident_object_once_for_its_prefetch_and_all_misses() {
+    let fixture = Fixture::new().await;
+    fixture.client.set_request_budget(8.0);
+    let object = fixture.cache.get_object("index/a", OBJECT_BYTES);
+    object.set_resident(true);
+    let reads = [0, 1500, 3900].map(|start| fixture.read_range("a", start..start + 10));
+    let (prefetch, reads) = futures::join!(object.prefetch(Priority::Background), join_all(reads));
+    assert_eq!((prefetch, reads), (Ok(()), vec![Ok(()); 3]));
+    assert_eq!(fixture.bucket.count_requests("GET", "index/"), 1);
+}

@@ -74,6 +74,8 @@ async fn listing_and_deleting_span_pages() {
 async fn budget_goes_to_higher_priorities_first_and_never_delays_control() {
     let (client, bucket) = create_client(false);
     client.set_request_budget(10.0);
+    // The process earns its burst.
+    sleep(Duration::from_secs(32)).await;
     for (priority, name) in [(Priority::Background, "low"), (Priority::Foreground, "high")] {
         let client = client.with_priority(priority);
         tokio::spawn(async move { join_all((0..150).map(|_| client.head(name))).await });
@@ -116,4 +118,14 @@ async fn failures_lower_the_request_rate_and_successes_restore_it() {
     assert!(failing_rate <= 25, "{failing_rate}");
     bucket.set_faults(|_| None);
     assert!((190..=210).contains(&measure_rate().await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_process_with_a_small_budget_has_almost_no_burst() {
+    let (client, bucket) = create_client(false);
+    client.set_request_budget(8.0);
+    let client = client.with_priority(Priority::Foreground);
+    tokio::spawn(async move { join_all((0..100).map(|_| client.head("name"))).await });
+    sleep(Duration::from_secs(1)).await;
+    assert!((9..=10).contains(&bucket.count_requests("HEAD", "")));
 }
