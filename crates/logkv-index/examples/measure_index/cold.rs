@@ -75,6 +75,17 @@ impl ColdReader<'_> {
         println!("{}", cost.describe(label));
     }
 
+    /// Opens a tenant's shard, by waiting for a replay of no txids.
+    pub async fn measure_opening(&self, name: &str) {
+        let (tenant, selector) =
+            (Tenant::parse(name).unwrap(), &KeySelector::Prefix(String::new()));
+        let query = HistoryQuery { tenant, selector, after: Txid::ZERO, through: Txid::ZERO };
+        let read = async |index: &ShardIndex| index.read_history(query).await.map(drop).unwrap();
+        let mut cost = Cost::default();
+        self.add_cost(&mut cost, 1.0, tenant, read).await;
+        println!("{}", cost.describe("opening a shard"));
+    }
+
     /// Replays a tenant's whole history.
     pub async fn measure_replay(&self, label: &str, name: &str, selector: &KeySelector) {
         let (tenant, through) = (Tenant::parse(name).unwrap(), self.store.get_head_txid());

@@ -61,6 +61,10 @@ enum Command {
         key_count: u64,
         #[arg(long, default_value_t = 256)]
         memory_mib: u64,
+        /// Deletes each window when it closes, which halves the disk space that the run needs. The
+        /// stored bytes are then those of the current state.
+        #[arg(long)]
+        without_history: bool,
     },
     /// The planner's decisions over 90 days, on sizes alone.
     Planner {
@@ -99,9 +103,10 @@ fn main() {
             Command::Planner { key_count, log_bytes } => {
                 planner::simulate_store(&config, key_count, log_bytes)
             }
-            Command::Scale { key_count, memory_mib } => {
+            Command::Scale { key_count, memory_mib, without_history } => {
                 config.memory_size_bytes = memory_mib << 20;
-                scale::measure_scale(environment, directory, config, key_count).await
+                scale::measure_scale(environment, directory, config, key_count, without_history)
+                    .await
             }
         }
     });

@@ -110,6 +110,7 @@ pub async fn measure_scale(
     directory: &Path,
     config: IndexConfig,
     key_count: u64,
+    without_history: bool,
 ) {
     const KEYS_PER_TRANSACTION: u64 = 20;
     const TRANSACTIONS_PER_SEGMENT: u64 = 250;
@@ -127,6 +128,9 @@ pub async fn measure_scale(
         let writes: Vec<_> =
             (first..first + TRANSACTIONS_PER_SEGMENT).map(&mut create_write).collect();
         loader.commit_writes(&writes, Duration::from_millis(10)).await;
+        if without_history && first.is_multiple_of(100 * TRANSACTIONS_PER_SEGMENT) {
+            loader.node.store.advance_floor_to(loader.node.store.get_time());
+        }
     }
     loader.finish().await;
     let (node, head) = (&loader.node, loader.node.store.get_head_txid());
@@ -134,7 +138,7 @@ pub async fn measure_scale(
         let serial = workload.random.random_range(0..key_count);
         (get_tenant(serial), get_key(serial), head)
     };
-    let (get_count, start) = (200_000, get_cpu_time());
+    let (get_count, start) = (20_000, get_cpu_time());
     for (name, key, at) in (0..get_count).map(&mut draw_read) {
         let tenant = Tenant::parse(&name).unwrap();
         assert!(node.get_shard(tenant).get(tenant, key.as_bytes(), at).await.unwrap().is_some());
@@ -146,6 +150,7 @@ pub async fn measure_scale(
     println!("memory cache {cache_mb} MB; highest resident size of the process {resident_mb} MB");
     let reads: Vec<_> = (0..SAMPLE_COUNT).map(draw_read).collect();
     let reader = ColdReader { store: &node.store, directory, config: &config };
+    reader.measure_opening("tenant-0").await;
     reader.measure_reads("cold get", &reads, None).await;
     reader.measure_reads("cold scan of 100 rows", &reads, Some(100)).await;
 }

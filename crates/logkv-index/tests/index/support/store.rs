@@ -214,7 +214,11 @@ impl Store {
 
     /// Raises the floor to the last segment that is older than the retention.
     pub fn advance_floor(&self) {
-        let time = self.get_time() - self.get_retention();
+        self.advance_floor_to(self.get_time() - self.get_retention());
+    }
+
+    /// Raises the floor to the last segment that was committed by `time`.
+    pub fn advance_floor_to(&self, time: Timestamp) {
         let entry = self.log.lock().state.committed.times.find_by_time(time);
         if let Some(entry) = entry.filter(|entry| entry.last_txid > self.get_floor_txid()) {
             self.commit_record(ControlRecord::AdvanceFloor(entry)).unwrap();
