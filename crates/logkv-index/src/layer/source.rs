@@ -176,11 +176,11 @@ pub(crate) async fn read_extents(
     members.sort_unstable_by_key(|(_, read)| (read.source.id, read.extent.offset));
     let is_neighbor = |(_, previous): &Member<'_>, (_, next): &Member<'_>| {
         let (range, offset) = (previous.extent.get_range(), u64::from(next.extent.offset));
-        let is_cached = next.source.object.is_complete();
-        let max_gap_bytes = if is_cached { MAX_CACHED_GAP_BYTES } else { MAX_UNCACHED_GAP_BYTES };
+        let gap_bytes = offset.saturating_sub(range.end);
         previous.source.id == next.source.id
-            && offset <= range.end + max_gap_bytes
             && offset / MAX_READ_BYTES == range.start / MAX_READ_BYTES
+            && (gap_bytes <= MAX_CACHED_GAP_BYTES
+                || gap_bytes <= MAX_UNCACHED_GAP_BYTES && !next.source.object.is_complete())
     };
     let (mut output, mut missed) = (vec![Bytes::new(); members.len()], Vec::new());
     let mut store_group = |group: &[Member<'_>], bytes: Bytes| match group {

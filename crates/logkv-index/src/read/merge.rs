@@ -11,7 +11,7 @@ use logkv_storage::{BucketError, Priority};
 
 use super::get::StoredVersion;
 use crate::ShardIndex;
-use crate::layer::{Run, RunCursor, SortKey, StoredValue, read_extents};
+use crate::layer::{Run, RunCursor, SortKey, StoredValue, compare_positions, read_extents};
 use crate::shard::{ReadError, VisibleVersion, Window};
 
 /// Bounds the time for which one page holds the tail's lock.
@@ -36,16 +36,7 @@ pub(super) struct Snapshot {
     pub tail_rows: VecDeque<(Vec<u8>, VisibleVersion)>,
     /// The first key of the tail that was not copied, at which the page must end.
     pub tail_end: Option<Vec<u8>>,
-    /// Whether the copy ended at the requested number of rows, as opposed to the work limit.
-    has_reached_row_limit: bool,
     pub at: Txid,
-}
-
-impl Snapshot {
-    /// Returns the key at which the copy of the tail ended because it had enough rows.
-    pub fn find_row_limit_end(&self) -> Option<Vec<u8>> {
-        self.tail_end.clone().filter(|_| self.has_reached_row_limit)
-    }
 }
 
 impl ShardIndex {
@@ -54,14 +45,27 @@ impl ShardIndex {
         &self,
         query: &RangeQuery<'_>,
         at: Txid,
+        live_row_count: usize,
+    ) -> Result<Snapshot, ReadError> {
+        self.take_snapshot_below(query, None, at, live_row_count).await
+    }
+
+    /// Like [`Self::take_snapshot`], for a merge that pauses at `end` at the latest.
+    pub(super) async fn take_snapshot_below(
+        &self,
+        query: &RangeQuery<'_>,
+        end: Option<&[u8]>,
+        at: Txid,
         mut live_row_count: usize,
     ) -> Result<Snapshot, ReadError> {
-        let (mut tail_rows, mut tail_end) = (VecDeque::new(), None);
+        let (mut tail_rows, mut tail_end) = (VecDeque::new(), end.map(<[u8]>::to_vec));
         let key_limit = MAX_TAIL_KEYS_PER_PAGE.min(self.context.config.page_work_limit);
         let view = {
             let contents = self.partitions.get_partition(query.tenant.hash).read();
             let keys = contents.tail.iterate_keys(query.tenant, query.start.max(query.prefix));
-            for (index, key) in keys.take_while(|key| key.starts_with(query.prefix)).enumerate() {
+            let is_selected =
+                |key: &&[u8]| key.starts_with(query.prefix) && end.is_none_or(|end| *key < end);
+            for (index, key) in keys.take_while(is_selected).enumerate() {
                 if live_row_count == 0 || index == key_limit {
                     tail_end = Some(key.to_vec());
                     break;
@@ -74,7 +78,7 @@ impl ShardIndex {
             contents.get_view()?
         };
         let window = view.load_window(&self.context, at).await?;
-        Ok(Snapshot { window, tail_rows, tail_end, has_reached_row_limit: live_row_count == 0, at })
+        Ok(Snapshot { window, tail_rows, tail_end, at })
     }
 
     /// Takes the value that `txid` wrote from the row cache, if it is there.
@@ -86,9 +90,10 @@ impl ShardIndex {
     ) -> StoredValue<'a> {
         let find_row = || self.context.rows.find_version(&self.create_row_key(tenant, key), txid);
         // An image's values are adjacent, so one read returns them all for less than their lookups.
-        let is_scattered =
-            matches!(value, StoredValue::InSource(read) if read.source.has_transactions());
-        match is_scattered.then(find_row).flatten() {
+        // A value in memory costs less than its lookup too.
+        let needs_system_call = matches!(value, StoredValue::InSource(read)
+            if read.source.has_transactions() && !read.source.object.is_in_memory());
+        match needs_system_call.then(find_row).flatten() {
             Some((row_txid, Some(bytes))) if row_txid == txid => StoredValue::Loaded(bytes),
             _ => value,
         }
@@ -133,10 +138,13 @@ impl Step<'_> {
 pub(super) struct Deletes {
     pub count: usize,
     pub max_txid: Txid,
+    /// The lowest, unless `count` is 0.
+    pub first_key: SortKey,
 }
 
 pub(super) struct KeyMerger<'a> {
-    /// Newest first. Invariant: each is at an entry under the prefix, at or after `position`.
+    /// By position descending, so the last has the lowest key and that key's newest version.
+    /// Invariant: each is at an entry under the prefix, at or after `position`.
     cursors: Vec<RunCursor<'a>>,
     tail_rows: VecDeque<(Vec<u8>, VisibleVersion)>,
     tail_end: Option<Vec<u8>>,
@@ -180,14 +188,32 @@ impl<'a> KeyMerger<'a> {
             at,
             remaining_work: work_limit,
         };
-        merger.remove_finished_cursors();
+        merger.sort_cursors();
         Ok(merger)
     }
 
-    fn remove_finished_cursors(&mut self) {
-        self.cursors.retain(|cursor| {
-            cursor.get_position().is_some_and(|(key, _)| key.starts_with(&self.prefix))
-        });
+    /// Returns the keys that the merge may still examine.
+    pub fn get_remaining_work(&self) -> usize {
+        self.remaining_work
+    }
+
+    /// Restores the invariants of `cursors` after all have moved.
+    fn sort_cursors(&mut self) {
+        self.cursors.retain(|cursor| get_position(cursor).0.starts_with(&self.prefix));
+        self.cursors.sort_unstable_by(|a, b| compare_positions(get_position(b), get_position(a)));
+    }
+
+    /// Restores the invariants of `cursors` after the last has moved. It often stays the last.
+    fn reorder_last_cursor(&mut self) {
+        let Some((last, others)) = self.cursors.split_last() else { return };
+        let position = get_position(last);
+        if !position.0.starts_with(&self.prefix) {
+            self.cursors.pop();
+            return;
+        }
+        let is_later = |other| compare_positions(get_position(other), position).is_gt();
+        let index = others.iter().rposition(is_later).map_or(0, |index| index + 1);
+        self.cursors[index..].rotate_right(1);
     }
 
     /// Moves to the first key at or above `key`.
@@ -197,7 +223,7 @@ impl<'a> KeyMerger<'a> {
         for cursor in &mut self.cursors {
             cursor.seek((&self.position, self.at)).await?;
         }
-        self.remove_finished_cursors();
+        self.sort_cursors();
         Ok(())
     }
 
@@ -205,12 +231,19 @@ impl<'a> KeyMerger<'a> {
     pub async fn next_live_row(&mut self) -> Result<(Step<'a>, Deletes), BucketError> {
         let mut deletes = Deletes::default();
         loop {
-            match self.next_row().await? {
-                Step::Row(Row { value: None, txid, .. }) => {
-                    deletes =
-                        Deletes { count: deletes.count + 1, max_txid: deletes.max_txid.max(txid) };
+            if let Some(step) = self.move_to_next_key() {
+                return Ok((step, deletes));
+            }
+            match self.take_version().await? {
+                Some((txid, None)) => {
+                    if deletes.count == 0 {
+                        deletes.first_key.assign(&self.position);
+                    }
+                    deletes.count += 1;
+                    deletes.max_txid = deletes.max_txid.max(txid);
                 }
-                step => return Ok((step, deletes)),
+                Some(version) => return Ok((self.create_row(version), deletes)),
+                None => {}
             }
         }
     }
@@ -218,55 +251,68 @@ impl<'a> KeyMerger<'a> {
     /// Returns the next key that has a version at the snapshot, which may be a delete.
     pub async fn next_row(&mut self) -> Result<Step<'a>, BucketError> {
         loop {
-            let run_keys = self
-                .cursors
-                .iter()
-                .filter_map(|cursor| Some(&cursor.get_position()?.0[self.key_offset..]));
-            let key = run_keys.chain(self.tail_rows.front().map(|(key, _)| &key[..])).min();
-            if let Some(tail_end) =
-                self.tail_end.as_deref().filter(|end| key.is_none_or(|key| key >= *end))
-            {
-                return Ok(Step::Pause(tail_end.max(&self.position[self.key_offset..]).to_vec()));
+            if let Some(step) = self.move_to_next_key() {
+                return Ok(step);
             }
-            let Some(key) = key.map(<[u8]>::to_vec) else { return Ok(Step::End) };
-            if self.remaining_work == 0 {
-                return Ok(Step::Pause(key));
-            }
-            self.remaining_work -= 1;
-            if let Some((txid, value)) = self.take_version(&key).await? {
-                return Ok(Step::Row(Row { key, txid, value }));
+            if let Some(version) = self.take_version().await? {
+                return Ok(self.create_row(version));
             }
         }
     }
 
-    /// Returns the newest visible version of `key`, the lowest key, and moves every source past it.
-    async fn take_version(&mut self, key: &[u8]) -> Result<Option<StoredVersion<'a>>, BucketError> {
+    fn create_row(&self, (txid, value): StoredVersion<'a>) -> Step<'a> {
+        Step::Row(Row { key: self.position[self.key_offset..].to_vec(), txid, value })
+    }
+
+    /// Sets `position` to the lowest remaining key, or else returns the step that ends the merge.
+    fn move_to_next_key(&mut self) -> Option<Step<'a>> {
+        let run_key = self.cursors.last().map(|cursor| &get_position(cursor).0[self.key_offset..]);
+        let key = run_key.into_iter().chain(self.tail_rows.front().map(|(key, _)| &key[..])).min();
+        if let Some(end) = self.tail_end.as_deref().filter(|end| key.is_none_or(|key| key >= *end))
+        {
+            return Some(Step::Pause(end.max(&self.position[self.key_offset..]).to_vec()));
+        }
+        let Some(key) = key else { return Some(Step::End) };
+        if self.remaining_work == 0 {
+            return Some(Step::Pause(key.to_vec()));
+        }
+        self.remaining_work -= 1;
+        self.position.replace_suffix(self.key_offset, key);
+        None
+    }
+
+    /// Returns the newest visible version of the key at `position`, and moves every source past it.
+    async fn take_version(&mut self) -> Result<Option<StoredVersion<'a>>, BucketError> {
+        let key = &self.position[self.key_offset..];
         let tail_row = self.tail_rows.pop_front_if(|(tail_key, _)| tail_key == key);
         let mut version = tail_row.map(|(_, (txid, value))| (txid, value.map(StoredValue::Loaded)));
-        self.position.replace_suffix(self.key_offset, key);
-        let mut has_finished_cursor = false;
-        for cursor in &mut self.cursors {
-            if cursor.get_position().is_none_or(|(cursor_key, _)| *cursor_key != *self.position) {
-                continue;
-            }
-            if version.is_none() {
+        while let Some(cursor) = self.cursors.last_mut()
+            && let (sort_key, txid) = get_position(cursor)
+            && *sort_key == *self.position
+        {
+            if version.is_none() && txid > self.at {
                 cursor.seek((&self.position, self.at)).await?;
-                if let Some(entry) =
-                    cursor.get_entry().filter(|entry| *entry.sort_key == *self.position)
+            } else {
+                if version.is_none()
+                    && let Some(entry) = cursor.get_entry()
                 {
-                    version = Some((entry.txid, cursor.run.locate_value(&entry)?));
+                    version = Some((txid, cursor.run.locate_value(&entry)?));
+                }
+                cursor.advance().await?;
+                if *get_position(cursor).0 == *self.position {
+                    // No entry has txid 0, so this skips all the key's versions.
+                    cursor.seek((&self.position, Txid::ZERO)).await?;
                 }
             }
-            // No entry has txid 0, so this skips all the key's versions.
-            cursor.seek((&self.position, Txid::ZERO)).await?;
-            has_finished_cursor |=
-                cursor.get_position().is_none_or(|(key, _)| !key.starts_with(&self.prefix));
-        }
-        if has_finished_cursor {
-            self.remove_finished_cursors();
+            self.reorder_last_cursor();
         }
         Ok(version)
     }
+}
+
+/// At the end of its run, a cursor has the empty sort key, which is under no prefix.
+fn get_position<'a>(cursor: &'a RunCursor<'_>) -> (&'a [u8], Txid) {
+    cursor.get_position().unwrap_or_default()
 }
 
 /// Converts a stored key, which was validated as UTF-8 when it was written.

@@ -1,18 +1,24 @@
 //! One page of a prefix scan.
+//!
+//! A page is merged in *passes*. Each starts after the dead range that holds its first key, and ends at
+//! the next dead range or where its copy of the tail ends.
 
 use logkv_protocol::limits::{DEFAULT_PAGE_ROWS, PAGE_SIZE_BYTES};
 use logkv_protocol::v1::Entry;
 use logkv_protocol::{Result, Txid};
+use tokio::sync::MutexGuard;
 
 use super::PREFIX_END;
 use super::merge::{Deletes, KeyMerger, RangeQuery, Row, Snapshot, Step, convert_key, read_values};
 use crate::ShardIndex;
 use crate::layer::{SortKey, parse_sort_key};
-use crate::shard::{DeadRange, ReadError};
+use crate::shard::{DeadRange, LiveSpan, ReadError};
 
-/// A page that starts with this many deletes records them as a dead range. Fewer suffice if the
+/// A scan that crosses this many consecutive deletes records them as a dead range. Fewer suffice if the
 /// work limit is small.
 const MIN_DEAD_RANGE_KEYS: usize = 32;
+/// Each pass opens a cursor on every run.
+const MAX_PASSES_PER_PAGE: usize = 16;
 
 /// The result of [`ShardIndex::scan`].
 #[derive(Debug, Default, PartialEq)]
@@ -30,6 +36,8 @@ pub struct ScanPage {
 struct PartialPage {
     page: ScanPage,
     size_bytes: usize,
+    /// The keys that its passes have examined.
+    work: usize,
 }
 
 impl PartialPage {
@@ -51,22 +59,7 @@ impl ShardIndex {
         delimiter: &str,
         keys_only: bool,
     ) -> Result<ScanPage> {
-        let start = query.start.max(query.prefix);
-        let find_range = || {
-            self.partitions.get_partition(query.tenant.hash).read().tail.find_dead_range(
-                query.tenant,
-                start,
-                at,
-            )
-        };
-        let (mut range, mut _guard) = (find_range(), None);
-        if range.as_ref().is_some_and(|range| range.is_unfinished) {
-            let guard = self.dead_range_lock.lock().await;
-            range = find_range();
-            _guard = range.as_ref().is_some_and(|range| range.is_unfinished).then_some(guard);
-        }
-        let start = range.as_ref().map_or(start, |range| parse_sort_key(&range.end).1);
-        let query = RangeQuery { start, ..query };
+        let query = RangeQuery { start: query.start.max(query.prefix), ..query };
         self.retry_read(|| self.scan_page(query, at, (delimiter, keys_only))).await
     }
 
@@ -76,44 +69,78 @@ impl ShardIndex {
         at: Txid,
         options: (&str, bool),
     ) -> Result<ScanPage, ReadError> {
-        let mut partial = PartialPage::default();
+        let (mut partial, mut guard) = (PartialPage::default(), None);
         // Few of a page's rows are usually in the tail, so the first pass copies only some from it.
-        let tail_row_count = if options.0.is_empty() { query.limit / 3 + 2 } else { usize::MAX };
-        let snapshot = self.take_snapshot(&query, at, tail_row_count).await?;
-        let tail_end = snapshot.find_row_limit_end();
-        self.extend_page(&mut partial, snapshot, query, options).await?;
-        if let Some(start) = tail_end.filter(|end| {
-            partial.page.next_start.as_ref() == Some(end) && !partial.is_full(query.limit)
-        }) {
-            let query = RangeQuery { start: &start, ..query };
-            let snapshot = self
-                .take_snapshot(
-                    &query,
-                    at,
-                    (query.limit - partial.get_row_count()).saturating_add(1),
-                )
-                .await?;
-            Box::pin(self.extend_page(&mut partial, snapshot, query, options)).await?;
+        let mut tail_row_count = query.limit / 3 + 2;
+        for _ in 0..MAX_PASSES_PER_PAGE {
+            let resumed_start = partial.page.next_start.take();
+            let start = resumed_start.as_deref().unwrap_or(query.start);
+            let LiveSpan { skipped, end } =
+                self.find_live_span(&RangeQuery { start, ..query }, at, &mut guard).await;
+            let start = skipped.as_ref().map_or(start, |range| parse_sort_key(&range.end).1);
+            let end = end.as_ref().map(|end| parse_sort_key(end).1);
+            let (query, end) =
+                (RangeQuery { start, ..query }, end.filter(|end| end.starts_with(query.prefix)));
+            let row_count = if options.0.is_empty() { tail_row_count } else { usize::MAX };
+            let snapshot = self.take_snapshot_below(&query, end, at, row_count).await?;
+            self.extend_page(&mut partial, snapshot, (query, end), options).await?;
+            if partial.page.next_start.is_none()
+                || partial.is_full(query.limit)
+                || partial.work >= self.context.config.page_work_limit
+            {
+                break;
+            }
+            tail_row_count = (query.limit - partial.get_row_count()).saturating_add(1);
         }
         Ok(partial.page)
+    }
+
+    /// Only the scan that holds `guard` extends an unfinished dead range. The others wait, and then
+    /// skip what it has crossed.
+    async fn find_live_span<'a>(
+        &'a self,
+        query: &RangeQuery<'_>,
+        at: Txid,
+        guard: &mut Option<MutexGuard<'a, ()>>,
+    ) -> LiveSpan {
+        let find_span = || {
+            let contents = self.partitions.get_partition(query.tenant.hash).read();
+            contents.tail.dead_ranges.find_live_span(query.tenant, query.start, at)
+        };
+        let is_unfinished = |span: &LiveSpan| span.skipped.iter().any(|range| range.is_unfinished);
+        let mut span = find_span();
+        if guard.is_none() && is_unfinished(&span) {
+            let lock = self.dead_range_lock.lock().await;
+            span = find_span();
+            *guard = is_unfinished(&span).then_some(lock);
+        }
+        span
     }
 
     async fn extend_page(
         &self,
         partial: &mut PartialPage,
         mut snapshot: Snapshot,
-        query: RangeQuery<'_>,
+        (query, dead_range_start): (RangeQuery<'_>, Option<&[u8]>),
         (delimiter, keys_only): (&str, bool),
     ) -> Result<(), ReadError> {
         let (at, previous_count) = (snapshot.at, partial.page.items.len());
-        let mut merger =
-            KeyMerger::open(&mut snapshot, &query, self.context.config.page_work_limit).await?;
+        let (work_limit, first_row_index) =
+            (self.context.config.page_work_limit, partial.get_row_count());
+        let min_delete_count = (work_limit / 8).clamp(1, MIN_DEAD_RANGE_KEYS);
+        let mut merger = KeyMerger::open(&mut snapshot, &query, work_limit - partial.work).await?;
         let mut values = Vec::with_capacity(query.limit.min(DEFAULT_PAGE_ROWS as usize));
         partial.page.items.reserve(values.capacity());
         partial.page.next_start = loop {
             let (step, deletes) = merger.next_live_row().await?;
-            if partial.get_row_count() == 0 {
-                self.record_dead_range(&query, at, &step, deletes);
+            let is_first = partial.get_row_count() == first_row_index;
+            // A gap before a dead range is recorded however short it is, so that the two are joined.
+            let is_gap =
+                is_first && dead_range_start.is_some_and(|end| step.get_key() == Some(end));
+            if is_gap || deletes.count >= min_delete_count {
+                let start =
+                    if is_first { query.start } else { parse_sort_key(&deletes.first_key).1 };
+                self.record_dead_range(&RangeQuery { start, ..query }, at, &step, &deletes);
             }
             let (key, txid, value) = match step {
                 Step::Row(Row { key, txid, value: Some(value) })
@@ -143,6 +170,7 @@ impl ShardIndex {
             }
             partial.page.items.push(Entry { key, txid: txid.0, ..Entry::default() });
         };
+        partial.work = work_limit - merger.get_remaining_work();
         let values = read_values(values).await?;
         partial.page.items[previous_count..]
             .iter_mut()
@@ -151,17 +179,14 @@ impl ShardIndex {
         Ok(())
     }
 
-    /// Records that the page has only deletes up to `step`.
+    /// Records that there are only deletes from `query.start` up to `step`.
     fn record_dead_range(
         &self,
         query: &RangeQuery<'_>,
         at: Txid,
         step: &Step<'_>,
-        deletes: Deletes,
+        deletes: &Deletes,
     ) {
-        if deletes.count < (self.context.config.page_work_limit / 8).clamp(1, MIN_DEAD_RANGE_KEYS) {
-            return;
-        }
         let prefix_end = [query.prefix, &[PREFIX_END]].concat();
         let (end, mut contents) = (
             SortKey::new(query.tenant, step.get_key().unwrap_or(&prefix_end)),

@@ -3,14 +3,20 @@
 //! The head of a queue lies behind every key that was consumed since the last image. A scan that
 //! crosses those keys records "no key from A to B has a value from T on", and a later scan from A, at
 //! T or above, starts at B. The tail keeps that true by cutting each key that is put out of its range.
+//!
+//! The tail also samples its deletes, so that the sweeper can cross them before a client's scan does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
 
 use logkv_protocol::{Tenant, Txid};
 
-use crate::layer::SortKey;
+use crate::layer::{SortKey, parse_sort_key};
 
 const MAX_RANGE_COUNT: usize = 1024;
+/// One deleted key in this many is sampled, so a scan crosses about this many before a dead range.
+const DELETES_PER_SAMPLE: u64 = 1024;
+const MAX_SAMPLE_COUNT: usize = 256;
 
 #[derive(Clone)]
 pub(crate) struct DeadRange {
@@ -21,30 +27,71 @@ pub(crate) struct DeadRange {
     pub is_unfinished: bool,
 }
 
-/// Invariant: disjoint and not empty. By the first sort key.
+/// The keys that a scan must examine next.
 #[derive(Default)]
-pub(super) struct DeadRanges(BTreeMap<SortKey, DeadRange>);
+pub(crate) struct LiveSpan {
+    /// They start at its end instead of the scan's start.
+    pub skipped: Option<DeadRange>,
+    /// The start of the tenant's next dead range.
+    pub end: Option<SortKey>,
+}
+
+#[derive(Default)]
+pub(crate) struct DeadRanges {
+    /// Invariant: disjoint and not empty. By the first sort key.
+    ranges: BTreeMap<SortKey, DeadRange>,
+    /// Deleted keys, in the order of their segments.
+    samples: VecDeque<(Txid, SortKey)>,
+}
 
 impl DeadRanges {
     fn find_range(&self, position: &SortKey) -> Option<(&SortKey, &DeadRange)> {
-        self.0
+        self.ranges
             .range::<SortKey, _>(..=position)
             .next_back()
             .filter(|(_, range)| *position < range.end)
     }
 
-    /// Returns the last of the adjacent ranges that hold or end at `start`, for a scan at `at`.
-    pub fn find_last_range(
-        &self,
-        tenant: Tenant<'_>,
-        start: &[u8],
-        at: Txid,
-    ) -> Option<&DeadRange> {
-        let position = (!self.0.is_empty()).then(|| SortKey::new(tenant, start))?;
-        let (_, first) = self.0.range::<SortKey, _>(..=&position).next_back()?;
-        let first = Some(first).filter(|range| position <= range.end && range.txid <= at);
-        let find_next = |range: &&DeadRange| self.0.get(&range.end).filter(|next| next.txid <= at);
-        std::iter::successors(first, find_next).last()
+    /// Returns the keys from `start` on that may have a value at `at`, up to the next dead range.
+    pub fn find_live_span(&self, tenant: Tenant<'_>, start: &[u8], at: Txid) -> LiveSpan {
+        if self.ranges.is_empty() {
+            return LiveSpan::default();
+        }
+        let position = SortKey::new(tenant, start);
+        let first =
+            self.ranges.range::<SortKey, _>(..=&position).next_back().map(|(_, range)| range);
+        let first = first.filter(|range| position <= range.end && range.txid <= at);
+        let find_next =
+            |range: &&DeadRange| self.ranges.get(&range.end).filter(|next| next.txid <= at);
+        let skipped = std::iter::successors(first, find_next).last();
+        let position = skipped.map_or(&position, |range| &range.end);
+        let mut later =
+            self.ranges.range::<SortKey, _>((Bound::Excluded(position), Bound::Unbounded));
+        let next = later
+            .next()
+            .filter(|(start, range)| range.txid <= at && parse_sort_key(start).0 == tenant);
+        LiveSpan { skipped: skipped.cloned(), end: next.map(|(start, _)| start.clone()) }
+    }
+
+    /// Samples a delete by `key_hash`, the random hash of its key.
+    pub fn sample_delete(&mut self, (tenant, key): (Tenant<'_>, &[u8]), key_hash: u64, txid: Txid) {
+        if key_hash.is_multiple_of(DELETES_PER_SAMPLE) && self.samples.len() < MAX_SAMPLE_COUNT {
+            self.samples.push_back((txid, SortKey::new(tenant, key)));
+        }
+    }
+
+    pub fn has_sample(&self, applied_txid: Txid) -> bool {
+        self.samples.front().is_some_and(|(txid, _)| *txid <= applied_txid)
+    }
+
+    /// Takes the oldest sample, and returns where to scan from for it. That includes the end of the
+    /// tenant's previous range, where a queue's head was, so that no gap is left.
+    pub fn take_sweep_starts(&mut self) -> Vec<SortKey> {
+        let Some((_, key)) = self.samples.pop_front() else { return Vec::new() };
+        let previous =
+            self.ranges.range::<SortKey, _>(..=&key).next_back().map(|(_, range)| &range.end);
+        let previous_end = previous.filter(|end| parse_sort_key(end).0 == parse_sort_key(&key).0);
+        previous_end.filter(|end| **end < key).cloned().into_iter().chain([key]).collect()
     }
 
     /// Records the keys from `start` to `end`, or to the next range, unless `start` is in one.
@@ -53,23 +100,26 @@ impl DeadRanges {
     /// the whole range useless to a concurrent scan at a slightly lower txid.
     pub fn insert_range(&mut self, start: SortKey, range: DeadRange, joined_txid: Txid) {
         let next_start =
-            self.0.range::<SortKey, _>(&start..).next().map(|(next_start, _)| next_start);
+            self.ranges.range::<SortKey, _>(&start..).next().map(|(next_start, _)| next_start);
         let end =
             next_start.filter(|next_start| **next_start < range.end).unwrap_or(&range.end).clone();
         if start < end && self.find_range(&start).is_none() {
-            self.0.insert(start, DeadRange { end, ..range });
+            self.ranges.insert(start, DeadRange { end, ..range });
         }
-        self.join_ranges(if self.0.len() > MAX_RANGE_COUNT { Txid::MAX } else { joined_txid });
-        while self.0.len() > MAX_RANGE_COUNT {
-            let oldest =
-                self.0.iter().min_by_key(|(_, range)| range.txid).map(|(start, _)| start.clone());
-            self.0.remove(&oldest.unwrap_or_default());
+        self.join_ranges(if self.ranges.len() > MAX_RANGE_COUNT { Txid::MAX } else { joined_txid });
+        while self.ranges.len() > MAX_RANGE_COUNT {
+            let oldest = self
+                .ranges
+                .iter()
+                .min_by_key(|(_, range)| range.txid)
+                .map(|(start, _)| start.clone());
+            self.ranges.remove(&oldest.unwrap_or_default());
         }
     }
 
     fn join_ranges(&mut self, joined_txid: Txid) {
         let mut previous: Option<&mut DeadRange> = None;
-        for (start, range) in &mut self.0 {
+        for (start, range) in &mut self.ranges {
             match &mut previous {
                 Some(previous)
                     if previous.end == *start && previous.txid.max(range.txid) <= joined_txid =>
@@ -81,25 +131,25 @@ impl DeadRanges {
                 _ => previous = Some(range),
             }
         }
-        self.0.retain(|_, range| !range.end.is_empty());
+        self.ranges.retain(|_, range| !range.end.is_empty());
     }
 
     /// Cuts a key that is put out of its range.
     pub fn remove_key(&mut self, tenant: Tenant<'_>, key: &[u8]) {
-        if self.0.is_empty() {
+        if self.ranges.is_empty() {
             return;
         }
         let position = SortKey::new(tenant, key);
         let Some((start, range)) = self.find_range(&position) else { return };
         let (start, range, mut successor) = (start.clone(), range.clone(), position.clone());
         successor.replace_suffix(position.len(), &[0]);
-        self.0.remove(&start);
+        self.ranges.remove(&start);
         if start < position {
-            self.0
+            self.ranges
                 .insert(start, DeadRange { end: position, txid: range.txid, is_unfinished: false });
         }
-        if successor < range.end && self.0.len() < MAX_RANGE_COUNT {
-            self.0.insert(successor, range);
+        if successor < range.end && self.ranges.len() < MAX_RANGE_COUNT {
+            self.ranges.insert(successor, range);
         }
     }
 }

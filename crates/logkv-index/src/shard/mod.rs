@@ -3,6 +3,7 @@
 mod dead_ranges;
 mod loader;
 mod partitions;
+mod sweeper;
 mod tail;
 mod view;
 
@@ -18,7 +19,7 @@ use logkv_storage::{BucketError, Priority};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
-pub(crate) use self::dead_ranges::DeadRange;
+pub(crate) use self::dead_ranges::{DeadRange, LiveSpan};
 use self::partitions::Partitions;
 pub(crate) use self::tail::VisibleVersion;
 pub(crate) use self::view::{ReadError, View, Window};
@@ -52,7 +53,8 @@ pub struct ShardIndex {
     /// See [`RowKey`].
     seed: u64,
     applied_txid: AtomicU64,
-    loader: OnceLock<Task>,
+    /// The loader and the sweeper.
+    tasks: OnceLock<[Task; 2]>,
 }
 
 impl ShardIndex {
@@ -72,11 +74,15 @@ impl ShardIndex {
             last_load: Mutex::default(),
             own_manifest: Mutex::default(),
             applied_txid: state.watermark.0.into(),
-            loader: OnceLock::new(),
+            tasks: OnceLock::new(),
             context,
         });
         let loader = loader::run_loader(Arc::downgrade(&index), index.state.subscribe());
-        index.loader.get_or_init(|| index.context.environment.spawn_task(loader));
+        let environment = &index.context.environment;
+        let sweeper = sweeper::run_sweeper(Arc::downgrade(&index), environment.clone());
+        index
+            .tasks
+            .get_or_init(|| [environment.spawn_task(loader), environment.spawn_task(sweeper)]);
         index
     }
 

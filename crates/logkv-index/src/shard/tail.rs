@@ -68,7 +68,7 @@ pub(crate) struct Tail {
     first_slice_number: u32,
     keys: HashTable<TailKey>,
     tenants: HashMap<Box<str>, TenantTail>,
-    dead_ranges: DeadRanges,
+    pub dead_ranges: DeadRanges,
 }
 
 /// A key's newest version at some txid: its txid, and its value unless it is a delete.
@@ -146,8 +146,9 @@ impl Tail {
                 tenant_tail.encoded_keys.insert(encoded_key.clone());
                 TailKey { hash: key.hash, encoded_key, versions: SmallVec::new() }
             };
-            if change.value.is_some() {
-                self.dead_ranges.remove_key(tenant, change.key);
+            match change.value {
+                Some(_) => self.dead_ranges.remove_key(tenant, change.key),
+                None => self.dead_ranges.sample_delete((tenant, change.key), key.hash, txid),
             }
             let version = TailVersion { txid, value: change.value.map(&locate) };
             entry.or_insert_with(create_key).get_mut().versions.push(version);
@@ -211,11 +212,6 @@ impl Tail {
         });
         let key_offset = tenant.name.len() + 1;
         keys.into_iter().flatten().map(move |encoded_key| &encoded_key[key_offset..])
-    }
-
-    /// Returns a range up to whose end a scan from `start`, at `at`, finds no value.
-    pub fn find_dead_range(&self, tenant: Tenant<'_>, start: &[u8], at: Txid) -> Option<DeadRange> {
-        self.dead_ranges.find_last_range(tenant, start, at).cloned()
     }
 
     /// Records `range`, which a scan found at or above `watermark`, up to its first key that was put since.

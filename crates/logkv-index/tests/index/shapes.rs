@@ -47,7 +47,8 @@ fn queue_head_scan_crosses_old_deletes_only_once() {
         };
         fixture.write_range(0..60_000, consume).await;
         fixture.wait_until_indexed().await;
-        let (node, first_txid) = (&fixture.indexer, fixture.store.get_head_txid());
+        // A new replica has seen none of those deletes in its tail.
+        let (node, first_txid) = (&fixture.start_cold_node(), fixture.store.get_head_txid());
         assert_eq!(find_queue_head(node, first_txid).await, (format_key(60_000), 31));
         for end in (60_500..=70_000).step_by(500) {
             fixture.write_range(end - 500..end, consume).await;
@@ -60,6 +61,33 @@ fn queue_head_scan_crosses_old_deletes_only_once() {
         fixture.wait_until_indexed().await;
         assert_eq!(find_queue_head(node, fixture.store.get_head_txid()).await.0, format_key(7));
         assert_eq!(find_queue_head(node, Txid(100)).await.0, format_key(100));
+    });
+}
+
+#[test]
+fn first_scan_skips_a_bulk_delete_that_follows_a_live_key() {
+    run_on_virtual_time(7, async |environment| {
+        let config = IndexConfig {
+            page_work_limit: 10_000,
+            min_window_size_bytes: u64::MAX,
+            ..create_small_config()
+        };
+        let fixture = Fixture::start(&environment, config).await;
+        let delete_key = |serial| (TENANT.into(), vec![Mutation::delete(format_key(serial))]);
+        fixture
+            .write_range(0..100_001, |serial| create_put(TENANT, format_key(serial), "job"))
+            .await;
+        fixture.write_range(1..100_000, delete_key).await;
+        fixture.wait_until_indexed().await;
+        let (index, head) = (fixture.indexer.get_index(TENANT), fixture.store.get_head_txid());
+        let page = index.scan(create_query(TENANT, 10), head, "", true).await.unwrap();
+        let keys: Vec<_> = page.items.into_iter().map(|item| item.key).collect();
+        assert_eq!((keys, page.next_start), (vec![format_key(0), format_key(100_000)], None));
+        fixture.store.commit_writes(&[create_put(TENANT, format_key(50_000), "requeued")]);
+        for (at, key_count) in [(fixture.store.get_head_txid(), 3), (Txid(head.0 - 5), 7)] {
+            let (items, _) = scan_all(index, create_query(TENANT, 2), at, "", true).await.unwrap();
+            assert_eq!(items.len(), key_count);
+        }
     });
 }
 

@@ -359,7 +359,8 @@ impl CachedObject {
         self.file.load().is_some()
     }
 
-    pub(super) fn is_in_memory(&self) -> bool {
+    /// Returns whether a read needs no system call.
+    pub fn is_in_memory(&self) -> bool {
         self.memory.load().is_some()
     }
 
