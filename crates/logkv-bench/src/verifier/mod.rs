@@ -141,7 +141,9 @@ impl Verifier {
                 self.verify_read(tenant, key, read_txid, version, recorder);
             }
             Observation::Gap { tenant, keys, read_txid } => {
-                for key in keys.start..keys.end.min(self.models[tenant as usize].count_keys()) {
+                let model = &mut self.models[tenant as usize];
+                let keys = model.skip_deleted_keys(keys, read_txid);
+                for key in keys.start..keys.end.min(model.count_keys()) {
                     self.verify_read(tenant, key, read_txid, Version::INITIAL, recorder);
                 }
             }

@@ -1,6 +1,7 @@
 //! One tenant's acknowledged writes, by key and in log order.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
@@ -44,6 +45,9 @@ pub struct TenantModel {
     pub is_followed: bool,
     /// By key, the writes that may have been applied, under any txid.
     unknown_writes: HashMap<u32, Vec<ValueId>>,
+    /// Invariant: the last version of each of these keys is a delete at or below `deleted_txid`.
+    deleted_keys: Range<u32>,
+    deleted_txid: u64,
 }
 
 impl TenantModel {
@@ -67,6 +71,9 @@ impl TenantModel {
     fn add_version(&mut self, Change { txid, key, value, .. }: Change, oldest_txid: u64) {
         if self.versions.len() <= key as usize {
             self.versions.resize(key as usize + 1, SmallVec::new());
+        }
+        if self.deleted_keys.contains(&key) {
+            self.deleted_keys.end = key;
         }
         let versions = &mut self.versions[key as usize];
         if versions.len() == versions.capacity() {
@@ -94,6 +101,25 @@ impl TenantModel {
         self.versions.len() as u32
     }
 
+    /// Returns `keys` without the first ones that are known to be deleted at `txid`. The longest such
+    /// range is remembered, so that each scan of a queue does not check every consumed key again.
+    pub fn skip_deleted_keys(&mut self, keys: Range<u32>, txid: u64) -> Range<u32> {
+        if !self.deleted_keys.contains(&keys.start) {
+            if keys.len() <= self.deleted_keys.len() {
+                return keys;
+            }
+            (self.deleted_keys, self.deleted_txid) = (keys.start..keys.start, 0);
+        }
+        while let Some(versions) = self.versions.get(self.deleted_keys.end as usize)
+            && let Some(last) = versions.last()
+            && (last.value == ValueId::ABSENT && last.txid <= txid)
+        {
+            self.deleted_keys.end += 1;
+            self.deleted_txid = self.deleted_txid.max(last.txid);
+        }
+        if txid < self.deleted_txid { keys } else { self.deleted_keys.end.min(keys.end)..keys.end }
+    }
+
     /// Returns the last acknowledged version at or below `txid`, or `None` if it may be dropped.
     pub fn find_version(&self, key: u32, txid: u64) -> Option<Version> {
         let versions = self.versions.get(key as usize).map_or(&[][..], SmallVec::as_slice);
@@ -105,5 +131,23 @@ impl TenantModel {
                 count => Some(versions[count - 1]),
             },
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_keys_that_are_deleted_at_the_txid_are_skipped() {
+        let mut model = TenantModel::default();
+        let create_change =
+            |txid, key, value| Change { txid, key, value, scheduled_us: 0, acknowledged_us: 0 };
+        (0..10).for_each(|key| model.add_change(create_change(1, key, ValueId(7)), 0));
+        (0..8).for_each(|key| model.add_change(create_change(2, key, ValueId::ABSENT), 0));
+        assert_eq!(model.skip_deleted_keys(0..10, 2), 8..10);
+        assert_eq!(model.skip_deleted_keys(0..10, 1), 0..10);
+        model.add_change(create_change(3, 5, ValueId(8)), 0);
+        assert_eq!(model.skip_deleted_keys(0..10, 3), 5..10);
     }
 }
