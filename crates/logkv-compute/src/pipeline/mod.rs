@@ -24,7 +24,7 @@ use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{Error, Result, v1};
 use logkv_runtime::Instant;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::lane::{Lane, LaneAdmission};
 use self::outbox::{
@@ -210,14 +210,22 @@ impl Pipeline {
         kind: OperationKind,
         request: impl Future<Output = Result<Outcome>> + Send + 'static,
     ) -> Result<()> {
+        let permits = self.session.get_state().admission.waiting_requests.clone();
+        let permit = permits.try_acquire_owned().map_err(|_| {
+            Error::throttled("too many requests wait for the bucket or the sequencer", RETRY_DELAY)
+        })?;
+        self.spawn_request(id, kind, permit, request);
+        Ok(())
+    }
+
+    fn spawn_request(
+        self: &Arc<Self>,
+        id: u64,
+        kind: OperationKind,
+        permit: OwnedSemaphorePermit,
+        request: impl Future<Output = Result<Outcome>> + Send + 'static,
+    ) {
         let (pipeline, state) = (self.clone(), self.session.get_state());
-        let permit =
-            state.admission.waiting_requests.clone().try_acquire_owned().map_err(|_| {
-                Error::throttled(
-                    "too many requests wait for the bucket or the sequencer",
-                    RETRY_DELAY,
-                )
-            })?;
         let start = state.environment.get_instant();
         state.environment.spawn(async move {
             pipeline.outbox.wait_for_capacity(MAX_QUEUED_BYTES).await;
@@ -225,7 +233,6 @@ impl Pipeline {
             pipeline.record_requests(kind, 1, start);
             drop(permit);
         });
-        Ok(())
     }
 
     fn submit_writes(self: &Arc<Self>, writes: &[(u64, Write)], start: Instant) {

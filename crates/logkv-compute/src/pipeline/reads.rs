@@ -11,6 +11,7 @@ use logkv_log::shard::ShardId;
 use logkv_protocol::v1::point;
 use logkv_protocol::{Result, Txid};
 use logkv_runtime::Instant;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::Pipeline;
 use super::lane::LaneAdmission;
@@ -176,6 +177,35 @@ impl Pipeline {
         deferred.into_values().for_each(|reads| self.defer_reads(reads, schedule));
     }
 
+    /// Repeats a read that is not cached in a task of its own. Its fetches have continued meanwhile.
+    fn repeat_read(self: &Arc<Self>, local: LocalRead, permit: OwnedSemaphorePermit) {
+        let LocalRead { id, read, txid } = local;
+        let (state, kind) = (self.session.get_state().clone(), read.get_kind());
+        let request =
+            async move { state.limit_wait(read.execute_when_applied(&state, [txid; 2])).await };
+        self.spawn_request(id, kind, permit, request);
+    }
+
+    /// Repeats `reads` as permits become free. When a shard has lost every replica, its successor
+    /// gets seconds of reads before it is warm. Here they take far less memory than as tasks.
+    fn queue_reads(self: &Arc<Self>, mut reads: Vec<LocalRead>) {
+        let pipeline = self.clone();
+        self.session.get_state().environment.spawn(async move {
+            let state = pipeline.session.get_state();
+            let repeat_reads = async {
+                while !reads.is_empty() {
+                    let permit = state.admission.waiting_requests.clone().acquire_owned().await;
+                    let read = reads.pop().expect("it is not empty");
+                    pipeline.repeat_read(read, permit.expect("the semaphore is never closed"));
+                }
+                Ok(())
+            };
+            if let Err(error) = state.limit_wait(repeat_reads).await {
+                pipeline.fail_reads(reads, &error);
+            }
+        });
+    }
+
     /// Serves the reads of one shard once it has applied their txids.
     fn defer_reads(self: &Arc<Self>, reads: Vec<LocalRead>, schedule: Schedule) {
         let txid = reads.iter().map(|read| read.txid).max().unwrap_or_default();
@@ -209,6 +239,8 @@ impl Pipeline {
 struct Output<'a> {
     pipeline: &'a Arc<Pipeline>,
     responses: Responses,
+    /// Reads that are not cached, and for which there was no permit.
+    queued_reads: Vec<LocalRead>,
     get_count: usize,
     scan_count: usize,
     schedule: Schedule,
@@ -221,7 +253,15 @@ impl<'a> Output<'a> {
         let mut responses = Responses::default();
         let row_count: usize = reads.iter().map(|read| read.read.get_max_row_count()).sum();
         responses.reserve(row_count * TYPICAL_ROW_BYTES);
-        Self { pipeline, responses, get_count: 0, scan_count: 0, schedule, admission }
+        Self {
+            pipeline,
+            responses,
+            queued_reads: Vec::new(),
+            get_count: 0,
+            scan_count: 0,
+            schedule,
+            admission,
+        }
     }
 
     async fn execute_read(&mut self, index: &ShardIndex, local: LocalRead) {
@@ -247,17 +287,18 @@ impl<'a> Output<'a> {
         }
     }
 
-    /// Repeats a read that is not cached in a task of its own. Its fetches have continued meanwhile.
-    fn start_waiting_read(&mut self, LocalRead { id, read, txid }: LocalRead) {
-        let (state, kind) = (self.pipeline.session.get_state().clone(), read.get_kind());
-        let request =
-            async move { state.limit_wait(read.execute_when_applied(&state, [txid; 2])).await };
-        if let Err(error) = self.pipeline.start_single_request(id, kind, request) {
-            self.responses.push(id, Err(error));
+    fn start_waiting_read(&mut self, read: LocalRead) {
+        let permits = self.pipeline.session.get_state().admission.waiting_requests.clone();
+        match permits.try_acquire_owned() {
+            Ok(permit) => self.pipeline.repeat_read(read, permit),
+            Err(_) => self.queued_reads.push(read),
         }
     }
 
     fn flush(&mut self) {
+        if !self.queued_reads.is_empty() {
+            self.pipeline.queue_reads(mem::take(&mut self.queued_reads));
+        }
         self.pipeline.outbox.send_responses(mem::take(&mut self.responses));
         self.pipeline.record_requests(
             OperationKind::Get,

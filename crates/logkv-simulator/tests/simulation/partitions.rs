@@ -1,9 +1,13 @@
-//! Writes complete during a partition that leaves a path to a sequencer.
+//! Requests complete during a partition that leaves a path to a sequencer.
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use futures::TryStreamExt;
 use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use logkv_protocol::v1::request::Operation;
+use logkv_protocol::{TenantHash, v1};
 use logkv_simulator::faults::{Direction, Peers};
 
 use crate::support::{Scenario, run_scenario};
@@ -49,6 +53,42 @@ fn standby_replaces_a_sequencer_that_no_node_reaches() {
             let peers = Peers::Hosts(nodes.map(|server| server.host).collect());
             scenario.block_links(active.host, peers, Direction::Both, PARTITION_DURATION);
             require_writes(&scenario).await
+        },
+    );
+}
+
+/// The gets outnumber the tasks that the remaining node allows while it loads the shard.
+#[test]
+fn no_get_fails_when_every_replica_is_cut_off_one_way() {
+    const GET_COUNT: usize = 70_000;
+    run_scenario(
+        |settings| {
+            (settings.node_count, settings.sequencer.shard_count) = (3, 2);
+            settings.bucket_latency_ms = 100..=200;
+        },
+        |scenario| async move {
+            let (client, tenant) = (&scenario.workload.clients[0], &scenario.workload.tenants[0]);
+            scenario.put_value(0, "a/0").await?;
+            // The flush moves the value to the bucket.
+            scenario.sleep_ms(8000).await;
+            let hash = format!("{:016x}", TenantHash::from_name(tenant.as_bytes()).0);
+            let shards = client.get_status().await?.shards;
+            let shard =
+                shards.iter().rfind(|shard| shard.first_hash <= hash).context("no shard")?;
+            for node in scenario.cluster.get_nodes() {
+                if shard.replica_urls.iter().any(|url| url.contains(&node.name)) {
+                    let direction = Direction::Outgoing;
+                    scenario.block_links(node.host, Peers::All, direction, PARTITION_DURATION);
+                }
+            }
+            let end_time = scenario.cluster.world.get_time() + PARTITION_DURATION;
+            let get = v1::GetRequest { tenant: tenant.clone(), key: "a/0".into(), as_of: None };
+            let execute_get = |_| client.execute(Operation::Get(get.clone()));
+            let gets: FuturesUnordered<_> = (0..GET_COUNT).map(execute_get).collect();
+            gets.try_for_each(async |_| Ok(())).await?;
+            ensure!(scenario.cluster.world.get_time() < end_time, "a get waited for the partition");
+            scenario.cluster.world.sleep_until(end_time).await;
+            Ok(())
         },
     );
 }
