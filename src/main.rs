@@ -57,6 +57,8 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Verify(arguments) => Ok(maintenance::run_verify(&arguments)),
         Command::RebuildIndex(arguments) => Ok(maintenance::run_rebuild_index(&arguments)),
         Command::Bench(arguments) => {
+            #[cfg(target_os = "linux")]
+            allocator::start_prefaulting()?;
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             runtime.block_on(logkv_bench::run_bench(arguments))
         }
@@ -80,7 +82,6 @@ fn set_huge_pages(is_enabled: bool) {
 }
 
 fn main() -> ExitCode {
-    allocator::retain_freed_memory();
     set_huge_pages(false);
     let command = Arguments::parse().command;
     set_huge_pages(!matches!(&command, Command::Client(command) if command.is_short()));
