@@ -22,7 +22,7 @@ pub enum ThreadPool {
 
 impl ThreadPool {
     /// Returns the pool's runtime, which the first call starts. Requests use the caller's own.
-    pub(crate) fn get_runtime(self, thread_count: usize) -> Option<&'static Runtime> {
+    pub(crate) fn get_runtime(self, request_thread_count: usize) -> Option<&'static Runtime> {
         static STREAM: OnceLock<Runtime> = OnceLock::new();
         static BACKGROUND: OnceLock<Runtime> = OnceLock::new();
         let (runtime, name) = match self {
@@ -30,6 +30,8 @@ impl ThreadPool {
             Self::Stream => (&STREAM, "stream"),
             Self::Background => (&BACKGROUND, "background"),
         };
+        // Each commit wakes all stream threads at once, and they must leave cores for requests.
+        let thread_count = request_thread_count.div_ceil(2);
         let start = || self.build_runtime(name, thread_count).expect("a thread pool must start");
         Some(runtime.get_or_init(start))
     }
@@ -49,12 +51,12 @@ impl ThreadPool {
     pub fn schedule_current_thread(self) {
         /// From Linux 6.12, a thread that wakes preempts one with a longer time slice.
         const REQUEST_SLICE_NS: u64 = 500_000;
-        const BACKGROUND_NICE_INCREMENT: i32 = 10;
 
+        // A batch thread that wakes preempts no other.
         let (policy, sched_runtime, nice_increment) = match self {
             Self::Request => (libc::SCHED_OTHER, REQUEST_SLICE_NS, 0),
-            Self::Stream => (libc::SCHED_OTHER, 0, 0),
-            Self::Background => (libc::SCHED_BATCH, 0, BACKGROUND_NICE_INCREMENT),
+            Self::Stream => (libc::SCHED_BATCH, 0, 5),
+            Self::Background => (libc::SCHED_BATCH, 0, 15),
         };
         let process_id = Some(rustix::process::getpid());
         let process_nice = rustix::process::getpriority_process(process_id).unwrap_or_default();

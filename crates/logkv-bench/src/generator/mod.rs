@@ -17,6 +17,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::Result;
+use logkv_runtime::ThreadPool;
 use parking_lot::Mutex;
 pub use recorder::Recorder;
 
@@ -91,9 +92,8 @@ pub struct ReplayRuntime(Option<tokio::runtime::Runtime>);
 
 impl ReplayRuntime {
     pub fn start(generator_thread_count: usize) -> Result<Self> {
-        let mut builder = tokio::runtime::Builder::new_multi_thread();
-        builder.worker_threads(generator_thread_count.div_ceil(4).max(1)).thread_name("replay");
-        Ok(Self(Some(builder.enable_all().build()?)))
+        let thread_count = generator_thread_count.div_ceil(4).max(1);
+        Ok(Self(Some(ThreadPool::Stream.build_runtime("replay", thread_count)?)))
     }
 
     pub fn get_handle(&self) -> tokio::runtime::Handle {
@@ -116,7 +116,7 @@ pub fn spawn_thread(
 ) -> Result<JoinHandle<ThreadResult>> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let run_thread = move || {
-        logkv_runtime::ThreadPool::Request.schedule_current_thread();
+        ThreadPool::Request.schedule_current_thread();
         let result = runtime.block_on(phases::run_phases(plan, settings, shared.clone(), history));
         result.unwrap_or_else(|error| {
             shared.stop_run(format!("{error:#}"));

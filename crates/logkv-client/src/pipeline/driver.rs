@@ -270,10 +270,8 @@ impl Driver {
     /// A node that reaches no sequencer does not know that it has left the topology.
     fn check_slow_requests(&mut self) {
         let now = self.router.environment.get_instant();
-        let is_slow = |request: &PendingRequest| {
-            request.deadline + SLOW_REQUEST_INTERVAL <= now + self.router.config.timeout
-        };
-        if now >= self.next_refresh_instant && self.in_flight.has_request(is_slow) {
+        let slow_deadline = now + self.router.config.timeout.saturating_sub(SLOW_REQUEST_INTERVAL);
+        if now >= self.next_refresh_instant && self.in_flight.has_deadline_until(slow_deadline) {
             self.next_refresh_instant = now + SLOW_REQUEST_INTERVAL;
             let hash = TenantHash(self.router.environment.get_random_u64());
             let source = self.router.select_node(Some(hash), Some(&self.node));
@@ -304,8 +302,7 @@ impl Driver {
     fn sweep_requests(&mut self) {
         self.drain_queue();
         let now = self.router.environment.get_instant();
-        let is_expired = |request: &PendingRequest| request.deadline <= now;
-        let mut expired = self.in_flight.abandon_requests(is_expired);
+        let mut expired = self.in_flight.abandon_expired_requests(now);
         // A request that is sent this late would likely time out after the node has served it, and an
         // overloaded client would complete nothing. The backlog is nearly in the order of deadlines.
         let is_congested = self.node.is_available() && !self.in_flight.is_empty();

@@ -1,5 +1,6 @@
 //! The requests that one node has been sent and has not answered.
 
+use logkv_runtime::Instant;
 use slab::Slab;
 
 use super::PendingRequest;
@@ -10,6 +11,8 @@ use super::PendingRequest;
 pub(super) struct InFlightRequests {
     slots: Slab<(u64, PendingRequest)>,
     sequence: u32,
+    /// No request has an earlier deadline.
+    min_deadline: Instant,
 }
 
 impl InFlightRequests {
@@ -17,12 +20,30 @@ impl InFlightRequests {
         self.slots.is_empty()
     }
 
-    pub fn has_request(&self, predicate: impl Fn(&PendingRequest) -> bool) -> bool {
-        self.slots.iter().any(|(_, (_, request))| predicate(request))
+    /// Returns whether a deadline is at or before `instant`. It seldom visits the requests.
+    pub fn has_deadline_until(&mut self, instant: Instant) -> bool {
+        if self.min_deadline <= instant {
+            let deadlines = self.slots.iter().map(|(_, (_, request))| request.deadline);
+            let Some(min_deadline) = deadlines.min() else { return false };
+            self.min_deadline = min_deadline;
+        }
+        self.min_deadline <= instant
+    }
+
+    /// Like [`Self::abandon_requests`], for those whose deadline is at or before `now`.
+    pub fn abandon_expired_requests(&mut self, now: Instant) -> Vec<PendingRequest> {
+        if self.slots.len() < self.slots.capacity() / 8 {
+            self.slots.shrink_to_fit();
+        }
+        if !self.has_deadline_until(now) {
+            return Vec::new();
+        }
+        self.abandon_requests(|request| request.deadline <= now)
     }
 
     pub fn insert_request(&mut self, request: PendingRequest) -> &(u64, PendingRequest) {
         self.sequence = self.sequence.wrapping_add(1);
+        self.min_deadline = self.min_deadline.min(request.deadline);
         let slot = self.slots.vacant_entry();
         let id = u64::from(self.sequence) << 32 | slot.key() as u64;
         slot.insert((id, request))
@@ -43,9 +64,6 @@ impl InFlightRequests {
         let mut requests: Vec<_> =
             indexes.iter().map(|&index| self.slots.remove(index).1).collect();
         requests.iter_mut().for_each(PendingRequest::record_unknown_outcome);
-        if self.slots.len() < self.slots.capacity() / 8 {
-            self.slots.shrink_to_fit();
-        }
         requests
     }
 }

@@ -137,8 +137,8 @@ impl Services {
         match Status::from_header_map(response.headers()) {
             // Clients expect this code for an unknown method or compression.
             Some(status) if status.code() != Code::Unimplemented => Err(convert_status(status)),
-            _ if matches!(operation, "history" | "multiplex_watches") => {
-                Ok(response.map(|body| streams::poll_in_stream_pool(environment, body)))
+            _ if let Some(pool) = streams::find_pool(operation) => {
+                Ok(response.map(|body| streams::poll_in_pool(&environment.with_pool(pool), body)))
             }
             _ => Ok(response),
         }
