@@ -99,6 +99,11 @@ impl IndexContext {
         })
     }
 
+    /// Speeds up the next gets of a few dozen keys, given their [`crate::ShardIndex::compute_row_hash`].
+    pub fn prefetch_rows(&self, hashes: &[u64]) {
+        self.rows.prefetch_rows(hashes.iter().copied(), true);
+    }
+
     /// Returns the memory that the caches use.
     pub fn get_memory_size(&self) -> u64 {
         self.parts.get_size() + self.rows.get_size()

@@ -10,6 +10,7 @@ mod environment;
 mod hash;
 mod hyper_support;
 mod network;
+mod prefetch;
 mod system;
 mod task;
 #[cfg(feature = "testing")]
@@ -23,6 +24,7 @@ pub use environment::{Environment, Platform, TimeoutError};
 pub use hash::{HashMap, HashSet};
 pub use hyper_support::HyperTimer;
 pub use network::{Connection, Listener, Network, Transport, is_loopback_address};
+pub use prefetch::{prefetch_memory, prefetch_value, search_cold_items};
 pub use system::{SystemPlatform, TcpNetwork};
 pub use task::Task;
 pub use threads::ThreadPool;

@@ -229,6 +229,7 @@ impl Driver {
                 sent_us = elapsed_us.min(duration_us).min(sent_us + SLICE_US);
                 schedule.take_steps(sent_us, &mut steps);
             }
+            state.prefetch_tenants(&steps);
             steps.drain(..).for_each(|step| state.begin_run_step(step, now_us));
             Ok(sent_us == duration_us)
         });

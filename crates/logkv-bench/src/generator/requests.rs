@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use logkv_client::v1::request::Operation;
 use logkv_client::{Txid, v1};
+use logkv_runtime::prefetch_value;
 use smallvec::SmallVec;
 
 use super::state::{Call, PendingRequest, PendingWrite, Snapshot, ThreadState, Work};
@@ -28,6 +29,12 @@ impl Snapshot {
 }
 
 impl ThreadState {
+    pub fn prefetch_tenants(&self, steps: &[Step]) {
+        let tenants = steps.iter().map(|step| &self.tenants[step.tenant as usize]);
+        tenants.clone().for_each(prefetch_value);
+        tenants.for_each(|tenant| prefetch_value(&*tenant.name));
+    }
+
     /// Queues a step of the run, which is submitted at about `now_us`.
     pub fn begin_run_step(&mut self, step: Step, now_us: u64) {
         let Step { tenant, metric, .. } = step;

@@ -20,6 +20,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use logkv_check::Rule;
+use logkv_runtime::prefetch_value;
 pub use model::{Change, TenantModel, Version};
 use slab::Slab;
 pub use streams::Cursor;
@@ -129,10 +130,22 @@ impl Verifier {
         {
             self.verified_round_count += 1;
             count += round.observations.len();
+            self.prefetch_versions(&round.observations);
             for observation in round.observations {
                 self.verify_observation(observation, recorder);
             }
         }
+    }
+
+    fn prefetch_versions(&self, observations: &[Observation]) {
+        prefetch_value(observations);
+        let reads = observations.iter().filter_map(|observation| match observation {
+            Observation::Read { tenant, key, .. } => Some((&self.models[*tenant as usize], *key)),
+            _ => None,
+        });
+        reads.clone().for_each(|(model, _)| prefetch_value(model));
+        reads.clone().for_each(|(model, key)| model.prefetch_key(key));
+        reads.for_each(|(model, key)| model.prefetch_last_version(key));
     }
 
     fn verify_observation(&mut self, observation: Observation, recorder: &mut Recorder) {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use foldhash::HashMap;
+use logkv_runtime::prefetch_value;
 use smallvec::SmallVec;
 
 use crate::dataset::ValueId;
@@ -86,6 +87,17 @@ impl TenantModel {
         }
         let later_count = versions.iter().rev().take_while(|other| other.txid > txid).count();
         versions.insert(versions.len() - later_count, Version { txid, value });
+    }
+
+    /// Starts loading the list of a key's versions.
+    pub fn prefetch_key(&self, key: u32) {
+        self.versions.get(key as usize).inspect(|versions| prefetch_value(*versions));
+    }
+
+    /// Starts loading a key's last version, after [`Self::prefetch_key`].
+    pub fn prefetch_last_version(&self, key: u32) {
+        let last = self.versions.get(key as usize).and_then(|versions| versions.last());
+        last.inspect(|version| prefetch_value(*version));
     }
 
     pub fn add_unknown_write(&mut self, key: u32, value: ValueId) {

@@ -236,6 +236,7 @@ impl Driver {
         if has_changed && self.router.table.load().version != version {
             self.router.topology.request_refresh(Some(self.node.clone()));
         }
+        batch.responses.iter().for_each(|response| self.in_flight.prefetch_request(response.id));
         batch.responses.into_iter().for_each(|response| self.handle_response(response));
     }
 

@@ -1,6 +1,6 @@
 //! The requests that one node has been sent and has not answered.
 
-use logkv_runtime::Instant;
+use logkv_runtime::{Instant, prefetch_value};
 use slab::Slab;
 
 use super::PendingRequest;
@@ -47,6 +47,11 @@ impl InFlightRequests {
         let slot = self.slots.vacant_entry();
         let id = u64::from(self.sequence) << 32 | slot.key() as u64;
         slot.insert((id, request))
+    }
+
+    /// Starts loading a request, which for a write has long left the processor's cache.
+    pub fn prefetch_request(&self, id: u64) {
+        self.slots.get(id as u32 as usize).inspect(|slot| prefetch_value(*slot));
     }
 
     pub fn remove_request(&mut self, id: u64) -> Option<PendingRequest> {

@@ -5,19 +5,22 @@ use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use arrayvec::ArrayVec;
 use futures::FutureExt;
 use logkv_index::ShardIndex;
 use logkv_log::shard::ShardId;
 use logkv_protocol::v1::point;
 use logkv_protocol::{Result, Txid};
-use logkv_runtime::Instant;
+use logkv_runtime::{Instant, prefetch_value};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::Pipeline;
 use super::lane::LaneAdmission;
 use super::outbox::Responses;
 use super::wake_timer::WakeTimer;
+use crate::node::NodeState;
 use crate::read::Read;
+use crate::routing::RoutingTable;
 use crate::statistics::OperationKind;
 
 /// A larger batch is divided among threads.
@@ -25,6 +28,9 @@ const MAX_READS_PER_TASK: usize = 512;
 
 /// A scan that may return more rows is a large read.
 const MAX_SMALL_READ_ROWS: usize = 100;
+
+/// The reads whose rows are prefetched together.
+const PREFETCH_READ_COUNT: usize = 32;
 
 /// Sizes a response buffer, which then rarely grows.
 const TYPICAL_ROW_BYTES: usize = 1536;
@@ -91,6 +97,18 @@ fn split_reads(mut reads: Vec<LocalRead>) -> impl Iterator<Item = Vec<LocalRead>
         1..=MAX_READS_PER_TASK => Some(mem::take(&mut reads)),
         length => Some(reads.split_off(length - MAX_READS_PER_TASK)),
     })
+}
+
+/// Prefetches the rows of the first [`PREFETCH_READ_COUNT`] of `reads`.
+fn prefetch_rows(state: &NodeState, table: &RoutingTable, reads: &[LocalRead]) {
+    let reads = &reads[..reads.len().min(PREFETCH_READ_COUNT)];
+    prefetch_value(reads);
+    let compute_hash = |LocalRead { read, .. }: &LocalRead| {
+        let index = table.find_shard(read.tenant_hash)?.index.as_ref()?;
+        Some(index.compute_row_hash(read.get_tenant(), read.get_key()?))
+    };
+    let hashes: ArrayVec<_, PREFETCH_READ_COUNT> = reads.iter().filter_map(compute_hash).collect();
+    state.index_context.prefetch_rows(&hashes);
 }
 
 impl Pipeline {
@@ -161,7 +179,12 @@ impl Pipeline {
         let mut deferred = BTreeMap::<ShardId, Vec<LocalRead>>::new();
         let (state, read_count) = (self.session.get_state(), reads.len() as u64);
         let sample_index = (state.environment.get_random_u64() % read_count.max(1)) as usize;
-        for (read_index, read) in reads.into_iter().enumerate() {
+        let mut reads = reads.into_iter();
+        for read_index in 0..reads.len() {
+            if read_index % PREFETCH_READ_COUNT == 0 {
+                prefetch_rows(state, &table, reads.as_slice());
+            }
+            let read = reads.next().expect("read_index is below the length");
             let shard =
                 table.find_shard(read.read.tenant_hash).expect("a table with a shard has all");
             // A random read stands for all, since every thread updates these counters.

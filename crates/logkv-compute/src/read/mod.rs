@@ -159,6 +159,11 @@ impl Read {
         Tenant { hash: self.tenant_hash, name }
     }
 
+    /// Returns the key of a get.
+    pub fn get_key(&self) -> Option<&[u8]> {
+        if let Query::Get(get) = &self.query { Some(&get.key) } else { None }
+    }
+
     pub fn get_max_row_count(&self) -> usize {
         let limit = match &self.query {
             Query::Get(_) => Some(1),

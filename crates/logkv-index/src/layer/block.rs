@@ -5,11 +5,11 @@
 
 use bytes::BufMut;
 use logkv_protocol::Txid;
+use logkv_runtime::prefetch_value;
 
 use super::entry::{Entry, compare_positions};
 
 const OFFSET_BYTES: usize = 4;
-const PRELOAD_STRIDE_BYTES: usize = 128;
 /// The limit of the LZ4 format, which bounds the allocation for a malformed size.
 const MAX_COMPRESSION_RATIO: usize = 256;
 
@@ -69,12 +69,10 @@ impl Block {
     }
 
     /// Like [`Self::find_entry`] from 0, for a block that is probably not in the processor's cache.
-    /// The first loads are independent, so their misses overlap; those of a binary search do not.
+    /// The misses of its prefetches overlap; those of a binary search do not.
     pub fn find_first_entry(&self, position: (&[u8], Txid)) -> usize {
-        let bytes = self.entries.iter().step_by(PRELOAD_STRIDE_BYTES).map(|byte| u32::from(*byte));
-        std::hint::black_box(
-            self.offsets.iter().step_by(16).copied().chain(bytes).fold(0, u32::wrapping_add),
-        );
+        prefetch_value(&*self.offsets);
+        prefetch_value(&*self.entries);
         self.find_entry(0, position)
     }
 

@@ -1,12 +1,14 @@
 //! A key file: compressed blocks of entries, then an envelope with their index and a filter.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use logkv_protocol::{TenantHash, Txid};
+use logkv_runtime::{prefetch_value, search_cold_items};
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketError, CachedObject, Priority};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -16,6 +18,9 @@ use super::filter::Filter;
 use crate::IndexContext;
 use crate::manifest::KeyFileMeta;
 use crate::memory::{FileId, Part};
+
+/// One use of a footer in this many goes through the cache, which then knows that it is in use.
+const USES_PER_CACHE_LOOKUP: u8 = 32;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct BlockMeta {
@@ -81,15 +86,16 @@ impl KeyFileIndex {
     /// Returns the index of the first block whose last entry is not before `position`.
     pub(super) fn find_block(&self, position: (&[u8], Txid)) -> usize {
         let (hashes, hash) = (&self.last_tenant_hashes, parse_tenant_hash(position.0));
-        let start = hashes.partition_point(|last_hash| *last_hash < hash);
+        let start = search_cold_items(hashes, |_| {}, |last_hash| *last_hash < hash);
         if hashes.get(start) != Some(&hash) {
             return start;
         }
-        let blocks = &self.blocks[start..hashes.partition_point(|last_hash| *last_hash <= hash)];
+        let end = search_cold_items(hashes, |_| {}, |last_hash| *last_hash <= hash);
         let is_before = |block: &BlockMeta| {
             compare_positions((self.get_last_key(block), block.last_txid), position).is_lt()
         };
-        start + blocks.partition_point(is_before)
+        let prefetch_key = |block: &BlockMeta| prefetch_value(self.get_last_key(block));
+        start + search_cold_items(&self.blocks[start..end], prefetch_key, is_before)
     }
 
     /// Returns the number of entries before a block.
@@ -102,6 +108,8 @@ pub(super) struct KeyFile {
     pub id: FileId,
     pub object: Arc<CachedObject>,
     footer_offset: u64,
+    /// The footer while the cache holds it, and its uses until the next lookup there.
+    index: Mutex<(Weak<KeyFileIndex>, u8)>,
     context: Arc<IndexContext>,
 }
 
@@ -111,12 +119,26 @@ impl KeyFile {
             id: FileId::from_name(&object.name),
             object: context.cache.get_object(&object.name, object.size_bytes),
             footer_offset: object.footer_offset,
+            index: Mutex::default(),
             context: context.clone(),
         }
     }
 
+    fn find_index(&self) -> Option<Arc<KeyFileIndex>> {
+        let mut state = self.index.lock();
+        if let Some(use_count) = state.1.checked_sub(1) {
+            state.1 = use_count;
+            if let Some(index) = state.0.upgrade() {
+                return Some(index);
+            }
+        }
+        let Part::Index(index) = self.context.parts.find_footer(self.id)? else { return None };
+        *state = (Arc::downgrade(&index), USES_PER_CACHE_LOOKUP);
+        Some(index)
+    }
+
     pub async fn load_index(&self, priority: Priority) -> Result<Arc<KeyFileIndex>, BucketError> {
-        if let Some(Part::Index(index)) = self.context.parts.find_footer(self.id) {
+        if let Some(index) = self.find_index() {
             return Ok(index);
         }
         let decode = |bytes: Bytes| KeyFileIndex::parse(self.object.get_name(), &bytes);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use logkv_protocol::{HashRange, Txid};
+use logkv_runtime::prefetch_value;
 use logkv_storage::{BucketError, CachedObject, Priority};
 
 use super::entry::{Entry, Extent, ValueLocation, compare_positions};
@@ -19,6 +20,14 @@ pub(crate) enum StoredValue<'a> {
 }
 
 impl StoredValue<'_> {
+    /// Starts loading the value into the processor's cache.
+    pub fn prefetch_bytes(&self) {
+        match self {
+            Self::Loaded(value) => prefetch_value(&**value),
+            Self::InSource(read) => read.source.object.prefetch_range(read.extent.get_range()),
+        }
+    }
+
     pub fn get_length(&self) -> usize {
         match self {
             Self::Loaded(value) => value.len(),

@@ -3,14 +3,17 @@
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
-use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, Weighter};
 
 use crate::layer::{Block, KeyFileIndex, SourceDirectory};
 
 /// The block index that denotes a file's footer.
 const FOOTER: u32 = u32::MAX;
 const TYPICAL_PART_BYTES: u64 = 8 << 10;
+/// A cache shard holds at least this much, so that the largest part fits in one.
+const MIN_SHARD_BYTES: u64 = 16 << 20;
+const MAX_SHARD_COUNT: u64 = 256;
 
 /// The hash of an object's name, which is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -48,7 +51,14 @@ pub(crate) struct PartCache(Cache<(FileId, u32), Part, PartWeighter, FixedState>
 
 impl PartCache {
     pub fn new(capacity_bytes: u64) -> Self {
-        Self(super::create_cache(capacity_bytes, TYPICAL_PART_BYTES, PartWeighter))
+        let options = OptionsBuilder::new()
+            .shards(1 << (capacity_bytes / MIN_SHARD_BYTES).clamp(1, MAX_SHARD_COUNT).ilog2())
+            .estimated_items_capacity((capacity_bytes / TYPICAL_PART_BYTES).max(1) as usize)
+            .weight_capacity(capacity_bytes)
+            .build()
+            .expect("both capacities are set");
+        // A fixed hasher makes evictions a function of the operations, as the simulator requires.
+        Self(Cache::with_options(options, PartWeighter, FixedState::default(), <_>::default()))
     }
 
     pub fn get_size(&self) -> u64 {

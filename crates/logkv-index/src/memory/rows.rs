@@ -1,130 +1,297 @@
-//! The newest version, below the tail, of the keys that were read recently.
+//! The current version of the keys that were read recently, each with the txids at which it is visible.
 //!
-//! A hit replaces a filter probe per run, two binary searches and a system call by one hash lookup.
+//! A hit needs neither the tail nor its lock, and touches one set of the table and one row. A batch
+//! prefetches both, which the caches of libraries do not allow (journal/row-cache.md).
 //!
-//! Invariant: if a key has a row, the row is at least as new as every version that has left the tail.
-//! So a read that finds no version in the tail may use a row that is not above its txid. The shard
-//! keeps the invariant by updating rows before it trims the tail, and by inserting a row only while
-//! the watermark at which it was read is current.
+//! Invariant: of the versions that a replica has appended, none is between a row's `txid` and its
+//! `next_txid`. The replica inserts a row while it holds the lock of the tail from which it took
+//! `next_txid`, and lowers `next_txid` after it adds a version to the tail, before that is committed.
 
-use std::sync::Arc;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use bytes::Bytes;
-use foldhash::fast::FixedState;
-use logkv_protocol::{Tenant, Txid};
-use quick_cache::Weighter;
-use quick_cache::sync::Cache;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use bytes::{Buf, Bytes};
+use logkv_protocol::Txid;
+use logkv_runtime::{prefetch_memory, prefetch_value};
+use parking_lot::Mutex;
+use triomphe::ThinArc;
 
+use super::RowKey;
 use crate::shard::VisibleVersion;
 
-/// A larger value is read from the disk cache, at a cost that is small beside that of sending it.
+/// A larger value is read from its layer, at a cost that is small beside that of sending it.
 const MAX_VALUE_BYTES: usize = 16 << 10;
-/// The cache's slot, its index and its entry for an evicted key, and the allocation's header.
-const OVERHEAD_BYTES: u64 = 160;
-const TYPICAL_ROW_BYTES: u64 = 1 << 10;
+/// A set then fills one cache line.
+const WAY_COUNT: usize = 6;
+/// The table has a way for each row of this size.
+const SMALL_ROW_BYTES: u64 = 256;
+/// Sets are allocated in groups when they are first used, so an idle node has none.
+const SETS_PER_GROUP: usize = 1024;
 
-/// A key of one replica, hashed once for the tail and the row cache.
-#[derive(Clone, Copy)]
-pub(crate) struct RowKey<'a> {
-    /// Random for each replica, because a row is only as new as the tail that maintains it.
+struct RowHeader {
     seed: u64,
-    pub hash: u64,
-    pub tenant: &'a str,
-    pub key: &'a [u8],
-}
-
-impl<'a> RowKey<'a> {
-    pub fn new(seed: u64, tenant: Tenant<'a>, key: &'a [u8]) -> Self {
-        Self { seed, hash: xxh3_64_with_seed(key, seed ^ tenant.hash.0), tenant: tenant.name, key }
-    }
-
-    /// Returns `tenant | 0 | key | suffix`.
-    pub fn encode(&self, suffix: &[u8]) -> Arc<[u8]> {
-        [self.tenant.as_bytes(), &[0], self.key, suffix].concat().into()
-    }
-
-    /// Returns whether `bytes` are this key's encoding without a suffix.
-    pub fn matches(&self, bytes: &[u8]) -> bool {
-        let rest = bytes.strip_prefix(self.tenant.as_bytes()).and_then(<[u8]>::split_first);
-        rest == Some((&0, self.key))
-    }
-}
-
-#[derive(Clone)]
-struct Row {
     /// The txid of the version, or for an absent key one from which it is known to be absent.
     txid: Txid,
+    /// The txid of the key's next version. It changes under the set's lock.
+    next_txid: AtomicU64,
     key_length: u16,
     has_value: bool,
-    /// The encoded key, then the value.
-    bytes: Arc<[u8]>,
 }
 
+/// The header, the encoded key and the value, in one allocation.
+#[derive(Clone)]
+struct Row(ThinArc<RowHeader, u8>);
+
 impl Row {
-    /// Returns `None` for a value that is too large.
-    fn new(key: &RowKey<'_>, txid: Txid, value: Option<&[u8]>) -> Option<Self> {
-        let suffix =
-            Some(value.unwrap_or_default()).filter(|value| value.len() <= MAX_VALUE_BYTES)?;
-        let bytes = key.encode(suffix);
-        let key_length = (bytes.len() - suffix.len()) as u16;
-        Some(Self { txid, key_length, has_value: value.is_some(), bytes })
+    fn get_header(&self) -> &RowHeader {
+        &self.0.header.header
     }
 
     fn matches(&self, key: &RowKey<'_>) -> bool {
-        key.matches(&self.bytes[..usize::from(self.key_length)])
+        let RowHeader { seed, key_length, .. } = *self.get_header();
+        seed == key.seed && key.matches(&self.0.slice[..usize::from(key_length)])
+    }
+
+    /// The allocator rounds a size up by an eighth on average.
+    fn get_weight(&self) -> u64 {
+        size_of_val(&*self.0) as u64 * 9 / 8 + 8
     }
 
     fn into_version(self) -> VisibleVersion {
-        let value = self.has_value.then(|| {
-            let mut bytes = Bytes::from_owner(self.bytes);
-            bytes::Buf::advance(&mut bytes, usize::from(self.key_length));
+        let RowHeader { txid, key_length, has_value, .. } = *self.get_header();
+        let value = has_value.then(|| {
+            let mut bytes = Bytes::from_owner(self);
+            bytes.advance(usize::from(key_length));
             bytes
         });
-        (self.txid, value)
+        (txid, value)
     }
 }
 
-#[derive(Clone)]
-struct RowWeighter;
-
-impl Weighter<(u64, u64), Row> for RowWeighter {
-    fn weight(&self, _: &(u64, u64), row: &Row) -> u64 {
-        // The allocator rounds a size up by an eighth on average.
-        row.bytes.len() as u64 * 9 / 8 + OVERHEAD_BYTES
+impl AsRef<[u8]> for Row {
+    fn as_ref(&self) -> &[u8] {
+        &self.0.slice
     }
 }
 
-pub(crate) struct RowCache(Cache<(u64, u64), Row, RowWeighter, FixedState>);
+#[derive(Default)]
+struct Ways {
+    rows: [Option<Row>; WAY_COUNT],
+    /// The low byte of each row's hash.
+    tags: [u8; WAY_COUNT],
+    /// A bit for each row that was read since an eviction last passed it.
+    used_mask: u8,
+}
+
+impl Ways {
+    /// Returns the rows that may have `hash`, without touching them.
+    fn iterate_candidates(&self, hash: u64) -> impl Iterator<Item = (usize, &Row)> {
+        let ways = (0..WAY_COUNT).filter(move |way| self.tags[*way] == hash as u8);
+        ways.filter_map(|way| Some((way, self.rows[way].as_ref()?)))
+    }
+
+    fn find_row(&self, key: &RowKey<'_>) -> Option<(usize, &Row)> {
+        self.iterate_candidates(key.hash).find(|(_, row)| row.matches(key))
+    }
+
+    /// Returns a free way, or else one that was not read recently.
+    fn select_way(&mut self, hash: u64) -> usize {
+        let is_unused = |way: &usize| self.used_mask & 1 << way == 0;
+        let way = self.rows.iter().position(Option::is_none);
+        let way = way.or_else(|| (0..WAY_COUNT).find(is_unused));
+        way.unwrap_or_else(|| {
+            self.used_mask = 0;
+            hash as usize % WAY_COUNT
+        })
+    }
+}
+
+#[derive(Default)]
+#[repr(align(64))]
+struct Set(Mutex<Ways>);
+
+/// A set-associative table. It stays within its capacity by the CLOCK algorithm.
+pub(crate) struct RowCache {
+    groups: Box<[OnceLock<Box<[Set]>>]>,
+    set_count: usize,
+    /// Without the table.
+    capacity_bytes: u64,
+    counters: Counters,
+}
+
+/// On a cache line of their own, since every lookup reads the other fields.
+#[derive(Default)]
+#[repr(align(64))]
+struct Counters {
+    size_bytes: AtomicU64,
+    /// The set that eviction visits next.
+    clock_index: AtomicUsize,
+}
 
 impl RowCache {
     pub fn new(capacity_bytes: u64) -> Self {
-        Self(super::create_cache(capacity_bytes, TYPICAL_ROW_BYTES, RowWeighter))
-    }
-
-    pub fn get_size(&self) -> u64 {
-        self.0.weight()
-    }
-
-    /// Returns the row of `key`, unless it is above `at`.
-    pub fn find_version(&self, key: &RowKey<'_>, at: Txid) -> Option<VisibleVersion> {
-        let row = self.0.get(&(key.seed, key.hash))?;
-        (row.txid <= at && row.matches(key)).then(|| row.into_version())
-    }
-
-    pub fn insert_version(&self, key: &RowKey<'_>, txid: Txid, value: Option<&[u8]>) {
-        if let Some(row) = Row::new(key, txid, value) {
-            self.0.insert((key.seed, key.hash), row);
+        let set_count = (capacity_bytes / SMALL_ROW_BYTES) as usize / WAY_COUNT + 1;
+        Self {
+            groups: (0..set_count.div_ceil(SETS_PER_GROUP)).map(|_| OnceLock::new()).collect(),
+            capacity_bytes: capacity_bytes.saturating_sub((set_count * size_of::<Set>()) as u64),
+            counters: Counters::default(),
+            set_count,
         }
     }
 
-    /// Replaces the row of `key`, if it has an older one.
-    pub fn update_version(&self, key: &RowKey<'_>, txid: Txid, value: Option<&[u8]>) {
-        let id = (key.seed, key.hash);
-        if self.0.peek(&id).is_some_and(|row| row.txid < txid && row.matches(key))
-            && Row::new(key, txid, value).is_none_or(|row| self.0.replace(id, row, true).is_err())
-        {
-            self.0.remove(&id);
+    pub fn get_size(&self) -> u64 {
+        self.counters.size_bytes.load(Relaxed)
+    }
+
+    fn get_set_index(&self, hash: u64) -> usize {
+        ((u128::from(hash) * self.set_count as u128) >> 64) as usize
+    }
+
+    fn get_set(&self, index: usize) -> Option<&Mutex<Ways>> {
+        Some(&self.groups[index / SETS_PER_GROUP].get()?[index % SETS_PER_GROUP].0)
+    }
+
+    fn find_set(&self, hash: u64) -> Option<&Mutex<Ways>> {
+        self.get_set(self.get_set_index(hash))
+    }
+
+    /// Loads the rows with `hashes` into the processor's cache, with their values if `has_values`.
+    /// Each pass starts the loads that the next one needs.
+    pub fn prefetch_rows(&self, hashes: impl Iterator<Item = u64> + Clone, has_values: bool) {
+        let sets = hashes.filter_map(|hash| Some((self.find_set(hash)?, hash)));
+        sets.clone().for_each(|(set, _)| prefetch_value(set));
+        let prefetch_candidates = |get_size: fn(&Row) -> usize| {
+            for (set, hash) in sets.clone() {
+                for (_, row) in set.lock().iterate_candidates(hash) {
+                    prefetch_memory(row.0.heap_ptr(), get_size(row));
+                }
+            }
+        };
+        prefetch_candidates(|_| 2 * size_of::<Set>());
+        if has_values {
+            prefetch_candidates(|row| size_of_val(&*row.0));
+        }
+    }
+
+    /// Returns the row of `key`, if it is the version at `at`.
+    pub fn find_version(&self, key: &RowKey<'_>, at: Txid) -> Option<VisibleVersion> {
+        let mut ways = self.find_set(key.hash)?.lock();
+        let (way, row) = ways.find_row(key)?;
+        let RowHeader { txid, next_txid, .. } = row.get_header();
+        let row = (txid.0..next_txid.load(Relaxed)).contains(&at.0).then(|| row.clone());
+        ways.used_mask |= 1 << way;
+        drop(ways);
+        row.map(Row::into_version)
+    }
+
+    /// Returns whether `key` has a row that is below `txid`.
+    pub fn has_older_row(&self, key: &RowKey<'_>, txid: Txid) -> bool {
+        let Some(set) = self.find_set(key.hash) else { return false };
+        set.lock().find_row(key).is_some_and(|(_, row)| row.get_header().txid < txid)
+    }
+
+    /// Ends the row of `key` at `txid`, which has a later version.
+    pub fn record_version(&self, key: &RowKey<'_>, txid: Txid) {
+        let Some(set) = self.find_set(key.hash) else { return };
+        if let Some((_, row)) = set.lock().find_row(key) {
+            row.get_header().next_txid.fetch_min(txid.0, Relaxed);
+        }
+    }
+
+    /// Makes `version`, which is visible below `next_txid`, the row of `key`.
+    pub fn insert_version(
+        &self,
+        key: &RowKey<'_>,
+        (txid, value): &VisibleVersion,
+        next_txid: Txid,
+    ) {
+        let suffix = value.as_deref().unwrap_or_default();
+        if suffix.len() > MAX_VALUE_BYTES {
+            return;
+        }
+        let bytes = key.encode(suffix);
+        let header = RowHeader {
+            seed: key.seed,
+            txid: *txid,
+            next_txid: next_txid.0.into(),
+            key_length: (bytes.len() - suffix.len()) as u16,
+            has_value: value.is_some(),
+        };
+        let row = Row(ThinArc::from_header_and_slice(header, &bytes));
+        // Adding first keeps the counter from going below zero.
+        self.counters.size_bytes.fetch_add(row.get_weight(), Relaxed);
+        let index = self.get_set_index(key.hash);
+        let create_group =
+            || (0..SETS_PER_GROUP.min(self.set_count)).map(|_| Set::default()).collect();
+        let group = self.groups[index / SETS_PER_GROUP].get_or_init(create_group);
+        let mut ways = group[index % SETS_PER_GROUP].0.lock();
+        let way = ways.find_row(key).map(|(way, _)| way).unwrap_or_else(|| {
+            let way = ways.select_way(key.hash);
+            ways.used_mask &= !(1 << way);
+            way
+        });
+        ways.tags[way] = key.hash as u8;
+        let previous = ways.rows[way].replace(row);
+        drop(ways);
+        self.release_row(previous);
+        self.evict_rows();
+    }
+
+    fn release_row(&self, row: Option<Row>) {
+        if let Some(row) = row {
+            self.counters.size_bytes.fetch_sub(row.get_weight(), Relaxed);
+        }
+    }
+
+    /// Removes rows that were not read since the last pass, until the rest are within the capacity.
+    fn evict_rows(&self) {
+        while self.get_size() > self.capacity_bytes {
+            let index = self.counters.clock_index.fetch_add(1, Relaxed) % self.set_count;
+            let Some(set) = self.get_set(index) else { continue };
+            let mut ways = set.lock();
+            let used_mask = std::mem::take(&mut ways.used_mask);
+            for way in (0..WAY_COUNT).filter(|way| used_mask & 1 << way == 0) {
+                self.release_row(ways.rows[way].take());
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use logkv_protocol::Tenant;
+
+    use super::*;
+
+    fn create_key(seed: u64, key: &[u8]) -> RowKey<'_> {
+        RowKey::new(seed, Tenant::parse("acme").unwrap(), key)
+    }
+
+    #[test]
+    fn row_is_visible_from_its_txid_until_the_next_version() {
+        let (cache, key) = (RowCache::new(1 << 20), create_key(1, b"a"));
+        let version = (Txid(5), Some(Bytes::from("five")));
+        cache.insert_version(&key, &version, Txid::MAX);
+        cache.record_version(&key, Txid(9));
+        cache.record_version(&key, Txid(12));
+        let found = [4, 5, 8, 9, 12].map(|at| cache.find_version(&key, Txid(at)));
+        assert_eq!(found, [None, Some(version.clone()), Some(version), None, None]);
+        assert_eq!(cache.find_version(&RowKey { seed: 2, ..key }, Txid(5)), None);
+        assert_eq!(cache.find_version(&RowKey { key: b"b", ..key }, Txid(5)), None);
+    }
+
+    #[test]
+    fn eviction_keeps_the_capacity_and_a_row_that_is_read() {
+        assert_eq!(size_of::<Set>(), 64);
+        for value_size_bytes in [0, 1000, MAX_VALUE_BYTES] {
+            let (cache, hot_key) = (RowCache::new(1 << 20), create_key(1, b"hot"));
+            let version = (Txid(1), Some(vec![7; value_size_bytes].into()));
+            cache.insert_version(&hot_key, &version, Txid::MAX);
+            for index in 0..20_000u32 {
+                assert!(cache.find_version(&hot_key, Txid(1)).is_some(), "after {index} rows");
+                cache.insert_version(&create_key(1, &index.to_le_bytes()), &version, Txid::MAX);
+                assert!(cache.get_size() <= 1 << 20);
+            }
         }
     }
 }

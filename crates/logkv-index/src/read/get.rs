@@ -21,12 +21,28 @@ impl ShardIndex {
     /// Returns the value of `key` at `at`.
     pub async fn get(&self, tenant: Tenant<'_>, key: &[u8], at: Txid) -> Result<Option<Version>> {
         let key = self.create_row_key(tenant, key);
-        let in_tail = self.partitions.get_partition(tenant.hash).read().tail.find_version(&key, at);
-        let (txid, value) = match in_tail.or_else(|| self.context.rows.find_version(&key, at)) {
+        let cached = self.context.rows.find_version(&key, at);
+        let (txid, value) = match cached.or_else(|| self.read_from_tail(tenant, &key, at)) {
             Some(version) => version,
             None => Box::pin(self.retry_read(|| self.read_from_layers(tenant, &key, at))).await?,
         };
         Ok(value.map(|value| Version { value, txid: txid.0 }))
+    }
+
+    /// Returns the hash by which [`crate::IndexContext::prefetch_rows`] finds `key`.
+    pub fn compute_row_hash(&self, tenant: Tenant<'_>, key: &[u8]) -> u64 {
+        self.create_row_key(tenant, key).hash
+    }
+
+    fn read_from_tail(
+        &self,
+        tenant: Tenant<'_>,
+        key: &RowKey<'_>,
+        at: Txid,
+    ) -> Option<VisibleVersion> {
+        let contents = self.partitions.get_partition(tenant.hash).read();
+        let (version, next_txid) = contents.tail.find_versions_around(key, at);
+        version.inspect(|version| self.cache_version(&contents, key, version, next_txid))
     }
 
     /// Reads a key that had no version at `at` in the tail. Any manifest from then on covers the rest.
@@ -39,24 +55,24 @@ impl ShardIndex {
         let view = self.partitions.get_partition(tenant.hash).read().get_view()?;
         let (window, watermark) =
             (view.load_window(&self.context, at).await?, view.manifest.get_watermark());
-        let (txid, value) =
-            match find_in_window(&window, &SortKey::new(tenant, key.key), at).await? {
-                Some((txid, Some(StoredValue::InSource(read)))) => {
-                    (txid, Some(read.read(Priority::Foreground).await?))
-                }
-                Some((txid, Some(StoredValue::Loaded(value)))) => (txid, Some(value)),
-                Some((txid, None)) => (txid, None),
-                None => (view.manifest.get_image_txid(), None),
-            };
+        let version = match find_in_window(&window, &SortKey::new(tenant, key.key), at).await? {
+            Some((txid, Some(StoredValue::InSource(read)))) => {
+                (txid, Some(read.read(Priority::Foreground).await?))
+            }
+            Some((txid, Some(StoredValue::Loaded(value)))) => (txid, Some(value)),
+            Some((txid, None)) => (txid, None),
+            None => (view.manifest.get_image_txid(), None),
+        };
         if at >= watermark {
             // The lock keeps the watermark from changing, and so the tail from being trimmed past it.
             let contents = self.partitions.get_partition(tenant.hash).read();
             if contents.view.as_ref().is_some_and(|view| view.manifest.get_watermark() == watermark)
             {
-                self.context.rows.insert_version(key, txid, value.as_deref());
+                let (_, next_txid) = contents.tail.find_versions_around(key, at);
+                self.cache_version(&contents, key, &version, next_txid);
             }
         }
-        Ok((txid, value))
+        Ok(version)
     }
 }
 

@@ -162,6 +162,7 @@ impl ShardIndex {
             }
             if !keys_only {
                 partial.size_bytes += value.get_length();
+                value.prefetch_bytes();
                 values.push(self.substitute_cached_value(
                     (query.tenant, key.as_bytes()),
                     txid,

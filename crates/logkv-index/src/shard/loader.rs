@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use logkv_log::record::iterate_transactions;
 use logkv_log::shard::ShardState;
 use logkv_protocol::{HashRange, Txid};
 use logkv_runtime::Backoff;
@@ -190,14 +189,7 @@ impl ShardIndex {
             let tail = &partition.read().tail;
             tail.iterate_slices(Txid::ZERO, watermark).map(|slice| slice.bytes.clone()).collect()
         };
-        // Newest first, so that a row is copied about once.
-        for view in slices.iter().rev().flat_map(|slice| iterate_transactions(slice).flatten()) {
-            let (tenant, txid) = (view.get_tenant(), view.get_txid());
-            for change in view.iterate_changes() {
-                let key = self.create_row_key(tenant, change.key);
-                self.context.rows.update_version(&key, txid, change.value);
-            }
-        }
+        self.renew_rows(partition, slices.iter().map(|slice| &slice[..]), watermark);
         for slice in &slices {
             partition.write().tail.remove_versions(slice, Removal::Through(watermark));
         }

@@ -3,6 +3,7 @@
 mod dead_ranges;
 mod loader;
 mod partitions;
+mod row_maintenance;
 mod sweeper;
 mod tail;
 mod view;
@@ -110,6 +111,7 @@ impl ShardIndex {
     /// Indexes a verified slice.
     pub fn append_slice(&self, slice: Bytes) {
         self.partitions.append_slice(&slice);
+        self.end_rows(&slice);
     }
 
     /// Makes the transactions up to `txid` readable.

@@ -48,9 +48,25 @@ impl TailKey {
     }
 }
 
+/// Ordered like its key. Most comparisons end in `head`, without a cache miss for the rest.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct OrderedKey {
+    /// The start of the key, padded with zeros.
+    head: [u64; 2],
+    encoded_key: Arc<[u8]>,
+}
+
+impl OrderedKey {
+    fn new(key: &[u8], encoded_key: Arc<[u8]>) -> Self {
+        let mut head = [[0; 8]; 2];
+        head.as_flattened_mut().iter_mut().zip(key).for_each(|(byte, source)| *byte = *source);
+        Self { head: head.map(u64::from_be_bytes), encoded_key }
+    }
+}
+
 #[derive(Default)]
 struct TenantTail {
-    encoded_keys: BTreeSet<Arc<[u8]>>,
+    encoded_keys: BTreeSet<OrderedKey>,
     /// In txid order.
     transactions: VecDeque<(Txid, SliceRange)>,
 }
@@ -142,8 +158,8 @@ impl Tail {
             let key = RowKey::new(self.seed, tenant, change.key);
             let entry = self.keys.entry(key.hash, |item| item.matches(&key), |item| item.hash);
             let create_key = || {
-                let encoded_key = key.encode(&[]);
-                tenant_tail.encoded_keys.insert(encoded_key.clone());
+                let encoded_key: Arc<[u8]> = key.encode(&[]).into();
+                tenant_tail.encoded_keys.insert(OrderedKey::new(key.key, encoded_key.clone()));
                 TailKey { hash: key.hash, encoded_key, versions: SmallVec::new() }
             };
             match change.value {
@@ -181,7 +197,7 @@ impl Tail {
                 versions
                     .drain(removal.get_range(versions.len(), |txid| count_through(versions, txid)));
                 if versions.is_empty() {
-                    encoded_keys.remove(&entry.remove().0.encoded_key);
+                    encoded_keys.remove(&OrderedKey::new(key.key, entry.remove().0.encoded_key));
                 }
             }
             if encoded_keys.is_empty() {
@@ -198,20 +214,37 @@ impl Tail {
     }
 
     pub fn find_version(&self, key: &RowKey<'_>, at: Txid) -> Option<VisibleVersion> {
-        let versions = &self.keys.find(key.hash, |item| item.matches(key))?.versions;
-        let newest = versions.last().filter(|version| version.txid <= at);
-        let version = newest.or_else(|| versions[..count_through(versions, at)].last())?;
-        Some((version.txid, version.value.map(|range| self.get_bytes(range))))
+        self.find_versions_around(key, at).0
+    }
+
+    /// Returns the version of `key` at `at`, and the txid of the one after it or [`Txid::MAX`].
+    pub fn find_versions_around(
+        &self,
+        key: &RowKey<'_>,
+        at: Txid,
+    ) -> (Option<VisibleVersion>, Txid) {
+        let item = self.keys.find(key.hash, |item| item.matches(key));
+        let versions = item.map_or(&[][..], |item| &item.versions);
+        let count = match versions.last() {
+            Some(newest) if newest.txid > at => count_through(versions, at),
+            _ => versions.len(),
+        };
+        let convert_version = |version: &TailVersion| {
+            (version.txid, version.value.map(|range| self.get_bytes(range)))
+        };
+        let next_txid = versions.get(count).map_or(Txid::MAX, |next| next.txid);
+        (versions[..count].last().map(convert_version), next_txid)
     }
 
     /// Returns a tenant's keys from `start` on.
     pub fn iterate_keys(&self, tenant: Tenant<'_>, start: &[u8]) -> impl Iterator<Item = &[u8]> {
         let keys = self.tenants.get(tenant.name).map(|tenant_tail| {
-            let start = RowKey::new(self.seed, tenant, start).encode(&[]);
+            let start =
+                OrderedKey::new(start, RowKey::new(self.seed, tenant, start).encode(&[]).into());
             tenant_tail.encoded_keys.range((Bound::Included(start), Bound::Unbounded))
         });
         let key_offset = tenant.name.len() + 1;
-        keys.into_iter().flatten().map(move |encoded_key| &encoded_key[key_offset..])
+        keys.into_iter().flatten().map(move |key| &key.encoded_key[key_offset..])
     }
 
     /// Records `range`, which a scan found at or above `watermark`, up to its first key that was put since.

@@ -10,7 +10,7 @@ use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, WeakShared, try_join_all};
-use logkv_runtime::ThreadPool;
+use logkv_runtime::{ThreadPool, prefetch_memory};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -173,6 +173,14 @@ impl CachedObject {
             let file = file.as_ref().filter(|file| file.has_chunks(self.get_chunks(range)))?;
             file.read_without_waiting(range.clone())
         })
+    }
+
+    /// Starts loading `range` into the processor's cache, if the object is in memory.
+    pub fn prefetch_range(&self, range: Range<u64>) {
+        if let Some(bytes) = &*self.memory.load() {
+            let start = bytes.as_ptr().wrapping_add(range.start as usize);
+            prefetch_memory(start, (range.end - range.start) as usize);
+        }
     }
 
     fn read_memory(&self, range: &Range<u64>) -> Option<Bytes> {
