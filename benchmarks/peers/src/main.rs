@@ -16,7 +16,7 @@ use logkv_bench::{LoadArguments, Report, measure_store};
 use logkv_bucket::Profile;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Peer {

@@ -19,7 +19,7 @@ use crate::cluster::Cluster;
 use crate::interfaces::InterfaceKind;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Times every operation through every interface.
 #[derive(Parser)]

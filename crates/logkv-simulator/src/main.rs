@@ -10,7 +10,7 @@ use logkv_simulator::{Summary, install_logger, run_seed};
 use parking_lot::Mutex;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Simulates a logkv cluster under faults, and checks its guarantees.
 #[derive(Parser)]

@@ -14,7 +14,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use logkv_runtime::{Connection, Environment, Listener, Network, TcpNetwork};
 use logkv_storage::{Bucket, BucketError, MemoryBucket, ObjectInfo};
-use mimalloc::MiMalloc;
+use tikv_jemallocator::Jemalloc;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 /// A number of events, and their bytes.
@@ -91,18 +91,18 @@ struct CountingAllocator;
 #[global_allocator]
 static ALLOCATOR: CountingAllocator = CountingAllocator;
 
-// SAFETY: both methods pass their arguments to `MiMalloc` unchanged.
+// SAFETY: both methods pass their arguments to `Jemalloc` unchanged.
 #[allow(unsafe_code, reason = "an allocator cannot be written without it")]
 unsafe impl GlobalAlloc for CountingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         if COUNTS_ALLOCATIONS.get() {
             ALLOCATIONS.record_size(layout.size());
         }
-        unsafe { MiMalloc.alloc(layout) }
+        unsafe { Jemalloc.alloc(layout) }
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        unsafe { MiMalloc.dealloc(pointer, layout) }
+        unsafe { Jemalloc.dealloc(pointer, layout) }
     }
 }
 
