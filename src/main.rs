@@ -74,7 +74,7 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Zeroing a huge page for each thread is half of the CPU time of a short command.
+/// Zeroing a huge page for each thread is up to half of the CPU time of a client command.
 #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
 fn set_huge_pages(is_enabled: bool) {
     #[cfg(target_os = "linux")]
@@ -84,7 +84,7 @@ fn set_huge_pages(is_enabled: bool) {
 fn main() -> ExitCode {
     set_huge_pages(false);
     let command = Arguments::parse().command;
-    set_huge_pages(!matches!(&command, Command::Client(command) if command.is_short()));
+    set_huge_pages(!matches!(command, Command::Client(_)));
     run_command(command).unwrap_or_else(|error| commands::report_error(&error, false))
 }
 

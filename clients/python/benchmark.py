@@ -32,13 +32,14 @@ class Run:
 
     def generate_requests(self) -> Iterator[tuple[Request, list[int]]]:
         """Yields each request with a list, which the caller fills with the sizes of its values."""
-        deadline = self._start_time + self._settings["duration_s"]
-        while (send_time := time.perf_counter()) < deadline and (item := next(self._requests, ())):
-            (request, expected), sizes = item, list[int]()
+        for request, expected in self._requests:
+            sizes, send_time = list[int](), time.perf_counter()
             yield request, sizes
             self._latencies_s.append(time.perf_counter() - send_time)
             if (count := {"row_count": len(sizes), "size_bytes": sum(sizes)}) != expected:
                 raise SystemExit(f"the answer has {count}; expected {expected}")
+            if time.perf_counter() >= self._start_time + self._settings["duration_s"]:
+                return
 
     def print_timing(self) -> None:
         """Prints the result of the run."""

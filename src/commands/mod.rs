@@ -75,13 +75,6 @@ pub enum ClientCommand {
     Retention(Invocation<admin::RetentionArguments>),
 }
 
-impl ClientCommand {
-    /// Returns whether the command usually sends one request.
-    pub fn is_short(&self) -> bool {
-        matches!(self, Self::Put(_) | Self::Get(_) | Self::Delete(_) | Self::Txn(_))
-    }
-}
-
 /// A command's own arguments, and those that all client commands share.
 #[derive(Args)]
 pub struct Invocation<T: Args> {

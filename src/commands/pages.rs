@@ -2,11 +2,13 @@
 
 use anyhow::Result;
 use clap::Args;
+use futures::TryStreamExt;
 use itertools::{Either, Itertools};
 use logkv_protocol::json::AppendJson;
 use logkv_protocol::{json, v1};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::bulk::snapshot::read_pages;
 use super::connection::Connection;
 use super::output::{append_line, escape_field, print_bytes, print_json_text, print_notice};
 use super::parameters::{Point, PrefixArguments, SnapshotArguments, get_page_limit};
@@ -182,7 +184,7 @@ pub async fn scan_keys(connection: &Connection, arguments: ScanArguments) -> Res
         async move { client.scan(request).await }
     };
     let mut listing = JsonListing::default();
-    let print_page = |page: v1::ScanResponse| {
+    let mut print_page = |page: v1::ScanResponse| {
         if !connection.is_json {
             return print_bytes(format_scan_page(&page, keys_only).as_bytes());
         }
@@ -192,7 +194,16 @@ pub async fn scan_keys(connection: &Connection, arguments: ScanArguments) -> Res
         let items = json::Entry::iterate_rows(&page.items, keys_only);
         listing.print_items(&format!(r#""read_txid":{}"#, page.read_txid), items)
     };
-    let next_cursor = print_pages(paging, read_page, print_page).await?;
+    let is_complete = paging.limit.is_none() && paging.cursor.is_none();
+    let mut next_cursor = None;
+    if is_complete && !keys_only && first_request.delimiter.is_empty() {
+        let mut pages = read_pages(&connection.client, first_request.clone());
+        while let Some(page) = pages.try_next().await? {
+            print_page(page)?;
+        }
+    } else {
+        next_cursor = print_pages(paging, read_page, print_page).await?;
+    }
     finish_listing(connection, prefixes, next_cursor)
 }
 

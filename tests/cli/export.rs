@@ -29,7 +29,10 @@ async fn export_equals_a_scan_across_ranges_pages_and_deleted_keys() {
     }
     let lines = cli.run("export").parse_json_lines();
     assert_eq!(lines.len(), 30_000);
-    assert!(cli.run("scan --json").parse_json()["items"] == json!(lines));
+    // With --limit, a scan follows cursors instead of reading ranges.
+    for command in ["scan --json --limit 45000", "scan --json"] {
+        assert!(cli.run(command).parse_json()["items"] == json!(lines), "{command}");
+    }
 }
 
 #[tokio::test]

@@ -60,7 +60,7 @@ impl Run {
                 (self.clone(), interface.clone(), next_index.clone());
             callers.spawn(async move {
                 let mut latencies_s = Vec::new();
-                while start.elapsed().as_secs_f64() < run.duration_s
+                while (latencies_s.is_empty() || start.elapsed().as_secs_f64() < run.duration_s)
                     && let index = next_index.fetch_add(1, Relaxed)
                     && index < run.max_request_count
                 {

@@ -7,7 +7,7 @@ pub mod import;
 mod journal;
 pub mod restore;
 mod rows;
-mod snapshot;
+pub mod snapshot;
 mod window;
 mod writer;
 
@@ -39,8 +39,15 @@ fn set_progress_style(progress: &ProgressBar, template: &str) {
 }
 
 /// Reads `stream` on another thread, a few items ahead of the caller.
-fn prefetch_items<T: Send + 'static>(mut stream: BoxStream<'static, T>) -> BoxStream<'static, T> {
-    let (sender, receiver) = tokio::sync::mpsc::channel(4);
+fn prefetch_items<T: Send + 'static>(stream: BoxStream<'static, T>) -> BoxStream<'static, T> {
+    prefetch_many_items(stream, 2)
+}
+
+fn prefetch_many_items<T: Send + 'static>(
+    mut stream: BoxStream<'static, T>,
+    item_count: usize,
+) -> BoxStream<'static, T> {
+    let (sender, receiver) = tokio::sync::mpsc::channel(item_count);
     tokio::spawn(async move {
         while let Some(item) = stream.next().await
             && sender.send(item).await.is_ok()

@@ -1,36 +1,88 @@
 //! Reads a large snapshot in several key ranges at once (journal/bulk-commands.md).
 //!
-//! A page's cursor arrives only with the page, so a plain scan keeps one thread of one node busy,
-//! mostly with reading values. Here a scan without values runs ahead, and each of its pages becomes
-//! a range whose values are read concurrently with those of the next ranges.
+//! A page's cursor arrives only with the page, so a plain scan waits for one thread of one node, or
+//! for one bucket request, at a time. Here a scan without values runs ahead. Its keys are divided into
+//! ranges of about one page, whose values are read concurrently.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use logkv_client::{Client, Result, Txid, v1};
-use logkv_protocol::limits::MAX_PAGE_ROWS;
+use logkv_protocol::limits::{MAX_PAGE_ROWS, PAGE_SIZE_BYTES};
 
-use super::prefetch_items;
+use super::{prefetch_items, prefetch_many_items};
 use crate::commands::parameters::get_page_limit;
 
+/// At a bucket latency of 0.1 s, this allows 240 MiB/s.
+const CONCURRENT_RANGE_COUNT: usize = 32;
+/// Less than a page, so that most ranges take one request.
+const RANGE_SIZE_BYTES: usize = PAGE_SIZE_BYTES * 3 / 4;
+/// Before any response, each value may fill a page.
+const INITIAL_RANGE_ROWS: usize = 1;
+
 type Pages = BoxStream<'static, Result<v1::ScanResponse>>;
+
+/// The number of rows in the next range, which follows the size of the rows that arrived last.
+#[derive(Clone)]
+struct RangeLength(Arc<AtomicUsize>);
+
+impl RangeLength {
+    fn new() -> Self {
+        Self(Arc::new(INITIAL_RANGE_ROWS.into()))
+    }
+
+    fn get_row_count(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+
+    fn observe_rows(&self, rows: &[v1::Entry]) {
+        let size_bytes: usize = rows.iter().map(|row| row.key.len() + row.value.len()).sum();
+        if let Some(row_count) = (rows.len() * RANGE_SIZE_BYTES).checked_div(size_bytes) {
+            self.0.store(row_count.max(1), Relaxed);
+        }
+    }
+}
 
 /// Returns the pages of `request` in key order. There is at least one, and their cursors are unusable.
 pub fn read_pages(client: &Client, request: v1::ScanRequest) -> Pages {
     let keys_request =
         v1::ScanRequest { keys_only: true, limit: Some(MAX_PAGE_ROWS), ..request.clone() };
-    let key_pages = client.scan_all(keys_request);
-    let (client, mut next_request) = (client.clone(), request);
-    let start_range = move |mut key_page: v1::ScanResponse| {
-        let row_count = key_page.items.len();
-        let Some(last_entry) = key_page.items.pop() else {
-            return stream::iter([Ok(key_page)]).boxed();
+    let key_pages = prefetch_items(client.scan_all(keys_request));
+    let (client, length, mut next_request) = (client.clone(), RangeLength::new(), request);
+    let divide_page = move |key_page: v1::ScanResponse| {
+        let Some(last_entry) = key_page.items.last() else {
+            let pages: Pages = stream::iter([Ok(key_page)]).boxed();
+            return stream::iter([pages]).boxed();
         };
         next_request.as_of = Some(Txid(key_page.read_txid).into());
         let request = next_request.clone();
-        next_request.start_after = last_entry.key;
-        prefetch_items(read_range(client.clone(), request, row_count))
+        next_request.start_after = last_entry.key.clone();
+        let ranges = start_ranges(client.clone(), request, key_page.items, length.clone());
+        stream::iter(ranges).boxed()
     };
-    prefetch_items(key_pages.map_ok(start_range).boxed()).try_flatten().boxed()
+    let ranges: BoxStream<Result<Pages>> =
+        key_pages.map_ok(divide_page).map_ok(|ranges| ranges.map(Ok)).try_flatten().boxed();
+    prefetch_many_items(ranges, CONCURRENT_RANGE_COUNT).try_flatten().boxed()
+}
+
+/// Divides `keys`, the first rows of `request`, into ranges. Each starts when it is taken.
+fn start_ranges(
+    client: Client,
+    mut request: v1::ScanRequest,
+    keys: Vec<v1::Entry>,
+    length: RangeLength,
+) -> impl Iterator<Item = Pages> {
+    let mut keys = keys.into_iter();
+    std::iter::from_fn(move || {
+        let row_count = length.get_row_count().min(keys.len());
+        let last_key = keys.nth(row_count.checked_sub(1)?)?.key;
+        let (pages, length) =
+            (read_range(client.clone(), request.clone(), row_count), length.clone());
+        request.start_after = last_key;
+        Some(prefetch_items(pages.inspect_ok(move |page| length.observe_rows(&page.items)).boxed()))
+    })
 }
 
 /// Reads the first `row_count` rows of `request`.
@@ -47,4 +99,20 @@ fn read_range(client: Client, request: v1::ScanRequest, row_count: usize) -> Pag
         }
     };
     stream::try_unfold((Some(String::new()), row_count), read_page).boxed()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn range_holds_about_one_page_of_the_latest_rows() {
+        let length = RangeLength::new();
+        for (size_bytes, expected) in [(1023, 768), (PAGE_SIZE_BYTES, 1), (127, 6144)] {
+            let row = v1::Entry { key: "k".into(), value: vec![0; size_bytes].into(), txid: 1 };
+            length.observe_rows(&[row.clone(), row]);
+            length.observe_rows(&[]);
+            assert_eq!(length.get_row_count(), expected);
+        }
+    }
 }
