@@ -64,7 +64,8 @@ Timing every command showed one outlier: a snapshot export took 2.3 to 3.3 s, wh
 | 83, empty caches | 5.94, 5.87, 2.32 s | 4.02, 6.44, 2.02 s | |
 
 It costs the nodes 37% more CPU (1.67 s against 1.22 s), and it gains little when they have no idle core. `export` uses it,
-on the pipeline; unary calls gain too little for a second client. `scan`, `diff` and `restore` still read one page at a time.
+on the pipeline; unary calls gain too little for a second client. `diff` and `restore` still read one page at a time.
+[interface-costs.md](interface-costs.md) later sized the ranges by bytes.
 
 ## Small commands
 

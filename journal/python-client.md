@@ -34,6 +34,11 @@ That task then kept a dropped watch open on its node, which a test with a limit 
 
 The longest get in three trials each: 0.02 s after SIGKILL or SIGTERM of its node, and 1.03-1.12 s after SIGSTOP.
 
+A node that is cut off from the sequencer answers probes and no request, and its own topology still lists it. The client waited
+there for the whole timeout (15 s in the test with mock nodes). It now asks another node after 1 s and moves the requests. That
+alone would flap: any version that differed from the table's caused a fetch, so each probe of the cut-off node would have brought
+its old topology back. Only a change of a connection's version does that now, as in the Rust client.
+
 The first version read the cluster's time once, from the stream's headers. The simulator found that this is wrong in the Rust
 client after drift or a delayed header. Both clients now take the time from every response batch.
 
