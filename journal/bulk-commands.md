@@ -67,6 +67,12 @@ It costs the nodes 37% more CPU (1.67 s against 1.22 s), and it gains little whe
 on the pipeline; unary calls gain too little for a second client. `diff` and `restore` still read one page at a time.
 [interface-costs.md](interface-costs.md) later sized the ranges by bytes.
 
+## Input variants
+
+A four-row file was imported in 43 machine-made spellings, and each result was exported again. None was misread: line endings, byte order marks
+and blank lines gave the same keys, and changed values arrived byte for byte. Seven were refused with the line and the cause, before any write:
+bare CR line ends, a Markdown fence, a JSON array, a trailing comma, a comment, a null value and an absent one.
+
 ## Small commands
 
 A `get` takes 10 to 20 ms from start to exit, and a `put` one commit. The worst case was a stopped local cluster: the command

@@ -40,8 +40,14 @@ A queue's head is behind every key that was consumed since the last image.
 | An image when scans skip many deletes | Not built. Each image of an 8 GB shard is stored for 90 days |
 | Remember "dead from A to B at T", and skip only the runs that end below T | The tail and every merge across T are crossed again: a scan p99 of 975 ms behind 291,000 deletes |
 | Keep the range true under writes, by cutting out each key that is put | A p50 of 6 ms behind 970,000 deletes. But concurrent scans each made the first crossing, which took 4.8 s |
-| **The same, valid from the last delete's txid, and one scan at a time extends it** | The slowest scan behind 3 million deletes took 1.7 s |
+| The same, valid from the last delete's txid, and one scan at a time extends it | The slowest scan behind 3 million deletes took 1.7 s |
+| **A sweeper scans from sampled deletes, and scans skip ranges after their first row too** | p99 6.5 ms and a maximum of 37 ms, against 1,294 and 1,884 ms |
 
-These are from `workloads/shapes/queue.toml` on a shared machine, where the generator's own lag reached 560 ms. The workload's p99 limit of
-50 ms is still missed (1.1 s): more than 1% of its scans arrive during each replica's first crossing. Carrying dead ranges in the manifest
-would help after a restart, but not after a bulk delete.
+These are from `workloads/shapes/queue.toml`, one run each. Without the sweeper, more than 1% of the scans arrive during each replica's first
+crossing. The sweeper does that crossing while the deletes arrive. Among scattered deletes it costs one or two one-row scans per 1,024 deletes.
+It runs on the feed's threads, because a low-priority thread could be preempted while it holds a tail's lock.
+
+The first run with the sweeper still had a p99 of 299 ms. That was the generator: it checked each of the 3 million skipped keys for every
+scan, 27 ms each time. Both figures in the last row are with the generator that remembers them; only the first is from a quiet machine.
+
+A new replica still pays for the first crossing. Carrying dead ranges in the manifest would remove that, and would change the stored format.

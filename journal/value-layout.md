@@ -62,3 +62,32 @@ oversized remainder again gave 92 MiB/s in two runs, which still misses 200 MB/s
 
 Two runs of the old code in between gave 1.1 GiB/s with few GETs per replay, probably because no image had closed the window yet, so it was
 cached. The workload does not control that, and the cause was not confirmed.
+
+With the caches too small to hold the tenant (`--cache-size 32MiB`), every replay is cold, and the result became repeatable. The guess was
+that 32 parts were too few. A trace of each page showed otherwise: about one estimated part in five exceeded its page, and its remainder was
+requested only when the part reached the front, so each cost one serial round trip of 100-200 ms.
+
+| 640 MB tenant | Rate | Bucket bytes per tenant byte |
+|---|---|---|
+| Estimated parts; an oversized remainder discards the later reads | 78, 97, 103 MB/s | 1.7, 2.2, 2.0 |
+| Exact page ends where a page's own directories show them, else estimates; nothing discarded | 96 and 129 MB/s, with the restart | Not measured |
+| **Planners compute every page end ahead of the reads** | 436, 435, 426 MB/s | 1.2, 1.2, 1.2 |
+
+The first and last rows are medians of alternating runs on a quiet machine; their bytes include compactions and unfinished replays. The
+second option ran at about 500 MB/s for its first 45 pages, which were exact, and that suggested the third. A plan is only a list of txids,
+so it cannot become invalid when a merge replaces the files. Windows are planned three at a time, because a small tenant has only one page in
+each. A key with very many versions is planned one page per lookup; its replay rate was not measured.
+
+## Small values
+
+With 24-byte keys and 16-byte values, a change is 52 bytes of log, 52 of a source file and about 45 of an entry, so the store keeps 2.87 times
+its log before any image, and 3.59 times at 200 million keys. Of an entry, 24 bytes are incompressible. Entropy coding and variable-length
+fields would leave about 31 (estimated), which is still 2.6 times the log. Only dropping one of the three copies gets below 2.5, and then
+a replay would have to sort entries by txid. It was not built.
+
+## The first get on a new node
+
+Its p50 is 283 ms after recent images and 365 ms with deltas only, against a target of 300 ms; on 6 busy cores it was about 460 ms. The
+manifest, the footers, a block and the value are dependent GETs. Fetching a small key file whole would save the block's GET, but the prefetch
+often delivers it by then anyway (about 35 ms, estimated). Doubling each GET would save about 110 ms (computed), but also double the requests of
+a mass restart, which has a budget. Neither was built.
