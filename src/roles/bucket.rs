@@ -7,15 +7,11 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::Args;
 use logkv_bucket::{BucketConfig, BucketServer, Profile};
-use logkv_runtime::ThreadPool;
-use tokio::net::TcpSocket;
+use logkv_runtime::{LISTEN_BACKLOG, ThreadPool, bind_socket};
 
 use super::process::{
     ProcessArguments, announce_readiness, check_plaintext_listener, parse_socket_address,
 };
-
-/// Holds the connection attempts of every node after a restart.
-const LISTEN_BACKLOG: u32 = 8192;
 
 /// The arguments of `logkv bucket`.
 #[derive(Args)]
@@ -68,19 +64,13 @@ pub fn run_bucket(arguments: BucketArguments) -> Result<ExitCode> {
     arguments.process.run_role(ThreadPool::Stream, async |shutdown| {
         let server = BucketServer::open(config)
             .with_context(|| format!("cannot open --data-dir {}", arguments.data_dir.display()))?;
-        let listener = bind_socket(arguments.listen)?.listen(LISTEN_BACKLOG)?;
+        let listener = bind_socket(arguments.listen)
+            .and_then(|socket| socket.listen(LISTEN_BACKLOG))
+            .with_context(|| format!("cannot listen on {}", arguments.listen))?;
         announce_readiness("bucket", &format!("http://{}", listener.local_addr()?));
         server.serve_connections(listener, shutdown).await;
         Ok(())
     })
-}
-
-/// Binds `address` with `SO_REUSEADDR`, without listening.
-pub fn bind_socket(address: SocketAddr) -> Result<TcpSocket> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address).with_context(|| format!("cannot listen on {address}"))?;
-    Ok(socket)
 }
 
 fn read_required_variable(name: &str) -> Result<String> {

@@ -6,10 +6,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use logkv_runtime::bind_socket;
 use tokio::net::TcpSocket;
 
 use super::{UpArguments, cluster_file};
-use crate::roles::bucket::bind_socket;
 use crate::roles::machine;
 
 const STAND_IN_BUCKET_URL: &str = "s3://logkv";
@@ -167,7 +167,9 @@ impl ClusterPlan {
         thread_count: usize,
         options: Vec<String>,
     ) -> Result<&mut ProcessPlan> {
-        let reservation = bind_socket((Ipv4Addr::LOCALHOST, port).into())?;
+        let requested = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+        let reservation =
+            bind_socket(requested).with_context(|| format!("cannot listen on {requested}"))?;
         let address = reservation.local_addr()?;
         self.reservations.push(reservation);
         let name = format!("{}-{}", role.get_command_name(), self.get_processes(role).count());

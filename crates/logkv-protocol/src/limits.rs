@@ -27,6 +27,12 @@ pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
 pub const MAX_MESSAGE_FIELDS: usize = 200_000;
 /// A batch of requests, responses or updates ends at the first item that takes it past this size.
 pub const BATCH_SIZE_BYTES: usize = 256 << 10;
+/// The HTTP/2 window of a stream, which sustains 1 GB/s at a round trip of 8 ms.
+pub const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+/// The HTTP/2 window of a connection, which bounds the received bytes that are not read yet.
+pub const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
+/// The largest HTTP/2 frame. It holds a whole batch, which the default would split into 16 frames.
+pub const MAX_FRAME_BYTES: u32 = 1 << 20;
 /// The credit with which a multiplexed watch opens.
 pub const INITIAL_WATCH_CREDIT_BYTES: u64 = 256 << 10;
 /// The oldest request ID that is accepted, unless the retention is shorter.

@@ -25,7 +25,7 @@ pub use hash::{HashMap, HashSet};
 pub use hyper_support::HyperTimer;
 pub use network::{Connection, Listener, Network, Transport, is_loopback_address};
 pub use prefetch::{prefetch_memory, prefetch_value, search_cold_items};
-pub use system::{SystemPlatform, TcpNetwork};
+pub use system::{LISTEN_BACKLOG, SystemPlatform, TcpNetwork, bind_socket};
 pub use task::Task;
 pub use threads::ThreadPool;
 pub use time::Instant;

@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods, reason = "this module is their replacement")]
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
@@ -20,7 +21,7 @@ const MONOTONIC_CLOCK: ClockId = ClockId::Boottime;
 const MONOTONIC_CLOCK: ClockId = ClockId::Monotonic;
 
 /// Holds the connection attempts of every client and node after a restart.
-const LISTEN_BACKLOG: u32 = 8192;
+pub const LISTEN_BACKLOG: u32 = 8192;
 /// The kernel closes a connection whose peer acknowledges or accepts no byte for this long. This
 /// releases peers that vanish under a protocol without pings, such as HTTP/1.
 const PEER_TIMEOUT: Duration = Duration::from_secs(120);
@@ -97,12 +98,17 @@ impl Network for TcpNetwork {
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         let resolved = tokio::net::lookup_host(address).await?.next();
         let resolved = resolved.ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let socket = if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(resolved)?;
-        let listener = socket.listen(LISTEN_BACKLOG)?;
+        let listener = bind_socket(resolved)?.listen(LISTEN_BACKLOG)?;
         Ok(Box::new(BoundListener { address: listener.local_addr()?.to_string(), listener }))
     }
+}
+
+/// Binds `address` with `SO_REUSEADDR`, without listening.
+pub fn bind_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    Ok(socket)
 }
 
 struct BoundListener {

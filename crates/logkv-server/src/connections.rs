@@ -16,6 +16,7 @@ use futures::{FutureExt, StreamExt};
 use hyper::body::Incoming;
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
+use logkv_protocol::limits::{CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES};
 use logkv_runtime::{Environment, HyperTimer, Listener, Transport};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -23,12 +24,6 @@ use tokio_util::task::TaskTracker;
 use crate::ServerConfig;
 use crate::body::RequestBody;
 
-/// Sustains 1 GB/s of pipelined writes at a round trip of 8 ms.
-const STREAM_WINDOW_BYTES: u32 = 8 << 20;
-/// Bounds the received bytes that one connection's handlers have not read.
-const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
-/// Holds a whole batch, which the default of 16 KiB would split into 16 frames.
-const MAX_FRAME_BYTES: u32 = 1 << 20;
 /// Unary writes wait about 200 ms each, so this allows 20,000 per second on one connection.
 const MAX_CONCURRENT_STREAMS: u32 = 4096;
 /// Holds a percent-encoded prefix, start key and delimiter, with a cursor and a token.

@@ -10,7 +10,9 @@ use hyper::body::Incoming;
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper::rt::Executor;
 use hyper_util::rt::TokioIo;
-use logkv_protocol::limits::MAX_MESSAGE_BYTES;
+use logkv_protocol::limits::{
+    CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, MAX_MESSAGE_BYTES, STREAM_WINDOW_BYTES,
+};
 use logkv_protocol::v1::admin_client::AdminClient;
 use logkv_protocol::v1::key_value_client::KeyValueClient;
 use logkv_runtime::{Connection, Environment};
@@ -18,12 +20,6 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tonic::body::Body;
 
 use super::{Connector, Endpoint};
-
-/// Sustains 1 GB/s at a round trip of 8 ms, and bounds the memory of an unread replay.
-const STREAM_WINDOW_BYTES: u32 = 8 << 20;
-const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
-/// Holds a whole batch, which the default of 16 KiB would split into 16 frames.
-const MAX_FRAME_BYTES: u32 = 1 << 20;
 
 /// A connection that adds the token to each call. It closes when the last clone is dropped.
 #[derive(Clone)]
