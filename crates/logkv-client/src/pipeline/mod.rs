@@ -19,6 +19,7 @@ use std::time::Duration;
 
 pub(crate) use budget::MemoryBudget;
 use driver::Driver;
+use logkv_protocol::limits::MAX_BACKPRESSURE_DELAY;
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{Error, ErrorCode, Result};
@@ -100,8 +101,14 @@ impl Router {
         }
         let delay = retry::get_delay(&self.environment, request.retry_count.into(), &error);
         let retry_time = self.environment.get_instant() + delay;
+        // Backpressure holds a write before it refuses it. An attempt that is still held at the
+        // deadline would turn a refusal into `outcome_unknown`.
+        let margin = match is_throttled && request.get_class().is_write {
+            true => (2 * MAX_BACKPRESSURE_DELAY).min(self.config.timeout / 2),
+            false => Duration::ZERO,
+        };
         if !request.record_error(&error, self.connector.clock.get_time())
-            || retry_time >= request.deadline
+            || retry_time + margin >= request.deadline
         {
             return request.fail(error, &self.budget);
         }
