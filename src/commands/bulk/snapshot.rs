@@ -40,7 +40,8 @@ impl RangeLength {
     fn observe_rows(&self, rows: &[v1::Entry]) {
         let size_bytes: usize = rows.iter().map(|row| row.key.len() + row.value.len()).sum();
         if let Some(row_count) = (rows.len() * RANGE_SIZE_BYTES).checked_div(size_bytes) {
-            self.0.store(row_count.max(1), Relaxed);
+            // It at most doubles, because one small value does not show that the next are small.
+            self.0.store(row_count.clamp(1, 2 * self.get_row_count()), Relaxed);
         }
     }
 }
@@ -110,9 +111,16 @@ mod tests {
         let length = RangeLength::new();
         for (size_bytes, expected) in [(1023, 768), (PAGE_SIZE_BYTES, 1), (127, 6144)] {
             let row = v1::Entry { key: "k".into(), value: vec![0; size_bytes].into(), txid: 1 };
-            length.observe_rows(&[row.clone(), row]);
+            (0..16).for_each(|_| length.observe_rows(&[row.clone(), row.clone()]));
             length.observe_rows(&[]);
             assert_eq!(length.get_row_count(), expected);
         }
+    }
+
+    #[test]
+    fn one_small_row_does_not_make_a_long_range() {
+        let length = RangeLength::new();
+        length.observe_rows(&[v1::Entry { key: "k".into(), ..Default::default() }]);
+        assert_eq!(length.get_row_count(), 2);
     }
 }
