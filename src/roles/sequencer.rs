@@ -1,7 +1,7 @@
 //! `logkv sequencer`.
 
 use std::net::SocketAddr;
-use std::num::{NonZeroU16, NonZeroU64};
+use std::num::{NonZeroU16, NonZeroU32, NonZeroU64};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -38,6 +38,13 @@ pub struct SequencerArguments {
     /// process on another host, suspending this host could make such a read stale.
     #[arg(long, env = "LOGKV_SINGLE_HOST")]
     single_host: bool,
+
+    /// Read barriers a second that all compute nodes share [default: 200000]
+    ///
+    /// Lower it if this machine's network carries fewer packets than that. Each node then waits longer
+    /// between barriers, which adds to the latency of its latest reads.
+    #[arg(long, env = "LOGKV_MAX_BARRIER_RATE", value_name = "N")]
+    max_barrier_rate: Option<NonZeroU32>,
 
     #[command(flatten)]
     network: NetworkArguments,
@@ -139,6 +146,8 @@ fn create_config(arguments: &SequencerArguments, address: String) -> SequencerCo
     let default_size_bytes = (machine::get_memory_size() / 4).min(config.cache_size_bytes as u64);
     config.cache_size_bytes =
         arguments.memory_size.map_or(default_size_bytes, |size| size.0) as usize;
+    config.max_barriers_per_s =
+        arguments.max_barrier_rate.map_or(config.max_barriers_per_s, u32::from);
     config.is_single_host |= arguments.single_host;
     arguments.store.update_config(&mut config);
     config

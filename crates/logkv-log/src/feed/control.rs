@@ -34,11 +34,11 @@ pub(super) async fn run_control_connection(shared: Arc<Shared>) {
         let link = Link { epoch: view.epoch, address: view.sequencer_addresses[0].clone() };
         tracing::info!(%link.epoch, link.address, "connected to the sequencer");
         shared.fallback.log.send_replace(None);
-        record_view(&shared, view, &mut addresses);
+        record_view(&shared, view.clone(), &mut addresses);
         resend_state(&shared, &sender);
         shared.link.send_replace(Some(link));
         let _heartbeats = shared.environment.spawn_task(send_heartbeats(shared.clone(), sender));
-        let Err(error) = receive_messages(&shared, receiver, &mut addresses).await;
+        let Err(error) = receive_messages(&shared, receiver, view, &mut addresses).await;
         tracing::warn!(%error, "lost the sequencer");
         shared.channel.lock().sender = None;
         shared.link.send_replace(None);
@@ -144,9 +144,10 @@ async fn send_heartbeats(shared: Arc<Shared>, sender: Sender<NodeMessage>) {
 async fn receive_messages(
     shared: &Arc<Shared>,
     mut receiver: Receiver,
+    mut view: Arc<ClusterView>,
     addresses: &mut Vec<String>,
 ) -> io::Result<std::convert::Infallible> {
-    receiver.set_silence_timeout(SILENCE_TIMEOUT);
+    receiver.set_silence_timeout(SILENCE_TIMEOUT + shared.view.load().get_silence_allowance());
     loop {
         match receiver.receive().await?.0 {
             SequencerMessage::Head(head, time) => {
@@ -156,8 +157,15 @@ async fn receive_messages(
             SequencerMessage::Barrier { id, head, proof } => {
                 shared.handle_barrier_reply(id, head, proof)
             }
-            SequencerMessage::Welcome(view, _) | SequencerMessage::View(view) => {
-                record_view(shared, view, addresses)
+            SequencerMessage::Welcome(..) => {
+                return Err(io::Error::other("unexpected second welcome"));
+            }
+            SequencerMessage::View(change) => {
+                view = Arc::new(change.apply_to(&view));
+                record_view(shared, view.clone(), addresses);
+                receiver.set_silence_timeout(
+                    SILENCE_TIMEOUT + shared.view.load().get_silence_allowance(),
+                );
             }
             SequencerMessage::Reply(id, reply) => {
                 if let Some((_, caller)) = shared.channel.lock().calls.remove(&id) {

@@ -14,7 +14,9 @@ use super::{Process, SequencerConfig};
 use crate::format::Epoch;
 use crate::shard::{NodeId, ShardState};
 use crate::state::{ControlRecord, ControlState};
-use crate::wire::{ClusterView, Frame, NodeReport, Sender, SequencerMessage, ShardRoute};
+use crate::wire::{
+    ClusterView, Frame, NodeReport, Sender, SequencerMessage, ShardRoute, ViewChange,
+};
 
 /// The nodes that one partition disconnects time out within this interval of each other.
 const NODE_LOSS_GRACE: Duration = Duration::from_millis(250);
@@ -251,8 +253,9 @@ impl Cluster {
         };
         if view != *self.view {
             view.version += 1;
+            let change = Box::new(ViewChange::new(&self.view, &view));
             self.view = Arc::new(view);
-            let frame = Frame::new(&SequencerMessage::View(self.view.clone()));
+            let frame = Frame::new(&SequencerMessage::View(change));
             self.members.values().for_each(|member| member.sender.send_frame(&frame));
         }
     }

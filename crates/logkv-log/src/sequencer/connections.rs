@@ -215,6 +215,9 @@ async fn serve_node(
                     ));
                 }
                 cluster.record_report(node_id, report);
+                receiver.set_silence_timeout(
+                    NODE_SILENCE_TIMEOUT + cluster.view.get_silence_allowance(),
+                );
             }
             NodeMessage::Drain => active.cluster.lock().drain_node(node_id),
             NodeMessage::Call(id, call) => {

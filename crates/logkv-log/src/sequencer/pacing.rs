@@ -16,8 +16,8 @@ use crate::wire::{Sender, ShardMessage};
 /// TCP alone shares a link well enough among this many subscriptions.
 const MAX_UNPACED_SUBSCRIPTIONS: usize = 48;
 /// The shared budget. The subscriptions' allowances add up to as much again.
-const BUDGET_BYTES: usize = 8 << 20;
-const MAX_BURST_BYTES: usize = 512 << 10;
+const BUDGET_BYTES: usize = 16 << 20;
+const MAX_BURST_BYTES: usize = 256 << 10;
 /// Each update is a packet, so all subscriptions together get at most one in this time.
 const UPDATE_GAP: Duration = Duration::from_micros(50);
 /// A paused node holds a part of the budget for at most this long.

@@ -9,6 +9,8 @@ use logkv_protocol::{Error, HashRange, Timestamp, Txid};
 use logkv_runtime::{Instant, ThreadPool};
 use serde::{Deserialize, Serialize};
 
+use super::ViewChange;
+use crate::feed::MAX_SMALL_CLUSTER_NODES;
 use crate::format::{Epoch, RequestIdentity};
 use crate::shard::{Generation, ManifestCommit, NodeId, ShardId, ShardState};
 use crate::state::{ControlState, SettingsChange, StoreSettings};
@@ -66,8 +68,8 @@ pub enum SequencerMessage {
         head: Head,
         proof: LeaseProof,
     },
-    /// After every change.
-    View(Arc<ClusterView>),
+    /// Relative to the previous view on this connection.
+    View(Box<ViewChange>),
     Reply(u64, Result<Reply, Error>),
 }
 
@@ -136,6 +138,16 @@ pub struct ClusterView {
     pub nodes: BTreeMap<NodeId, String>,
     /// In hash order.
     pub shards: Vec<ShardRoute>,
+}
+
+impl ClusterView {
+    /// Returns what both ends of a control connection add to their silence timeout. A node that is
+    /// dropped by mistake costs the download of its shards, and the more nodes share the sequencer's
+    /// link, the longer a retransmission can take.
+    pub fn get_silence_allowance(&self) -> Duration {
+        const ALLOWANCE_PER_NODE: Duration = Duration::from_millis(5);
+        ALLOWANCE_PER_NODE * self.nodes.len().saturating_sub(MAX_SMALL_CLUSTER_NODES) as u32
+    }
 }
 
 /// The nodes that hold one shard.

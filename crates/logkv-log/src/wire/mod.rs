@@ -9,8 +9,10 @@ mod messages;
 mod sender;
 #[cfg(test)]
 mod tests;
+mod view_change;
 
 pub use channel::Receiver;
 pub use handshake::{Credentials, accept_connection, open_connection};
 pub use messages::*;
 pub use sender::{Frame, Sender};
+pub use view_change::ViewChange;
