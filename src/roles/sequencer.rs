@@ -39,12 +39,13 @@ pub struct SequencerArguments {
     #[arg(long, env = "LOGKV_SINGLE_HOST")]
     single_host: bool,
 
-    /// Read barriers a second that all compute nodes share [default: 200000]
+    /// Messages a second that all nodes share, for each of barriers, writes, acknowledgements and the feed [default: 200000]
     ///
-    /// Lower it if this machine's network carries fewer packets than that. Each node then waits longer
-    /// between barriers, which adds to the latency of its latest reads.
-    #[arg(long, env = "LOGKV_MAX_BARRIER_RATE", value_name = "N")]
-    max_barrier_rate: Option<NonZeroU32>,
+    /// Lower it to a fifth of the packets a second that this machine's network carries, if that is less.
+    /// Each message then waits for up to the node count divided by this rate.
+    // See journal/sequencer-link.md.
+    #[arg(long, env = "LOGKV_MAX_MESSAGE_RATE", value_name = "N")]
+    max_message_rate: Option<NonZeroU32>,
 
     #[command(flatten)]
     network: NetworkArguments,
@@ -147,7 +148,7 @@ fn create_config(arguments: &SequencerArguments, address: String) -> SequencerCo
     config.cache_size_bytes =
         arguments.memory_size.map_or(default_size_bytes, |size| size.0) as usize;
     config.max_barriers_per_s =
-        arguments.max_barrier_rate.map_or(config.max_barriers_per_s, u32::from);
+        arguments.max_message_rate.map_or(config.max_barriers_per_s, u32::from);
     config.is_single_host |= arguments.single_host;
     arguments.store.update_config(&mut config);
     config

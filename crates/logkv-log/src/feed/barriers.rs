@@ -15,7 +15,7 @@ const MIN_PACING_DELAY: Duration = Duration::from_micros(500);
 pub(super) struct Barriers {
     /// The ID of the last barrier that was sent.
     sent_id: u64,
-    send_instant: Instant,
+    pub send_instant: Instant,
     /// Whether a barrier is in flight or waits for its turn.
     is_busy: bool,
     /// Whether a read waits for the barrier after `sent_id`.

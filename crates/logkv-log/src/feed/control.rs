@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use logkv_runtime::Backoff;
 
 use super::fallback::follow_bucket;
-use super::{Link, Shared};
+use super::{Link, MAX_SMALL_CLUSTER_NODES, Shared};
 use crate::format::{Epoch, EpochClaim};
 use crate::wire::{
     ClusterView, NodeMessage, Purpose, Receiver, Sender, SequencerMessage, open_connection,
@@ -17,6 +17,7 @@ use crate::wire::{
 
 /// A lease is checked against a heartbeat, so they are several to a lease.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_HEARTBEAT_GAP: Duration = Duration::from_secs(1);
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
 /// A standby that has lost the active sequencer leaves the view, but may still be the successor.
 const MAX_KNOWN_ADDRESSES: usize = 8;
@@ -135,9 +136,20 @@ async fn wait_for_sequencer(shared: &Shared, address: String, min_epoch: Epoch) 
 }
 
 async fn send_heartbeats(shared: Arc<Shared>, sender: Sender<NodeMessage>) {
+    let mut send_instant = None;
     loop {
-        sender.send(&NodeMessage::Heartbeat(shared.environment.get_instant().since_origin()));
-        shared.environment.sleep(HEARTBEAT_INTERVAL).await;
+        let now = shared.environment.get_instant();
+        let is_large = shared.view.load().nodes.len() > MAX_SMALL_CLUSTER_NODES;
+        let interval = HEARTBEAT_INTERVAL * (1 + u32::from(is_large));
+        // A barrier serves as a heartbeat, except that its reply lacks the sequencer's time.
+        let is_redundant = is_large
+            && now - shared.channel.lock().barriers.send_instant < interval / 2
+            && send_instant.is_some_and(|instant| now - instant < MAX_HEARTBEAT_GAP);
+        if !is_redundant {
+            sender.send(&NodeMessage::Heartbeat(now.since_origin()));
+            send_instant = Some(now);
+        }
+        shared.environment.sleep(interval).await;
     }
 }
 

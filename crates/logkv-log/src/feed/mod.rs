@@ -40,12 +40,14 @@ pub use crate::wire::{
 };
 
 /// One TCP connection between machines may carry less than a node writes.
-const WRITE_CONNECTION_COUNT: usize = 2;
+pub(crate) const WRITE_CONNECTION_COUNT: usize = 2;
 
 /// In a larger cluster packets, not bytes, limit the sequencer's link. A node then uses one connection,
 /// and all nodes together send at most one message of writes in [`WRITE_GAP`].
 pub const MAX_SMALL_CLUSTER_NODES: usize = 48;
 const WRITE_GAP: Duration = Duration::from_micros(30);
+/// Timers cannot space messages more finely.
+pub(crate) const MIN_MESSAGE_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The active sequencer.
 #[derive(Clone, Debug, PartialEq)]
@@ -260,9 +262,10 @@ impl LogClient {
         if batch.is_empty() {
             return;
         }
-        let (node_count, mut index) = (self.get_view().nodes.len(), 0);
-        if node_count > MAX_SMALL_CLUSTER_NODES {
-            self.shared.write_lanes[index].set_write_interval(WRITE_GAP * node_count as u32);
+        let (view, mut index) = (self.get_view(), 0);
+        if view.nodes.len() > MAX_SMALL_CLUSTER_NODES || view.barrier_interval >= MIN_MESSAGE_INTERVAL {
+            let interval = view.barrier_interval.max(WRITE_GAP * view.nodes.len() as u32);
+            self.shared.write_lanes[index].set_write_interval(interval);
         } else {
             index = self.shared.next_lane.fetch_add(1, Ordering::Relaxed) % WRITE_CONNECTION_COUNT;
         }

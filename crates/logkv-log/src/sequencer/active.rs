@@ -25,6 +25,7 @@ use super::pacing::FeedBudget;
 use super::term::Term;
 use super::times::ChunkCache;
 use super::uploads::UploadQueue;
+use crate::feed::WRITE_CONNECTION_COUNT;
 use crate::format::{Position, SEAL, Segment, SegmentHeader, SegmentPlan};
 use crate::reader::SegmentCache;
 use crate::state::{ControlRecord, LogState};
@@ -91,6 +92,7 @@ impl ActiveSequencer {
     ) -> Arc<Self> {
         let (config, (writes, queue)) = (process.config.clone(), mpsc::unbounded_channel());
         let active = Arc::new(Self {
+            feed_budget: FeedBudget::new(config.max_barriers_per_s),
             segments: SegmentCache::new(process.reader.clone(), config.cache_size_bytes),
             cluster: Mutex::new(Cluster::new(
                 &process,
@@ -109,7 +111,6 @@ impl ActiveSequencer {
             queue_capacity: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
             writers: Mutex::default(),
             finished_uploads: Mutex::default(),
-            feed_budget: FeedBudget::default(),
             signal: Notify::new(),
             process,
             term,
@@ -318,9 +319,11 @@ impl ActiveSequencer {
         if refused_count > 0 {
             metrics::counter!("logkv_log_refused_writes_total").increment(refused_count);
         }
+        let interval = self.feed_budget.get_message_interval(self.writers.lock().len() / WRITE_CONNECTION_COUNT);
         for (connection_id, message) in messages {
-            let sender = self.writers.lock().get(&connection_id).cloned();
-            sender.inspect(|sender| sender.send(&message));
+            let Some(sender) = self.writers.lock().get(&connection_id).cloned() else { continue };
+            sender.set_write_interval(interval);
+            sender.send(&message);
         }
     }
 }

@@ -128,7 +128,7 @@ pub struct ClusterView {
     pub sequencer_addresses: Vec<String>,
     /// The length of the sequencer's read lease.
     pub lease: Duration,
-    /// The shortest time between two barriers of one node.
+    /// The shortest time between two barriers, or two small messages of writes, of one node.
     pub barrier_interval: Duration,
     /// The committed settings.
     pub settings: Arc<StoreSettings>,

@@ -191,12 +191,12 @@ async fn shards_of_a_silent_node_move_to_the_others() {
 
 #[tokio::test(start_paused = true)]
 async fn nodes_that_restart_in_a_wave_get_their_previous_shards_and_no_others() {
-    const NODE_COUNT: usize = 120;
+    const CLUSTER_SIZE: usize = 120;
     let store = create_store();
     let _active = store.start_sequencer("a");
     let observer = store.start_node("").await;
-    let nodes = start_nodes(&store, NODE_COUNT, &Arc::default()).await;
-    wait_until(20, || is_balanced(&observer.client.get_view(), NODE_COUNT)).await;
+    let nodes = start_nodes(&store, CLUSTER_SIZE, &Arc::default()).await;
+    wait_until(20, || is_balanced(&observer.client.get_view(), CLUSTER_SIZE)).await;
     assert_eq!(observer.client.get_view().shards.len(), 64);
     let get_assignment = || -> Vec<Vec<_>> {
         let view = observer.client.get_view();
@@ -207,7 +207,7 @@ async fn nodes_that_restart_in_a_wave_get_their_previous_shards_and_no_others() 
     nodes.iter().for_each(|node| node.host.kill_process());
     let mut restarted = Vec::new();
     for index in 0..1000 {
-        if index < NODE_COUNT {
+        if index < CLUSTER_SIZE {
             restarted.push(start_node(&store, index, Arc::default()).await);
         }
         sleep_ms(5).await;
