@@ -26,7 +26,7 @@ const LOAD_WINDOW_BYTES: usize = 128 << 20;
 const MAX_LOAD_BATCH_COUNT: usize = 256;
 /// The load phase fails after its writes have done so for this long.
 const LOAD_TIMEOUT_US: u64 = 60 * SECOND_US;
-/// A thread that is behind sends about this many requests per tick, in slices of its schedule. The
+/// A thread that is behind sends about this many requests per tick, or per 1 ms of a longer one. The
 /// client handles as many responses between two ticks, so that they do not queue without bound.
 const MAX_TICK_STEP_COUNT: usize = 512;
 const SLICE_US: u64 = 1000;
@@ -223,9 +223,10 @@ impl Driver {
         self.tick_until(|_, now_us| Ok(now_us + SLICE_US >= start_us)).await?;
         let (duration_us, first) = (self.settings.duration_us, get_cpu_times());
         let (mut steps, mut sent_us) = (Vec::new(), 0);
+        let max_step_count = MAX_TICK_STEP_COUNT * self.settings.tick.as_millis().max(1) as usize;
         let result = self.tick_until(|state, now_us| {
             let Some(elapsed_us) = now_us.checked_sub(start_us) else { return Ok(false) };
-            while sent_us < elapsed_us.min(duration_us) && steps.len() < MAX_TICK_STEP_COUNT {
+            while sent_us < elapsed_us.min(duration_us) && steps.len() < max_step_count {
                 sent_us = elapsed_us.min(duration_us).min(sent_us + SLICE_US);
                 schedule.take_steps(sent_us, &mut steps);
             }

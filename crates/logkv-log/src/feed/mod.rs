@@ -263,7 +263,9 @@ impl LogClient {
             return;
         }
         let (view, mut index) = (self.get_view(), 0);
-        if view.nodes.len() > MAX_SMALL_CLUSTER_NODES || view.barrier_interval >= MIN_MESSAGE_INTERVAL {
+        if view.nodes.len() > MAX_SMALL_CLUSTER_NODES
+            || view.barrier_interval >= MIN_MESSAGE_INTERVAL
+        {
             let interval = view.barrier_interval.max(WRITE_GAP * view.nodes.len() as u32);
             self.shared.write_lanes[index].set_write_interval(interval);
         } else {

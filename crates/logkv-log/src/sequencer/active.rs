@@ -319,7 +319,9 @@ impl ActiveSequencer {
         if refused_count > 0 {
             metrics::counter!("logkv_log_refused_writes_total").increment(refused_count);
         }
-        let interval = self.feed_budget.get_message_interval(self.writers.lock().len() / WRITE_CONNECTION_COUNT);
+        let interval = self
+            .feed_budget
+            .get_message_interval(self.writers.lock().len() / WRITE_CONNECTION_COUNT);
         for (connection_id, message) in messages {
             let Some(sender) = self.writers.lock().get(&connection_id).cloned() else { continue };
             sender.set_write_interval(interval);
