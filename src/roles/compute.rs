@@ -22,6 +22,8 @@ use super::storage::StorageArguments;
 const CACHE_CHUNK_SIZE_BYTES: u64 = 256 << 10;
 /// Rows, blocks and filters save more per byte than whole layers, so they get their memory first.
 const MIN_INDEX_MEMORY_BYTES: u64 = 1 << 30;
+/// A node that starts sooner needs no check, which halves the requests of hundreds that start together.
+const ACCESS_CHECK_DELAY: Duration = Duration::from_secs(1);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The arguments of `logkv compute`.
@@ -70,6 +72,7 @@ pub fn run_compute(arguments: ComputeArguments) -> Result<ExitCode> {
         let bucket = arguments.storage.open_bucket(environment, arguments.process.get_thread_count())?;
         // `Node::start` would retry an unreachable bucket forever.
         let check = async {
+            tokio::time::sleep(ACCESS_CHECK_DELAY).await;
             arguments.storage.check_access(&bucket).await?;
             std::future::pending().await
         };
