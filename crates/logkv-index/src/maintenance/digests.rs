@@ -1,5 +1,6 @@
 //! Reads every byte of a run, and reduces it to sums that can be compared with other copies.
 
+use futures::{StreamExt, stream};
 use logkv_log::record::{TransactionView, iterate_transactions};
 use logkv_protocol::HashRange;
 use logkv_storage::{BucketError, Priority};
@@ -11,6 +12,23 @@ use crate::layer::{
 };
 
 const VALUE_BATCH_BYTES: usize = 16 << 20;
+
+/// Small enough for the runs of all concurrent shards to fit in the cache.
+const MAX_PREFETCH_BYTES: u64 = 256 << 20;
+const CONCURRENT_PREFETCHES: usize = 8;
+
+/// Downloads the first files of `run` in parallel. The checks read one chunk after another, so each
+/// would otherwise wait for a request.
+async fn prefetch_run(run: &Run, range: HashRange) {
+    let mut size_bytes = 0;
+    let objects = run.iterate_objects(range).take_while(|object| {
+        size_bytes += object.get_size();
+        size_bytes <= MAX_PREFETCH_BYTES
+    });
+    let prefetches: Vec<_> = objects.map(|object| object.prefetch(Priority::Background)).collect();
+    // A failure is left to the check that reads the file.
+    stream::iter(prefetches).buffer_unordered(CONCURRENT_PREFETCHES).count().await;
+}
 
 /// Extends the digest of a change by where its transaction is stored.
 fn locate_digest(digest: u64, source_index: u32, transaction: Extent) -> u64 {
@@ -30,6 +48,7 @@ fn sum_change_digests(view: TransactionView<'_>, source_index: u32, extent: Exte
 /// Checks that a delta's entries are exactly the changes in its sources, and returns the wrapping sum
 /// of its transactions' checksums.
 pub(super) async fn verify_delta(run: &Run, range: HashRange) -> Result<u64, BucketError> {
+    prefetch_run(run, range).await;
     let (mut checksum_sum, mut remaining_digest) = (0u64, 0u64);
     for (source, source_index) in run.sources.iter().zip(0..) {
         if !source.tenants.overlaps(range) {
@@ -63,6 +82,7 @@ pub(super) async fn verify_delta(run: &Run, range: HashRange) -> Result<u64, Buc
 
 /// Checks every value of an image.
 pub(super) async fn verify_image(run: &Run, range: HashRange) -> Result<(), BucketError> {
+    prefetch_run(run, range).await;
     let mut merger = EntryMerger::open(std::slice::from_ref(run), range).await?;
     let (mut reads, mut size_bytes) = (Vec::new(), 0);
     while let Some((_, entry)) = merger.next_entry().await? {

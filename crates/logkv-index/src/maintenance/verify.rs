@@ -25,7 +25,7 @@ use crate::IndexContext;
 use crate::layer::Run;
 use crate::manifest::{Manifest, RunMeta, WindowMeta};
 
-const CONCURRENT_SHARDS: usize = 8;
+const CONCURRENT_SHARDS: usize = 16;
 /// A shard whose layers are replaced faster than they are read is given up after this many rounds.
 const MAX_ROUNDS: usize = 10;
 
