@@ -63,7 +63,9 @@ impl ProcessArguments {
         crate::allocator::start_prefaulting()?;
         let runtime = pool.build_runtime("worker", self.get_thread_count())?;
         let result = runtime.block_on(async { role(watch_shutdown_signals()?).await });
-        runtime.shutdown_background();
+        // The process exits next. Tasks of other pools hold timers of this runtime, which would panic if
+        // it were shut down.
+        std::mem::forget(runtime);
         result.map(|()| ExitCode::SUCCESS)
     }
 
