@@ -8,12 +8,13 @@ use anyhow::{Result, bail};
 use logkv_client::{ErrorCode, ResponseSink};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 use super::state::{ThreadHandle, ThreadState};
 use super::streams::StreamRunner;
 use super::ticker::Ticker;
-use super::{CpuTimes, Settings, Shared, ThreadResult};
+use super::{CpuTimes, ReplayRuntime, Settings, Shared, ThreadResult};
 use crate::clock::SECOND_US;
 use crate::dataset::Tenant;
 use crate::history::{HistorySender, LogCollector};
@@ -34,6 +35,9 @@ const SLICE_US: u64 = 1000;
 const STREAM_TIMEOUT_US: u64 = 20 * SECOND_US;
 /// The watches that a thread opens at a time before the run.
 const MAX_OPENING_COUNT: usize = 1000;
+/// A thread receives about a million events a second. So each further group of this many watches of one
+/// tenant gets a client and a thread of its own, as its subscribers would be separate programs.
+const WATCHES_PER_TENANT_AND_CLIENT: usize = 2500;
 const DELIVERY_CHECK_PERIOD_US: u64 = SECOND_US / 10;
 const PUBLISH_PERIOD_US: u64 = SECOND_US / 2;
 
@@ -42,6 +46,10 @@ struct Driver {
     runner: StreamRunner,
     /// Has its own client, on the replay runtime.
     replay_runner: StreamRunner,
+    /// See [`WATCHES_PER_TENANT_AND_CLIENT`].
+    fan_out_runners: Vec<(StreamRunner, ReplayRuntime)>,
+    /// By tenant.
+    watch_counts: Vec<usize>,
     sink: Arc<dyn ResponseSink>,
     history: HistorySender,
     ticker: Ticker,
@@ -72,6 +80,8 @@ pub async fn run_phases(
     let mut driver = Driver {
         replay_runner: StreamRunner { store: replay_store, ..runner.clone() },
         runner,
+        fan_out_runners: Vec::new(),
+        watch_counts: vec![0; tenants.len()],
         sink: thread,
         history,
         ticker: Ticker::start(settings.tick)?,
@@ -87,7 +97,7 @@ pub async fn run_phases(
         let (early_streams, streams) =
             streams.into_iter().partition(|plan| plan.start_us.is_none());
         let start_us = driver.prepare_run(early_streams).await?;
-        driver.start_streams(streams, replay_loops, start_us);
+        driver.start_streams(streams, replay_loops, start_us)?;
         driver.run_schedule(schedule, start_us).await?;
         driver.drain_requests().await
     };
@@ -172,8 +182,8 @@ impl Driver {
         .await?;
         for streams in streams.chunks(MAX_OPENING_COUNT) {
             let open_us = self.runner.clock.get_time_us();
-            streams.iter().for_each(|plan| self.spawn_stream(plan.clone(), open_us));
             let last_count = self.runner.thread.0.lock().started_stream_count + streams.len();
+            streams.iter().try_for_each(|plan| self.spawn_stream(plan.clone(), open_us))?;
             self.tick_until(|state, now_us| {
                 let is_open =
                     state.started_stream_count == last_count && state.awaited_stream_count == 0;
@@ -188,13 +198,32 @@ impl Driver {
         Ok(start_us)
     }
 
-    fn spawn_stream(&mut self, plan: StreamPlan, scheduled_us: u64) {
+    fn spawn_stream(&mut self, plan: StreamPlan, scheduled_us: u64) -> Result<()> {
         let (runner, runtime) = match plan.replay_metric {
             Some(_) => (self.replay_runner.clone(), self.settings.replay_runtime.clone()),
-            None => (self.runner.clone(), tokio::runtime::Handle::current()),
+            None => self.select_watch_runner(plan.tenant)?,
         };
         self.streams
             .spawn_on(async move { _ = runner.run_stream(plan, scheduled_us).await }, &runtime);
+        Ok(())
+    }
+
+    fn select_watch_runner(&mut self, tenant: u32) -> Result<(StreamRunner, Handle)> {
+        let watch_count = &mut self.watch_counts[tenant as usize];
+        let group_index = *watch_count / WATCHES_PER_TENANT_AND_CLIENT;
+        *watch_count += 1;
+        let Some(index) = group_index.checked_sub(1) else {
+            return Ok((self.runner.clone(), Handle::current()));
+        };
+        if index == self.fan_out_runners.len() {
+            let runtime = ReplayRuntime::start(1)?;
+            let handle = runtime.get_handle();
+            let _context = handle.enter();
+            let store = (self.settings.connector)()?;
+            self.fan_out_runners.push((StreamRunner { store, ..self.runner.clone() }, runtime));
+        }
+        let (runner, runtime) = &self.fan_out_runners[index];
+        Ok((runner.clone(), runtime.get_handle()))
     }
 
     fn start_streams(
@@ -202,11 +231,11 @@ impl Driver {
         streams: Vec<StreamPlan>,
         replay_loops: Vec<ReplayLoop>,
         start_us: u64,
-    ) {
+    ) -> Result<()> {
         let duration_us = self.settings.duration_us;
         for plan in streams {
             if let Some(offset_us) = plan.start_us.filter(|&offset_us| offset_us < duration_us) {
-                self.spawn_stream(plan, start_us + offset_us);
+                self.spawn_stream(plan, start_us + offset_us)?;
             }
         }
         for replays in replay_loops {
@@ -217,6 +246,7 @@ impl Driver {
             };
             self.streams.spawn_on(run_loop, &self.settings.replay_runtime);
         }
+        Ok(())
     }
 
     async fn run_schedule(&mut self, mut schedule: Box<dyn Schedule>, start_us: u64) -> Result<()> {

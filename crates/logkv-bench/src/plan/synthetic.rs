@@ -43,7 +43,16 @@ struct Planner<'a> {
 
 pub fn plan_workload(workload: &Workload, arguments: &LoadArguments, seed: u64) -> Plan {
     let mut planner = Planner::new(workload, arguments, seed);
-    let assignment = super::assign_tenants(&planner.weights, planner.estimate_rate(), arguments);
+    let mut assignment =
+        super::assign_tenants(&planner.weights, planner.estimate_rate(), arguments);
+    // A tenant with requests of its own gets a thread and a client of its own. Otherwise its flood
+    // would delay other tenants in the generator, whatever the cluster does.
+    if workload.operations.iter().any(|group| group.tenants == TenantChoice::Largest)
+        && let Some(ranks) = assignment.iter_mut().find(|ranks| ranks[0] == 0 && ranks.len() > 1)
+    {
+        ranks.remove(0);
+        assignment.push(vec![0]);
+    }
     let data = &workload.data;
     let load_key_count = (assignment.iter().flatten())
         .map(|&rank| planner.key_counts[rank])
