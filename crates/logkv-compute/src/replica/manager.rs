@@ -13,6 +13,7 @@ use logkv_protocol::{Error, Txid};
 use logkv_runtime::{Instant, Task, ThreadPool};
 
 use super::Replica;
+use super::catch_up::CatchUp;
 use crate::changes::{Dispatcher, SubscriptionEnd};
 use crate::node::NodeState;
 use crate::routing::{Location, RoutingTable, ShardEntry, create_topology};
@@ -31,6 +32,7 @@ struct ManagedReplica {
     use_instant: Instant,
     /// When the replica was last current or advancing, and its applied txid then.
     progress: (Instant, Txid),
+    catch_up: CatchUp,
     report: ShardReport,
     _subscription: Task,
 }
@@ -87,8 +89,8 @@ impl Manager {
         let demands = std::mem::take(&mut *self.state.routing.demands.lock());
         let (mut previous, mut has_new_replica) = (std::mem::take(&mut self.replicas), false);
         for route in &view.shards {
-            let is_needed = demands.contains_key(&route.id)
-                || route.assigned.contains(&self.state.log.get_node_id());
+            let is_assigned = route.assigned.contains(&self.state.log.get_node_id());
+            let is_needed = is_assigned || demands.contains_key(&route.id);
             let mut managed = match previous.get(&route.id) {
                 Some(managed) if is_needed || now - managed.use_instant < DEMAND_TIMEOUT => {
                     previous.remove(&route.id).expect("the entry exists")
@@ -101,6 +103,13 @@ impl Manager {
             };
             if is_needed {
                 managed.use_instant = now;
+            }
+            match managed.replica.get_index().filter(|_| is_assigned) {
+                Some(index) => {
+                    let committed_txid = self.state.log.get_committed_txid();
+                    managed.catch_up.update_progress(now, index.get_applied_txid(), committed_txid);
+                }
+                None => managed.catch_up = CatchUp::Unassigned,
             }
             self.replicas.insert(route.id, managed);
         }
@@ -136,6 +145,7 @@ impl Manager {
             indexer: None,
             use_instant: now,
             progress: (now, Txid::ZERO),
+            catch_up: CatchUp::default(),
             report: ShardReport::default(),
         }
     }
@@ -191,13 +201,14 @@ impl Manager {
         if is_due {
             self.report_instant = now;
         }
-        for ManagedReplica { replica, report, .. } in self.replicas.values_mut() {
+        for ManagedReplica { replica, catch_up, report, .. } in self.replicas.values_mut() {
             if elapsed >= REPORT_INTERVAL {
                 let read_count = replica.read_count.swap(0, Relaxed);
                 self.state.statistics.read_count.fetch_add(read_count, Relaxed);
                 report.requests_per_s = (read_count as f64 / elapsed.as_secs_f64()) as u64;
             }
-            let is_warm = replica.get_index().is_some_and(|index| index.is_warm());
+            let is_warm = *catch_up == CatchUp::Complete
+                && replica.get_index().is_some_and(|index| index.is_warm());
             is_due |= std::mem::replace(&mut report.is_warm, is_warm) != is_warm;
         }
         if is_due {

@@ -22,6 +22,9 @@ use crate::wire::{
 const NODE_LOSS_GRACE: Duration = Duration::from_millis(250);
 /// After every node was lost, how long the first to reconnect waits for the others.
 const NODE_RETURN_GRACE: Duration = Duration::from_secs(2);
+/// A killed node is usually restarted within this time. Loading its shards meanwhile would slow the
+/// other nodes just when they have taken over its requests.
+const REPLACEMENT_DELAY: Duration = Duration::from_secs(5);
 
 struct Member {
     /// Empty for an observer.
@@ -53,6 +56,10 @@ pub(super) struct Cluster {
     /// Until when `silent_nodes` keep their assignment.
     grace_deadline: Option<Instant>,
     churn: Churn,
+    /// The nodes whose connection closed without a drain, less those that have joined since.
+    absent_node_count: usize,
+    /// When `absent_node_count` returns to 0. It is `None` until the first rebalance after a loss.
+    replacement_deadline: Option<Instant>,
     connection_count: u64,
 }
 
@@ -74,6 +81,8 @@ impl Cluster {
             silent_nodes: BTreeSet::new(),
             grace_deadline: None,
             churn: Churn::default(),
+            absent_node_count: 0,
+            replacement_deadline: None,
             connection_count: 0,
         };
         cluster.publish_view();
@@ -126,10 +135,13 @@ impl Cluster {
     pub fn remove_node(&mut self, id: NodeId, connection_id: u64, is_silent: bool) {
         if self.has_connection(id, connection_id) {
             self.members.remove(&id);
-            if self.reports.remove(&id).is_some() && is_silent {
+            let has_reported = self.reports.remove(&id).is_some();
+            if has_reported && is_silent {
                 self.silent_nodes.insert(id);
             }
-            self.draining.remove(&id);
+            if !self.draining.remove(&id) && has_reported && !is_silent {
+                self.absent_node_count += 1;
+            }
         }
     }
 
@@ -140,7 +152,9 @@ impl Cluster {
     pub fn record_report(&mut self, id: NodeId, report: NodeReport) {
         if self.members.get(&id).is_some_and(|member| !member.url.is_empty()) {
             self.has_served_nodes = true;
-            self.reports.insert(id, report);
+            if self.reports.insert(id, report).is_none() {
+                self.absent_node_count = self.absent_node_count.saturating_sub(1);
+            }
         }
     }
 
@@ -199,10 +213,20 @@ impl Cluster {
     }
 
     /// Adjusts the placement to the nodes that have reported, and publishes it.
-    pub fn rebalance(&mut self) {
+    pub fn rebalance(&mut self, now: Instant) {
+        let deadline = *self.replacement_deadline.get_or_insert(now + REPLACEMENT_DELAY);
+        if self.absent_node_count == 0 || now >= deadline {
+            (self.absent_node_count, self.replacement_deadline) = (0, None);
+        }
         self.placement.replace_nodes(&self.find_restarted_nodes());
         let shard_ids: Vec<_> = self.control.shards.iter().map(|shard| shard.id).collect();
-        self.placement.rebalance(&shard_ids, &self.reports, &self.draining, &self.config);
+        self.placement.rebalance(
+            &shard_ids,
+            &self.reports,
+            &self.draining,
+            self.absent_node_count,
+            &self.config,
+        );
         let holders: BTreeSet<_> =
             shard_ids.iter().flat_map(|id| self.placement.get_assigned(*id)).collect();
         let nodes = self.reports.keys();

@@ -2,7 +2,8 @@
 //!
 //! Each pass changes as little as it can: it drops lost nodes, gives every shard its replicas from
 //! the least loaded nodes, and evens out the load. A warm replica that is moved keeps serving until all
-//! that stay are warm.
+//! that stay are warm. While lost nodes may return, a shard that still has a replica gets no other
+//! on a node that already has its share.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -95,12 +96,14 @@ impl Placement {
         }
     }
 
-    /// Adjusts the assignment to the current `shards` and the nodes in `reports`.
+    /// Adjusts the assignment to the current `shards` and the nodes in `reports`. It leaves
+    /// the share of `absent_node_count` more nodes unassigned.
     pub fn rebalance(
         &mut self,
         shards: &[ShardId],
         reports: &Reports,
         draining: &BTreeSet<NodeId>,
+        absent_node_count: usize,
         config: &SequencerConfig,
     ) {
         let mut rates: BTreeMap<ShardId, u64> = shards.iter().map(|shard| (*shard, 0)).collect();
@@ -112,10 +115,15 @@ impl Placement {
         let base_count = config.replica_count.max(loads.len().div_ceil(shards.len().max(1)));
         let get_count =
             |rate: u64| base_count.max(rate.div_ceil(config.replica_requests_per_s) as usize);
+        let node_share = shards.len() * base_count / (loads.len() + absent_node_count).max(1);
         for (shard, replicas) in &mut self.shards {
             while replicas.staying.len() < get_count(rates[shard])
                 && let Some(node) = replicas.find_least_loaded_other(&loads)
             {
+                let can_wait = (1..base_count).contains(&replicas.staying.len());
+                if absent_node_count > 0 && can_wait && loads[&node] >= node_share as u64 {
+                    break;
+                }
                 replicas.add_node(node, &mut loads);
             }
             // Doubling the rate keeps a shard near the threshold from oscillating.
@@ -184,7 +192,13 @@ mod tests {
         *reports = (0..node_count)
             .map(|node| (NodeId(node), reports.remove(&NodeId(node)).unwrap_or_default()))
             .collect();
-        placement.rebalance(&shards, reports, &BTreeSet::new(), &SequencerConfig::new("".into()));
+        placement.rebalance(
+            &shards,
+            reports,
+            &BTreeSet::new(),
+            0,
+            &SequencerConfig::new("".into()),
+        );
         for (node, report) in reports.iter_mut() {
             let held = shards.iter().filter(|shard| placement.get_assigned(**shard).contains(node));
             let warm = ShardReport { is_warm: true, requests_per_s: 0 };

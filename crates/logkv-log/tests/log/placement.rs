@@ -75,6 +75,23 @@ async fn shards_of_a_killed_node_move_to_the_others() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn restart_of_a_node_makes_no_other_node_load_a_shard() {
+    let store = create_store();
+    let _active = store.start_sequencer("a");
+    let nodes = start_nodes(&store, 4, &Arc::default()).await;
+    let get_view = || nodes[0].client.get_view();
+    wait_until(20, || is_balanced(&get_view(), 4)).await;
+    let mut expected_counts = count_replicas(&get_view());
+    expected_counts.remove(&nodes[3].client.get_node_id());
+    nodes[3].host.kill_process();
+    sleep_ms(3000).await;
+    assert_eq!(count_replicas(&get_view()), expected_counts);
+    assert!(get_view().shards.iter().all(|route| !route.serving.is_empty()));
+    let _restarted = start_node(&store, 4, Arc::default()).await;
+    wait_until(5, || is_balanced(&get_view(), 4)).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn hot_shard_gains_and_loses_replicas() {
     let (store, hot_rate) = (create_store(), Arc::new(AtomicU64::new(0)));
     let _active = store.start_sequencer("a");
