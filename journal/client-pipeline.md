@@ -20,5 +20,7 @@ With the generator short of CPU, the first version completed 18% of its requests
 | The backlog is first in, first out, so once it was 15 s long, requests timed out just after the node had served them | A request that has waited half its timeout fails with `throttled` |
 | Every `throttled` request was retried until its timeout, about 18 times | At most 1,024 wait for such a retry |
 
+[overload.md](overload.md) has the next step, in which the client refuses what the node would.
+
 Sending the newest request first would also keep the latency of the served ones low. It was not built, because a short backlog would then
 reverse a caller's writes; that is allowed, but surprising. The three fixes were made together and not timed separately.

@@ -1,16 +1,78 @@
-# Detecting overload on a compute node
+# Overload on a compute node
 
-A node must refuse the heaviest tenants' reads when it cannot serve all, and nothing otherwise. It counts each tenant's cost per 100 ms in a
-fixed array, and under overload lowers one cap on that count. The open question was the signal.
+At twice its capacity a cluster must keep its goodput, and refuse the heaviest tenants first. A burst, such as the backlog after a
+handoff, must be refused to nobody.
+
+## The first design
+
+A node counted each tenant's reads per 100 ms, and lowered one cap on that count while it was overloaded.
 
 | Signal | Result |
 |---|---|
 | A limit on requests in flight | Not built. Writes and cold reads wait 200 ms without using a processor |
 | The mean wait of a batch for a thread, above 10 ms | Wrong. One stalled thread raises the mean. At multiple 1, with idle cores, it refused 0.04 to 38% of the gets, and refusing did not shorten the stalls |
-| **80% of an interval's batches wait more than 5 ms, for 3 s** | Chosen. No refusal in the same runs. With 0.3 s, the backlog after each handoff counted as overload, and 0.7% of the gets failed |
+| 80% of an interval's batches wait more than 5 ms, for 3 s | No refusal in the same runs. With 0.3 s, the backlog after each handoff counted as overload, and 0.7% of the gets failed |
 
-The cost of the chosen signal: a standing queue of 5 ms is already the limit for gets, so under overload the light tenants are served, but not
-within that limit.
+It had a unit test and had never been run under overload. On real processes it collapsed:
+
+- The signal saw one queue of four. Requests also wait in the stream's input, after the barrier, and for capacity in the outbox.
+- A read was admitted on arrival, before its cost was known, so seconds of admitted scans queued ahead of every other tenant.
+- Writes were never refused, although one costs several gets.
+- A cap of at least 8 per 100 ms cannot halve a Zipf load, whose fair share is about 25 requests/s.
+
+## Steps
+
+Three compute nodes on 2 cores, the other roles on 1 and the generator on 3; 4,000 tenants and 256 B values. The nodes serve about
+190,000 gets/s with the rest of the mix. The machine was shared and its speed varied, so each row is one rough run.
+
+| Version | Gets offered/s | Gets served/s | Nodes' memory | After the overload |
+|---|---|---|---|---|
+| The first design | 210,000, on cores that others used too | 0 to 39,000 | 2.2 to 7.4 GB | Timeouts for over 30 s |
+| A limit that follows each pipeline's whole queue delay, applied when a read runs and to writes | 384,000 | 10,000 to 80,000 for 17 s | 2.0 to 5.2 GB | Recovered |
+| **And the client refuses what the node would** | 384,000 | 146,000 to 312,000, about 210,000 on average | 2.0 to 2.6 GB | Recovered |
+
+The wrong guess was that a refusal is cheap. In the profile of the second row, decoding, authorizing and encoding the error took about 40%
+of what a get takes. At a ratio r, goodput at twice the capacity is at most (1 - 2r) / (1 - r), which is a third, whatever the node
+does. So the requests must not be sent.
+
+| Client option | Why not |
+|---|---|
+| Block the tenant for `retry_after` | One delay spike would block every heavy tenant together, and the node would idle. Not built |
+| Shed by the client's own round trip | A light tenant's client would shed because of other tenants' load. Not built |
+| **Credits per tenant: a request takes 1, and an answer returns 9/8** | Chosen. The node refuses a ninth of what is sent, and still decides who is refused |
+
+Only the Rust client does this. A node that other clients overload stays fair and bounded, but loses goodput as in the second row.
+
+## The limit
+
+The limit is a function of the delay of the request at hand, so there is no control loop to oscillate, and an empty queue refuses nothing.
+It is approximately max-min fair: in the queue model of the tests, tenants that offer 400, 100, 50 and 10 against a capacity of 100 get 33, 30,
+27 and 10. Usage is counted only during congestion, which saves an atomic addition per request otherwise.
+
+At first an overload lasted until nothing had been refused for 2 s. Any 5 ms stall then prolonged it, and 1 to 2% of the gets failed for 10 s
+after the load had fallen. It now ends when most intervals are within the target delay.
+
+The target was 5 ms at first, and the figures above are from then. On separate machines, a pipeline that carried only the largest tenants then fell to about
+10 requests/s for 10 s while its node had idle cores. The likely cause: noise above 5 ms kept the overload going and refused the heaviest tenant, and
+the client's credits shrink whenever more than a ninth is refused. The target is now the 20 ms that also starts an overload.
+
+A client's send time in each batch would show the queue in the socket too. It was rejected because a suspended client's clock would look like a standing queue.
+
+The price of sparing bursts is the onset: for about 3 s every tenant waits up to 2 s.
+
+## A flood of scans
+
+Detection takes 1.5 s, and a flood of large scans offers tens of times the capacity. So they do not share a queue with gets: each
+pipeline runs two at a time, and only while its outbox is almost empty. In the setup above, with 1,000 scans/s of 1,000 rows from one tenant:
+
+| | Failed gets | Get p99 of the least active half |
+|---|---|---|
+| Before | 129,111 of all tenants, 10,437 in the least active half | 8,716 ms |
+| After | 0 | 272 ms, as without the flood on these saturated cores |
+
+At multiple 1 the flood then failed in the generator. The flooding tenant shared a thread and a client with other tenants; the thread was 4.9 s late,
+the client's memory limit refused them all, and get p99 was 10 s. That tenant now has its own. Tenants that do share one client still
+share its thread, its memory limit and its connections.
 
 ## The bucket under overload
 

@@ -37,6 +37,8 @@ pub struct NodeConfig {
     pub admin_token: Option<String>,
     /// A live watch whose undelivered transactions exceed this size is cut off.
     pub watch_buffer_bytes: usize,
+    /// The pipelined requests that may have a task of their own, to wait for the bucket or the sequencer.
+    pub max_waiting_requests: usize,
 }
 
 impl NodeConfig {
@@ -48,6 +50,7 @@ impl NodeConfig {
             index: IndexConfig::default(),
             admin_token: None,
             watch_buffer_bytes: 16 << 20,
+            max_waiting_requests: 64 << 10,
         }
     }
 }
@@ -102,7 +105,7 @@ impl Node {
             routing: Routing::new(&environment, &config, tokens.get_node_token())?,
             log: Arc::new(LogClient::start(bucket.clone(), &store, config.url)),
             index_context: IndexContext::new(bucket, cache.clone(), config.index),
-            admission: Admission::default(),
+            admission: Admission::new(config.max_waiting_requests),
             changes: ChangeResources::new(config.watch_buffer_bytes),
             statistics: Statistics::default(),
             shutdown: CancellationToken::new(),

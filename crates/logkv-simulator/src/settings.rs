@@ -31,6 +31,8 @@ pub struct Settings {
     pub cache_memory_capacity_bytes: u64,
     /// Of each watch on a node.
     pub watch_buffer_bytes: usize,
+    /// See [`logkv_compute::NodeConfig::max_waiting_requests`].
+    pub max_waiting_requests: usize,
     /// One way, between any two hosts.
     pub max_network_latency: Duration,
     /// Of each half of a bucket request.
@@ -68,6 +70,7 @@ impl Settings {
             cache_chunk_size_bytes: random.choose_item(&[256, 4 << 10, 256 << 10]),
             cache_memory_capacity_bytes: random.choose_item(&[0, 16 << 10, 64 << 20]),
             watch_buffer_bytes: random.choose_item(&[500, 16 << 20]),
+            max_waiting_requests: 64 << 10,
             max_network_latency: Duration::from_micros(random.choose_item(&[100, 2000, 15_000])),
             bucket_latency_ms: random.choose_item(&[0..=2, 2..=25, 10..=100]),
             stall_probability: random.choose_item(&[0.0, 0.001, 0.01]),

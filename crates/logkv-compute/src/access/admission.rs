@@ -13,16 +13,17 @@ use logkv_runtime::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::overload::OverloadDetector;
-use super::usage::{DECAY_INTERVAL, TARGET_DELAY, TenantUsages, UsageLimit};
+use super::overload::{OverloadDetector, TARGET_DELAY};
+use super::usage::{DECAY_INTERVAL, TenantUsages, UsageLimit};
 use crate::node::NodeState;
 
+/// A replay loses nothing by waiting, so it yields at a shorter delay than other requests.
+const REPLAY_TARGET_DELAY: Duration = Duration::from_millis(5);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// `logkv_node_overloaded` is 1 for this many intervals after a refusal.
 const REPORTED_INTERVAL_COUNT: u64 = 20;
 /// A tenant with a rate limit may use this much of it at once.
 const RATE_BURST: Duration = Duration::from_secs(1);
-const MAX_WAITING_REQUESTS: usize = 64 << 10;
 const MAX_WATCHES_PER_NODE: u64 = 1_000_000;
 
 pub(crate) struct Admission {
@@ -60,8 +61,8 @@ impl Drop for WatchPermit {
     }
 }
 
-impl Default for Admission {
-    fn default() -> Self {
+impl Admission {
+    pub fn new(max_waiting_requests: usize) -> Self {
         Self {
             usages: TenantUsages::default(),
             task_limit: UsageLimit::NONE.0.into(),
@@ -70,12 +71,10 @@ impl Default for Admission {
             intervals_since_refusal: REPORTED_INTERVAL_COUNT.into(),
             rate_schedules: Mutex::default(),
             watch_counts: Arc::default(),
-            waiting_requests: Arc::new(Semaphore::new(MAX_WAITING_REQUESTS)),
+            waiting_requests: Arc::new(Semaphore::new(max_waiting_requests)),
         }
     }
-}
 
-impl Admission {
     pub fn is_overloaded(&self) -> bool {
         self.intervals_since_refusal.load(Relaxed) < REPORTED_INTERVAL_COUNT
     }
@@ -95,7 +94,11 @@ impl Admission {
         if is_overloaded || detector.is_congested() {
             self.usages.start_tracking();
         }
-        if is_overloaded { self.usages.compute_limit(delay) } else { UsageLimit::NONE }
+        if is_overloaded {
+            self.usages.compute_limit(delay, TARGET_DELAY)
+        } else {
+            UsageLimit::NONE
+        }
     }
 
     /// Adds `cost` to the usage of the tenant with `hash`, unless that has reached `limit`.
@@ -129,11 +132,11 @@ impl Admission {
     /// Starts an interval, whose timer was late by `delay`.
     fn update_limits(&self, detector: &mut OverloadDetector, now: Instant, delay: Duration) {
         self.usages.decay_counters();
-        if delay > TARGET_DELAY {
+        if delay > REPLAY_TARGET_DELAY {
             self.usages.start_tracking();
         }
         self.task_limit.store(self.compute_limit(detector, now, delay).0, Relaxed);
-        self.replay_limit.store(self.usages.compute_limit(delay).0, Relaxed);
+        self.replay_limit.store(self.usages.compute_limit(delay, REPLAY_TARGET_DELAY).0, Relaxed);
         match self.has_refused.swap(false, Relaxed) {
             true => self.intervals_since_refusal.store(0, Relaxed),
             false => drop(self.intervals_since_refusal.fetch_add(1, Relaxed)),
@@ -218,7 +221,7 @@ mod tests {
 
     #[test]
     fn late_timers_delay_heavy_replays_at_once_and_refuse_heavy_tasks_later() {
-        let (admission, mut detector) = (Admission::default(), OverloadDetector::default());
+        let (admission, mut detector) = (Admission::new(1), OverloadDetector::default());
         let mut now = Instant::default();
         let mut run_intervals = |interval_count, delay_ms| {
             for _ in 0..interval_count {

@@ -9,12 +9,11 @@ use std::time::Duration;
 
 use logkv_runtime::Instant;
 
-use super::usage::TARGET_DELAY;
-
 /// The delays of one interval are averaged.
 const INTERVAL: Duration = Duration::from_millis(100);
-/// An interval with a longer mean delay is congested.
-const CONGESTED_DELAY: Duration = Duration::from_millis(20);
+/// An interval with a longer mean delay is congested, and an overloaded queue refuses no request that
+/// has waited less. Scheduling noise must stay below it, or an idle node would refuse its heaviest tenant.
+pub(super) const TARGET_DELAY: Duration = Duration::from_millis(20);
 /// After this many congested intervals, a delay that is not falling is overload.
 const PERSISTENT_INTERVAL_COUNT: u32 = 30;
 /// A delay above this that has risen for [`RISING_INTERVAL_COUNT`] intervals is overload. A burst
@@ -59,7 +58,7 @@ impl OverloadDetector {
     fn finish_interval(&mut self, now: Instant) {
         let delay = self.delay_sum / self.sample_count.max(1);
         let count_if = |condition: bool, count: u32| if condition { count + 1 } else { 0 };
-        self.congested_count = count_if(delay > CONGESTED_DELAY, self.congested_count);
+        self.congested_count = count_if(delay > TARGET_DELAY, self.congested_count);
         self.rising_count = count_if(delay > self.previous_delay, self.rising_count);
         if (self.congested_count >= PERSISTENT_INTERVAL_COUNT && delay >= self.average_delay)
             || (self.rising_count >= RISING_INTERVAL_COUNT && self.previous_delay > MAX_BURST_DELAY)
@@ -122,7 +121,9 @@ mod tests {
             is_overloaded
         };
         assert!(run_intervals(40, &[30]));
-        assert!(run_intervals(100, &[8, 3]));
+        assert!(run_intervals(100, &[25, 15]));
+        assert!(!run_intervals(20, &[15, 8]));
+        assert!(run_intervals(40, &[30]));
         assert!(!run_intervals(40, &[100, 1, 1, 1, 1, 1, 1, 1]));
     }
 }

@@ -12,8 +12,6 @@ use logkv_protocol::TenantHash;
 
 /// The period of [`TenantUsages::decay_counters`].
 pub(super) const DECAY_INTERVAL: Duration = Duration::from_millis(100);
-/// Up to this queue delay there is no limit.
-pub(super) const TARGET_DELAY: Duration = Duration::from_millis(5);
 const HALVING_DELAY: Duration = Duration::from_millis(3);
 const COUNTER_BITS: u32 = 17;
 /// A counter loses this fraction in each interval. It is also the count of one get, so that rounding
@@ -77,13 +75,13 @@ impl TenantUsages {
             && self.get_counters(hash).iter().all(|counter| counter.load(Relaxed) >= limit.0)
     }
 
-    /// Returns the limit for a request that has waited for `delay`.
-    pub fn compute_limit(&self, delay: Duration) -> UsageLimit {
+    /// Returns the limit for a request that has waited for `delay`. Up to `target_delay` there is none.
+    pub fn compute_limit(&self, delay: Duration, target_delay: Duration) -> UsageLimit {
         let max_usage = f64::from(self.max_usage.load(Relaxed));
-        if delay <= TARGET_DELAY || max_usage == 0.0 {
+        if delay <= target_delay || max_usage == 0.0 {
             return UsageLimit::NONE;
         }
-        let halving_count = (delay - TARGET_DELAY).div_duration_f64(HALVING_DELAY);
+        let halving_count = (delay - target_delay).div_duration_f64(HALVING_DELAY);
         let min_limit = f64::from(self.mean_usage.load(Relaxed)) * MIN_SHARE_OF_MEAN;
         UsageLimit((max_usage / halving_count.exp2()).max(min_limit).ceil() as u32)
     }
@@ -121,6 +119,8 @@ impl TenantUsages {
 mod tests {
     use super::*;
 
+    const TARGET_DELAY: Duration = Duration::from_millis(5);
+
     /// Offers `offered_counts` gets from each tenant every millisecond, for 20 s, to a queue that serves
     /// `capacity` of them in that time. Returns each tenant's mean served count over the second half.
     fn simulate_queue(offered_counts: &[u32], capacity: u32) -> Vec<f64> {
@@ -128,7 +128,8 @@ mod tests {
         let mut served_counts = vec![0.0; offered_counts.len()];
         for time_ms in 0..20_000 {
             usages.start_tracking();
-            let limit = usages.compute_limit(Duration::from_millis(1) * queued_count / capacity);
+            let limit = usages
+                .compute_limit(Duration::from_millis(1) * queued_count / capacity, TARGET_DELAY);
             for (index, &offered_count) in offered_counts.iter().enumerate() {
                 let hash = TenantHash::from_name(&index.to_le_bytes());
                 let admitted =
@@ -171,7 +172,9 @@ mod tests {
         usages.start_tracking();
         usages.add_usage(hash, 1000);
         usages.decay_counters();
-        assert!(usages.is_over_limit(hash, usages.compute_limit(Duration::from_secs(1))));
+        assert!(
+            usages.is_over_limit(hash, usages.compute_limit(Duration::from_secs(1), TARGET_DELAY))
+        );
         (1..TRACKED_INTERVAL_COUNT).for_each(|_| usages.decay_counters());
         usages.add_usage(hash, 1000);
         assert!(!usages.is_over_limit(hash, UsageLimit(1)));

@@ -10,6 +10,7 @@
 mod lane;
 mod outbox;
 mod reads;
+mod waiting_reads;
 mod wake_timer;
 
 use std::sync::Arc;
@@ -31,6 +32,7 @@ use self::outbox::{
     MAX_QUEUED_BYTES, MAX_QUEUED_BYTES_FOR_LARGE_READS, Outbox, OutboxReceiver, Responses,
 };
 use self::reads::LocalReads;
+use self::waiting_reads::WaitingRead;
 use self::wake_timer::WakeTimer;
 use crate::Session;
 use crate::read::Read;
@@ -60,6 +62,8 @@ struct SortedRequests {
     writes: Vec<(u64, Write)>,
     local_reads: LocalReads,
     forwarded_reads: Vec<(u64, Operation)>,
+    /// Their shard is unassigned, or was forwarded to a node that is not its replica.
+    unrouted_reads: Vec<WaitingRead>,
 }
 
 impl Session {
@@ -141,6 +145,7 @@ impl Pipeline {
                 .peers
                 .submit(sorted.forwarded_reads, &(self.clone() as Arc<dyn ResponseSink>));
         }
+        self.start_waiting_reads(sorted.unrouted_reads);
         self.submit_writes(&sorted.writes, start);
         self.outbox.send_responses(sorted.refusals);
     }
@@ -175,7 +180,10 @@ impl Pipeline {
                 sorted.forwarded_reads.push((id, read.into_operation()));
                 Ok(())
             }
-            _ => self.start_routed_read(id, read),
+            _ => {
+                sorted.unrouted_reads.push(WaitingRead { id, read, txid: None });
+                Ok(())
+            }
         }
     }
 

@@ -12,11 +12,11 @@ use logkv_log::shard::ShardId;
 use logkv_protocol::v1::point;
 use logkv_protocol::{Result, Txid};
 use logkv_runtime::{Instant, prefetch_value};
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::Pipeline;
 use super::lane::LaneAdmission;
 use super::outbox::Responses;
+use super::waiting_reads::WaitingRead;
 use super::wake_timer::WakeTimer;
 use crate::node::NodeState;
 use crate::read::Read;
@@ -151,7 +151,7 @@ impl Pipeline {
                 let timer = WakeTimer::new(&state.environment, wait_start);
                 match timer.wait_for(barrier).await {
                     Ok(txid) => reads.iter_mut().for_each(|read| read.txid = txid),
-                    Err(error) => pipeline.fail_reads(mem::take(&mut reads), &error),
+                    Err(error) => pipeline.fail_reads(reads.drain(..).map(|read| read.id), &error),
                 }
                 reads.append(&mut committed);
                 schedule.ready_instant =
@@ -161,9 +161,9 @@ impl Pipeline {
         }
     }
 
-    fn fail_reads(&self, reads: Vec<LocalRead>, error: &logkv_protocol::Error) {
+    pub(super) fn fail_reads(&self, ids: impl Iterator<Item = u64>, error: &logkv_protocol::Error) {
         let mut responses = Responses::default();
-        reads.into_iter().for_each(|read| responses.push(read.id, Err(error.clone())));
+        ids.for_each(|id| responses.push(id, Err(error.clone())));
         self.outbox.send_responses(responses);
     }
 
@@ -200,35 +200,6 @@ impl Pipeline {
         deferred.into_values().for_each(|reads| self.defer_reads(reads, schedule));
     }
 
-    /// Repeats a read that is not cached in a task of its own. Its fetches have continued meanwhile.
-    fn repeat_read(self: &Arc<Self>, local: LocalRead, permit: OwnedSemaphorePermit) {
-        let LocalRead { id, read, txid } = local;
-        let (state, kind) = (self.session.get_state().clone(), read.get_kind());
-        let request =
-            async move { state.limit_wait(read.execute_when_applied(&state, [txid; 2])).await };
-        self.spawn_request(id, kind, permit, request);
-    }
-
-    /// Repeats `reads` as permits become free. When a shard has lost every replica, its successor
-    /// gets seconds of reads before it is warm. Here they take far less memory than as tasks.
-    fn queue_reads(self: &Arc<Self>, mut reads: Vec<LocalRead>) {
-        let pipeline = self.clone();
-        self.session.get_state().environment.spawn(async move {
-            let state = pipeline.session.get_state();
-            let repeat_reads = async {
-                while !reads.is_empty() {
-                    let permit = state.admission.waiting_requests.clone().acquire_owned().await;
-                    let read = reads.pop().expect("it is not empty");
-                    pipeline.repeat_read(read, permit.expect("the semaphore is never closed"));
-                }
-                Ok(())
-            };
-            if let Err(error) = state.limit_wait(repeat_reads).await {
-                pipeline.fail_reads(reads, &error);
-            }
-        });
-    }
-
     /// Serves the reads of one shard once it has applied their txids.
     fn defer_reads(self: &Arc<Self>, reads: Vec<LocalRead>, schedule: Schedule) {
         let txid = reads.iter().map(|read| read.txid).max().unwrap_or_default();
@@ -250,8 +221,8 @@ impl Pipeline {
                     }
                 }
                 // The shard was split or has moved.
-                Ok(_) => reads.into_iter().for_each(|read| output.start_waiting_read(read)),
-                Err(error) => pipeline.fail_reads(reads, &error),
+                Ok(_) => reads.into_iter().for_each(|read| output.repeat_read(read)),
+                Err(error) => pipeline.fail_reads(reads.iter().map(|read| read.id), &error),
             }
             output.flush();
         });
@@ -262,8 +233,7 @@ impl Pipeline {
 struct Output<'a> {
     pipeline: &'a Arc<Pipeline>,
     responses: Responses,
-    /// Reads that are not cached, and for which there was no permit.
-    queued_reads: Vec<LocalRead>,
+    waiting_reads: Vec<WaitingRead>,
     get_count: usize,
     scan_count: usize,
     schedule: Schedule,
@@ -279,7 +249,7 @@ impl<'a> Output<'a> {
         Self {
             pipeline,
             responses,
-            queued_reads: Vec::new(),
+            waiting_reads: Vec::new(),
             get_count: 0,
             scan_count: 0,
             schedule,
@@ -293,7 +263,7 @@ impl<'a> Output<'a> {
             return self.responses.push(local.id, Err(error));
         }
         let Some(result) = local.read.execute(state, index, [local.txid; 2]).now_or_never() else {
-            return self.start_waiting_read(local);
+            return self.repeat_read(local);
         };
         match local.read.get_kind() {
             OperationKind::Get => self.get_count += 1,
@@ -310,18 +280,13 @@ impl<'a> Output<'a> {
         }
     }
 
-    fn start_waiting_read(&mut self, read: LocalRead) {
-        let permits = self.pipeline.session.get_state().admission.waiting_requests.clone();
-        match permits.try_acquire_owned() {
-            Ok(permit) => self.pipeline.repeat_read(read, permit),
-            Err(_) => self.queued_reads.push(read),
-        }
+    /// Repeats a read that is not cached after the next flush. Its fetches continue meanwhile.
+    fn repeat_read(&mut self, LocalRead { id, read, txid }: LocalRead) {
+        self.waiting_reads.push(WaitingRead { id, read, txid: Some(txid) });
     }
 
     fn flush(&mut self) {
-        if !self.queued_reads.is_empty() {
-            self.pipeline.queue_reads(mem::take(&mut self.queued_reads));
-        }
+        self.pipeline.start_waiting_reads(mem::take(&mut self.waiting_reads));
         self.pipeline.outbox.send_responses(mem::take(&mut self.responses));
         self.pipeline.record_requests(
             OperationKind::Get,

@@ -60,11 +60,11 @@ fn standby_replaces_a_sequencer_that_no_node_reaches() {
 /// The gets outnumber the tasks that the remaining node allows while it loads the shard.
 #[test]
 fn no_get_fails_when_every_replica_is_cut_off_one_way() {
-    const GET_COUNT: usize = 70_000;
+    const GET_COUNT: usize = 5000;
     run_scenario(
         |settings| {
             (settings.node_count, settings.sequencer.shard_count) = (3, 2);
-            settings.bucket_latency_ms = 100..=200;
+            (settings.bucket_latency_ms, settings.max_waiting_requests) = (100..=200, 100);
         },
         |scenario| async move {
             let (client, tenant) = (&scenario.workload.clients[0], &scenario.workload.tenants[0]);

@@ -1,0 +1,63 @@
+//! Reads that wait for the bucket or for a replica, each in a task of its own.
+//!
+//! The tasks are limited. When a shard loses every replica, its successor gets seconds of reads before
+//! it is warm, so the reads beyond the limit wait in batches, which take far less memory.
+
+use std::sync::Arc;
+
+use logkv_protocol::Txid;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::Pipeline;
+use crate::read::Read;
+
+pub(super) struct WaitingRead {
+    pub id: u64,
+    pub read: Read,
+    /// The snapshot, or `None` if the read has not been routed yet.
+    pub txid: Option<Txid>,
+}
+
+impl Pipeline {
+    pub(super) fn start_waiting_reads(self: &Arc<Self>, mut reads: Vec<WaitingRead>) {
+        let state = self.session.get_state();
+        while !reads.is_empty()
+            && let Ok(permit) = state.admission.waiting_requests.clone().try_acquire_owned()
+        {
+            self.spawn_last_read(&mut reads, permit);
+        }
+        if !reads.is_empty() {
+            state.environment.spawn(self.clone().wait_for_permits(reads));
+        }
+    }
+
+    async fn wait_for_permits(self: Arc<Self>, mut reads: Vec<WaitingRead>) {
+        let state = self.session.get_state();
+        let spawn_reads = async {
+            while !reads.is_empty() {
+                let permit = state.admission.waiting_requests.clone().acquire_owned().await;
+                self.spawn_last_read(&mut reads, permit.expect("the semaphore is never closed"));
+            }
+            Ok(())
+        };
+        if let Err(error) = state.limit_wait(spawn_reads).await {
+            self.fail_reads(reads.iter().map(|read| read.id), &error);
+        }
+    }
+
+    fn spawn_last_read(
+        self: &Arc<Self>,
+        reads: &mut Vec<WaitingRead>,
+        permit: OwnedSemaphorePermit,
+    ) {
+        let WaitingRead { id, read, txid } = reads.pop().expect("reads is not empty");
+        let (session, kind) = (self.session.clone(), read.get_kind());
+        self.spawn_request(id, kind, permit, async move {
+            let state = session.get_state();
+            match txid {
+                Some(txid) => state.limit_wait(read.execute_when_applied(state, [txid; 2])).await,
+                None => session.route_read(read).await,
+            }
+        });
+    }
+}
