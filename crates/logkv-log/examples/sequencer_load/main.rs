@@ -20,7 +20,7 @@ use clap::Parser;
 use logkv_log::feed::LogClient;
 use logkv_log::format::StoreDescriptor;
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
-use logkv_runtime::Environment;
+use logkv_runtime::{Environment, SystemPlatform, TcpNetwork};
 use logkv_storage::{BucketClient, MemoryBucket};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Runtime};
@@ -57,8 +57,13 @@ fn create_runtime(name: &'static str, thread_count: usize) -> Runtime {
     builder.build().expect("a runtime needs only threads")
 }
 
+/// The shared thread pools would mix the CPU time of the sequencer with that of the nodes.
+fn create_environment() -> Environment {
+    Environment::new(Arc::new(SystemPlatform::without_pools()), Arc::new(TcpNetwork))
+}
+
 async fn start_sequencer(arguments: Arguments) -> Arc<MemoryBucket> {
-    let environment = Environment::from_system().with_network(Arc::new(MeteredNetwork));
+    let environment = create_environment().with_network(Arc::new(MeteredNetwork));
     let objects = Arc::new(MemoryBucket::new(environment.clone()));
     let bucket = Arc::new(DiscardingBucket(objects.clone(), environment.clone()));
     let listener = environment.get_network().listen("127.0.0.1:0").await.expect("a free port");
@@ -71,7 +76,7 @@ async fn start_sequencer(arguments: Arguments) -> Arc<MemoryBucket> {
 }
 
 async fn start_client(objects: &Arc<MemoryBucket>) -> Arc<LogClient> {
-    let bucket = BucketClient::new(Environment::from_system(), objects.clone());
+    let bucket = BucketClient::new(create_environment(), objects.clone());
     let store = StoreDescriptor::read(&bucket).await.expect("the sequencer must create the store");
     Arc::new(LogClient::start(bucket, &store, "http://node.example:7400".into()))
 }

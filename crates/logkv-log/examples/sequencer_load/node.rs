@@ -135,9 +135,8 @@ impl ShardSink for Replica {
         self.0.lock().committed_txid = txid;
     }
 
-    fn mark_durable(&self, txid: Txid) {
-        unreachable!("txid {txid} was read from the bucket, which discards segments");
-    }
+    /// A stand-in serves no read.
+    fn mark_durable(&self, _: Txid) {}
 
     fn discard_uncommitted(&self) {
         let tail = &mut *self.0.lock();
