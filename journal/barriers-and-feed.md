@@ -90,3 +90,18 @@ A node can find the durable end of the log in the bucket. Treating that as a com
 sequencer that the node cannot reach may not have committed the segment yet, so a watch could deliver a change that a later latest read
 does not see. Such slices are marked *durable* instead, serve only requests that name a txid, and are reloaded when a sequencer is back.
 The fallback starts on demand after 2 s, or 8 s while a sequencer process is reachable, so that 500 nodes do not starve its recovery.
+
+## After pacing the feed
+
+One run of 3 s each, at load averages of 18 to 28, with the load of "Cluster size" and all of the sequencer on 4 threads:
+
+| Stand-in nodes | Cores (of 4 threads) | Barriers/s | Barrier p50 / p99, ms | Socket reads, writes/s | Bytes out per byte in | Write p99, ms |
+|---|---|---|---|---|---|---|
+| 10 | 0.7 | 21,000 | 0.2 / 5.2 | 28,000, 24,000 | 2.0 | 226 |
+| 100 | 3.3 | 149,000 | 0.6 / 2.0 | 174,000, 161,000 | 1.9 | 210 |
+| 500 | 3.9 | 132,000 | 3.5 / 11 | 165,000, 169,000 | 2.0 | 228 |
+| 1,000 | 3.9 | 102,000 | 6.7 / 35 | 140,000, 143,000 | 3.9 | 285 |
+| 500, barriers through 4 relays | 2.0, and 2.2 in the relays | 136,000 | 3.6 / 6.5 | 38,000, 45,000 | 2.0 | 219 |
+
+From 500 nodes the 4 threads are saturated. On this quieter machine relays no longer double the median: they halve the sequencer's load and
+lower the p99, at a similar total cost. They are the next step for a cluster whose nodes all read constantly, and are not in the product.

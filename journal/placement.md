@@ -52,3 +52,9 @@ that. In the test, a shard at 1.2 million reads/s has 5 serving replicas within 
 The nodes divide 4,000 bucket requests/s evenly, which leaves 1,500 of one prefix's 5,500 reads/s to the sequencers. A node has 200
 until it knows the cluster's size. Retries and hedges are charged too. Requests wait in one queue per priority: at first every waiter
 polled for a token with a timer of its own, which at 8 requests/s means up to 512 wake-ups per token and no order.
+
+## Waves of restarts
+
+When more than an eighth of over 8 nodes join or leave, the placement waits until none has for 2 ms per node, and for at most 10 ms per
+node. A node at the URL of a lost one inherits its replicas. The shard count for many nodes now rounds up instead of down, which gives 2
+bytes of feed per byte up to 512 nodes. [cold-restart.md](cold-restart.md) has the measurements.

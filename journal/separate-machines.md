@@ -4,7 +4,8 @@
 
 One machine hides the network. The targets for at most 256 cores are multiple 4 with 256 B values, 70% of
 what the sequencer's link allows with 1 KiB values, reads that scale at 80% of linear from 4 to 32 nodes,
-and a cold restart of 500 processes. **All four were missed.** No run had a violation.
+and a cold restart of 500 processes. **The first runs missed all four.** The last section has the
+second round, which met the target for 1 KiB values. No run had a violation.
 
 ## Hardware and caveats
 
@@ -82,3 +83,51 @@ caches. The tunnel and steal left logkv under half of the core.
 | 500 on 20 machines, after the recovery fixes | Four stripes | Failed before the restart: the load phase wrote 14% of its keys in 3 minutes. Each of 18 successive epochs ended after 9 s because a segment upload did not finish, while the sequencer sent about 50 MB/s and used under 2 cores. The cause was not found |
 
 The limits on recovery time and bucket requests were therefore not evaluated.
+
+## Second round
+
+After [sequencer-link.md](sequencer-link.md), with `--max-message-rate 5000` in the runs with writes. [cold-restart.md](cold-restart.md) has the restarts. Sequencers have
+8 cores, and generators and 6 stripes have 4. Each figure is one run of 20-30 s. The active sequencer ran on the better of two machines; the other
+lost up to 1.4 cores to steal.
+
+A machine carries only 23,000-46,000 small packets a second each way, which probably limited the first round: each generator thread
+sent to each node every millisecond. The generators now use `--tick 3ms` or `5ms`, which the latencies include. With such a tick a thread
+could send only about 512 requests in each, which spoiled two read runs and may have affected the first run at multiple 3; the limit now grows with the tick.
+
+| Multiple, 256 B | Nodes × cores | Success: writes, gets | Write p50 / p99, ms | Get p50 / p99, ms | Sequencer cores; MB/s out | Cores of a node | Of a generator |
+|---|---|---|---|---|---|---|---|
+| 2 | 14 × 8 | 100%, 100% | 221 / 395 | 24 / 266 | 2.3 (1.1); 297 | 3.4-5.5 (2.0-3.6) | 1.0-2.2 |
+| 3 | 24 × 4 | 95.8%, 95.8% | 232 / 778 | 30 / 754 | 2.8 (1.2); 425 | 2.4-3.1 (1.3-1.8) | 0.8-2.4 |
+| 3 | 14 × 8 | 95.9%, 95.8% | 232 / 852 | 32 / 375 | 2.8 (1.3); 424 | 3.7-5.6 (2.2-3.6) | 0.8-2.3 |
+| 4 | 14 × 8 | 91.9%, 93.4% | 340 / 2,023 | 73 / 1,040 | 3.5 (1.7); 592 | 3.7-6.2 (2.3-4.2) | 1.1-2.4 |
+
+At multiple 3 the failures are those of the largest tenants, whose 115,000 requests/s share one pipeline. Its goodput fell to almost 0
+although its node had idle cores, and the cause was not found. At 4 the sequencer's link is also near its limit, and the tail reached
+its bound. That run was interrupted before its last replays, so some of its histories are incomplete.
+
+| 1 KiB writes/s, 16 nodes | Success | p50 / p99, ms | MB/s out |
+|---|---|---|---|
+| 100,000 | 100% | 207 / 240 | 355 |
+| 120,000 | 100% | 209 / 241 | 430 |
+| 140,000 | 100% | 215 / 387 | 502 |
+| 160,000 | 100% | 289 / 1,065 | 605 |
+| 180,000 | 100% | 295 / 655 | 675 |
+| 200,000 | 84.9% | 1,278 / 3,391 | 586 |
+
+Each step lasts 5 s. 180,000 is 80% of the 224,000 that 840 MB/s would allow; this machine sent 707 MB/s in a test with plain sockets.
+
+Read scaling used one single-threaded node on each machine, 100 B values, equal tenants and steps of 4 s:
+
+| Nodes | Highest step with 99.9% success, gets/s | p50 / p99, ms | Share of linear | Highest goodput |
+|---|---|---|---|---|
+| 4 | 1.6 million (the last step) | 16 / 116 | 100% | 1.6 million |
+| 8 | 2.8 million | 24 / 664 | 88% | 3.2 million |
+| 16 | 5.6 million | 43 / 758 | 88% | 5.9 million |
+| 32 | 6.4 million (8.0 million had 99.87%) | 25 / 155 | 50% | 10.7 million |
+
+The first row is a lower bound, so the shares are upper bounds. At 32 nodes the busiest node threads are saturated while others are
+not: machines differ in speed, shards are spread evenly, and each node has 52 pipelines instead of 6, so its batches are smaller.
+With skewed tenants, the largest one's 5% of the reads would stay on one replica.
+
+`logkv verify` read each layer one chunk after another, and gave no verdict in 70 s on a striped store after 30 s at multiple 1. It now
+downloads each run's files in parallel, and took 56 s for a store of the same workload (11.4 GB), on another machine. It reads everything through one link.
