@@ -116,7 +116,7 @@ fn get_status(active: &ActiveSequencer) -> Status {
         });
     }
     status.nodes.extend(cluster.reports.iter().map(|(node, report)| NodeStatus {
-        url: get_url(node).unwrap_or_default(),
+        url: cluster.get_member_url(*node).to_owned(),
         shard_count: report.shards.len() as u64,
         requests_per_s: report.shards.values().map(|shard| shard.requests_per_s).sum(),
         watch_count: report.watch_count,

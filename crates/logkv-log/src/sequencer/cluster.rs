@@ -127,6 +127,11 @@ impl Cluster {
         self.members.get(&id).is_some_and(|member| member.connection_id == connection_id)
     }
 
+    /// Returns the URL of a node in `reports`, which the view lacks until the node is placed.
+    pub fn get_member_url(&self, id: NodeId) -> &str {
+        &self.members[&id].url
+    }
+
     pub fn has_members(&self) -> bool {
         !self.members.is_empty()
     }

@@ -232,3 +232,15 @@ async fn nodes_that_restart_in_a_wave_get_their_previous_shards_and_no_others() 
     }
     assert!(observer.client.get_view().nodes.contains_key(&restarted[0].client.get_node_id()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn status_has_the_url_of_a_node_that_is_not_placed_yet() {
+    let store = Store::new(1);
+    let (_active, _standby, observer) = store.start_cluster().await;
+    let _node = start_node(&store, 0, Arc::default()).await;
+    while observer.client.get_view().nodes.len() < 2 {
+        let nodes = observer.client.get_status().await.unwrap().nodes;
+        assert!(nodes.iter().all(|node| !node.url.is_empty()), "{nodes:?}");
+        sleep_ms(1).await;
+    }
+}
