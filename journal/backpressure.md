@@ -32,6 +32,13 @@ With one of two shards stalled, all 30,000 writes to the other were prompt.
 Pressures are computed when a segment is cut or committed, not per write. That was too coarse for a burst of delayed writes, which
 took the other shards' capacity between two updates, so a shard under pressure rechecks the free capacity for each write.
 
+On real processes at multiple 1, writes were delayed from 4 s into the stall and refused from 7 s, the tail stayed at 1.19 million, and the
+full rate was back 2 s after the end. Get p99 fell during the stall, and was 270-390 ms in three seconds of the recovery, when every shard flushes at once.
+
+The isolation of one stalled shard has a limit. At multiple 0.1 with a tenth of the bound, no write was delayed for 39 s and none failed for 98 s. The delays
+then rose and fell with the other shards' flushes, every 5 s, because the stalled tail is measured against the capacity that they leave. The report cannot
+separate the shards, so that the other shards' writes were prompt is shown only by the median, 180-203 ms, and by the test above.
+
 ## Which tenant is slowed
 
 The first version had two classes, split at 0.2% of recent writes, and counted refused writes too. A heavy tenant that kept retrying

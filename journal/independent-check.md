@@ -117,7 +117,7 @@ after a spurious takeover". Neither checker found a violation in 4.3 million rec
 | Bucket's clock +10 minutes, then back | 0.4 | 0.2 | 0 / 0 |
 | A third of the nodes cut off, one-way | 9.6 | 14 | about 370,000 / 3.2 million |
 
-The last is worse than before, and is open. The cluster was normal again 14 s after the partition healed,
+The last is worse than before; [node-failure.md](node-failure.md) has its likely cause. The cluster was normal again 14 s after the partition healed,
 and no node ran out of file descriptors. With 2 replicas, a third of the nodes can hold every replica of a
 shard, and which shards they held differed between the trials; that may explain the difference.
 

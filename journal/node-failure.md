@@ -1,0 +1,45 @@
+# Losing a compute node at peak
+
+The target is no failed request through the client library, and get p99 back after 2 s. Each figure is one run.
+
+## The first measurement
+
+Multiple 1 on one 32-core machine, where get p99 was 9-14 ms without a fault. No answer was wrong.
+
+| Fault | Failed requests | Get p99 in each second from the fault, ms |
+|---|---|---|
+| Kill one of 3 nodes, which restarts at once | 0 | 401, 383, 449, 138, 19 |
+| Pause one for 10 s | 0 | 473, 23, 66, 98, 23 |
+| The paused node resumes | 0 | 868, 614, 27, 50, 30, 173 |
+| Rolling restart | 385,000 `throttled` | Up to 2,949 |
+| Kill 3 of 9 nodes | 2.8 million, until the machine's memory ran out | 12,000 |
+
+Nine nodes at multiple 1 saturate that machine before any fault, with a get p99 of 37-348 ms, so the last row measures the machine.
+
+The surprise was that a node's return cost more than its loss. A restarted or resumed node reported a replica as warm as soon as its layers
+were cached, and a paused node had never stopped reporting that. Reads then waited while it replayed the tail.
+
+## Changes
+
+These were made together, and were not timed separately or at multiple 1.
+
+| Change | Why |
+|---|---|
+| A replica is warm only once it is within 300 ms of the committed txid, counted anew from each assignment | See above. It then stays warm, so that load does not move shards |
+| For 5 s after a node's connection closes, a shard that still has a replica waits for a new node | The other nodes loaded half as many shards again while they served half as many reads again, and dropped them seconds later |
+
+| Option | Why not |
+|---|---|
+| The same delay for a node that times out | It is paused or cut off, and no supervisor brings it back soon |
+| The same delay for a drain | A drain promises two serving replicas throughout. So a rolling restart still loads each shard twice |
+| Hedging reads after 50 ms of silence | Not built. It would remove the 0.5 s of a pause, but needs a threshold that follows the round trip, and doubles reads when nodes are slow |
+
+## A shard that loses every replica
+
+With 2 replicas, 3 of 9 nodes hold both of a given shard with probability 1/12. A one-way cut of a third of the nodes had failed 3.2 million gets
+([independent-check.md](independent-check.md)). A cold read takes a task, a node allows 65,536, and a shard at multiple 1 gets 37,000 reads/s. So after 2 s
+the node answered `throttled`, and the client retries only 1,024 of those at a time.
+
+Reads beyond the limit now wait for it in batches. The first test, with 70,000 gets, passed while one of the two paths was unfixed: reads that are forwarded to a node
+that is not yet a replica. It also sat at the simulator's limit on polls per second. Its replacement lowers the node's limit to 100 and sends 5,000 gets, and found
+that path at once. The cut has not been repeated on separate machines, so this cause is inferred from the code.
