@@ -19,6 +19,7 @@ use std::ops::Range;
 use bytes::{Buf, BufMut, Bytes};
 use logkv_protocol::v1::{Mutation, Transaction};
 use logkv_protocol::{KeySelector, RequestId, Tenant, TenantHash, Timestamp, Txid};
+use logkv_runtime::prefetch_value;
 use xxhash_rust::xxh3::xxh3_64;
 
 const CHECKSUM: Range<usize> = 4..12;
@@ -218,11 +219,13 @@ impl<'a> TransactionView<'a> {
     /// Copies the transaction with only the changes that `selector` matches, if there are any.
     pub fn select_changes(self, selector: &KeySelector) -> Option<Transaction> {
         let matches = self.iterate_changes().filter(|change| selector.matches(change.key));
+        prefetch_value(self.bytes);
         let copy_change = |ChangeView { key, value }| Mutation {
             key: String::from_utf8_lossy(key).into_owned(),
             value: value.map(Bytes::copy_from_slice),
         };
-        let changes: Vec<_> = matches.map(copy_change).collect();
+        let mut changes = Vec::with_capacity(matches.clone().count());
+        changes.extend(matches.map(copy_change));
         (!changes.is_empty()).then(|| Transaction {
             txid: self.get_txid().0,
             commit_time_us: self.get_commit_time().0,

@@ -201,6 +201,11 @@ impl Driver {
         if self.throttle.is_active() {
             self.throttle.advance_time(self.router.environment.get_instant());
         }
+        if !self.router.config.use_unary {
+            let requests = self.backlog.iter().take(BATCH_SIZE_BYTES / size_of::<PendingRequest>());
+            let size_bytes: usize = requests.map(PendingRequest::get_size).sum();
+            batch.reserve(size_bytes.min(2 * BATCH_SIZE_BYTES));
+        }
         while batch.len() < BATCH_SIZE_BYTES
             && let Some(mut request) = self.backlog.pop_front()
         {

@@ -39,6 +39,9 @@ pub(crate) const RECONNECT_TICK_COUNT: u32 = 100;
 /// The requests that may wait for a retry after `throttled`. Retrying more would multiply an overload.
 pub(crate) const MAX_THROTTLED_RETRIES: usize = 1024;
 
+/// Bounds the trust in an iterator's size hint.
+const MAX_PRESIZED_REQUESTS: usize = 4096;
+
 /// Receives the results of [`Client::submit`](crate::Client::submit).
 pub trait ResponseSink: Send + Sync {
     /// Receives the final result of the request with `tag`, which is never [`Outcome::Error`].
@@ -75,9 +78,12 @@ impl Router {
     ) {
         let table = self.table.load();
         let mut batches = BTreeMap::<usize, Vec<PendingRequest>>::new();
+        let requests = requests.into_iter();
+        let request_count = requests.size_hint().1.unwrap_or(0).min(MAX_PRESIZED_REQUESTS);
+        let capacity = request_count * 3 / 2 / table.nodes.len();
         for request in requests {
             let index = self.select_index(&table, Some(request.tenant_hash), avoided);
-            batches.entry(index).or_default().push(request);
+            batches.entry(index).or_insert_with(|| Vec::with_capacity(capacity)).push(request);
         }
         for (index, batch) in batches {
             if table.nodes[index].queue.push_requests(batch) {

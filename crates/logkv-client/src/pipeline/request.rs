@@ -76,6 +76,11 @@ impl PendingRequest {
         RequestClass { tenant_hash: self.tenant_hash, is_write }
     }
 
+    /// Returns the memory of the request, which is more than its encoded size.
+    pub fn get_size(&self) -> usize {
+        self.reserved_bytes as usize
+    }
+
     /// Gives a write its request ID if it has none. This happens when it is first sent, because
     /// the nodes' time is known by then.
     pub fn assign_request_id(&mut self, create_id: impl FnOnce() -> RequestId) {
@@ -139,7 +144,7 @@ impl PendingRequest {
     }
 
     fn complete(self, result: Result<Outcome>, budget: &MemoryBudget) {
-        budget.release_bytes(self.reserved_bytes as usize);
+        budget.release_bytes(self.get_size());
         self.sink.complete(self.tag, result);
     }
 }

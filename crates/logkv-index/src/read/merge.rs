@@ -104,11 +104,14 @@ impl ShardIndex {
 pub(super) async fn read_values(values: Vec<StoredValue<'_>>) -> Result<Vec<Bytes>, BucketError> {
     let get_read =
         |value: &_| if let StoredValue::InSource(read) = *value { Some(read) } else { None };
-    let reads = values.iter().filter_map(get_read).collect();
+    let mut reads = Vec::with_capacity(values.len());
+    reads.extend(values.iter().filter_map(get_read));
     let mut fetched = read_extents(reads, Priority::Foreground).await?.into_iter();
     let take_bytes =
         |value| if let StoredValue::Loaded(bytes) = value { Some(bytes) } else { fetched.next() };
-    Ok(values.into_iter().filter_map(take_bytes).collect())
+    let mut output = Vec::with_capacity(values.len());
+    output.extend(values.into_iter().filter_map(take_bytes));
+    Ok(output)
 }
 
 pub(super) struct Row<'a> {
