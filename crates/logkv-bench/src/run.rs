@@ -12,7 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::LoadArguments;
 use crate::clock::{Clock, SECOND_US, convert_to_us};
 use crate::cluster::{Cluster, FaultInjector, Monitor, ResourceGuard, measure_cpu_time};
-use crate::generator::{CpuTimes, ReplayRuntime, Settings, Shared, ThreadResult, spawn_thread};
+use crate::generator::{CpuTimes, Settings, Shared, StreamRuntime, ThreadResult, spawn_thread};
 use crate::history::HistoryThread;
 use crate::measurement::{Findings, GeneratorUsage, HistoryCoverage, Measurement};
 use crate::plan::Plan;
@@ -72,7 +72,7 @@ impl<'a> Run<'a> {
         target.directories.extend(self.arguments.history.clone());
         let guard = ResourceGuard::new(std::mem::take(&mut target.directories))?;
         let (history, sender) = HistoryThread::start(self.arguments.history.as_deref())?;
-        let replay_runtime = ReplayRuntime::start(self.plan.threads.len())?;
+        let replay_runtime = StreamRuntime::start(self.plan.threads.len())?;
         let settings = self.create_settings(&target, &replay_runtime);
         let threads = (std::mem::take(&mut self.plan.threads).into_iter())
             .map(|plan| spawn_thread(plan, settings.clone(), self.shared.clone(), sender.clone()))
@@ -97,7 +97,7 @@ impl<'a> Run<'a> {
         Ok(measurement)
     }
 
-    fn create_settings(&self, target: &Target, replay_runtime: &ReplayRuntime) -> Arc<Settings> {
+    fn create_settings(&self, target: &Target, replay_runtime: &StreamRuntime) -> Arc<Settings> {
         Arc::new(Settings {
             clock: self.clock,
             connector: target.connector.clone(),

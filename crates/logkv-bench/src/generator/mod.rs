@@ -87,13 +87,13 @@ pub struct ThreadResult {
     pub replay_error: Option<logkv_client::Error>,
 }
 
-/// The runtime of [`Settings::replay_runtime`], which may be dropped in an async context.
-pub struct ReplayRuntime(Option<tokio::runtime::Runtime>);
+/// Threads for watches or replays, which may be dropped in an async context.
+pub struct StreamRuntime(Option<tokio::runtime::Runtime>);
 
-impl ReplayRuntime {
+impl StreamRuntime {
     pub fn start(generator_thread_count: usize) -> Result<Self> {
         let thread_count = generator_thread_count.div_ceil(4).max(1);
-        Ok(Self(Some(ThreadPool::Stream.build_runtime("replay", thread_count)?)))
+        Ok(Self(Some(ThreadPool::Stream.build_runtime("stream", thread_count)?)))
     }
 
     pub fn get_handle(&self) -> tokio::runtime::Handle {
@@ -101,7 +101,7 @@ impl ReplayRuntime {
     }
 }
 
-impl Drop for ReplayRuntime {
+impl Drop for StreamRuntime {
     fn drop(&mut self) {
         self.0.take().into_iter().for_each(tokio::runtime::Runtime::shutdown_background);
     }

@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use super::state::{ThreadHandle, ThreadState};
 use super::streams::StreamRunner;
 use super::ticker::Ticker;
-use super::{CpuTimes, ReplayRuntime, Settings, Shared, ThreadResult};
+use super::{CpuTimes, Settings, Shared, StreamRuntime, ThreadResult};
 use crate::clock::SECOND_US;
 use crate::dataset::Tenant;
 use crate::history::{HistorySender, LogCollector};
@@ -35,8 +35,8 @@ const SLICE_US: u64 = 1000;
 const STREAM_TIMEOUT_US: u64 = 20 * SECOND_US;
 /// The watches that a thread opens at a time before the run.
 const MAX_OPENING_COUNT: usize = 1000;
-/// A thread receives about a million events a second. So each further group of this many watches of one
-/// tenant gets a client and a thread of its own, as its subscribers would be separate programs.
+/// Watches have their own client and thread, since the events of a commit would delay requests. A thread
+/// receives about a million events a second, so a tenant gets another for each group of this many.
 const WATCHES_PER_TENANT_AND_CLIENT: usize = 2500;
 const DELIVERY_CHECK_PERIOD_US: u64 = SECOND_US / 10;
 const PUBLISH_PERIOD_US: u64 = SECOND_US / 2;
@@ -47,7 +47,7 @@ struct Driver {
     /// Has its own client, on the replay runtime.
     replay_runner: StreamRunner,
     /// See [`WATCHES_PER_TENANT_AND_CLIENT`].
-    fan_out_runners: Vec<(StreamRunner, ReplayRuntime)>,
+    watch_runners: Vec<(StreamRunner, StreamRuntime)>,
     /// By tenant.
     watch_counts: Vec<usize>,
     sink: Arc<dyn ResponseSink>,
@@ -80,7 +80,7 @@ pub async fn run_phases(
     let mut driver = Driver {
         replay_runner: StreamRunner { store: replay_store, ..runner.clone() },
         runner,
-        fan_out_runners: Vec::new(),
+        watch_runners: Vec::new(),
         watch_counts: vec![0; tenants.len()],
         sink: thread,
         history,
@@ -210,19 +210,16 @@ impl Driver {
 
     fn select_watch_runner(&mut self, tenant: u32) -> Result<(StreamRunner, Handle)> {
         let watch_count = &mut self.watch_counts[tenant as usize];
-        let group_index = *watch_count / WATCHES_PER_TENANT_AND_CLIENT;
+        let index = *watch_count / WATCHES_PER_TENANT_AND_CLIENT;
         *watch_count += 1;
-        let Some(index) = group_index.checked_sub(1) else {
-            return Ok((self.runner.clone(), Handle::current()));
-        };
-        if index == self.fan_out_runners.len() {
-            let runtime = ReplayRuntime::start(1)?;
+        if index == self.watch_runners.len() {
+            let runtime = StreamRuntime::start(1)?;
             let handle = runtime.get_handle();
             let _context = handle.enter();
             let store = (self.settings.connector)()?;
-            self.fan_out_runners.push((StreamRunner { store, ..self.runner.clone() }, runtime));
+            self.watch_runners.push((StreamRunner { store, ..self.runner.clone() }, runtime));
         }
-        let (runner, runtime) = &self.fan_out_runners[index];
+        let (runner, runtime) = &self.watch_runners[index];
         Ok((runner.clone(), runtime.get_handle()))
     }
 

@@ -99,7 +99,7 @@ pub struct ThreadState {
     published_violation_count: u64,
 }
 
-/// Besides its own thread, only a replay locks it, briefly and once per batch.
+/// Besides its own thread, only a watch or a replay locks it, briefly and once per batch.
 pub struct ThreadHandle(pub Mutex<ThreadState>);
 
 impl ResponseSink for ThreadHandle {
