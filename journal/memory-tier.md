@@ -39,3 +39,15 @@ Keeping freed memory removes the churn, but not the growth while caches fill. Sa
 
 A wrong guess: turning huge pages off should replace long stops by short ones. Get p99 was 21 ms without them and 14 ms with them (one
 15 s run each), probably because of TLB misses. They are off only until a process holds 256 MiB, since 500 small nodes took 71 GiB with them.
+
+## The allocator
+
+With 38 GiB cached at multiple 1, the nodes' resident memory was 81 GiB when mimalloc never purged, and two of three runs stopped for lack of memory.
+
+| Allocator | Resident | Notes |
+|---|---|---|
+| mimalloc, purging after 60 s | 53-58 GiB | A file of 24 MiB occupied a chunk of 32 MiB |
+| The same, with files of 30 MiB and fewer images | 50-51 GiB | |
+| **jemalloc with one arena, decaying over 60 s** | 42-45 GiB | Any free extent serves any size. Building it needs `make` |
+
+The generator now prefaults too, since a fault on one of its threads counts as the cluster's latency.

@@ -31,5 +31,19 @@ each write would cost a later miss. That moves about 2 µs to every write (estim
 
 ## Not tried
 
-A table with the rows inline would save one or two of a lookup's four to five misses. Mapping the cache files would save the system call, but a
+Mapping the cache files would save the system call, but a
 truncated file would then kill the process.
+
+## A table that a batch can prefetch
+
+On a cluster, the tail's lookup and the row's still took 1.14 cores at multiple 1: about 12 dependent misses of 340 ns each ([cpu-per-request.md](cpu-per-request.md)).
+
+| Option | Notes |
+|---|---|
+| Tight loops over the libraries' lookups, so that the processor overlaps them | Not built. Each has a lock and unpredictable branches, and neither library exposes an address to prefetch |
+| A side table of addresses, used only as hints | Not built. It covers only the last two misses |
+| **A set-associative table whose rows carry the txids at which they are visible** | Chosen: 0.57 cores. A hit skips the tail and its lock |
+
+Appending a version ends the key's row, at 0.07 cores. The first read after a write goes to the tail and replaces the row. Trimming renews ended rows, but
+only for speed: the cache no longer depends on it for right answers. The costs are a table of our own, and CLOCK instead of the library's scan-resistant
+eviction; scans and replays do not insert rows.

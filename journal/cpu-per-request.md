@@ -1,0 +1,39 @@
+# CPU per request
+
+## The problem
+
+Multiple 1 took 23 of 32 cores, and multiple 1.5 overloaded the machine at 27. The profile was flat: no function had 5%. A get that costs 1.3 µs in a
+single-threaded benchmark cost 8 µs in a batch on a node.
+
+## The hardware
+
+A pointer chase on the test machine, a virtual machine with huge pages, in nanoseconds per load:
+
+| Working set | Dependent loads | The same, after the thread slept for 0.5 ms | Independent loads |
+|---|---|---|---|
+| 256 KiB | 6 | 52 | 1.4 |
+| 16 MiB | 189 | 201 | 14 |
+| 2 GiB | 339 | 381 | 23 |
+
+So the cost of a request is its number of dependent misses, and a thread loses its caches whenever it sleeps. A cached get had about 12 such misses,
+and a get from the layers about 65 (both counted in the code).
+
+## Changes
+
+Cores at multiple 1, from profiles on a shared machine whose speed varied by a quarter between runs. Differences under 0.2 are within that noise.
+
+| Change | Before | After | |
+|---|---|---|---|
+| A row is valid for a range of txids, and a batch prefetches its rows ([row-cache.md](row-cache.md)) | 1.14 | 0.57 | Row and tail lookups |
+| A waiting get holds its key inline; jemalloc | 0.68 | 0.52 | Decoding requests |
+| jemalloc instead of mimalloc ([memory-tier.md](memory-tier.md)) | 2.2 | 1.3 | The allocator, in all processes. Part of it moved to the first touch of each block, and no total gain was visible |
+| A node writes to the sequencer at most once per millisecond | 0.42 | 0.25 | Sending writes. It adds up to 1 ms to each |
+| The tail's sorted keys hold their first 16 bytes | 0.58 | 0.58 | Appending: no gain |
+| A key file remembers its footer; values and blocks are prefetched | 1.19 | 1.24 | Gets from layers: no gain. A window now has more runs, because images are rarer |
+| Images every 40 s instead of every 17 to 24 s, spread evenly | | | Not isolated |
+
+The eight-way search of block indexes, the presized buffers and the client's skipped sweeps came after the last profile, and were not measured alone.
+On the idle machine, all changes together took the nodes from 14.6 to 12.6 cores and the generator from 6.5 to 5.8.
+
+The expectation was twice that. Most of what remains is spread over work that a batch cannot overlap: 24,000 batches a second of about 30 requests
+each, every one of which wakes threads with cold caches in three processes.
