@@ -55,3 +55,7 @@ Neither checker found a violation in the 64 sampled tenants.
 500 nodes start and load their data on a shared 32-core machine, and the bucket has enough file descriptors. The run was stopped after
 11 s, before the restart, at a limit of 35 GB of memory. The nodes used 20 cores for 27,000 of 59,000 requests/s, or 735 µs each, and
 the single generator thread was 4 s late. A node gets only about 120 requests/s, so nothing is batched.
+
+A run with 50 nodes reached the same limit 12 s after its restart: 19 GiB in the nodes, 7.4 GiB in the bucket's process and 8.7 GiB of
+files. Gets had resumed after 1.0 s, with 4,358 bucket reads and none throttled, but only 19% of the watches had caught up when it was
+stopped. The machine's load average was 36. No cold restart has run to its end on one machine.
