@@ -12,7 +12,7 @@ Multiple 1 on one 32-core machine, where get p99 was 9-14 ms without a fault. No
 | Pause one for 10 s | 0 | 473, 23, 66, 98, 23 |
 | The paused node resumes | 0 | 868, 614, 27, 50, 30, 173 |
 | Rolling restart | 385,000 `throttled` | Up to 2,949 |
-| Kill 3 of 9 nodes | 2.8 million, until the machine's memory ran out | 12,000 |
+| Kill 3 of 9 nodes | 2.7 million, until the machine's memory ran out | 12,000 |
 
 Nine nodes at multiple 1 saturate that machine before any fault, with a get p99 of 37-348 ms, so the last row measures the machine.
 
@@ -33,6 +33,9 @@ These were made together, and were not timed separately or at multiple 1.
 | The same delay for a node that times out | It is paused or cut off, and no supervisor brings it back soon |
 | The same delay for a drain | A drain promises two serving replicas throughout. So a rolling restart still loads each shard twice |
 | Hedging reads after 50 ms of silence | Not built. It would remove the 0.5 s of a pause, but needs a threshold that follows the round trip, and doubles reads when nodes are slow |
+
+After them, at multiple 0.25 with 256 B values, no request failed in a rolling restart or when 3 of 9 nodes were killed and then paused. Get p99 was
+raised for 1 s after the kill and 3 s after the pause, and not at all when the nodes resumed. That load is too different to give the changes' gain.
 
 ## A shard that loses every replica
 

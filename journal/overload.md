@@ -60,6 +60,8 @@ A client's send time in each batch would show the queue in the socket too. It wa
 
 The price of sparing bursts is the onset: for about 3 s every tenant waits up to 2 s.
 
+At multiple 1's value size, on 12 cores of a quiet machine, steps of 0.79, 1.05, 1.31 and 1.57 million gets/s were served at 728,000, 748,000, 769,000 and 777,000.
+
 ## A flood of scans
 
 Detection takes 1.5 s, and a flood of large scans offers tens of times the capacity. So they do not share a queue with gets: each
@@ -73,6 +75,9 @@ pipeline runs two at a time, and only while its outbox is almost empty. In the s
 At multiple 1 the flood then failed in the generator. The flooding tenant shared a thread and a client with other tenants; the thread was 4.9 s late,
 the client's memory limit refused them all, and get p99 was 10 s. That tenant now has its own. Tenants that do share one client still
 share its thread, its memory limit and its connections.
+
+With that, at multiple 0.25, the least active half had no failure and a get p99 of 5.9 ms. The flood of writes, 250,000 keys/s, was never throttled, because the
+cluster could take it; the tenant's own generator thread was the limit. Throttling of a write flood is therefore shown only in virtual time ([backpressure.md](backpressure.md)).
 
 ## The bucket under overload
 

@@ -32,3 +32,14 @@ of file descriptors when thousands resumed at once; it is now limited.
 At multiple 1, 50,000 watches received 126,000 events/s, at most 14 ms after the writer's acknowledgement for 99% of them. Matching, queueing and
 encoding cost about 1.5 of the nodes' cores in a profile, which is the largest part after reads and sockets. A transaction is shared in memory but
 encoded once per watch.
+
+## Fan-out
+
+20,000 watches of one prefix at 100 changes/s are 2 million events/s. On one client they fell 10 s behind in 6 s, since one thread decoded and checked them all.
+On eight clients they keep up, but arrive up to 379 ms after the acknowledgement (p99), against a limit of 20. The nodes then use 3.2 cores and the generator 4.8,
+which is 1.6 and 2.4 µs per event; commits come in groups, so a burst of ten changes is 200,000 events. This was not profiled. All the watches go to one
+replica, and the generator checks under one lock. An update that names many watches would encode and decode a transaction once per connection; it was not built.
+
+## Idle watches
+
+440,000 idle watches with distinct prefixes, over 40,000 tenants, left three nodes with 630 MB of resident memory in all: at most 1.4 KB each.
