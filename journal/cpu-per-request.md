@@ -33,7 +33,7 @@ Cores at multiple 1, from profiles on a shared machine whose speed varied by a q
 | Images every 40 s instead of every 17 to 24 s, spread evenly | | | Not isolated |
 
 The eight-way search of block indexes, the presized buffers and the client's skipped sweeps came after the last profile, and were not measured alone.
-On the idle machine, all changes together took the nodes from 14.6 to 12.6 cores and the generator from 6.5 to 5.8.
+On the idle machine, the changes other than the inline keys and the images together took the nodes from 14.6 to 12.6 cores and the generator from 6.5 to 5.8.
 
 The expectation was twice that. Most of what remains is spread over work that a batch cannot overlap: 24,000 batches a second of about 30 requests
 each, every one of which wakes threads with cold caches in three processes.

@@ -11,7 +11,7 @@ A read also waited for its shard's commit mark, which 9% of the read CPU showed 
 
 | Change | Its own effect |
 |---|---|
-| A barrier's reply makes received slices readable | No batch was deferred in 600,000 at multiple 1 |
+| A barrier's reply makes received slices readable | No batch was deferred in 576,000 at multiple 1 |
 | Stream and background pools; request threads with a time slice of 0.5 ms | None by itself: p99 13.1, 13.2 and 92 ms |
 | Stream threads: half as many, `SCHED_BATCH`, nice 5. The sequencer's bulk work in that pool | Measured only together with [cpu-per-request.md](cpu-per-request.md): p99 12, 33 and 64 ms; the host took 4, 8 and 163 CPU seconds from those runs |
 | The generator's watches on other threads | 8.4, 9.5 and 42 ms in the runs that alternated with those. Confounded: a bug delayed their start until the caches had filled |
@@ -37,7 +37,7 @@ host did not disturb. Each row keeps the changes above it.
 | Option | p99, ms | Notes |
 |---|---|---|
 | Unchanged | 12, 13 | |
-| `SCHED_IDLE` for all but request threads | 7, 10 | The only gain. Not a default: the feed would starve beside any other program, and under load a preempted holder of the tail's lock gave 100 ms. A later build gained nothing from it |
+| `SCHED_IDLE` for all but request threads | 7, 10 | The only gain. Not a default: the feed would starve beside any other program, and under load the p99 was 100 ms, probably through a preempted holder of the tail's lock. A later build gained nothing from it |
 | Each request thread pinned to a core | 12, 11 | At multiple 1.5 it was much worse |
 | `SCHED_FIFO` | 13, 11 | The barrier's p99 stayed at 4 ms, so part of the delay is the host's or in the kernel, which is not preemptible |
 
