@@ -159,6 +159,8 @@ async fn history_past_retention_is_refused_and_the_state_remains() {
     assert_eq!(reply.status, 200, "{reply:?}");
     for api in &apis {
         wait_until(async || api.get("key", create_point(old_txid)).await.is_err()).await;
+        // A replica answers the get, and may learn of the floor before the node that opens a watch.
+        wait_until(async || api.watch(None, create_point(old_txid)).await.is_err()).await;
     }
     for api in &apis {
         for point in [create_point(old_txid), create_point(0), Some(Point::from_time("-1h"))] {
