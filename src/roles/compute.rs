@@ -82,7 +82,7 @@ pub fn run_compute(arguments: ComputeArguments) -> Result<ExitCode> {
             () = shutdown.cancelled() => return Ok(()),
         };
         tokio::spawn(announce_when_ready(node.clone(), url));
-        let server = logkv_server::serve(node, listener, create_server_config(&arguments), shutdown);
+        let server = logkv_server::serve_node(node, listener, create_server_config(&arguments), shutdown);
         Ok(tokio::spawn(server).await?)
     })
 }

@@ -39,8 +39,8 @@ async fn tenant_limits_change_one_at_a_time() {
     assert_eq!(cli.run("tenant limits acme --json").parse_json(), limits);
     cli.run("tenant limits --writes-per-s 1").expect_failure(2, "the tenant is missing");
 
-    cli.commit("put a 1 --tenant zeta");
-    let txid = cli.commit("txn --put a 1 --put b 2 --tenant acme");
+    cli.commit_write("put a 1 --tenant zeta");
+    let txid = cli.commit_write("txn --put a 1 --put b 2 --tenant acme");
     let tenants = cli.run("tenant list --json").parse_json()["tenants"].clone();
     assert_eq!([&tenants[0]["tenant"], &tenants[1]["tenant"]], ["acme", "zeta"]);
     assert_eq!(tenants[0]["limits"], limits);
@@ -75,7 +75,7 @@ async fn status_names_a_missing_standby() {
 #[tokio::test]
 async fn shortening_the_retention_needs_confirmation() {
     let cli = Cli::start().await;
-    let [old_txid, _] = ["put a old", "put a new"].map(|command| cli.commit(command));
+    let [old_txid, _] = ["put a old", "put a new"].map(|command| cli.commit_write(command));
     assert_eq!(cli.read_text("retention"), "90d\n");
     cli.run("retention 180d").expect_success();
     cli.run("retention 2s").expect_failure(2, "--destroy-history");

@@ -10,9 +10,9 @@ async fn snapshot_export_imports_into_an_equal_tenant() {
     let cli = Cli::start().await;
     cli.import_rows(create_rows(0..12_000, "v"));
     cli.run_with_input("put binary", vec![0xff; 1 << 20]).expect_success();
-    let txid = cli.commit("put empty ''");
+    let txid = cli.commit_write("put empty ''");
     let expected = cli.read_text("scan");
-    cli.commit("delete binary");
+    cli.commit_write("delete binary");
     let exported = cli.read_text(&format!("export --as-of {txid}"));
     cli.run_with_input("import --tenant copy", exported).expect_success();
     assert!(cli.read_text("scan --tenant copy") == expected);
@@ -38,7 +38,8 @@ async fn export_equals_a_scan_across_ranges_pages_and_deleted_keys() {
 #[tokio::test]
 async fn history_export_equals_the_history() {
     let cli = Cli::start().await;
-    let [first, second, _] = ["put a 1", "delete a", "put b 2"].map(|command| cli.commit(command));
+    let [first, second, _] =
+        ["put a 1", "delete a", "put b 2"].map(|command| cli.commit_write(command));
     assert_eq!(cli.read_text("export --history"), cli.read_text("history --json"));
     let range = format!("--after {first} --through {second}");
     assert_eq!(
@@ -81,7 +82,7 @@ async fn interrupted_export_resumes_at_its_snapshot() {
     for selection in ["export", "export --history"] {
         let (expected, command) = (cli.read_text(selection), format!("{selection} -o out.jsonl"));
         interrupt_export(&cli, &command);
-        cli.commit(&format!("put row/0059999 '{selection}'"));
+        cli.commit_write(&format!("put row/0059999 '{selection}'"));
         cli.run(&format!("{command} --prefix r"))
             .expect_failure(1, "another tenant, prefix or point");
         let result = cli.run(&format!("{command} --json")).parse_json();

@@ -147,7 +147,7 @@ async fn resumed_import_rewrites_what_was_changed_since() {
     let cli = Cli::start().await;
     let rows = create_rows(0..ROW_COUNT, "v");
     import_first_chunk(&cli);
-    cli.commit("delete row/0020500");
+    cli.commit_write("delete row/0020500");
     assert_eq!(cli.import_rows(&rows)["resumed_count"], 20_000);
     assert!(cli.read_text("scan") == format_rows(0..ROW_COUNT, "v"));
 

@@ -32,7 +32,7 @@ async fn reads_accept_txids_and_times() {
     let cli = Cli::start().await;
     let first = cli.run("put color blue --json").parse_json();
     let (txid, time) = (&first["txid"], first["commit_time"].as_str().unwrap());
-    let deletion_txid = cli.commit("delete color");
+    let deletion_txid = cli.commit_write("delete color");
     cli.run("get color").expect_failure(3, r#"key "color" of tenant "default" has no value"#);
     assert_eq!(cli.read_text(&format!("get color --as-of {txid}")), "blue");
     assert_eq!(cli.read_text(&format!("get color --as-of {time}")), "blue");
@@ -48,20 +48,20 @@ async fn reads_accept_txids_and_times() {
 #[tokio::test]
 async fn conditions_and_request_ids_guard_writes() {
     let cli = Cli::start().await;
-    let txid = cli.commit("put lock first --if-absent");
+    let txid = cli.commit_write("put lock first --if-absent");
     cli.run("put lock second --if-absent").expect_failure(4, "condition_failed");
     cli.run(&format!("delete lock --if-txid {}", txid + 1)).expect_failure(4, "condition_failed");
-    cli.commit(&format!("put lock second --if-txid {txid}"));
+    cli.commit_write(&format!("put lock second --if-txid {txid}"));
     assert_eq!(cli.read_text("get lock"), "second");
     let request_id = RequestId::new(Timestamp::from(std::time::SystemTime::now()), 7);
     let command = format!("put once 1 --request-id {request_id}");
-    assert_eq!(cli.commit(&command), cli.commit(&command));
+    assert_eq!(cli.commit_write(&command), cli.commit_write(&command));
 }
 
 #[tokio::test]
 async fn transactions_come_from_options_or_json() {
     let cli = Cli::start().await;
-    let txid = cli.commit("txn --if a 0 --put a 1 --put b -2");
+    let txid = cli.commit_write("txn --if a 0 --put a 1 --put b -2");
     cli.run("txn --if a 0 --delete b").expect_failure(4, "condition_failed");
     cli.run("txn --if a first --delete b").expect_failure(2, r#"TXID "first""#);
     assert_eq!(cli.read_text("scan"), "a\t1\nb\t-2\n");
@@ -72,6 +72,6 @@ async fn transactions_come_from_options_or_json() {
     let misspelled = body.to_string().replace("conditions", "condition");
     cli.run_with_input("txn", misspelled).expect_failure(2, "unknown field `condition`");
     cli.write_file("txn.json", format!("\u{feff}{body:#}\n").replace('\n', "\r\n"));
-    cli.commit("txn txn.json");
+    cli.commit_write("txn txn.json");
     assert_eq!(cli.read_text("scan"), "b\t-2\nc\t3\n");
 }

@@ -9,8 +9,8 @@ use crate::runner::{Cli, create_rows};
 #[tokio::test]
 async fn scan_filters_and_groups_keys() {
     let cli = Cli::start().await;
-    let txid = cli.commit("txn --put a 1 --put b/1 2 --put b/2 3 --put c 4");
-    cli.commit("put b/1 changed");
+    let txid = cli.commit_write("txn --put a 1 --put b/1 2 --put b/2 3 --put c 4");
+    cli.commit_write("put b/1 changed");
     assert_eq!(cli.read_text("scan b/"), "b/1\tchanged\nb/2\t3\n");
     assert_eq!(cli.read_text(&format!("scan --prefix b/ --as-of {txid}")), "b/1\t2\nb/2\t3\n");
     assert_eq!(cli.read_text("scan --delimiter /"), "a\t1\nb/\nc\t4\n");
@@ -32,7 +32,7 @@ async fn listings_follow_cursors_on_one_snapshot() {
         let first_part = cli.run(&format!("{command} --limit 10001")).parse_json();
         (command, cli.run(command).parse_json(), first_part)
     });
-    cli.commit("put later 1");
+    cli.commit_write("put later 1");
     for (command, complete, first_part) in listings {
         let cursor = first_part["next_cursor"].as_str().unwrap();
         let second_part = cli.run(&format!("{command} --cursor {cursor}")).parse_json();
@@ -47,9 +47,9 @@ async fn listings_follow_cursors_on_one_snapshot() {
 #[tokio::test]
 async fn diff_shows_both_sides() {
     let cli = Cli::start().await;
-    let from = cli.commit("txn --put changed 1 --put removed 2 --put same 3");
-    let to = cli.commit("txn --put added 4 --put changed 5 --delete removed");
-    cli.commit("delete same");
+    let from = cli.commit_write("txn --put changed 1 --put removed 2 --put same 3");
+    let to = cli.commit_write("txn --put added 4 --put changed 5 --delete removed");
+    cli.commit_write("delete same");
     let expected = "+\tadded\t4\n-\tchanged\t1\n+\tchanged\t5\n-\tremoved\t2\n";
     assert_eq!(cli.read_text(&format!("diff --from {from} --to {to}")), expected);
     assert_eq!(cli.read_text("diff added --from -1h"), "+\tadded\t4\n");
@@ -68,8 +68,8 @@ fn remove_times(text: &str) -> Vec<String> {
 #[tokio::test]
 async fn history_replays_a_range() {
     let cli = Cli::start().await;
-    let [first, second, third] =
-        ["put a 1", "txn --put ab 2 --delete a", "put b 3"].map(|command| cli.commit(command));
+    let [first, second, third] = ["put a 1", "txn --put ab 2 --delete a", "put b 3"]
+        .map(|command| cli.commit_write(command));
     let read_history = |options: &str| remove_times(&cli.read_text(&format!("history {options}")));
     assert_eq!(read_history("--key a"), [format!("{first} put a 1"), format!("{second} delete a")]);
     assert_eq!(read_history(&format!("--after {second}")), [format!("{third} put b 3")]);
@@ -85,15 +85,15 @@ async fn history_replays_a_range() {
 #[tokio::test]
 async fn watch_follows_changes_across_a_handoff_and_resumes() {
     let cli = Cli::start().await;
-    let start_txid = cli.commit("put a/old 0");
+    let start_txid = cli.commit_write("put a/old 0");
     let mut watch = cli.spawn("watch --prefix a/ --limit 2");
     let mut notice = String::new();
     BufReader::new(watch.stderr.as_mut().unwrap()).read_line(&mut notice).unwrap();
     assert_eq!(notice, format!("watching tenant default after txid {start_txid}\n"));
-    let first = cli.commit("put a/1 1");
-    cli.commit("put b 2");
+    let first = cli.commit_write("put a/1 1");
+    cli.commit_write("put b 2");
     cli.run("handoff").expect_success();
-    let second = cli.commit("delete a/1");
+    let second = cli.commit_write("delete a/1");
     let expected = [format!("{first} put a/1 1"), format!("{second} delete a/1")];
     assert_eq!(remove_times(watch.wait_for_exit().expect_success()), expected);
     let resumed = cli.run(&format!("watch --key a/1 --after {first} --limit 1 --json"));

@@ -70,7 +70,7 @@ async fn terminal_shows_progress_and_is_not_read_by_accident() {
 #[tokio::test]
 async fn closed_pipe_ends_a_command_quietly() {
     let cli = Cli::start().await;
-    cli.commit("put a 1");
+    cli.commit_write("put a 1");
     for arguments in [
         "get a",
         "scan",
@@ -92,8 +92,8 @@ async fn closed_pipe_ends_a_command_quietly() {
 async fn cluster_file_supplies_only_its_own_nodes() {
     let cli = Cli::start().await;
     let (url, token) = (&cli.get_node_urls()[0], cli.cluster.read_description().admin_token);
-    cli.commit("put a default");
-    cli.commit(&format!("put a acme --endpoint {url}/ --tenant acme"));
+    cli.commit_write("put a default");
+    cli.commit_write(&format!("put a acme --endpoint {url}/ --tenant acme"));
     let mut command = cli.create_command("get a --cluster absent.json");
     command.envs([("LOGKV_ENDPOINT", &**url), ("LOGKV_TOKEN", &token), ("LOGKV_TENANT", "acme")]);
     assert_eq!(RunningCommand::start(&mut command).wait_for_exit().expect_success(), "acme");

@@ -8,8 +8,9 @@ use crate::support::wait_until;
 #[tokio::test]
 async fn restore_reverts_a_prefix_and_can_be_undone() {
     let cli = Cli::start().await;
-    let txid = cli.commit("txn --put p/changed 1 --put p/removed '' --put p/same 3 --put q 4");
-    cli.commit("txn --put p/added 5 --put p/changed 6 --delete p/removed --put q 7");
+    let txid =
+        cli.commit_write("txn --put p/changed 1 --put p/removed '' --put p/same 3 --put q 4");
+    cli.commit_write("txn --put p/added 5 --put p/changed 6 --delete p/removed --put q 7");
     let (deployed, command) =
         (cli.read_text("scan"), format!("restore --prefix p/ --as-of {txid}"));
     let expected = format!(
@@ -31,7 +32,7 @@ async fn restore_reverts_a_prefix_and_can_be_undone() {
 #[tokio::test]
 async fn delete_with_a_prefix_spares_other_keys() {
     let cli = Cli::start().await;
-    cli.commit("txn --put p 1 --put p/a 2 --put p/b 3 --put q 4");
+    cli.commit_write("txn --put p 1 --put p/a 2 --put p/b 3 --put q 4");
     let lines = cli.run("delete --prefix p/ --dry-run --json").parse_json_lines();
     assert_eq!(lines[..2], ["p/a", "p/b"].map(|key| json!({"op": "delete", "key": key})));
     assert_eq!(lines[2]["delete_count"], 2);

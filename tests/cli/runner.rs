@@ -79,7 +79,7 @@ impl Cli {
 
     /// Returns the txid of a write that must succeed.
     #[track_caller]
-    pub fn commit(&self, arguments: &str) -> u64 {
+    pub fn commit_write(&self, arguments: &str) -> u64 {
         self.read_text(arguments).strip_prefix("txid ").unwrap().trim_end().parse().unwrap()
     }
 

@@ -100,7 +100,7 @@ async fn old_and_foreign_caches_change_no_answer() {
     fs::rename(&cache_path, &old_cache_path).unwrap();
     fs::rename(other_cluster.get_path("cache"), &cache_path).unwrap();
     cluster.restart_processes().await;
-    let ledger = Workload::resume(&cluster, ledger).await.finish_and_verify(&cluster).await;
+    let ledger = Workload::resume_traffic(&cluster, ledger).await.finish_and_verify(&cluster).await;
     cluster.wait_until_indexed().await;
     cluster.stop_processes().await;
     fs::remove_dir_all(&cache_path).unwrap();
@@ -118,5 +118,5 @@ async fn tiny_and_unwritable_caches_change_no_answer() {
     fs::write(cache_directory, "").unwrap();
     cluster.options.extend(["--cache-size=1KiB".into(), "--memory-size=1KiB".into()]);
     cluster.restart_processes().await;
-    Workload::resume(&cluster, ledger).await.finish_and_verify(&cluster).await;
+    Workload::resume_traffic(&cluster, ledger).await.finish_and_verify(&cluster).await;
 }

@@ -21,7 +21,7 @@ async fn killing_everything_and_deleting_the_caches_loses_nothing() {
         let ledger = workload.interrupt_traffic().await;
         std::fs::remove_dir_all(cluster.get_path("cache")).unwrap();
         cluster.restart_processes().await;
-        workload = Workload::resume(&cluster, ledger).await;
+        workload = Workload::resume_traffic(&cluster, ledger).await;
     }
     let ledger = workload.finish_and_verify(&cluster).await;
     cluster.wait_until_indexed().await;
@@ -39,7 +39,7 @@ async fn graceful_restart_under_load_keeps_the_data_and_the_admin_token() {
     cluster.options.push("--compute-nodes=1".into());
     cluster.restart_processes().await;
     assert_eq!(cluster.read_description().admin_token, admin_token);
-    Workload::resume(&cluster, ledger).await.finish_and_verify(&cluster).await;
+    Workload::resume_traffic(&cluster, ledger).await.finish_and_verify(&cluster).await;
 }
 
 #[tokio::test]

@@ -84,7 +84,7 @@ impl Cluster {
         let node = self.start_node().await.unwrap();
         tokio::time::sleep(Duration::from_secs(5)).await;
         assert!(node.is_ready());
-        let admin = node.authenticate(ADMIN_TOKEN).unwrap();
+        let admin = node.open_session(ADMIN_TOKEN).unwrap();
         (node, admin)
     }
 

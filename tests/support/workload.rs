@@ -60,11 +60,11 @@ impl Workload {
                 (format!("tenant-{}", index % TENANT_COUNT), format!("writer-{index}/"));
             Arc::new(Mutex::new(Writer { tenant, prefix, ..<_>::default() }))
         };
-        Self::resume(cluster, Ledger((0..WRITER_COUNT).map(create_writer).collect())).await
+        Self::resume_traffic(cluster, Ledger((0..WRITER_COUNT).map(create_writer).collect())).await
     }
 
     /// Continues `ledger`: pending writes are retried, and watches resume where they were.
-    pub async fn resume(cluster: &Cluster, ledger: Ledger) -> Self {
+    pub async fn resume_traffic(cluster: &Cluster, ledger: Ledger) -> Self {
         let (client, node_clients) = (cluster.create_client(), cluster.create_node_clients());
         let (mut writers, mut observers) = (JoinSet::new(), JoinSet::new());
         for writer in &ledger.0 {

@@ -79,7 +79,7 @@ impl EtcdStore {
 }
 
 impl Store for EtcdStore {
-    fn submit(&self, requests: Vec<(u64, Operation)>, sink: &Arc<dyn ResponseSink>) {
+    fn submit_requests(&self, requests: Vec<(u64, Operation)>, sink: &Arc<dyn ResponseSink>) {
         for request in requests {
             self.dispatcher.spawn_request(self.select_member().0.clone(), request, sink);
         }

@@ -52,14 +52,14 @@ impl Dispatcher {
     ) {
         let Ok(permit) = self.permits.clone().try_acquire_owned() else {
             let message = format!("{MAX_PENDING_COUNT} requests are pending");
-            return sink.complete(tag, Err(Error::throttled(message, Duration::ZERO)));
+            return sink.complete_request(tag, Err(Error::throttled(message, Duration::ZERO)));
         };
         let sink = sink.clone();
         self.runtime.spawn(async move {
             let result =
                 tokio::time::timeout(REQUEST_TIMEOUT, execute_operation(backend, operation)).await;
             drop(permit);
-            sink.complete(tag, result.map_err(convert_error).flatten());
+            sink.complete_request(tag, result.map_err(convert_error).flatten());
         });
     }
 }

@@ -112,7 +112,7 @@ struct SlateStore {
 }
 
 impl Store for SlateStore {
-    fn submit(&self, requests: Vec<(u64, Operation)>, sink: &Arc<dyn ResponseSink>) {
+    fn submit_requests(&self, requests: Vec<(u64, Operation)>, sink: &Arc<dyn ResponseSink>) {
         for request in requests {
             self.dispatcher.spawn_request(self.database.clone(), request, sink);
         }

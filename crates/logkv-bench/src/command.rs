@@ -40,7 +40,7 @@ pub async fn run_bench(arguments: BenchArguments) -> Result<ExitCode> {
 /// Runs a workload against any store, without samples or faults.
 pub async fn measure_store(arguments: &LoadArguments, store: ExternalStore) -> Result<Report> {
     let ExternalStore { connector, initial_txid, process_ids } = store;
-    let run = Run::prepare(arguments)?;
+    let run = Run::from_arguments(arguments)?;
     let target = Target {
         connector,
         initial_txid,
@@ -59,7 +59,7 @@ fn merge_measurements(first: &Path, others: &[PathBuf]) -> Result<Measurement> {
     let mut measurement = read_file(first).with_context(|| describe(first))?;
     for path in others {
         read_file(path)
-            .and_then(|other| measurement.merge(other))
+            .and_then(|other| measurement.merge_from(other))
             .with_context(|| describe(path))?;
     }
     let (count, expected_count) = (measurement.generators.len(), measurement.generator_count);
@@ -70,7 +70,7 @@ fn merge_measurements(first: &Path, others: &[PathBuf]) -> Result<Measurement> {
 }
 
 async fn measure_cluster(arguments: &BenchArguments) -> Result<Measurement> {
-    let mut run = Run::prepare(&arguments.load)?;
+    let mut run = Run::from_arguments(&arguments.load)?;
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).ok();
     let settings = &mut run.workload.cluster;

@@ -95,7 +95,9 @@ impl Default for Latencies {
 impl From<Vec<(u64, u32)>> for Latencies {
     fn from(counts: Vec<(u64, u32)>) -> Self {
         let mut latencies = Self::default();
-        counts.into_iter().for_each(|(latency_us, count)| latencies.record(latency_us, count));
+        counts
+            .into_iter()
+            .for_each(|(latency_us, count)| latencies.record_latency(latency_us, count));
         latencies
     }
 }
@@ -108,7 +110,7 @@ impl From<Latencies> for Vec<(u64, u32)> {
 }
 
 impl Latencies {
-    fn record(&mut self, latency_us: u64, count: u32) {
+    fn record_latency(&mut self, latency_us: u64, count: u32) {
         self.0.record_n(latency_us.min(1 << 40), count).expect("the histogram resizes itself");
     }
 
@@ -129,7 +131,7 @@ pub struct Totals {
 }
 
 impl Totals {
-    fn merge(&mut self, other: &Self) {
+    fn merge_from(&mut self, other: &Self) {
         self.latencies.0.add(&other.latencies.0).expect("the histogram resizes itself");
         self.size_bytes += other.size_bytes;
         for (code, count) in &other.failure_counts {
@@ -199,7 +201,7 @@ impl Timeline {
         let Origin { metric, is_least_active, scheduled_us } = origin;
         let interval = self.get_interval((scheduled_us / SECOND_US) as usize, metric.0.into());
         let totals = &mut interval.totals[usize::from(is_least_active)];
-        totals.latencies.record(latency_us, 1);
+        totals.latencies.record_latency(latency_us, 1);
         totals.size_bytes += size_bytes as u64;
         let first_ms =
             &mut interval.first_success_ms[(scheduled_us % SECOND_US / SLOT_US) as usize];
@@ -213,12 +215,12 @@ impl Timeline {
         *totals.failure_counts.entry(code.into()).or_default() += 1;
     }
 
-    pub fn merge(&mut self, other: &Self) {
+    pub fn merge_from(&mut self, other: &Self) {
         for (second, intervals) in other.0.iter().enumerate() {
             for (metric, other) in intervals.iter().enumerate() {
                 let Some(other) = other else { continue };
                 let interval = self.get_interval(second, metric);
-                interval.totals.iter_mut().zip(&other.totals).for_each(|(a, b)| a.merge(b));
+                interval.totals.iter_mut().zip(&other.totals).for_each(|(a, b)| a.merge_from(b));
                 let times = interval.first_success_ms.iter_mut().zip(&other.first_success_ms);
                 times.for_each(|(time_ms, &other_ms)| *time_ms = other_ms.min(*time_ms));
             }
@@ -241,7 +243,7 @@ impl Timeline {
         (seconds.start..seconds.end.min(self.0.len()))
             .filter_map(|second| self.find_interval(second, metric))
             .flat_map(|interval| &interval.totals[first_group..])
-            .for_each(|totals| sum.merge(totals));
+            .for_each(|totals| sum.merge_from(totals));
         sum
     }
 
@@ -293,7 +295,7 @@ impl Findings {
         self.violation_counts.values().sum()
     }
 
-    pub fn merge(&mut self, other: Self) {
+    pub fn merge_from(&mut self, other: Self) {
         self.verified_count += other.verified_count;
         self.unverified_count += other.unverified_count;
         for (rule, count) in other.violation_counts {
@@ -356,7 +358,7 @@ pub struct Measurement {
 
 impl Measurement {
     /// Adds the measurement of another generator of the same run.
-    pub fn merge(&mut self, other: Self) -> anyhow::Result<()> {
+    pub fn merge_from(&mut self, other: Self) -> anyhow::Result<()> {
         anyhow::ensure!(
             (&self.workload, self.multiple, self.generator_count, &self.metric_names)
                 == (&other.workload, other.multiple, other.generator_count, &other.metric_names),
@@ -368,8 +370,8 @@ impl Measurement {
             self.generators.push(usage);
         }
         self.duration_s = self.duration_s.max(other.duration_s);
-        self.timeline.merge(&other.timeline);
-        self.findings.merge(other.findings);
+        self.timeline.merge_from(&other.timeline);
+        self.findings.merge_from(other.findings);
         self.history.tenant_count += other.history.tenant_count;
         self.history.record_count += other.history.record_count;
         self.history.linearized_key_count += other.history.linearized_key_count;

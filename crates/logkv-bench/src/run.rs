@@ -56,8 +56,8 @@ pub struct Run<'a> {
 }
 
 impl<'a> Run<'a> {
-    pub fn prepare(arguments: &'a LoadArguments) -> Result<Self> {
-        let mut workload = Workload::load(arguments)?;
+    pub fn from_arguments(arguments: &'a LoadArguments) -> Result<Self> {
+        let mut workload = Workload::from_arguments(arguments)?;
         // A JSON number holds 53 bits exactly.
         let seed = arguments.seed.unwrap_or_else(|| rand::random::<u64>() >> 11);
         let plan = Plan::build(&mut workload, arguments, seed)?;
@@ -90,10 +90,13 @@ impl<'a> Run<'a> {
         self.supervise_threads(&threads, guard, control).await;
         let mut measurement = self.collect_results(threads, usage)?;
         if let (Some(monitor), Some(injector)) = (monitor, injector) {
-            measurement.cluster = Some(monitor.finish().await);
-            measurement.faults = injector.finish().await;
+            measurement.cluster = Some(monitor.collect_measurement().await);
+            measurement.faults = injector.collect_events().await;
         }
-        add_history(&mut measurement, tokio::task::spawn_blocking(|| history.finish()).await??);
+        add_history(
+            &mut measurement,
+            tokio::task::spawn_blocking(|| history.finish_check()).await??,
+        );
         Ok(measurement)
     }
 
@@ -209,7 +212,7 @@ impl<'a> Run<'a> {
         };
         for thread in threads {
             let result = thread.join().map_err(|_| anyhow!("a generator thread panicked"))?;
-            measurement.findings.merge(result.findings);
+            measurement.findings.merge_from(result.findings);
             let problem =
                 result.replay_error.map(|error| format!("a final replay failed: {error}"));
             measurement.problems.extend(problem);
@@ -231,7 +234,7 @@ fn add_history(measurement: &mut Measurement, report: logkv_check::Report) {
         linearized_key_count: report.registers.decided_key_count,
     };
     let counts = report.violation_counts.iter().map(|(rule, count)| (rule.to_string(), *count));
-    measurement.findings.merge(Findings {
+    measurement.findings.merge_from(Findings {
         violation_counts: counts.collect(),
         violations: report
             .violations

@@ -12,7 +12,7 @@ use rand::seq::IndexedRandom;
 pub trait Store: Send + Sync {
     /// Queues `requests`, and later calls `sink` once for each. A write that changed nothing and
     /// is not logged may be acknowledged with txid 0.
-    fn submit(&self, requests: Vec<(u64, Operation)>, sink: &Arc<dyn ResponseSink>);
+    fn submit_requests(&self, requests: Vec<(u64, Operation)>, sink: &Arc<dyn ResponseSink>);
 
     /// Follows the transactions after a point.
     fn watch(&self, request: v1::WatchRequest) -> BoxStream<'static, Result<v1::ChangeBatch>>;
@@ -69,14 +69,14 @@ pub fn connect_to_node(config: &ClientConfig, url: &str) -> Result<Client> {
 }
 
 impl Store for ClientStore {
-    fn submit(&self, requests: Vec<(u64, Operation)>, sink: &Arc<dyn ResponseSink>) {
+    fn submit_requests(&self, requests: Vec<(u64, Operation)>, sink: &Arc<dyn ResponseSink>) {
         if self.node_clients.is_empty() {
-            return self.client.submit(requests, sink);
+            return self.client.submit_requests(requests, sink);
         }
         for request in requests {
             let is_read = matches!(request.1, Operation::Get(_) | Operation::Scan(_));
             let client = if is_read { self.select_reader() } else { &self.client };
-            client.submit([request], sink);
+            client.submit_requests([request], sink);
         }
     }
 

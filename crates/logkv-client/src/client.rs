@@ -68,19 +68,19 @@ impl Client {
     /// Queues `requests`, and later calls `sink` exactly once for each, with its tag. It does not
     /// block and may be called from any thread. A request that is refused locally is completed
     /// before this call returns.
-    pub fn submit(
+    pub fn submit_requests(
         &self,
         requests: impl IntoIterator<Item = (u64, Operation)>,
         sink: &Arc<dyn ResponseSink>,
     ) {
-        self.get_router().submit(requests, sink);
+        self.get_router().submit_requests(requests, sink);
     }
 
     /// Runs one operation of any kind. The outcome is never [`Outcome::Error`].
     pub async fn execute(&self, operation: Operation) -> Result<Outcome> {
         let (sender, receiver) = oneshot::channel();
         let sink: Arc<dyn ResponseSink> = Arc::new(OneshotSink(Mutex::new(Some(sender))));
-        self.submit([(0, operation)], &sink);
+        self.submit_requests([(0, operation)], &sink);
         receiver.await.expect("the sink is alive until it has sent the result")
     }
 
@@ -155,7 +155,7 @@ fn create_mismatch_error() -> Error {
 struct OneshotSink(Mutex<Option<oneshot::Sender<Result<Outcome>>>>);
 
 impl ResponseSink for OneshotSink {
-    fn complete(&self, _tag: u64, result: Result<Outcome>) {
+    fn complete_request(&self, _tag: u64, result: Result<Outcome>) {
         if let Some(sender) = self.0.lock().take() {
             sender.send(result).ok();
         }

@@ -123,7 +123,7 @@ impl Node {
     }
 
     /// Returns the access that `token` grants.
-    pub fn authenticate(&self, token: &str) -> Result<Session> {
+    pub fn open_session(&self, token: &str) -> Result<Session> {
         Session::open(self.clone(), self.get_state().tokens.verify_token(token)?)
     }
 
@@ -133,11 +133,11 @@ impl Node {
         state.log.is_connected() && state.routing.is_complete() && !state.shutdown.is_cancelled()
     }
 
-    /// Prepares for an exit: gives up the shards, ends the watches, and lets the pipelines finish their requests.
-    pub async fn drain(&self) {
+    /// Prepares for an exit: releases the shards, ends the watches, and lets the pipelines finish their requests.
+    pub async fn prepare_exit(&self) {
         let state = self.get_state();
         // Past the timeout, the other nodes take over the shards cold.
-        state.environment.timeout(SHARD_DRAIN_TIMEOUT, state.log.drain()).await.ok();
+        state.environment.timeout(SHARD_DRAIN_TIMEOUT, state.log.release_shards()).await.ok();
         state.shutdown.cancel();
         state.environment.sleep(DRAIN_DELAY).await;
     }
@@ -173,6 +173,6 @@ async fn wait_for_store(bucket: &BucketClient) -> Result<StoreDescriptor> {
             }
             Err(error) => return Err(Error::unavailable(error.to_string())),
         }
-        backoff.wait(bucket.get_environment()).await;
+        backoff.wait_for_delay(bucket.get_environment()).await;
     }
 }

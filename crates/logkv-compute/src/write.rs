@@ -172,7 +172,7 @@ impl Session {
             let keys = conditions.iter().map(|condition| condition.key.clone()).collect();
             match self.submit_write(&write, Some(ReadSet { snapshot_txid, keys })).await {
                 WriteOutcome::Conflict if state.environment.get_instant() < deadline => {
-                    backoff.wait(&state.environment).await;
+                    backoff.wait_for_delay(&state.environment).await;
                 }
                 outcome => return convert_outcome(outcome),
             }

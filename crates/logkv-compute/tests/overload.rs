@@ -41,7 +41,7 @@ async fn start_session(environment: &Environment, cache_directory: &TempDir) -> 
     config.admin_token = Some("admin".into());
     let node = Node::start(bucket, config).await.unwrap();
     environment.sleep(Duration::from_secs(2)).await;
-    node.authenticate("admin").unwrap()
+    node.open_session("admin").unwrap()
 }
 
 #[derive(Debug, Default)]

@@ -1,7 +1,7 @@
 //! The ordered write log: its format, the sequencer that appends to it, and the feed that carries it
 //! to compute nodes.
 //!
-//! - [`format`] defines the objects in the bucket.
+//! - [`mod@format`] defines the objects in the bucket.
 //! - [`state`] is what replaying segment headers produces, on a sequencer, a standby or a reader.
 //! - [`reader`] replays the log from the bucket.
 //! - [`audit`] reads all of it, to verify it or to rebuild what is derived from it.

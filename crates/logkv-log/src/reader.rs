@@ -48,7 +48,7 @@ impl LogReader {
     /// Reads and verifies the segment at `position`, with one request.
     pub async fn read_segment_at(&self, position: Position) -> Result<Segment, BucketError> {
         let bytes = self.bucket.get(&position.get_object_name(), 0).await?;
-        Segment::verify(self.parse_header(position, &bytes)?, bytes)
+        Segment::verify_bytes(self.parse_header(position, &bytes)?, bytes)
     }
 
     fn parse_header(
@@ -69,7 +69,7 @@ impl LogReader {
     pub async fn read_segment(&self, header: &Arc<SegmentHeader>) -> Result<Segment, BucketError> {
         let size_bytes = header.get_segment_size() as u64;
         let bytes = self.bucket.get(&header.position.get_object_name(), size_bytes).await?;
-        Segment::verify(header.clone(), bytes)
+        Segment::verify_bytes(header.clone(), bytes)
     }
 
     /// Returns the headers from `start` to `end`, exclusive, where `end` is known to be in the log.
@@ -274,7 +274,7 @@ impl SegmentCache {
     }
 
     /// Evicts the segments below `position`.
-    pub fn trim(&self, position: Position) {
+    pub fn evict_below(&self, position: Position) {
         self.contents.lock().evict_while(|oldest, _| oldest < position);
     }
 

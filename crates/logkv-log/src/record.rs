@@ -129,7 +129,7 @@ pub struct ChangeView<'a> {
 
 impl<'a> TransactionView<'a> {
     /// Reads the header of the transaction at the start of `bytes`. Bytes from a socket, a disk or
-    /// the bucket also need [`Self::verify`].
+    /// the bucket also need [`Self::verify_checksum`].
     pub fn parse(bytes: &'a [u8]) -> Result<Self, RecordError> {
         let size_bytes = { bytes }.try_get_u32_le().map_err(|_| RecordError::Malformed)?;
         let view = Self { bytes: bytes.get(..size_bytes as usize).ok_or(RecordError::Malformed)? };
@@ -140,7 +140,7 @@ impl<'a> TransactionView<'a> {
     }
 
     /// Checks the checksum, and that the changes fill the record.
-    pub fn verify(self) -> Result<(), RecordError> {
+    pub fn verify_checksum(self) -> Result<(), RecordError> {
         if compute_checksum(self.bytes) != self.get_checksum() {
             return Err(RecordError::ChecksumMismatch(self.get_txid()));
         }
@@ -284,7 +284,7 @@ pub fn iterate_transactions(
 
 /// Verifies every transaction of a slice.
 pub fn verify_slice(slice: &[u8]) -> Result<(), RecordError> {
-    iterate_transactions(slice).try_for_each(|transaction| transaction?.verify())
+    iterate_transactions(slice).try_for_each(|transaction| transaction?.verify_checksum())
 }
 
 #[cfg(test)]
@@ -304,7 +304,7 @@ mod tests {
     fn stamped_transaction_round_trips() {
         let record = create_record();
         let view = TransactionView::parse(&record).unwrap();
-        view.verify().unwrap();
+        view.verify_checksum().unwrap();
         assert_eq!((view.get_txid(), view.get_commit_time()), (Txid(42), Timestamp(99)));
         assert_eq!(view.get_tenant(), Tenant::parse("acme").unwrap());
         assert_eq!((view.get_request_id(), view.get_writer()), (RequestId([7; 16]), &b"admin"[..]));
@@ -315,7 +315,8 @@ mod tests {
     #[test]
     fn every_bit_flip_and_truncation_is_detected() {
         let record = create_record();
-        let verify = |bytes: &[u8]| TransactionView::parse(bytes).and_then(TransactionView::verify);
+        let verify =
+            |bytes: &[u8]| TransactionView::parse(bytes).and_then(TransactionView::verify_checksum);
         for bit_index in 0..record.len() * 8 {
             let mut corrupt = record.clone();
             corrupt[bit_index / 8] ^= 1 << (bit_index % 8);

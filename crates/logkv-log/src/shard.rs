@@ -16,7 +16,7 @@ impl fmt::Display for ShardId {
 }
 
 /// One indexer's right to commit manifests for one shard. Generations increase store-wide, and one
-/// that no shard holds has ended for good.
+/// that no shard holds has ended permanently.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -91,7 +91,7 @@ pub struct ManifestCommit {
     pub previous_manifest_name: Option<String>,
     /// Durable, as is every object that it references.
     pub manifest_name: String,
-    /// The previous watermark, or a higher txid that was passed to [`ShardSink::commit`].
+    /// The previous watermark, or a higher txid that was passed to [`ShardSink::commit_through`].
     pub watermark: Txid,
     /// The wrapping sum of the checksums of the shard's transactions above the previous watermark
     /// and up to `watermark`. The sequencer compares it with the log.
@@ -117,20 +117,20 @@ pub trait ShardSink: Send + Sync {
     /// Every transaction of the shard up to `txid` has been appended and is committed. `txid` is
     /// the last txid of a segment or the watermark of [`Self::reset`], and never decreases
     /// between resets.
-    fn commit(&self, txid: Txid);
+    fn commit_through(&self, txid: Txid);
 
-    /// Discards the transactions above the last [`Self::commit`], because their epoch or the
+    /// Discards the transactions above the last [`Self::commit_through`], because their epoch or the
     /// connection ended. Their txids may be assigned again.
     fn discard_uncommitted(&self);
 
     /// Every transaction of the shard up to `txid` has been appended and stays in the log, so
-    /// [`Self::discard_uncommitted`] keeps it. Reads may use it. Watches wait for [`Self::commit`],
+    /// [`Self::discard_uncommitted`] keeps it. Reads may use it. Watches wait for [`Self::commit_through`],
     /// since without a sequencer a later barrier can still be lower. Unlike the other calls, it may
-    /// overlap [`Self::append_slice`] and a lower [`Self::commit`].
+    /// overlap [`Self::append_slice`] and a lower [`Self::commit_through`].
     fn mark_durable(&self, _txid: Txid) {}
 
     /// No later slice can follow, because a committed segment is missing or corrupt. This holds until
-    /// the next [`Self::commit`] or [`Self::reset`].
+    /// the next [`Self::commit_through`] or [`Self::reset`].
     fn report_unreadable_segment(&self, _cause: &str) {}
 
     /// A control record changed the shard's state. `state.watermark` is committed or durable here.

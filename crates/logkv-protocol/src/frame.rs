@@ -13,7 +13,7 @@ use crate::v1::{Response, ResponseBatch};
 const HEADER_BYTES: usize = 5;
 /// The field number of `ResponseBatch.responses`.
 const RESPONSES_FIELD: u32 = 1;
-/// Holds the fields that [`ResponseFrame::finish`] adds.
+/// Holds the fields that [`ResponseFrame::finish_frame`] adds.
 const TRAILER_BYTES: usize = 32;
 
 /// One gRPC message under construction. Concatenated protobuf fields form one message.
@@ -36,28 +36,28 @@ impl ResponseFrame {
     }
 
     /// Reserves capacity for `size_bytes` of responses.
-    pub fn reserve(&mut self, size_bytes: usize) {
+    pub fn reserve_bytes(&mut self, size_bytes: usize) {
         self.bytes.reserve(HEADER_BYTES + size_bytes + TRAILER_BYTES);
         self.bytes.resize(self.bytes.len().max(HEADER_BYTES), 0);
     }
 
     /// Encodes `response`.
     pub fn push_response(&mut self, response: &Response) {
-        self.reserve(0);
+        self.reserve_bytes(0);
         message::encode(RESPONSES_FIELD, response, &mut self.bytes);
         self.response_count += 1;
     }
 
     /// Copies the responses of `other`.
     pub fn append_frame(&mut self, other: &Self) {
-        self.reserve(other.get_size());
+        self.reserve_bytes(other.get_size());
         self.bytes.extend_from_slice(other.bytes.get(HEADER_BYTES..).unwrap_or_default());
         self.response_count += other.response_count;
     }
 
     /// Adds the other fields of the batch, and returns the framed message.
-    pub fn finish(mut self, topology_version: u64, time_us: u64) -> Bytes {
-        self.reserve(0);
+    pub fn finish_frame(mut self, topology_version: u64, time_us: u64) -> Bytes {
+        self.reserve_bytes(0);
         let fields = ResponseBatch { responses: Vec::new(), topology_version, time_us };
         fields.encode_raw(&mut self.bytes);
         let length = (self.bytes.len() - HEADER_BYTES) as u32;

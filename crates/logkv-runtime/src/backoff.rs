@@ -26,7 +26,7 @@ impl Backoff {
     }
 
     /// Sleeps for the next delay.
-    pub async fn wait(&mut self, environment: &Environment) {
+    pub async fn wait_for_delay(&mut self, environment: &Environment) {
         environment.sleep(self.take_delay(environment)).await;
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use http::{HeaderValue, Uri};
 
-/// The settings of [`serve`](crate::serve).
+/// The settings of [`serve_node`](crate::serve_node).
 #[derive(Clone, Debug)]
 pub struct ServerConfig {
     /// Requests on further connections are refused as `unavailable`.

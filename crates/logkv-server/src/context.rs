@@ -38,7 +38,7 @@ impl Context {
             let message = "the request has no header Authorization: Bearer TOKEN";
             Error::new(ErrorCode::Unauthenticated, message)
         })?;
-        self.node.authenticate(token)
+        self.node.open_session(token)
     }
 }
 

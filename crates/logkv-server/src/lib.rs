@@ -30,7 +30,7 @@ pub use self::telemetry::install_metrics_recorder;
 
 /// Serves `node` until `shutdown` is cancelled. It then drains the node, stops accepting, and
 /// returns once the requests in flight are answered. Dropping the future closes every connection.
-pub async fn serve(
+pub async fn serve_node(
     node: Node,
     listener: Box<dyn Listener>,
     config: ServerConfig,
@@ -43,7 +43,8 @@ pub async fn serve(
     let handle_request = move |request| handle_request(services.clone(), request);
     let drain = async {
         context.shutdown.cancelled().await;
-        if environment.timeout(config.shutdown_timeout, context.node.drain()).await.is_err() {
+        if environment.timeout(config.shutdown_timeout, context.node.prepare_exit()).await.is_err()
+        {
             tracing::warn!(?config.shutdown_timeout, "the node did not drain within the timeout");
         }
     };

@@ -162,7 +162,7 @@ impl BucketClient {
             let priority = *priorities.borrow_and_update();
             tokio::select! {
                 biased;
-                permit = self.limiter.acquire(&self.environment, priority) => break (self.with_priority(priority), permit),
+                permit = self.limiter.acquire_permit(&self.environment, priority) => break (self.with_priority(priority), permit),
                 Ok(()) = priorities.changed() => {}
             }
         };
@@ -243,7 +243,7 @@ impl BucketClient {
         size_bytes: u64,
         start_attempt: impl Fn() -> F,
     ) -> Result<T, BucketError> {
-        let _permit = self.limiter.acquire(&self.environment, self.priority).await;
+        let _permit = self.limiter.acquire_permit(&self.environment, self.priority).await;
         self.repeat_attempts(method, size_bytes, start_attempt).await
     }
 

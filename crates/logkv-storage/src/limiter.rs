@@ -135,7 +135,7 @@ impl Limiter {
     }
 
     /// Waits until a request may start. The caller holds the permit until it ends.
-    pub async fn acquire(
+    pub async fn acquire_permit(
         &self,
         environment: &Environment,
         priority: Priority,

@@ -169,7 +169,7 @@ async fn cold_reads_and_replays_are_complete_although_gets_fail() {
     let mut cluster = Cluster::start(&[]).await;
     let mut ledger = Workload::start(&cluster).await.finish_traffic(&cluster).await;
     cluster.wait_until_indexed().await;
-    ledger = Workload::resume(&cluster, ledger).await.finish_traffic(&cluster).await;
+    ledger = Workload::resume_traffic(&cluster, ledger).await.finish_traffic(&cluster).await;
     cluster.wait_until_indexed().await;
     cluster.options.extend(["--cache-size=0".into(), "--memory-size=0".into()]);
     cluster.restart_cold().await;

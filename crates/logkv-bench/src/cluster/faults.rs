@@ -50,7 +50,7 @@ impl Target {
 struct Pause<'a>(&'a [Target]);
 
 impl<'a> Pause<'a> {
-    fn begin(targets: &'a [Target]) -> Result<Self> {
+    fn begin_fault(targets: &'a [Target]) -> Result<Self> {
         let pause = Self(targets);
         targets.iter().try_for_each(|target| target.send_signal(Signal::STOP))?;
         Ok(pause)
@@ -107,7 +107,7 @@ impl FaultInjector {
     }
 
     /// Removes the bucket faults that a stopped run left, and returns the events.
-    pub async fn finish(self) -> Vec<FaultEvent> {
+    pub async fn collect_events(self) -> Vec<FaultEvent> {
         let events = self.events.into_inner();
         if let Some(bucket) = &self.cluster.bucket
             && events.iter().any(|event| event.action == FaultAction::Bucket)
@@ -137,13 +137,13 @@ impl FaultInjector {
             FaultAction::Kill => signal_all(Signal::KILL).map(|()| record_event(&targets))?,
             FaultAction::Restart => signal_all(Signal::TERM).map(|()| record_event(&targets))?,
             FaultAction::Pause => {
-                let _pause = Pause::begin(&targets)?;
+                let _pause = Pause::begin_fault(&targets)?;
                 record_event(&targets);
                 sleep(fault.duration).await;
             }
             FaultAction::ColdRestart => {
                 // `logkv up` restarts a process at once, so the caches are emptied first.
-                let _pause = Pause::begin(&targets)?;
+                let _pause = Pause::begin_fault(&targets)?;
                 let mut directories =
                     targets.iter().filter_map(|target| target.entry.cache_dir.as_deref());
                 directories.try_for_each(empty_directory)?;

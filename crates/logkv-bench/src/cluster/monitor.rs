@@ -88,7 +88,7 @@ impl Monitor {
         }
     }
 
-    pub async fn finish(mut self) -> ClusterMeasurement {
+    pub async fn collect_measurement(mut self) -> ClusterMeasurement {
         let last_caches = self.read_caches().await;
         let usage = &mut self.measurement.cache;
         for (first, last) in self.first_caches.iter().zip(last_caches) {

@@ -130,7 +130,7 @@ impl Driver {
                 let next_outbox = Vec::with_capacity(state.outbox.len() * 5 / 4);
                 (is_complete, std::mem::replace(&mut state.outbox, next_outbox))
             };
-            store.submit(requests, &self.sink);
+            store.submit_requests(requests, &self.sink);
             // The client sends before the verification takes the thread.
             tokio::task::yield_now().await;
             let state = &mut *thread.0.lock();

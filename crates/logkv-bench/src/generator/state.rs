@@ -103,7 +103,7 @@ pub struct ThreadState {
 pub struct ThreadHandle(pub Mutex<ThreadState>);
 
 impl ResponseSink for ThreadHandle {
-    fn complete(&self, tag: u64, result: Result<Outcome>) {
+    fn complete_request(&self, tag: u64, result: Result<Outcome>) {
         self.0.lock().complete_request(tag, result);
     }
 }
@@ -140,7 +140,7 @@ impl ThreadState {
         let timeline =
             if is_final { Some(shared.timeline.lock()) } else { shared.timeline.try_lock() };
         if let Some(mut timeline) = timeline {
-            timeline.merge(&std::mem::take(&mut self.recorder.timeline));
+            timeline.merge_from(&std::mem::take(&mut self.recorder.timeline));
         }
     }
 

@@ -41,7 +41,7 @@ impl HistoryThread {
     }
 
     /// Blocks until every sender is dropped and the check is complete.
-    pub fn finish(self) -> Result<logkv_check::Report> {
+    pub fn finish_check(self) -> Result<logkv_check::Report> {
         self.0.join().map_err(|_| anyhow!("the history thread panicked"))?
     }
 }

@@ -57,7 +57,7 @@ struct Figures {
 }
 
 impl Figures {
-    fn compute(totals: Totals, duration_s: f64) -> Self {
+    fn from_totals(totals: Totals, duration_s: f64) -> Self {
         Self {
             rate_per_s: totals.count_successes() as f64 / duration_s,
             success_count: totals.count_successes(),
@@ -100,7 +100,7 @@ struct FaultReport {
 impl Measurement {
     fn compute_figures(&self, metric: Metric, tenants: TenantGroup) -> Option<Figures> {
         let totals = self.timeline.sum_totals(metric, tenants, 0..usize::MAX);
-        (!totals.is_empty()).then(|| Figures::compute(totals, self.duration_s))
+        (!totals.is_empty()).then(|| Figures::from_totals(totals, self.duration_s))
     }
 
     fn compute_series(&self, metric: Metric) -> Series {
@@ -167,9 +167,9 @@ impl Report {
             limits,
             checks: measurement.findings.clone(),
             history: measurement.history.clone(),
-            generator: GeneratorReport::compute(measurement),
+            generator: GeneratorReport::from_measurement(measurement),
             cluster: (measurement.cluster.as_ref())
-                .map(|cluster| ClusterReport::compute(cluster, total_rate_per_s)),
+                .map(|cluster| ClusterReport::from_measurement(cluster, total_rate_per_s)),
             series,
             workload: measurement.workload.clone(),
         }

@@ -29,7 +29,7 @@ pub struct GeneratorReport {
 }
 
 impl GeneratorReport {
-    pub fn compute(measurement: &Measurement) -> Self {
+    pub fn from_measurement(measurement: &Measurement) -> Self {
         let processes = measurement.generators.clone();
         let lag = measurement.compute_figures(Metric::GENERATOR_LAG, TenantGroup::All);
         let busiest_time_s = processes
@@ -71,7 +71,7 @@ pub struct BucketReport {
 }
 
 impl BucketReport {
-    fn compute(counts: &BucketStatistics, duration_s: f64) -> Self {
+    fn from_statistics(counts: &BucketStatistics, duration_s: f64) -> Self {
         let (total, log) = (counts.total, counts.prefixes.get("log").copied().unwrap_or_default());
         let get_ratio =
             |bytes: u64, log_bytes: u64| (log_bytes > 0).then(|| bytes as f64 / log_bytes as f64);
@@ -102,7 +102,7 @@ pub struct ClusterReport {
 }
 
 impl ClusterReport {
-    pub fn compute(cluster: &ClusterMeasurement, request_rate_per_s: f64) -> Self {
+    pub fn from_measurement(cluster: &ClusterMeasurement, request_rate_per_s: f64) -> Self {
         let duration_s = cluster.samples.len().max(1) as f64;
         let mut roles = BTreeMap::<Role, RoleReport>::new();
         for (&role, usage) in cluster.samples.iter().flat_map(|sample| &sample.roles) {
@@ -120,7 +120,10 @@ impl ClusterReport {
             roles,
             cache: cluster.cache,
             cache_hit_ratio: (read_count > 0).then(|| hit_count as f64 / read_count as f64),
-            bucket: cluster.bucket.as_ref().map(|counts| BucketReport::compute(counts, duration_s)),
+            bucket: cluster
+                .bucket
+                .as_ref()
+                .map(|counts| BucketReport::from_statistics(counts, duration_s)),
             samples: cluster.samples.clone(),
         }
     }

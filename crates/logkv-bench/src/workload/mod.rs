@@ -135,7 +135,7 @@ struct FaultSchedule {
 
 impl Workload {
     /// Reads the files that `arguments` name and applies the overrides.
-    pub fn load(arguments: &LoadArguments) -> Result<Self> {
+    pub fn from_arguments(arguments: &LoadArguments) -> Result<Self> {
         let (mut workload, path): (Self, _) = match (&arguments.workload, &arguments.trace) {
             (Some(path), _) => (read_with_bases(path, 0)?.try_into()?, path),
             (None, Some(path)) => (toml::from_str(TRACE_WORKLOAD)?, path),

@@ -174,7 +174,7 @@ impl MemoryStore {
 }
 
 impl Store for MemoryStore {
-    fn submit(&self, requests: Vec<(u64, Operation)>, sink: &Arc<dyn ResponseSink>) {
+    fn submit_requests(&self, requests: Vec<(u64, Operation)>, sink: &Arc<dyn ResponseSink>) {
         for (tag, operation) in requests {
             let mut log = self.log.lock();
             log.request_count += 1;
@@ -202,7 +202,7 @@ impl Store for MemoryStore {
             let sink = sink.clone();
             tokio::spawn(async move {
                 tokio::time::sleep(delay).await;
-                sink.complete(tag, result);
+                sink.complete_request(tag, result);
             });
         }
     }

@@ -60,7 +60,7 @@ pub(super) struct Subscription {
 
 impl Multiplexer {
     /// Opens a watch on `node`, and the call too if there is none.
-    pub(super) fn subscribe(
+    pub(super) fn open_watch(
         router: &Arc<Router>,
         node: &Arc<Node>,
         request: v1::WatchRequest,

@@ -169,7 +169,7 @@ impl ChangeStream {
         let router = self.client.get_router();
         let mut source = match &self.request {
             ChangeRequest::Watch(request) | ChangeRequest::WatchOnce(request) => {
-                Source::Watch(Multiplexer::subscribe(router, node, request.clone())?)
+                Source::Watch(Multiplexer::open_watch(router, node, request.clone())?)
             }
             ChangeRequest::History(request) => {
                 Source::Replay(Box::pin(Replay::open(router, node, request.clone())).await?.into())

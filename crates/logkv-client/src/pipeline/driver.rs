@@ -257,7 +257,7 @@ impl Driver {
         }
         let error = match response.outcome {
             Some(Outcome::Error(error)) => error.into(),
-            Some(outcome) => return request.succeed(outcome, &self.router.budget),
+            Some(outcome) => return request.report_success(outcome, &self.router.budget),
             None => Error::new(ErrorCode::OutcomeUnknown, "the response has no outcome"),
         };
         self.router.retry_or_fail(request, error, &self.node);
@@ -319,7 +319,8 @@ impl Driver {
             if is_congested {
                 let message =
                     format!("{} takes requests more slowly than they arrive", self.node.endpoint);
-                request.fail(Error::throttled(message, TICK_INTERVAL), &self.router.budget);
+                request
+                    .report_failure(Error::throttled(message, TICK_INTERVAL), &self.router.budget);
             } else {
                 expired.push(request);
             }
@@ -334,7 +335,7 @@ impl Driver {
         }
         if self.node.take_resend_request() {
             let requests = self.in_flight.abandon_requests(|_| true).into_iter();
-            self.router.dispatch(requests.chain(self.backlog.drain(..)), Some(&self.node));
+            self.router.dispatch_requests(requests.chain(self.backlog.drain(..)), Some(&self.node));
         } else if self.has_requests() && self.router.should_fail_over(&self.node) {
             self.move_requests();
         }
@@ -347,7 +348,7 @@ impl Driver {
         for request in &mut requests {
             request.failover_count = MAX_FAILOVER_DOUBLINGS.min(request.failover_count + 1);
         }
-        self.router.dispatch(requests.into_iter().chain(self.backlog.drain(..)), None);
+        self.router.dispatch_requests(requests.into_iter().chain(self.backlog.drain(..)), None);
     }
 
     /// Fails every request, because a configured endpoint refused the stream itself.
@@ -355,7 +356,7 @@ impl Driver {
         self.node.set_available(true);
         self.drain_queue();
         for request in self.backlog.drain(..) {
-            request.fail(error.clone(), &self.router.budget);
+            request.report_failure(error.clone(), &self.router.budget);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The path of a read or a write.
 //!
-//! [`Router::submit`] appends requests to the queues of their nodes, with one lock per node. Each
+//! [`Router::submit_requests`] appends requests to the queues of their nodes, with one lock per node. Each
 //! node has a driver task that sends whatever is queued as one message, matches the responses by
 //! ID, and sweeps its requests every [`TICK_INTERVAL`] for timeouts and failover. A request has no
 //! task, timer or channel of its own unless it is retried.
@@ -42,26 +42,26 @@ pub(crate) const MAX_THROTTLED_RETRIES: usize = 1024;
 /// Bounds the trust in an iterator's size hint.
 const MAX_PRESIZED_REQUESTS: usize = 4096;
 
-/// Receives the results of [`Client::submit`](crate::Client::submit).
+/// Receives the results of [`Client::submit_requests`](crate::Client::submit_requests).
 pub trait ResponseSink: Send + Sync {
     /// Receives the final result of the request with `tag`, which is never [`Outcome::Error`].
     /// It runs on the task of a connection, so it must not block. It may submit more requests.
-    fn complete(&self, tag: u64, result: Result<Outcome>);
+    fn complete_request(&self, tag: u64, result: Result<Outcome>);
 }
 
 impl Router {
-    pub fn submit(
+    pub fn submit_requests(
         self: &Arc<Self>,
         requests: impl IntoIterator<Item = (u64, Operation)>,
         sink: &Arc<dyn ResponseSink>,
     ) {
         let deadline = self.environment.get_instant() + self.config.timeout;
         let admit_request = |(tag, operation)| {
-            PendingRequest::admit(tag, operation, sink, deadline, &self.budget)
-                .map_err(|error| sink.complete(tag, Err(error)))
+            PendingRequest::admit_operation(tag, operation, sink, deadline, &self.budget)
+                .map_err(|error| sink.complete_request(tag, Err(error)))
                 .ok()
         };
-        self.dispatch(requests.into_iter().filter_map(admit_request), None);
+        self.dispatch_requests(requests.into_iter().filter_map(admit_request), None);
     }
 
     /// Makes the driver of `node` check within a tick that the node answers.
@@ -71,7 +71,7 @@ impl Router {
         }
     }
 
-    fn dispatch(
+    fn dispatch_requests(
         self: &Arc<Self>,
         requests: impl IntoIterator<Item = PendingRequest>,
         avoided: Option<&Node>,
@@ -103,7 +103,7 @@ impl Router {
         let permit =
             is_throttled.then(|| self.throttled_retries.clone().try_acquire_owned().ok()).flatten();
         if is_throttled && permit.is_none() {
-            return request.fail(error, &self.budget);
+            return request.report_failure(error, &self.budget);
         }
         let delay = retry::get_delay(&self.environment, request.retry_count.into(), &error);
         let retry_time = self.environment.get_instant() + delay;
@@ -116,13 +116,13 @@ impl Router {
         if !request.record_error(&error, self.connector.clock.get_time())
             || retry_time + margin >= request.deadline
         {
-            return request.fail(error, &self.budget);
+            return request.report_failure(error, &self.budget);
         }
         let avoided = retry::is_node_failure(&error).then(|| node.clone());
         let router = self.clone();
         self.environment.spawn(async move {
             router.environment.sleep_until(retry_time).await;
-            router.dispatch([request], avoided.as_deref());
+            router.dispatch_requests([request], avoided.as_deref());
             drop(permit);
         });
     }

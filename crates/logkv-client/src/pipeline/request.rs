@@ -37,8 +37,8 @@ pub(super) struct PendingRequest {
 }
 
 impl PendingRequest {
-    /// Checks `operation` and reserves its memory, until [`Self::succeed`] or [`Self::fail`].
-    pub fn admit(
+    /// Checks `operation` and reserves its memory, until [`Self::report_success`] or [`Self::report_failure`].
+    pub fn admit_operation(
         tag: u64,
         mut operation: Operation,
         sink: &Arc<dyn ResponseSink>,
@@ -118,21 +118,21 @@ impl PendingRequest {
         retry::is_transient(error)
     }
 
-    pub fn succeed(self, outcome: Outcome, budget: &MemoryBudget) {
-        self.complete(Ok(outcome), budget);
+    pub fn report_success(self, outcome: Outcome, budget: &MemoryBudget) {
+        self.report_result(Ok(outcome), budget);
     }
 
-    /// Like [`Self::fail`], and adds the last error that a node answered to the message.
+    /// Like [`Self::report_failure`], and adds the last error that a node answered to the message.
     pub fn fail_after_timeout(self, mut error: Error, budget: &MemoryBudget) {
         if let Some(last_error) = &self.last_error {
             error.message =
                 format!("{}; an earlier attempt failed with {last_error}", error.message);
         }
-        self.fail(error, budget);
+        self.report_failure(error, budget);
     }
 
     /// Reports `error`, or `outcome_unknown` if any attempt of a write may have been applied.
-    pub fn fail(mut self, error: Error, budget: &MemoryBudget) {
+    pub fn report_failure(mut self, error: Error, budget: &MemoryBudget) {
         let id = get_request_id_field(&mut self.operation).map(|id| RequestId::from_slice(id));
         let error = match (id, error.get_code()) {
             (Some(_), ErrorCode::OutcomeUnknown) if error.request_id.is_some() => error,
@@ -140,12 +140,12 @@ impl PendingRequest {
             (None, ErrorCode::OutcomeUnknown) => Error::unavailable(&error.message),
             _ => error,
         };
-        self.complete(Err(error), budget);
+        self.report_result(Err(error), budget);
     }
 
-    fn complete(self, result: Result<Outcome>, budget: &MemoryBudget) {
+    fn report_result(self, result: Result<Outcome>, budget: &MemoryBudget) {
         budget.release_bytes(self.get_size());
-        self.sink.complete(self.tag, result);
+        self.sink.complete_request(self.tag, result);
     }
 }
 
@@ -177,7 +177,7 @@ mod tests {
     use super::*;
 
     impl ResponseSink for Mutex<Option<Error>> {
-        fn complete(&self, _: u64, result: Result<Outcome>) {
+        fn complete_request(&self, _: u64, result: Result<Outcome>) {
             *self.lock() = result.err();
         }
     }
@@ -188,7 +188,8 @@ mod tests {
         let (sink, operation): (Arc<dyn ResponseSink>, _) =
             (error.clone(), Operation::Get(<_>::default()));
         let mut request =
-            PendingRequest::admit(0, operation, &sink, Instant::default(), &budget).unwrap();
+            PendingRequest::admit_operation(0, operation, &sink, Instant::default(), &budget)
+                .unwrap();
         assert!(request.record_error(&Error::unavailable("no sequencer"), Timestamp(0)));
         request.fail_after_timeout(Error::unavailable("timeout 5s"), &budget);
         let message = error.lock().take().unwrap().message.clone();

@@ -92,7 +92,7 @@ impl Dispatcher {
     }
 
     /// Dispatches the slices up to `txid`, which is the end of a segment.
-    pub fn commit(&self, txid: Txid) {
+    pub fn commit_through(&self, txid: Txid) {
         let mut state = self.state.lock();
         let is_committed = |slice: &mut Bytes| {
             iterate_transactions(slice)

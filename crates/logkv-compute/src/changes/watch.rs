@@ -77,7 +77,7 @@ impl Session {
         state.check_retention(position)?;
         let (session, subscription, catch_up) = (self.clone(), None, None);
         let mut cursor = WatchCursor { session, topic, position, subscription, catch_up, _permit };
-        cursor.subscribe().await?;
+        cursor.subscribe_to_topic().await?;
         let batches = stream::try_unfold(cursor, |mut cursor| async move {
             match cursor.read_batch().await {
                 Ok(batch) => Ok(Some((batch, cursor))),
@@ -105,7 +105,7 @@ impl WatchCursor {
                     self.convert_delivery(delivery, published_txid)?
                 }
                 // Boxed, so that a live watch does not hold the memory of this future.
-                (None, None) => Box::pin(self.subscribe()).await.map(|()| None)?,
+                (None, None) => Box::pin(self.subscribe_to_topic()).await.map(|()| None)?,
             };
             self.session.check_token()?;
             if let Some(batch) = batch.filter(|batch| batch.resume_txid > self.position.0) {
@@ -161,7 +161,7 @@ impl WatchCursor {
     }
 
     /// Subscribes to the topic, and starts replaying the transactions before the subscription.
-    async fn subscribe(&mut self) -> Result<()> {
+    async fn subscribe_to_topic(&mut self) -> Result<()> {
         let state = self.session.get_state().clone();
         let (subscription, start_txid) =
             state.limit_wait(open_subscription(&self.session, &self.topic)).await?;
@@ -197,6 +197,6 @@ async fn open_subscription(session: &Session, topic: &Arc<Topic>) -> Result<(Sub
             Some(SubscriptionEnd::Failed(error)) => return Err(error),
             Some(_) => drop(subscription),
         }
-        backoff.wait(&state.environment).await;
+        backoff.wait_for_delay(&state.environment).await;
     }
 }

@@ -82,12 +82,12 @@ impl Session {
             large_read_permits: Semaphore::new(MAX_LARGE_READ_TASKS),
         });
         let reader = state.environment.spawn_task(async move {
-            pipeline.outbox.finish(pipeline.receive_batches(requests).await);
+            pipeline.outbox.end_stream(pipeline.receive_batches(requests).await);
         });
         let responses = stream::poll_fn(move |context| {
             let _reader = &reader;
             receiver.poll_batch(context).map_ok(|frame| {
-                frame.finish(state.routing.get_table().topology.version, state.get_time().0)
+                frame.finish_frame(state.routing.get_table().topology.version, state.get_time().0)
             })
         });
         responses.boxed()
@@ -129,7 +129,7 @@ impl Pipeline {
         };
         let (mut sorted, table) = (SortedRequests::default(), state.routing.get_table());
         let arrivals = self.main_lane.admit_arrivals(state, ready_instant);
-        sorted.local_reads.reserve(requests.len());
+        sorted.local_reads.reserve_capacity(requests.len());
         for v1::Request { id, operation } in requests {
             let outcome = admission
                 .clone()
@@ -143,7 +143,7 @@ impl Pipeline {
             state
                 .routing
                 .peers
-                .submit(sorted.forwarded_reads, &(self.clone() as Arc<dyn ResponseSink>));
+                .submit_requests(sorted.forwarded_reads, &(self.clone() as Arc<dyn ResponseSink>));
         }
         self.start_waiting_reads(sorted.unrouted_reads);
         self.submit_writes(&sorted.writes, start);
@@ -266,7 +266,7 @@ impl Pipeline {
 }
 
 impl ResponseSink for Pipeline {
-    fn complete(&self, id: u64, result: Result<Outcome>) {
+    fn complete_request(&self, id: u64, result: Result<Outcome>) {
         self.outbox.send_response(id, result);
     }
 }
@@ -279,7 +279,7 @@ struct PipelineWriteSink {
 impl WriteSink for PipelineWriteSink {
     fn complete_writes(&self, outcomes: &mut dyn Iterator<Item = (u64, WriteOutcome)>) {
         let (mut responses, mut write_count) = (Responses::default(), 0);
-        responses.reserve(outcomes.size_hint().0 * WRITE_RESPONSE_BYTES);
+        responses.reserve_bytes(outcomes.size_hint().0 * WRITE_RESPONSE_BYTES);
         for (id, outcome) in outcomes {
             responses.push(id, convert_outcome(outcome).map(Outcome::Write));
             write_count += 1;

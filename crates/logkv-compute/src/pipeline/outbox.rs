@@ -28,8 +28,8 @@ pub(super) struct Responses(ResponseFrame);
 
 impl Responses {
     /// Reserves capacity for about `size_bytes`, or for a whole batch if that is less.
-    pub fn reserve(&mut self, size_bytes: usize) {
-        self.0.reserve(size_bytes.min(BATCH_SIZE_BYTES + MAX_MERGED_BYTES));
+    pub fn reserve_bytes(&mut self, size_bytes: usize) {
+        self.0.reserve_bytes(size_bytes.min(BATCH_SIZE_BYTES + MAX_MERGED_BYTES));
     }
 
     pub fn push(&mut self, id: u64, result: Result<Outcome>) {
@@ -51,7 +51,7 @@ struct OutboxState {
     in_flight_count: usize,
     /// Set once no more requests are read: `Ok` at the end of the input.
     end: Option<Result<()>>,
-    /// Whether the connection is gone.
+    /// Whether the connection is closed.
     is_closed: bool,
     waker: Option<Waker>,
 }
@@ -118,7 +118,7 @@ impl Outbox {
     }
 
     /// Ends the stream with `result`, after the responses to the requests in flight.
-    pub fn finish(&self, result: Result<()>) {
+    pub fn end_stream(&self, result: Result<()>) {
         self.update_state(|state| state.end = Some(result));
     }
 

@@ -66,7 +66,7 @@ struct ReadGroup {
 }
 
 impl LocalReads {
-    pub fn reserve(&mut self, read_count: usize) {
+    pub fn reserve_capacity(&mut self, read_count: usize) {
         self.small.latest.reserve(read_count);
     }
 
@@ -245,7 +245,7 @@ impl<'a> Output<'a> {
         let admission = pipeline.admit_reads(schedule).await;
         let mut responses = Responses::default();
         let row_count: usize = reads.iter().map(|read| read.read.get_max_row_count()).sum();
-        responses.reserve(row_count * TYPICAL_ROW_BYTES);
+        responses.reserve_bytes(row_count * TYPICAL_ROW_BYTES);
         Self {
             pipeline,
             responses,
@@ -276,7 +276,7 @@ impl<'a> Output<'a> {
         if self.responses.is_full() || self.schedule.is_large {
             self.flush();
             self.admission = self.pipeline.admit_reads(self.schedule).await;
-            self.responses.reserve(usize::MAX);
+            self.responses.reserve_bytes(usize::MAX);
         }
     }
 

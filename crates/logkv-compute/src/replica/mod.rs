@@ -98,14 +98,14 @@ impl ShardSink for Replica {
         self.get_loaded_index().append_slice(slice);
     }
 
-    fn commit(&self, txid: Txid) {
-        self.get_loaded_index().commit(txid);
+    fn commit_through(&self, txid: Txid) {
+        self.get_loaded_index().commit_through(txid);
         self.state.send_modify(|state| state.failure = None);
-        self.dispatcher.commit(txid);
+        self.dispatcher.commit_through(txid);
     }
 
     fn mark_durable(&self, txid: Txid) {
-        self.get_loaded_index().commit(txid);
+        self.get_loaded_index().commit_through(txid);
         self.state.send_modify(|_| {});
     }
 

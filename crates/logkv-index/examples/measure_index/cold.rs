@@ -72,7 +72,7 @@ impl ColdReader<'_> {
             };
             self.add_cost(&mut cost, 1.0 / reads.len() as f64, tenant, read).await;
         }
-        println!("{}", cost.describe(label));
+        println!("{}", cost.format_summary(label));
     }
 
     /// Opens a tenant's shard, by waiting for a replay of no txids.
@@ -83,7 +83,7 @@ impl ColdReader<'_> {
         let read = async |index: &ShardIndex| index.read_history(query).await.map(drop).unwrap();
         let mut cost = Cost::default();
         self.add_cost(&mut cost, 1.0, tenant, read).await;
-        println!("{}", cost.describe("opening a shard"));
+        println!("{}", cost.format_summary("opening a shard"));
     }
 
     /// Replays a tenant's whole history.
@@ -102,13 +102,13 @@ impl ColdReader<'_> {
         let rate = result_kb / cost.latency_ms;
         println!(
             "{} for {result_kb:.0} kB of keys and values, {rate:.1} MB/s",
-            cost.describe(label)
+            cost.format_summary(label)
         );
     }
 }
 
 impl Cost {
-    fn describe(&self, label: &str) -> String {
+    fn format_summary(&self, label: &str) -> String {
         let Self { latency_ms, get_count, read_kb } = self;
         format!("{label:28} {latency_ms:7.0} ms {get_count:7.1} GETs {read_kb:8.0} kB")
     }

@@ -98,7 +98,7 @@ impl Compaction {
         let outcome = self.merge_entries(&self.open_runs(&deltas), rewrites_sources).await;
         let is_large =
             self.output.get_file_count() > self.writer.context.config.max_inline_file_count;
-        self.finish(outcome, is_large.then_some("run")).await
+        self.finish_output(outcome, is_large.then_some("run")).await
     }
 
     /// Builds the state at the end of `runs`, which are an image and the deltas that follow it.
@@ -110,7 +110,7 @@ impl Compaction {
         let _permit = context.image_permits.acquire().await;
         self.output.through_txid = runs[runs.len() - 1].through_txid;
         let outcome = self.copy_live_entries(&self.open_runs(&runs)).await;
-        self.finish(outcome, Some("snapshot")).await
+        self.finish_output(outcome, Some("snapshot")).await
     }
 
     fn open_runs(&self, runs: &[Arc<RunMeta>]) -> Vec<Run> {
@@ -259,7 +259,7 @@ impl Compaction {
 
     /// Completes the uploads, with a description of the run if it has a `description_kind`. After a
     /// failure it deletes them instead, which is safe because no commit has named them.
-    async fn finish(
+    async fn finish_output(
         mut self,
         outcome: Result<(), BucketError>,
         description_kind: Option<&str>,

@@ -98,7 +98,7 @@ impl BlockBuilder {
     }
 
     /// Returns the compressed block, and starts the next.
-    pub fn finish(&mut self) -> Vec<u8> {
+    pub fn finish_block(&mut self) -> Vec<u8> {
         let entry_count = self.offsets.len() as u32;
         self.offsets.drain(..).chain([entry_count]).for_each(|field| self.bytes.put_u32_le(field));
         let compressed = lz4_flex::compress_prepend_size(&self.bytes);

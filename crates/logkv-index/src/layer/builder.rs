@@ -92,7 +92,7 @@ impl KeyFileBuilder {
         }
         if self.entry_count == 0 || *self.last_key != *entry.sort_key {
             self.key_hashes.push(xxh3_64(entry.sort_key));
-            self.last_key.assign(entry.sort_key);
+            self.last_key.assign_bytes(entry.sort_key);
         }
         (self.last_txid, self.max_txid) = (entry.txid, self.max_txid.max(entry.txid));
         self.entry_count += 1;
@@ -110,7 +110,7 @@ impl KeyFileBuilder {
     }
 
     fn finish_block(&mut self) {
-        let compressed = self.block.finish();
+        let compressed = self.block.finish_block();
         let last_key =
             Extent { offset: self.last_keys.len() as u32, length: self.last_key.len() as u32 };
         self.last_keys.extend_from_slice(&self.last_key);

@@ -53,7 +53,7 @@ impl<'a> RunCursor<'a> {
     }
 
     /// Moves forward to the first entry that is not before `position`.
-    pub async fn seek(&mut self, position: (&[u8], Txid)) -> Result<(), BucketError> {
+    pub async fn seek_to(&mut self, position: (&[u8], Txid)) -> Result<(), BucketError> {
         let Some(block) = &self.block else { return Ok(()) };
         let entry_count = block.get_entry_count();
         let mut nearby =
@@ -68,7 +68,7 @@ impl<'a> RunCursor<'a> {
     }
 
     /// Moves to the next entry.
-    pub async fn advance(&mut self) -> Result<(), BucketError> {
+    pub async fn advance_position(&mut self) -> Result<(), BucketError> {
         self.entry_index += 1;
         if self.block.as_ref().is_some_and(|block| self.entry_index == block.get_entry_count()) {
             Box::pin(self.load_next_block()).await?;
@@ -148,7 +148,7 @@ impl<'a> RunCursor<'a> {
         while let Some(file) = self.run.key_files.get(self.file_index) {
             // Background work reads every block, so a few large requests fetch them all.
             if self.priority == Priority::Background && self.block_index == 1 {
-                file.object.prefetch(self.priority).await?;
+                file.object.prefetch_object(self.priority).await?;
             }
             let index = file.load_index(self.priority).await?;
             if self.block_index < index.blocks.len() {

@@ -27,7 +27,7 @@ impl SortKey {
         Self(bytes)
     }
 
-    pub fn assign(&mut self, bytes: &[u8]) {
+    pub fn assign_bytes(&mut self, bytes: &[u8]) {
         self.replace_suffix(0, bytes);
     }
 

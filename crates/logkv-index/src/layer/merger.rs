@@ -44,18 +44,18 @@ impl<'a> EntryMerger<'a> {
 
     /// Returns the next entry and the index of its run.
     pub async fn next_entry(&mut self) -> Result<Option<(usize, Entry<'_>)>, BucketError> {
-        self.advance().await?;
+        self.advance_position().await?;
         Ok(self.get_entry())
     }
 
     /// Returns the next entry that is its key's newest version and not a delete.
     pub async fn next_live_entry(&mut self) -> Result<Option<(usize, Entry<'_>)>, BucketError> {
         loop {
-            self.advance().await?;
+            self.advance_position().await?;
             let lowest = self.order.last().and_then(|index| self.cursors[*index].get_entry());
             let Some(entry) = lowest else { return Ok(None) };
             if *self.previous_key != *entry.sort_key {
-                self.previous_key.assign(entry.sort_key);
+                self.previous_key.assign_bytes(entry.sort_key);
                 if !entry.is_deleted() {
                     return Ok(self.get_entry());
                 }
@@ -69,12 +69,12 @@ impl<'a> EntryMerger<'a> {
     }
 
     /// Moves to the next entry in the range.
-    async fn advance(&mut self) -> Result<(), BucketError> {
+    async fn advance_position(&mut self) -> Result<(), BucketError> {
         loop {
             if std::mem::replace(&mut self.is_started, true)
                 && let Some(index) = self.order.pop()
             {
-                self.cursors[index].advance().await?;
+                self.cursors[index].advance_position().await?;
                 self.enqueue_cursor(index)?;
             }
             self.entry_count += 1;

@@ -136,7 +136,7 @@ impl ExtentRead<'_> {
         match self.check {
             Check::Checksum(checksum) => compute_value_checksum(bytes) == checksum,
             Check::Transaction(txid) => TransactionView::parse(bytes)
-                .is_ok_and(|view| view.get_txid() == txid && view.verify().is_ok()),
+                .is_ok_and(|view| view.get_txid() == txid && view.verify_checksum().is_ok()),
         }
     }
 

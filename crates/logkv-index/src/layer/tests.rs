@@ -145,7 +145,7 @@ proptest! {
         let entry = Entry { sort_key: &sort_key, txid: Txid(txid), source_index: numbers[0], transaction: extent, value };
         let mut builder = BlockBuilder::default();
         builder.add_entry(&entry);
-        let block = Block::decode(&builder.finish()).unwrap();
+        let block = Block::decode(&builder.finish_block()).unwrap();
         prop_assert_eq!(block.get_entry(0), entry);
     }
 

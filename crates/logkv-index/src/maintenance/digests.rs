@@ -25,7 +25,8 @@ async fn prefetch_run(run: &Run, range: HashRange) {
         size_bytes += object.get_size();
         size_bytes <= MAX_PREFETCH_BYTES
     });
-    let prefetches: Vec<_> = objects.map(|object| object.prefetch(Priority::Background)).collect();
+    let prefetches: Vec<_> =
+        objects.map(|object| object.prefetch_object(Priority::Background)).collect();
     // A failure is left to the check that reads the file.
     stream::iter(prefetches).buffer_unordered(CONCURRENT_PREFETCHES).count().await;
 }
@@ -59,7 +60,7 @@ pub(super) async fn verify_delta(run: &Run, range: HashRange) -> Result<u64, Buc
         for (bytes, chunk) in read_extents(reads, Priority::Background).await?.iter().zip(chunks) {
             let mut offset = chunk.extent.offset;
             for view in iterate_transactions(bytes) {
-                let view = view.and_then(|view| view.verify().map(|()| view));
+                let view = view.and_then(|view| view.verify_checksum().map(|()| view));
                 let view =
                     view.map_err(|error| BucketError::corrupt(source.object.get_name(), error))?;
                 let extent = Extent { offset, length: view.as_bytes().len() as u32 };

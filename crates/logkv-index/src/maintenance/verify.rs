@@ -26,7 +26,7 @@ use crate::layer::Run;
 use crate::manifest::{Manifest, RunMeta, WindowMeta};
 
 const CONCURRENT_SHARDS: usize = 16;
-/// A shard whose layers are replaced faster than they are read is given up after this many rounds.
+/// A shard whose layers are replaced faster than they are read is abandoned after this many rounds.
 const MAX_ROUNDS: usize = 10;
 
 /// The result of [`verify_store`].

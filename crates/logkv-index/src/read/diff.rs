@@ -114,7 +114,7 @@ async fn seek_mergers<'a>(
 ) -> Result<(), BucketError> {
     for (merger, step) in mergers.iter_mut().zip(steps) {
         if step.get_key().is_some_and(|step_key| step_key < key) {
-            merger.seek(key).await?;
+            merger.seek_to(key).await?;
             *step = merger.next_row().await?;
         }
     }

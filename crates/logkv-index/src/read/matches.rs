@@ -113,11 +113,11 @@ async fn search_prefix<'a>(
         };
         if after < entry.txid && entry.txid <= through {
             matches.transactions.insert(entry.txid, run.locate_transaction(&entry)?);
-            cursor.advance().await?;
+            cursor.advance_position().await?;
         } else {
-            key.assign(entry.sort_key);
+            key.assign_bytes(entry.sort_key);
             let txid = if entry.txid > through { through } else { Txid::ZERO };
-            cursor.seek((&key, txid)).await?;
+            cursor.seek_to((&key, txid)).await?;
         }
     }
     Ok(None)

@@ -220,11 +220,11 @@ impl<'a> KeyMerger<'a> {
     }
 
     /// Moves to the first key at or above `key`.
-    pub async fn seek(&mut self, key: &[u8]) -> Result<(), BucketError> {
+    pub async fn seek_to(&mut self, key: &[u8]) -> Result<(), BucketError> {
         self.position.replace_suffix(self.key_offset, key);
         while self.tail_rows.pop_front_if(|(tail_key, _)| **tail_key < *key).is_some() {}
         for cursor in &mut self.cursors {
-            cursor.seek((&self.position, self.at)).await?;
+            cursor.seek_to((&self.position, self.at)).await?;
         }
         self.sort_cursors();
         Ok(())
@@ -240,7 +240,7 @@ impl<'a> KeyMerger<'a> {
             match self.take_version().await? {
                 Some((txid, None)) => {
                     if deletes.count == 0 {
-                        deletes.first_key.assign(&self.position);
+                        deletes.first_key.assign_bytes(&self.position);
                     }
                     deletes.count += 1;
                     deletes.max_txid = deletes.max_txid.max(txid);
@@ -294,17 +294,17 @@ impl<'a> KeyMerger<'a> {
             && *sort_key == *self.position
         {
             if version.is_none() && txid > self.at {
-                cursor.seek((&self.position, self.at)).await?;
+                cursor.seek_to((&self.position, self.at)).await?;
             } else {
                 if version.is_none()
                     && let Some(entry) = cursor.get_entry()
                 {
                     version = Some((txid, cursor.run.locate_value(&entry)?));
                 }
-                cursor.advance().await?;
+                cursor.advance_position().await?;
                 if *get_position(cursor).0 == *self.position {
                     // No entry has txid 0, so this skips all the key's versions.
-                    cursor.seek((&self.position, Txid::ZERO)).await?;
+                    cursor.seek_to((&self.position, Txid::ZERO)).await?;
                 }
             }
             self.reorder_last_cursor();

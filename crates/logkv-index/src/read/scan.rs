@@ -156,7 +156,7 @@ impl ShardIndex {
             let suffix = key.get(query.prefix.len()..).filter(|_| !delimiter.is_empty());
             if let Some(index) = suffix.and_then(|suffix| suffix.find(delimiter)) {
                 key.truncate(query.prefix.len() + index + delimiter.len());
-                merger.seek(&[key.as_bytes(), &[PREFIX_END]].concat()).await?;
+                merger.seek_to(&[key.as_bytes(), &[PREFIX_END]].concat()).await?;
                 partial.page.prefixes.push(key);
                 continue;
             }

@@ -48,7 +48,7 @@ pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Recei
         let Ok(view) =
             outcome.inspect_err(|error| tracing::warn!(%id, %error, "cannot load the manifest"))
         else {
-            backoff.wait(&context.environment).await;
+            backoff.wait_for_delay(&context.environment).await;
             continue;
         };
         backoff.reset();
@@ -84,7 +84,7 @@ async fn prefetch_files(
     }
     let prefetches = stream::iter(list_missing_objects(window, range))
         .take_while(|object| std::future::ready(context.cache.has_capacity(object.get_size())))
-        .map(|object| async move { object.prefetch(Priority::Background).await });
+        .map(|object| async move { object.prefetch_object(Priority::Background).await });
     prefetches.buffer_unordered(CONCURRENT_PREFETCHES).boxed().try_collect::<()>().await?;
     for run in &window.runs {
         if context.parts.has_capacity() {

@@ -115,7 +115,7 @@ impl ShardIndex {
     }
 
     /// Makes the transactions up to `txid` readable.
-    pub fn commit(&self, txid: Txid) {
+    pub fn commit_through(&self, txid: Txid) {
         self.applied_txid.fetch_max(txid.0, Ordering::AcqRel);
     }
 

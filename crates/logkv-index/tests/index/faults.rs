@@ -192,7 +192,7 @@ fn read_of_a_deleted_layer_waits_for_the_next_manifest() {
         assert_eq!(read().await.unwrap_err().get_code(), ErrorCode::DataCorrupt);
         let update = async {
             environment.sleep(Duration::from_secs(1)).await;
-            stale.commit(fixture.store.get_head_txid());
+            stale.commit_through(fixture.store.get_head_txid());
             stale.update_state(&fixture.store.get_control().shards[0]);
         };
         assert_eq!(futures::join!(read(), update).0.unwrap().unwrap().value, "value");

@@ -131,7 +131,7 @@ impl ShardSink for Replica {
         self.0.lock().slices.push_back(summary);
     }
 
-    fn commit(&self, txid: Txid) {
+    fn commit_through(&self, txid: Txid) {
         self.0.lock().committed_txid = txid;
     }
 

@@ -131,7 +131,7 @@ async fn wait_for_sequencer(shared: &Shared, address: String, min_epoch: Epoch) 
             shared.record_store_time(time);
             return (sender, receiver, view);
         }
-        backoff.wait(&shared.environment).await;
+        backoff.wait_for_delay(&shared.environment).await;
     }
 }
 

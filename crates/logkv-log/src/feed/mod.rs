@@ -239,9 +239,9 @@ impl LogClient {
         self.shared.get_store_time()
     }
 
-    /// Gives up this node's shards. Returns once other nodes serve them, or there is no other node or
+    /// Releases this node's shards. Returns once other nodes serve them, or there is no other node or
     /// no sequencer. The caller applies the timeout.
-    pub async fn drain(&self) {
+    pub async fn release_shards(&self) {
         let (mut views, mut links) = (self.watch_view(), self.shared.link.subscribe());
         {
             let mut channel = self.shared.channel.lock();

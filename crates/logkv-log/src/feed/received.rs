@@ -76,7 +76,7 @@ mod tests {
     impl ShardSink for Sink {
         fn reset(&self, _: &ShardState) {}
         fn append_slice(&self, _: bytes::Bytes) {}
-        fn commit(&self, _: Txid) {}
+        fn commit_through(&self, _: Txid) {}
         fn discard_uncommitted(&self) {}
         fn update_state(&self, _: &ShardState) {}
         fn mark_durable(&self, txid: Txid) {

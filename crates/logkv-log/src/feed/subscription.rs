@@ -121,7 +121,7 @@ impl Subscription {
 
     fn commit_slices(&self, txid: Txid) {
         self.shared.record_head(Head { committed_txid: txid, floor_txid: Txid::ZERO });
-        self.sink.commit(txid);
+        self.sink.commit_through(txid);
         *self.progress.lock() = Progress::Committed(txid);
     }
 

@@ -111,7 +111,7 @@ impl PendingBatch {
         self.send_count += 1;
     }
 
-    fn fail(self, error: &Error) {
+    fn report_failure(self, error: &Error) {
         let may_be_applied = self.send_count > 0;
         self.sink.complete_writes(&mut self.writes.into_iter().flatten().map(|write| {
             let error = if may_be_applied {
@@ -164,7 +164,7 @@ impl WriteLane {
             drop(state);
             let message =
                 format!("over {MAX_PENDING_BYTES} bytes of writes wait for the sequencer");
-            return batch.fail(&Error::throttled(message, Duration::from_secs(1)));
+            return batch.report_failure(&Error::throttled(message, Duration::from_secs(1)));
         }
         let first_id = state.next_id;
         state.next_id += unanswered_count as u64;
@@ -246,7 +246,7 @@ pub(super) async fn run_lane(shared: Arc<Shared>, index: usize) {
         loop {
             shared.environment.sleep(EXPIRY_INTERVAL).await;
             while let Some(batch) = lane.take_expired_batch(shared.environment.get_instant()) {
-                batch.fail(&create_timeout_error());
+                batch.report_failure(&create_timeout_error());
             }
         }
     };

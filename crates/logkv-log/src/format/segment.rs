@@ -239,7 +239,7 @@ pub struct Segment {
 
 impl Segment {
     /// Checks that `bytes` are the segment that `header` describes.
-    pub fn verify(header: Arc<SegmentHeader>, bytes: Bytes) -> Result<Self, BucketError> {
+    pub fn verify_bytes(header: Arc<SegmentHeader>, bytes: Bytes) -> Result<Self, BucketError> {
         let name = header.position.get_object_name();
         if bytes.len() != header.get_segment_size() {
             let cause =

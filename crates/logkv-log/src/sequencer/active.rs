@@ -289,7 +289,8 @@ impl ActiveSequencer {
             self.cluster.lock().apply_control_state(control, records());
             let oldest =
                 state.tails.iter().filter_map(|tail| tail.iterate_headers(Txid::ZERO).next());
-            self.segments.trim(oldest.map(|header| header.position).min().unwrap_or(link.end));
+            self.segments
+                .evict_below(oldest.map(|header| header.position).min().unwrap_or(link.end));
         }
         let (end, head, commit_time) = (link.end, state.get_head(), link.commit_time);
         self.head.send_replace(CommittedHead { end, head, commit_time });

@@ -49,7 +49,7 @@ pub(super) struct Cluster {
     /// By connection ID. A standby may have an abandoned connection beside its current one.
     standbys: BTreeMap<u64, String>,
     placement: Placement,
-    /// The nodes of the last [`Self::rebalance`].
+    /// The nodes of the last [`Self::rebalance_shards`].
     placed_nodes: Option<BTreeMap<NodeId, String>>,
     /// The nodes that timed out since then. They may still hold their shards.
     silent_nodes: BTreeSet<NodeId>,
@@ -218,14 +218,14 @@ impl Cluster {
     }
 
     /// Adjusts the placement to the nodes that have reported, and publishes it.
-    pub fn rebalance(&mut self, now: Instant) {
+    pub fn rebalance_shards(&mut self, now: Instant) {
         let deadline = *self.replacement_deadline.get_or_insert(now + REPLACEMENT_DELAY);
         if self.absent_node_count == 0 || now >= deadline {
             (self.absent_node_count, self.replacement_deadline) = (0, None);
         }
         self.placement.replace_nodes(&self.find_restarted_nodes());
         let shard_ids: Vec<_> = self.control.shards.iter().map(|shard| shard.id).collect();
-        self.placement.rebalance(
+        self.placement.rebalance_shards(
             &shard_ids,
             &self.reports,
             &self.draining,

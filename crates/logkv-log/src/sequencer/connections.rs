@@ -71,19 +71,19 @@ async fn serve_purpose(
     let term = term.ok_or_else(|| io::Error::other("this process does not hold the epoch"))?;
     let served = async {
         if let Purpose::Heartbeats(_) = purpose {
-            return send_heartbeats(&process, &term, sender.cast(), receiver).await;
+            return send_heartbeats(&process, &term, sender.cast_message_type(), receiver).await;
         }
         let Some(active) = term.wait_until_active().await else { return Ok(()) };
         match purpose {
             Purpose::Control { node_id, url, clock_id } => {
                 let time = active.get_store_time();
                 let connection_id =
-                    active.cluster.lock().add_node(node_id, url, sender.cast(), time);
+                    active.cluster.lock().add_node(node_id, url, sender.cast_message_type(), time);
                 let outcome = serve_node(
                     &active,
                     (node_id, connection_id),
                     &clock_id,
-                    sender.cast(),
+                    sender.cast_message_type(),
                     receiver,
                 )
                 .await;
@@ -92,15 +92,21 @@ async fn serve_purpose(
                 active.cluster.lock().remove_node(node_id, connection_id, is_silent);
                 outcome
             }
-            Purpose::Standby { address, clock_id, .. } => {
-                Err(serve_standby(&active, address, &clock_id, sender.cast(), receiver).await)
-            }
+            Purpose::Standby { address, clock_id, .. } => Err(serve_standby(
+                &active,
+                address,
+                &clock_id,
+                sender.cast_message_type(),
+                receiver,
+            )
+            .await),
             Purpose::Shard { shard_id, applied_txid, .. } => {
-                serve_shard(&active, shard_id, applied_txid, &sender.cast(), receiver).await
+                serve_shard(&active, shard_id, applied_txid, &sender.cast_message_type(), receiver)
+                    .await
             }
             _ => {
                 let connection_id = process.environment.get_random_u64();
-                active.writers.lock().insert(connection_id, sender.cast());
+                active.writers.lock().insert(connection_id, sender.cast_message_type());
                 let outcome = receive_writes(&active, connection_id, receiver).await;
                 active.writers.lock().remove(&connection_id);
                 outcome
@@ -254,10 +260,10 @@ async fn receive_writes(
         let mut writes = Vec::with_capacity(headers.len());
         let mut transactions = iterate_transactions(&payload);
         for WriteHeader { id, content_hash, read_set } in headers {
-            // A record that was damaged on its way would make its segment unreadable for good.
+            // A record that was damaged in transit would make its segment permanently unreadable.
             let transaction = transactions.next().unwrap_or(Err(RecordError::Malformed));
             let transaction = transaction
-                .and_then(|view| view.verify().map(|()| view))
+                .and_then(|view| view.verify_checksum().map(|()| view))
                 .map_err(io::Error::other)?;
             let record = payload.slice_ref(transaction.as_bytes());
             let request = RequestIdentity::new(

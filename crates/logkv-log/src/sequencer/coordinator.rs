@@ -38,7 +38,7 @@ pub(super) async fn run_coordinator(active: &Arc<ActiveSequencer>) {
         }
         let view = {
             let mut cluster = active.cluster.lock();
-            cluster.rebalance(environment.get_instant());
+            cluster.rebalance_shards(environment.get_instant());
             cluster.view.clone()
         };
         let shards = list_shards(active);

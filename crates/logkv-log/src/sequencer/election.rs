@@ -57,7 +57,7 @@ impl Election {
                 Err(error) => tracing::warn!(%error, "cannot read or write an epoch claim"),
             }
             process.pending_claim.send_replace(None);
-            backoff.wait(&process.environment).await;
+            backoff.wait_for_delay(&process.environment).await;
         }
     }
 

@@ -1,6 +1,6 @@
 //! The sequencer's side of the feed: each subscription's slices, commit marks and shard states.
 //!
-//! A subscription that keeps up reads only the [`FeedState`], so a thousand of them do not delay the
+//! A subscription without a backlog reads only the [`FeedState`], so a thousand of them do not delay the
 //! appender. The sequencer never waits for one: a node that falls behind its shard's watermark is reset
 //! to the manifest.
 

@@ -193,7 +193,7 @@ impl Maintenance {
         let objects = objects.await?;
         let last_position =
             objects.last().and_then(|object| Position::parse_object_name(&object.name));
-        // Seals stay for good: they fence a predecessor however long it is paused.
+        // Seals are never deleted: they fence a predecessor however long it is paused.
         let segments = objects.into_iter().filter(|object| object.size_bytes != SEAL.len() as u64);
         let mut names: Vec<_> = segments.map(|object| object.name).collect();
         let floor_name = TimeChunk::get_object_name(checkpoint.control.get_floor().commit_time);

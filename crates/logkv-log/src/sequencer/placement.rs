@@ -98,7 +98,7 @@ impl Placement {
 
     /// Adjusts the assignment to the current `shards` and the nodes in `reports`. It leaves
     /// the share of `absent_node_count` more nodes unassigned.
-    pub fn rebalance(
+    pub fn rebalance_shards(
         &mut self,
         shards: &[ShardId],
         reports: &Reports,
@@ -192,7 +192,7 @@ mod tests {
         *reports = (0..node_count)
             .map(|node| (NodeId(node), reports.remove(&NodeId(node)).unwrap_or_default()))
             .collect();
-        placement.rebalance(
+        placement.rebalance_shards(
             &shards,
             reports,
             &BTreeSet::new(),
@@ -206,7 +206,11 @@ mod tests {
         }
     }
 
-    fn converge(placement: &mut Placement, reports: &mut Reports, node_count: u64) -> Vec<usize> {
+    fn rebalance_until_stable(
+        placement: &mut Placement,
+        reports: &mut Reports,
+        node_count: u64,
+    ) -> Vec<usize> {
         (0..2).for_each(|_| run_pass(placement, reports, node_count));
         reports.values().map(|report| report.shards.len()).collect()
     }
@@ -216,7 +220,7 @@ mod tests {
         let (mut placement, mut reports) = (Placement::default(), Reports::new());
         for (node_count, replica_total) in [(1, 16), (2, 32), (3, 32), (8, 32), (500, 512), (4, 32)]
         {
-            let loads = converge(&mut placement, &mut reports, node_count);
+            let loads = rebalance_until_stable(&mut placement, &mut reports, node_count);
             assert_eq!(loads.iter().sum::<usize>(), replica_total, "{loads:?}");
             assert!(loads.iter().max().unwrap() - loads.iter().min().unwrap() <= 1, "{loads:?}");
         }
@@ -225,7 +229,7 @@ mod tests {
     #[test]
     fn joining_node_takes_only_its_share_and_serves_once_it_is_warm() {
         let (mut placement, mut reports) = (Placement::default(), Reports::new());
-        converge(&mut placement, &mut reports, 7);
+        rebalance_until_stable(&mut placement, &mut reports, 7);
         let previous = reports.clone();
         run_pass(&mut placement, &mut reports, 8);
         assert_eq!(reports.remove(&NodeId(7)).unwrap().shards.len(), 4);
@@ -238,9 +242,9 @@ mod tests {
     #[test]
     fn successor_keeps_the_reported_assignment() {
         let mut reports = Reports::new();
-        converge(&mut Placement::default(), &mut reports, 5);
+        rebalance_until_stable(&mut Placement::default(), &mut reports, 5);
         let expected = reports.clone();
-        converge(&mut Placement::default(), &mut reports, 5);
+        rebalance_until_stable(&mut Placement::default(), &mut reports, 5);
         assert_eq!(reports, expected);
     }
 }

@@ -62,7 +62,7 @@ pub(super) async fn wait_until_log_is_readable(process: &Process, epoch: Epoch) 
     let mut backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(10));
     while let Err(error) = read_log().await {
         tracing::error!(%error, "cannot recover the log; claiming no epoch until it is restored");
-        backoff.wait(&process.environment).await;
+        backoff.wait_for_delay(&process.environment).await;
     }
 }
 

@@ -170,7 +170,9 @@ impl LogState {
         self.committed.request_horizon = self.get_request_horizon(commit_time);
         self.requests.expire_requests(self.committed.request_horizon);
         let floor_time = self.committed.control.get_floor().commit_time;
-        self.committed.times.trim(floor_time.min(self.committed.get_request_commit_horizon()));
+        self.committed
+            .times
+            .trim_before(floor_time.min(self.committed.get_request_commit_horizon()));
         Ok(())
     }
 
@@ -189,7 +191,7 @@ impl LogState {
         control.apply_record(record, commit_time, last_write_txid)?;
         match (record, index) {
             (ControlRecord::CommitManifest(commit), Some(index)) => {
-                self.tails[index].trim(commit.watermark)
+                self.tails[index].trim_through(commit.watermark)
             }
             (ControlRecord::SplitShard(..), Some(index)) => {
                 let parent = self.tails.remove(index);
@@ -202,7 +204,7 @@ impl LogState {
                     self.tails.insert(child_index, tail);
                 }
             }
-            (ControlRecord::ArchiveTimes(time), _) => self.committed.times.trim(*time),
+            (ControlRecord::ArchiveTimes(time), _) => self.committed.times.trim_before(*time),
             _ => self.tails.resize_with(control.shards.len(), ShardTail::default),
         }
         Ok(())

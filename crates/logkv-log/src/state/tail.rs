@@ -30,7 +30,7 @@ impl TailSize {
     }
 
     /// Subtracts `other`, which was added before.
-    pub fn subtract(&mut self, other: Self) {
+    pub fn subtract_size(&mut self, other: Self) {
         self.record_count -= other.record_count;
         self.size_bytes -= other.size_bytes;
     }
@@ -70,11 +70,11 @@ impl ShardTail {
     }
 
     /// Removes the slices up to `watermark`.
-    pub(super) fn trim(&mut self, watermark: Txid) {
+    pub(super) fn trim_through(&mut self, watermark: Txid) {
         while let Some(segment) =
             self.segments.pop_front_if(|segment| segment.last_txid <= watermark)
         {
-            self.size.subtract(segment.size);
+            self.size.subtract_size(segment.size);
         }
     }
 

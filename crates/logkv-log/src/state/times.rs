@@ -95,7 +95,7 @@ impl TimeChunk {
     }
 
     /// Removes the entries that no time from `time` on resolves to.
-    pub fn trim(&mut self, time: Timestamp) {
+    pub fn trim_before(&mut self, time: Timestamp) {
         let index = self.entries.partition_point(|entry| entry.commit_time <= time);
         self.entries.drain(..index.saturating_sub(1));
     }

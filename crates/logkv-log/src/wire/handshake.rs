@@ -48,12 +48,14 @@ pub async fn open_connection<T>(
         let (sender, mut receiver) =
             create_channel(environment, environment.get_network().connect(address).await?);
         let nonce = environment.get_random_u128();
-        sender.cast().send(&nonce);
+        sender.cast_message_type().send(&nonce);
         let (peer_nonce, proof) = receiver.receive_handshake().await?;
         credentials.check_proof("server", nonce, proof)?;
-        sender.cast().send(&(*credentials.create_proof("client", peer_nonce).as_bytes(), purpose));
+        sender
+            .cast_message_type()
+            .send(&(*credentials.create_proof("client", peer_nonce).as_bytes(), purpose));
         receiver.start_writer(environment);
-        Ok((sender.cast(), receiver))
+        Ok((sender.cast_message_type(), receiver))
     };
     environment.timeout(CONNECT_TIMEOUT, handshake).await.map_err(|_| io::ErrorKind::TimedOut)?
 }
@@ -68,7 +70,9 @@ pub async fn accept_connection(
         let (sender, mut receiver) = create_channel(environment, connection);
         let (nonce, peer_nonce) =
             (environment.get_random_u128(), receiver.receive_handshake().await?);
-        sender.cast().send(&(nonce, *credentials.create_proof("server", peer_nonce).as_bytes()));
+        sender
+            .cast_message_type()
+            .send(&(nonce, *credentials.create_proof("server", peer_nonce).as_bytes()));
         let (proof, purpose): (_, Purpose) = receiver.receive_handshake().await?;
         credentials.check_proof("client", nonce, proof)?;
         receiver.start_writer(&environment.with_pool(purpose.get_pool()));

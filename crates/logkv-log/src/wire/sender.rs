@@ -165,7 +165,7 @@ pub struct Sender<T> {
 
 impl<T> Clone for Sender<T> {
     fn clone(&self) -> Self {
-        self.cast()
+        self.cast_message_type()
     }
 }
 
@@ -181,7 +181,7 @@ impl<T> Sender<T> {
     }
 
     /// Changes the message type, after the handshake.
-    pub fn cast<U>(&self) -> Sender<U> {
+    pub fn cast_message_type<U>(&self) -> Sender<U> {
         Sender::new(self.outbox.clone())
     }
 

@@ -52,8 +52,8 @@ proptest! {
             let (_, mut receiver) = create_channel(&environment, Box::new(second));
             for (text, payload, is_shared) in &messages {
                 match is_shared {
-                    true => sender.cast().send_frame(&Frame::new(text)),
-                    false => sender.cast().send_with_payload(text, payload.clone().into()),
+                    true => sender.cast_message_type().send_frame(&Frame::new(text)),
+                    false => sender.cast_message_type().send_with_payload(text, payload.clone().into()),
                 }
             }
             for (text, payload, is_shared) in messages {

@@ -24,7 +24,7 @@ async fn live_and_late_replicas_get_exactly_their_shards_rows() {
         wait_until(5, || replica.get_committed_txid() == txid).await;
         let rows = log.iter().filter(|row| route.range.contains(row.tenant_hash));
         assert_eq!(replica.get_committed_rows(), rows.cloned().collect::<Vec<_>>());
-        assert_eq!(replica.inspect(|contents| contents.reset_count), 1);
+        assert_eq!(replica.inspect_contents(|contents| contents.reset_count), 1);
     }
     assert_eq!(node.bucket.count_requests("GET", "log/"), 0);
 }
@@ -43,7 +43,10 @@ async fn replica_behind_the_watermark_is_reset() {
     sleep_ms(2000).await;
     lagging.host.resume_process(Default::default());
     wait_until(5, || replica.get_committed_txid() == Txid(150)).await;
-    assert_eq!(replica.inspect(|contents| (contents.reset_count, contents.rows.len())), (2, 0));
+    assert_eq!(
+        replica.inspect_contents(|contents| (contents.reset_count, contents.rows.len())),
+        (2, 0)
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -118,8 +121,9 @@ async fn without_a_sequencer_a_named_txid_is_read_from_the_bucket_but_not_commit
     let cold = Replica::start(&cold_node, cold_node.client.get_view().shards[0].id);
     let log = store.read_log().await;
     for (replica, first_index) in [(&warm, 0), (&cold, 100)] {
-        wait_until(5, || replica.inspect(|contents| contents.durable_txid) == Txid(200)).await;
-        assert_eq!(replica.inspect(|contents| contents.rows.clone()), log[first_index..]);
+        wait_until(5, || replica.inspect_contents(|contents| contents.durable_txid) == Txid(200))
+            .await;
+        assert_eq!(replica.inspect_contents(|contents| contents.rows.clone()), log[first_index..]);
         assert_eq!(replica.get_committed_txid(), Txid(100));
     }
     assert_eq!(warm_node.client.get_committed_txid(), Txid(100));

@@ -44,7 +44,10 @@ fn build_segment(inputs: &[Input]) -> Segment {
 }
 
 fn decode_segment(bytes: &[u8]) -> Result<Segment, BucketError> {
-    Segment::verify(SegmentHeader::parse("name", bytes)?.into(), Bytes::copy_from_slice(bytes))
+    Segment::verify_bytes(
+        SegmentHeader::parse("name", bytes)?.into(),
+        Bytes::copy_from_slice(bytes),
+    )
 }
 
 proptest! {

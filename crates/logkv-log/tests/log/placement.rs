@@ -118,12 +118,12 @@ async fn draining_node_serves_until_its_replacements_are_warm() {
         is_balanced(&get_view(), 3)
     });
     let drain = async {
-        nodes[3].client.drain().await;
+        nodes[3].client.release_shards().await;
         assert_eq!(count_replicas(&nodes[3].client.get_view()).len(), 3);
     };
     futures::join!(drain, check_routes);
     // The last nodes have no replacement to wait for.
-    futures::future::join_all(nodes[..3].iter().map(|node| node.client.drain())).await;
+    futures::future::join_all(nodes[..3].iter().map(|node| node.client.release_shards())).await;
 }
 
 #[tokio::test(start_paused = true)]

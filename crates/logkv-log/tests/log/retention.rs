@@ -81,7 +81,7 @@ async fn only_an_explicit_change_shortens_the_retention() {
     // A new subscriber knows the floor before it can read.
     let late_node = store.start_node("late").await;
     let replica = Replica::start(&late_node, node.client.get_view().shards[0].id);
-    wait_until(5, || replica.inspect(|contents| contents.state.is_some())).await;
+    wait_until(5, || replica.inspect_contents(|contents| contents.state.is_some())).await;
     assert_eq!(late_node.client.get_floor_txid(), txid);
 }
 

@@ -81,16 +81,18 @@ async fn expect_no_failure<T>(inject_fault: impl AsyncFnOnce(&mut Cluster) -> T)
 async fn client_survives_the_loss_of_all_nodes_but_one() {
     expect_no_failure(async |cluster| {
         let replica_index = cluster.find_replica("acme").await;
-        cluster.nodes[replica_index].kill();
-        cluster.nodes[(replica_index + 1) % 3].kill();
+        cluster.nodes[replica_index].kill_process();
+        cluster.nodes[(replica_index + 1) % 3].kill_process();
     })
     .await;
 }
 
 #[tokio::test]
 async fn client_survives_a_paused_node() {
-    expect_no_failure(async |cluster| cluster.nodes[cluster.find_replica("acme").await].pause())
-        .await;
+    expect_no_failure(async |cluster| {
+        cluster.nodes[cluster.find_replica("acme").await].pause_process()
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -106,7 +108,7 @@ async fn client_survives_a_graceful_shutdown() {
 async fn client_survives_a_killed_sequencer() {
     expect_no_failure(async |cluster| {
         let active_index = find_active_sequencer(cluster).await;
-        cluster.sequencers[active_index].kill();
+        cluster.sequencers[active_index].kill_process();
     })
     .await;
 }
@@ -114,7 +116,7 @@ async fn client_survives_a_killed_sequencer() {
 #[tokio::test]
 async fn client_survives_a_paused_sequencer() {
     expect_no_failure(async |cluster| {
-        cluster.sequencers[find_active_sequencer(cluster).await].pause()
+        cluster.sequencers[find_active_sequencer(cluster).await].pause_process()
     })
     .await;
 }
@@ -145,7 +147,7 @@ async fn snapshot_then_follow_misses_no_change_across_a_node_failure() {
     let first_page = events.next().await;
     let last_txid = api.delete("2400").await.unwrap();
     let replica_index = cluster.find_replica("acme").await;
-    cluster.nodes[replica_index].kill();
+    cluster.nodes[replica_index].kill_process();
     let (mut events, mut state) =
         (futures::stream::iter(first_page).chain(events), BTreeMap::new());
     let transaction = loop {
@@ -167,7 +169,7 @@ async fn node_without_a_sequencer_serves_only_reads_at_a_txid() {
     let apis = cluster.list_tenant_apis("acme", ADMIN_TOKEN);
     let txid = apis[0].put("key", "value").await.unwrap();
     assert_eq!(apis[0].get("key", None).await.unwrap().txid, txid);
-    cluster.sequencers[0].kill();
+    cluster.sequencers[0].kill_process();
     let test = async |api: &Api| {
         wait_until(async || api.http.get("/readyz").await.status == 503).await;
         let (read, write) = tokio::join!(api.get("key", None), api.put("key", "later"));
@@ -194,7 +196,7 @@ async fn write_that_a_paused_sequencer_may_hold_has_an_unknown_outcome() {
         ..Default::default()
     };
     assert!(join_all(apis.iter().map(|api| api.put("first", ""))).await.iter().all(Result::is_ok));
-    let pause = cluster.sequencers[0].pause();
+    let pause = cluster.sequencers[0].pause_process();
     let results =
         join_all(apis.iter().map(|api| api.transact(create_request(Default::default())))).await;
     drop(pause);

@@ -128,7 +128,7 @@ async fn health_and_readiness_follow_the_sequencer() {
     let mut receive_status =
         async || limit_time(changes.message()).await.unwrap().unwrap().status();
     assert_eq!(receive_status().await, ServingStatus::Serving);
-    cluster.sequencers[0].kill();
+    cluster.sequencers[0].kill_process();
     assert_eq!(receive_status().await, ServingStatus::NotServing);
     let check = health.check(HealthCheckRequest { service: "logkv.v1.KeyValue".into() }).await;
     assert_eq!(check.unwrap().into_inner().status(), ServingStatus::NotServing);

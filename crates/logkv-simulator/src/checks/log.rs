@@ -58,7 +58,7 @@ impl CommittedLog {
                 .with_context(|| format!("the log has a gap at {position:?}"))?;
             let header = SegmentHeader::parse(&position.get_object_name(), &object.bytes)?;
             end = header.previous.end;
-            segments.push((Segment::verify(header.into(), object.bytes.clone())?, object));
+            segments.push((Segment::verify_bytes(header.into(), object.bytes.clone())?, object));
         }
         let mut log = Self::default();
         for (segment, object) in segments.into_iter().rev() {

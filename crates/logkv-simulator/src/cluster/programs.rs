@@ -36,7 +36,7 @@ pub(super) async fn run_program(
     config.max_waiting_requests = settings.max_waiting_requests;
     config.admin_token = Some(ADMIN_TOKEN.into());
     if let Some(node) = shutdown.run_until_cancelled(Node::start(bucket, config)).await {
-        logkv_server::serve(node?, listener, ServerConfig::default(), shutdown).await;
+        logkv_server::serve_node(node?, listener, ServerConfig::default(), shutdown).await;
     }
     Ok(())
 }

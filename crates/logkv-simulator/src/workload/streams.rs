@@ -171,7 +171,7 @@ impl Workload {
             if random.draw_bool(0.5) { client.watch(request) } else { client.watch_once(request) };
         let mut connection = Connection::new(self, (tenant, selector), after, batches);
         connection.record.subscription = Some(subscription);
-        // Some connections stay open to the end, which shows whether one can stall for good.
+        // Some connections stay open to the end, which shows whether one can stall permanently.
         let lifetime = random.draw_duration(random.choose_item(&[
             0..=1000,
             0..=8000,

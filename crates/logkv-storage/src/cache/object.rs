@@ -129,7 +129,7 @@ impl CachedObject {
         if is_popular && self.is_resident() && cache.has_capacity(self.size_bytes)
             || self.is_fetched_whole(&cache)
         {
-            self.prefetch(priority).await?;
+            self.prefetch_object(priority).await?;
         }
         if self.is_complete() {
             return self.read_slowly(range, priority, decode).await;
@@ -140,7 +140,7 @@ impl CachedObject {
     }
 
     /// Caches the whole object.
-    pub async fn prefetch(self: &Arc<Self>, priority: Priority) -> Result<(), BucketError> {
+    pub async fn prefetch_object(self: &Arc<Self>, priority: Priority) -> Result<(), BucketError> {
         let chunk_count = self.get_chunks(&(0..self.size_bytes)).end;
         if self.is_complete() {
             return Ok(());

@@ -81,7 +81,7 @@ async fn read_does_not_wait_behind_a_starved_prefetch() {
     let foreground = fixture.client.with_priority(Priority::Foreground);
     join_all((0..34).map(|_| foreground.head("index/a"))).await;
     let object = fixture.cache.get_object("index/a", OBJECT_BYTES);
-    assert!(object.prefetch(Priority::Background).now_or_never().is_none());
+    assert!(object.prefetch_object(Priority::Background).now_or_never().is_none());
     tokio::time::timeout(Duration::from_secs(2), fixture.read_object("a")).await.unwrap();
 }
 
@@ -221,7 +221,8 @@ async fn small_budget_fetches_a_resident_object_once_for_its_prefetch_and_all_mi
     let object = fixture.cache.get_object("index/a", OBJECT_BYTES);
     object.set_resident(true);
     let reads = [0, 1500, 3900].map(|start| fixture.read_range("a", start..start + 10));
-    let (prefetch, reads) = futures::join!(object.prefetch(Priority::Background), join_all(reads));
+    let (prefetch, reads) =
+        futures::join!(object.prefetch_object(Priority::Background), join_all(reads));
     assert_eq!((prefetch, reads), (Ok(()), vec![Ok(()); 3]));
     assert_eq!(fixture.bucket.count_requests("GET", "index/"), 1);
 }

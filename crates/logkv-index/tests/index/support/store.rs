@@ -186,7 +186,7 @@ impl Store {
         log.state.apply_segment(&segment.header).unwrap();
         let (control, head) = (&log.state.committed.control, log.state.committed.head);
         for (shard, index) in replicas {
-            index.commit(head.last_txid);
+            index.commit_through(head.last_txid);
             if let Some(state) = control.find_shard(shard.id)
                 && !segment.header.control_records.is_empty()
             {
@@ -239,7 +239,7 @@ impl Store {
                 index.append_slice(slice);
             }
         }
-        index.commit(log.state.committed.head.last_txid);
+        index.commit_through(log.state.committed.head.last_txid);
         log.replicas.push((shard.clone(), Arc::downgrade(&index)));
         index
     }

@@ -69,7 +69,7 @@ impl ShardSink for Sink {
         contents.rows.extend(rows);
     }
 
-    fn commit(&self, txid: Txid) {
+    fn commit_through(&self, txid: Txid) {
         let mut contents = self.0.lock();
         if txid < std::mem::replace(&mut contents.committed_txid, txid) {
             contents.violations.push(format!("the commit mark decreased to {txid}"));
@@ -108,18 +108,18 @@ impl Replica {
         Self { node: node.clone(), sink, _subscription }
     }
 
-    pub fn inspect<T>(&self, read: impl FnOnce(&Contents) -> T) -> T {
+    pub fn inspect_contents<T>(&self, read: impl FnOnce(&Contents) -> T) -> T {
         let contents = self.sink.0.lock();
         assert_eq!(contents.violations, Vec::<String>::new());
         read(&contents)
     }
 
     pub fn get_committed_txid(&self) -> Txid {
-        self.inspect(|contents| contents.committed_txid)
+        self.inspect_contents(|contents| contents.committed_txid)
     }
 
     pub fn get_committed_rows(&self) -> Vec<Row> {
-        self.inspect(|contents| {
+        self.inspect_contents(|contents| {
             let rows = contents.rows.iter().filter(|row| row.txid <= contents.committed_txid);
             rows.cloned().collect()
         })
@@ -127,7 +127,7 @@ impl Replica {
 
     /// Returns a commit that flushes the tail into a snapshot, unless the tail is empty.
     pub fn prepare_flush(&self) -> Option<ManifestCommit> {
-        let state = self.inspect(|contents| contents.state.clone())?;
+        let state = self.inspect_contents(|contents| contents.state.clone())?;
         let view = self.node.client.get_view();
         let route = view.shards.iter().find(|route| route.id == state.id)?;
         let rows = self.get_committed_rows().into_iter().filter(|row| row.txid > state.watermark);

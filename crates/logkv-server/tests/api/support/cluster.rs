@@ -9,7 +9,7 @@ use logkv_compute::{Node, NodeConfig};
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
 use logkv_protocol::{TenantHash, v1};
 use logkv_runtime::{Environment, Listener, Network, TcpNetwork};
-use logkv_server::{ServerConfig, serve};
+use logkv_server::{ServerConfig, serve_node};
 use logkv_storage::{BucketClient, CacheConfig, MemoryBucket};
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
@@ -67,18 +67,18 @@ impl Process {
         Self { address, runtime: Some(runtime), shutdown, task }
     }
 
-    pub fn kill(&mut self) {
+    pub fn kill_process(&mut self) {
         self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }
 
     pub async fn stop_gracefully(&mut self) {
         self.shutdown.cancel();
         limit_time(&mut self.task).await.unwrap();
-        self.kill();
+        self.kill_process();
     }
 
     /// Blocks the only thread until the returned guard is dropped. The sockets stay open.
-    pub fn pause(&self) -> mpsc::Sender<()> {
+    pub fn pause_process(&self) -> mpsc::Sender<()> {
         let (guard, receiver) = mpsc::channel();
         self.runtime.as_ref().unwrap().spawn(async move { receiver.recv() });
         guard
@@ -87,7 +87,7 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        self.kill();
+        self.kill_process();
     }
 }
 
@@ -167,7 +167,7 @@ impl Cluster {
             (config.configure_node)(&mut settings);
             async move {
                 let node = Node::start(BucketClient::new(environment, bucket), settings).await;
-                serve(node.unwrap(), listener, server, shutdown).await;
+                serve_node(node.unwrap(), listener, server, shutdown).await;
             }
         })
         .await
