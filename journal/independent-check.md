@@ -123,3 +123,8 @@ shard, and which shards they held differed between the trials; that may explain 
 
 `logkv verify` now accepts the striped store, but was stopped after 110 s without a verdict. Only the
 power loss run has a complete verification. The power loss of every server was not repeated.
+
+## After the thread pools and the row table
+
+`workloads/faults/mixed.toml` ran for 90 s on one machine at 2d313d8. Neither checker found a violation in 1.7 million records with 13 million events.
+The faults on separate machines were not repeated. Without the step that ends a key's row, `reads_equal_a_replay_of_the_log` fails, as it should.

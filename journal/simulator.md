@@ -58,13 +58,14 @@ failed once passed after the next unrelated commit, because any change moves the
 
 ## 10,000 seeds
 
-Seeds 2000 to 11999 ran three times, in a release build that unwinds on panic. 1,000 seeds take about a minute on 16 cores.
+Seeds 2000 to 11999 ran four times, in a release build that unwinds on panic. 1,000 seeds take about a minute on 16 cores.
 
 | Commit | Failed seeds | Causes |
 |---|---|---|
 | 95adfb6 | 6 | The first three rows below |
 | 0717281 | 1 | The last row |
 | 2a62603 | 0 | |
+| 2d313d8 | 2 | Not fixed: 2325 and 8579. After a restart, a read does not finish within the client's 2 s. Both have 4 KiB of disk cache and 8 KiB of index memory. In 2325 the node fetches the footers and blocks of a shard's runs one after another, again for each key. The likely fix is to move a merge's cursors concurrently |
 
 | Bug | Seeds | Fix |
 |---|---|---|

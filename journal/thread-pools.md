@@ -15,7 +15,8 @@ A read also waited for its shard's commit mark, which 9% of the read CPU showed 
 | Stream and background pools; request threads with a time slice of 0.5 ms | None by itself: p99 13.1, 13.2 and 92 ms |
 | Stream threads: half as many, `SCHED_BATCH`, nice 5. The sequencer's bulk work in that pool | Measured only together with [cpu-per-request.md](cpu-per-request.md): p99 12, 33 and 64 ms; the host took 4, 8 and 163 CPU seconds from those runs |
 | The generator's watches on other threads | 8.4, 9.5 and 42 ms in the runs that alternated with those. Confounded: a bug delayed their start until the caches had filled |
-| The same, sharing two threads with the replay | Rejected: delivery after the acknowledgement had a p99 of 99 ms. With a thread for each client it is 11 ms |
+| The same, sharing two threads with the replay | Rejected: delivery after the acknowledgement had a p99 of 99 ms. With a thread for each client it is 12 ms at multiple 0.5 |
+| All of these, in three runs of 120 s | Get p99 9.4-9.5 ms. The cost: delivery after the acknowledgement went from 12 to 24-25 ms, past its limit of 20. Which of the lower priorities causes that is not isolated |
 
 ## Where the time goes
 
