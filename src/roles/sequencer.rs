@@ -1,7 +1,7 @@
 //! `logkv sequencer`.
 
 use std::net::SocketAddr;
-use std::num::{NonZeroU16, NonZeroU32, NonZeroU64};
+use std::num::{NonZeroU16, NonZeroU64};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -38,14 +38,6 @@ pub struct SequencerArguments {
     /// process on another host, suspending this host could make such a read stale.
     #[arg(long, env = "LOGKV_SINGLE_HOST")]
     single_host: bool,
-
-    /// Messages a second that all nodes share, for each of barriers, writes, acknowledgements and the feed [default: 200000]
-    ///
-    /// Lower it to a fifth of the packets a second that this machine's network carries, if that is less.
-    /// Each message then waits for up to the node count divided by this rate.
-    // See journal/sequencer-link.md.
-    #[arg(long, env = "LOGKV_MAX_MESSAGE_RATE", value_name = "N")]
-    max_message_rate: Option<NonZeroU32>,
 
     #[command(flatten)]
     network: NetworkArguments,
@@ -147,8 +139,6 @@ fn create_config(arguments: &SequencerArguments, address: String) -> SequencerCo
     let default_size_bytes = (machine::get_memory_size() / 4).min(config.cache_size_bytes as u64);
     config.cache_size_bytes =
         arguments.memory_size.map_or(default_size_bytes, |size| size.0) as usize;
-    config.max_barriers_per_s =
-        arguments.max_message_rate.map_or(config.max_barriers_per_s, u32::from);
     config.is_single_host |= arguments.single_host;
     arguments.store.update_config(&mut config);
     config

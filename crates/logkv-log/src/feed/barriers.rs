@@ -63,7 +63,7 @@ impl Shared {
         if !proof.is_valid(now, view.lease) {
             return self.send_barrier(&mut channel, true);
         }
-        let delay = channel.barriers.send_instant + view.barrier_interval - now;
+        let delay = channel.barriers.send_instant + self.get_message_interval() - now;
         if delay < MIN_PACING_DELAY {
             self.send_requested_barrier(&mut channel, id);
         } else {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -146,7 +147,8 @@ async fn send_heartbeats(shared: Arc<Shared>, sender: Sender<NodeMessage>) {
             && now - shared.channel.lock().barriers.send_instant < interval / 2
             && send_instant.is_some_and(|instant| now - instant < MAX_HEARTBEAT_GAP);
         if !is_redundant {
-            sender.send(&NodeMessage::Heartbeat(now.since_origin()));
+            let queue_delay = shared.channel.lock().queue_delay;
+            sender.send(&NodeMessage::Heartbeat { send_time: now.since_origin(), queue_delay });
             send_instant = Some(now);
         }
         shared.environment.sleep(interval).await;
@@ -160,11 +162,18 @@ async fn receive_messages(
     addresses: &mut Vec<String>,
 ) -> io::Result<std::convert::Infallible> {
     receiver.set_silence_timeout(SILENCE_TIMEOUT + shared.view.load().get_silence_allowance());
+    let mut min_round_trip = Duration::MAX;
     loop {
         match receiver.receive().await?.0 {
-            SequencerMessage::Head(head, time) => {
+            SequencerMessage::Heartbeat { head, store_time, echo, message_interval } => {
                 shared.record_head(head);
-                shared.record_store_time(time);
+                shared.record_store_time(store_time);
+                let round_trip =
+                    shared.environment.get_instant().since_origin().saturating_sub(echo);
+                min_round_trip = min_round_trip.min(round_trip);
+                shared.channel.lock().queue_delay = round_trip - min_round_trip;
+                let interval_us = message_interval.as_micros() as u64;
+                shared.message_interval_us.store(interval_us, Ordering::Relaxed);
             }
             SequencerMessage::Barrier { id, head, proof } => {
                 shared.handle_barrier_reply(id, head, proof)

@@ -40,7 +40,7 @@ pub use crate::wire::{
 };
 
 /// One TCP connection between machines may carry less than a node writes.
-pub(crate) const WRITE_CONNECTION_COUNT: usize = 2;
+const WRITE_CONNECTION_COUNT: usize = 2;
 
 /// In a larger cluster packets, not bytes, limit the sequencer's link. A node then uses one connection,
 /// and all nodes together send at most one message of writes in [`WRITE_GAP`].
@@ -65,6 +65,8 @@ struct ControlChannel {
     last_call_id: u64,
     report: NodeReport,
     is_draining: bool,
+    /// See [`NodeMessage::Heartbeat`].
+    queue_delay: Duration,
     barriers: Barriers,
 }
 
@@ -88,12 +90,18 @@ struct Shared {
     next_lane: AtomicUsize,
     /// The sequencer's time at the origin of this node's monotonic clock, or 0 before it is known.
     store_time_origin_us: AtomicU64,
+    /// See [`crate::wire::SequencerMessage::Heartbeat`].
+    message_interval_us: AtomicU64,
     fallback: Fallback,
 }
 
 impl Shared {
     fn get_committed_txid(&self) -> Txid {
         Txid(self.committed_txid.load(Ordering::Acquire))
+    }
+
+    fn get_message_interval(&self) -> Duration {
+        Duration::from_micros(self.message_interval_us.load(Ordering::Relaxed))
     }
 
     fn record_head(&self, head: Head) {
@@ -161,6 +169,7 @@ impl LogClient {
             write_lanes: Default::default(),
             next_lane: 0.into(),
             store_time_origin_us: 0.into(),
+            message_interval_us: 0.into(),
             fallback: Fallback::default(),
         });
         let stream_environment = environment.with_pool(ThreadPool::Stream);
@@ -262,15 +271,14 @@ impl LogClient {
         if batch.is_empty() {
             return;
         }
-        let (view, mut index) = (self.get_view(), 0);
-        if view.nodes.len() > MAX_SMALL_CLUSTER_NODES
-            || view.barrier_interval >= MIN_MESSAGE_INTERVAL
-        {
-            let interval = view.barrier_interval.max(WRITE_GAP * view.nodes.len() as u32);
-            self.shared.write_lanes[index].set_write_interval(interval);
+        let (node_count, mut index) = (self.get_view().nodes.len(), 0);
+        let mut interval = self.shared.get_message_interval();
+        if node_count > MAX_SMALL_CLUSTER_NODES || !interval.is_zero() {
+            interval = interval.max(WRITE_GAP * node_count as u32);
         } else {
             index = self.shared.next_lane.fetch_add(1, Ordering::Relaxed) % WRITE_CONNECTION_COUNT;
         }
+        self.shared.write_lanes[index].set_write_interval(interval);
         self.shared.write_lanes[index].submit_batch(
             batch,
             sink,

@@ -175,6 +175,7 @@ impl WriteLane {
 
     /// Sets the least time between two small messages on the current connection.
     pub fn set_write_interval(&self, interval: Duration) {
+        let interval = interval.max(WRITE_INTERVAL);
         self.0.lock().sender.iter().for_each(|sender| sender.set_write_interval(interval));
     }
 
@@ -259,7 +260,6 @@ async fn serve_lane(shared: &Shared, lane: &WriteLane, link: Option<Link>) -> io
     let environment = shared.environment.with_pool(ThreadPool::Stream);
     let (sender, mut receiver) =
         open_connection(&environment, &shared.credentials, &link.address, purpose).await?;
-    sender.set_write_interval(WRITE_INTERVAL);
     let _connected = Connected(lane);
     {
         let mut state = lane.0.lock();

@@ -21,11 +21,11 @@ use super::appender::{Appender, Now, Upload, Write};
 use super::clock::CommitClock;
 use super::cluster::Cluster;
 use super::feed::{FeedState, SharedSegment};
+use super::message_rate::MessageRate;
 use super::pacing::FeedBudget;
 use super::term::Term;
 use super::times::ChunkCache;
 use super::uploads::UploadQueue;
-use crate::feed::WRITE_CONNECTION_COUNT;
 use crate::format::{Position, SEAL, Segment, SegmentHeader, SegmentPlan};
 use crate::reader::SegmentCache;
 use crate::state::{ControlRecord, LogState};
@@ -67,6 +67,7 @@ pub(super) struct ActiveSequencer {
     pub head: watch::Sender<CommittedHead>,
     pub feed: watch::Sender<FeedState>,
     pub feed_budget: FeedBudget,
+    pub message_rate: Mutex<MessageRate>,
     pub committed_headers: broadcast::Sender<Bytes>,
     pub segments: SegmentCache,
     pub time_chunks: ChunkCache,
@@ -92,7 +93,8 @@ impl ActiveSequencer {
     ) -> Arc<Self> {
         let (config, (writes, queue)) = (process.config.clone(), mpsc::unbounded_channel());
         let active = Arc::new(Self {
-            feed_budget: FeedBudget::new(config.max_barriers_per_s),
+            feed_budget: FeedBudget::default(),
+            message_rate: Mutex::new(MessageRate::new(config.max_barriers_per_s)),
             segments: SegmentCache::new(process.reader.clone(), config.cache_size_bytes),
             cluster: Mutex::new(Cluster::new(
                 &process,
@@ -129,6 +131,11 @@ impl ActiveSequencer {
     /// the bucket's clock has stepped back, because commit times never decrease.
     pub fn get_store_time(&self) -> Timestamp {
         self.get_now().time.max(Timestamp(self.min_commit_time_us.load(Ordering::Relaxed)))
+    }
+
+    /// See [`MessageRate::get_interval`].
+    pub fn get_message_interval(&self) -> Duration {
+        self.message_rate.lock().get_interval()
     }
 
     /// Runs `future` until it completes or the term ends.
@@ -306,6 +313,9 @@ impl ActiveSequencer {
 
     /// Sends each connection's replies in one message.
     fn send_replies(&self, replies: Vec<(Waiter, WriteOutcome)>) {
+        if replies.is_empty() {
+            return;
+        }
         let mut messages = BTreeMap::<u64, Vec<WriteReply>>::new();
         let (mut replies, mut refused_count) = (replies.into_iter().peekable(), 0);
         while let Some(&((connection_id, _), _)) = replies.peek() {
@@ -320,9 +330,7 @@ impl ActiveSequencer {
         if refused_count > 0 {
             metrics::counter!("logkv_log_refused_writes_total").increment(refused_count);
         }
-        let interval = self
-            .feed_budget
-            .get_message_interval(self.writers.lock().len() / WRITE_CONNECTION_COUNT);
+        let interval = self.get_message_interval();
         for (connection_id, message) in messages {
             let Some(sender) = self.writers.lock().get(&connection_id).cloned() else { continue };
             sender.set_write_interval(interval);

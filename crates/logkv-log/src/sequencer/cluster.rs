@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use logkv_protocol::Timestamp;
@@ -40,6 +40,8 @@ pub(super) struct Cluster {
     pub has_served_nodes: bool,
     /// Whether a process may run on another host: by the configuration, or because one has connected.
     pub spans_hosts: Arc<AtomicBool>,
+    /// The length of `reports` at the last placement step, which heartbeats read without the lock.
+    pub node_count: Arc<AtomicUsize>,
     /// The committed control state.
     pub control: ControlState,
     config: SequencerConfig,
@@ -70,6 +72,7 @@ impl Cluster {
             reports: Reports::new(),
             has_served_nodes: false,
             spans_hosts: Arc::new((!process.config.is_single_host).into()),
+            node_count: Arc::default(),
             control,
             config: process.config.clone(),
             clock_id: process.environment.get_clock_id(),
@@ -191,6 +194,7 @@ impl Cluster {
 
     /// Returns whether the placement must stay as it is for now.
     pub fn should_wait_for_nodes(&mut self, now: Instant) -> bool {
+        self.node_count.store(self.reports.len(), Ordering::Relaxed);
         let placed_urls = self.placed_nodes.iter().flat_map(BTreeMap::values).collect();
         let current_urls = self.reports.keys().map(|id| &self.members[id].url).collect();
         let shards = self.control.shards.iter().filter(|_| self.placed_nodes.is_none());
@@ -268,12 +272,10 @@ impl Cluster {
         let addresses = [&self.config.address]
             .into_iter()
             .chain(self.standbys.values().collect::<BTreeSet<_>>());
-        let barrier_gap = Duration::from_secs(1) / self.config.max_barriers_per_s;
         let nodes = self.placed_nodes.clone().unwrap_or_default();
         let mut view = ClusterView {
             sequencer_addresses: addresses.cloned().collect(),
             lease: self.config.lease,
-            barrier_interval: barrier_gap * nodes.len() as u32,
             settings: self.control.settings.clone(),
             has_placement: self.placed_nodes.is_some(),
             nodes,

@@ -20,8 +20,8 @@ pub struct SequencerConfig {
     pub replica_count: usize,
     /// A shard gains a replica for each multiple of this read rate.
     pub replica_requests_per_s: u64,
-    /// The total rate of the nodes' read barriers. It also bounds the rate of the messages with writes,
-    /// of those with acknowledgements, and of the feed's updates.
+    /// The highest total rate of the nodes' read barriers, and of each other kind of small message.
+    /// The sequencer lowers the rate while its link is congested.
     pub max_barriers_per_s: u32,
     /// A shard whose current state is larger is split.
     pub split_size_bytes: u64,

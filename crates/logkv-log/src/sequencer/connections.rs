@@ -175,18 +175,26 @@ async fn serve_node(
     sender: Sender<SequencerMessage>,
     mut receiver: Receiver,
 ) -> io::Result<()> {
-    let (shares_clock, spans_hosts) = {
+    let (shares_clock, spans_hosts, node_count) = {
         let cluster = active.cluster.lock();
-        (cluster.record_clock(clock_id), cluster.spans_hosts.clone())
+        (cluster.record_clock(clock_id), cluster.spans_hosts.clone(), cluster.node_count.clone())
     };
     let mut echoes = EchoTracker::default();
     receiver.set_silence_timeout(NODE_SILENCE_TIMEOUT);
     loop {
         match receiver.receive().await?.0 {
-            NodeMessage::Heartbeat(send_time) => {
+            NodeMessage::Heartbeat { send_time, queue_delay } => {
                 echoes.record_message(send_time, &active.term.lease.borrow());
-                let head = active.head.borrow().head;
-                sender.send(&SequencerMessage::Head(head, active.get_store_time()));
+                let (head, now) =
+                    (active.head.borrow().head, active.process.environment.get_instant());
+                let node_count = node_count.load(Ordering::Relaxed);
+                active.message_rate.lock().record_delay(queue_delay, node_count, now);
+                sender.send(&SequencerMessage::Heartbeat {
+                    head,
+                    store_time: active.get_store_time(),
+                    echo: send_time,
+                    message_interval: active.get_message_interval(),
+                });
             }
             NodeMessage::Barrier { id, send_time, requires_probe } => {
                 let lease = *active.term.lease.borrow();

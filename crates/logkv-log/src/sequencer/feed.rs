@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, Either, Shared, ready};
 use futures::{StreamExt, stream};
 use logkv_protocol::Txid;
 use logkv_runtime::Instant;
@@ -27,7 +27,7 @@ use crate::wire::{Head, Receiver, Sender, ShardMessage};
 const FEED_INTERVAL: Duration = Duration::from_millis(25);
 const UNREADABLE_RETRY_DELAY: Duration = Duration::from_secs(2);
 const RETAINED_COMMITTED_SEGMENTS: usize = 16;
-const CONCURRENT_SEGMENT_READS: usize = 64;
+const CONCURRENT_SEGMENT_READS: usize = 128;
 const MAX_QUEUED_SLICE_BYTES: usize = 4 << 20;
 
 /// A segment that the first task to need it assembles.
@@ -97,7 +97,7 @@ struct Update {
 }
 
 struct Subscription<'a> {
-    active: &'a ActiveSequencer,
+    active: &'a Arc<ActiveSequencer>,
     sender: &'a Sender<ShardMessage>,
     pacer: Pacer<'a>,
     feed: watch::Receiver<FeedState>,
@@ -111,7 +111,7 @@ struct Subscription<'a> {
 
 /// Serves a node that has applied the shard up to `applied_txid`, until the connection ends.
 pub(super) async fn serve_shard(
-    active: &ActiveSequencer,
+    active: &Arc<ActiveSequencer>,
     shard_id: ShardId,
     applied_txid: Option<Txid>,
     sender: &Sender<ShardMessage>,
@@ -134,7 +134,7 @@ pub(super) async fn serve_shard(
 
 /// Sends the shard's updates until it is split.
 async fn send_shard<'a>(
-    active: &'a ActiveSequencer,
+    active: &'a Arc<ActiveSequencer>,
     shard_id: ShardId,
     applied_txid: Option<Txid>,
     sender: &'a Sender<ShardMessage>,
@@ -150,6 +150,19 @@ async fn send_shard<'a>(
     }
     sender.send(&ShardMessage::End);
     Ok(())
+}
+
+/// Returns a segment of the tail. A miss is read in a task, because subscriptions share the read: one
+/// that waits for the budget would not poll it, while those that hold the budget wait for it.
+fn read_segment(
+    active: &Arc<ActiveSequencer>,
+    header: Arc<SegmentHeader>,
+) -> impl Future<Output = Result<Segment, BucketError>> + use<> {
+    if let Some(segment) = active.segments.find_segment(header.position) {
+        return Either::Left(ready(Ok(segment)));
+    }
+    let (environment, active) = (&active.process.environment, active.clone());
+    Either::Right(environment.spawn_task(async move { active.segments.get_segment(&header).await }))
 }
 
 impl Subscription<'_> {
@@ -175,7 +188,7 @@ impl Subscription<'_> {
             }
             self.pacer.finish_burst().await;
             self.sender.wait_until_drained(MAX_QUEUED_SLICE_BYTES).await;
-            self.pacer.wait_for_next_update().await;
+            self.pacer.wait_for_next_update(self.active.get_message_interval()).await;
             self.feed.changed().await.map_err(io::Error::other)?;
         }
         Ok(())
@@ -220,9 +233,8 @@ impl Subscription<'_> {
         headers: Vec<Arc<SegmentHeader>>,
         head: Head,
     ) -> io::Result<()> {
-        let cache = &self.active.segments;
-        let reads =
-            headers.into_iter().map(|header| async move { cache.get_segment(&header).await });
+        let active = self.active;
+        let reads = headers.into_iter().map(|header| read_segment(active, header));
         let mut segments = stream::iter(reads).buffered(CONCURRENT_SEGMENT_READS);
         while let Some(segment) = segments.next().await {
             match segment {

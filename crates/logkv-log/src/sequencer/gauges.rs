@@ -8,7 +8,7 @@ use super::active::ActiveSequencer;
 
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 
-const NAMES: [&str; 16] = [
+const NAMES: [&str; 17] = [
     "logkv_sequencer_active",
     "logkv_sequencer_epoch",
     "logkv_sequencer_standbys",
@@ -25,6 +25,7 @@ const NAMES: [&str; 16] = [
     "logkv_live_bytes",
     "logkv_stored_bytes",
     "logkv_log_upload_age_seconds",
+    "logkv_message_interval_seconds",
 ];
 
 /// Publishes the gauges, which are all 0 on a standby.
@@ -63,5 +64,6 @@ fn read_values(active: &ActiveSequencer) -> [f64; NAMES.len()] {
         summaries().map(|summary| summary.live_size_bytes as f64).sum(),
         summaries().map(|summary| summary.stored_size_bytes as f64).sum(),
         (now.instant - appender.get_oldest_upload_instant().unwrap_or(now.instant)).as_secs_f64(),
+        active.get_message_interval().as_secs_f64(),
     ]
 }

@@ -24,6 +24,7 @@ mod gauges;
 mod heartbeats;
 mod lease;
 mod maintenance;
+mod message_rate;
 #[cfg(test)]
 mod model;
 mod pacing;

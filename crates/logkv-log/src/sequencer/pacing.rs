@@ -11,7 +11,6 @@ use std::time::Duration;
 use logkv_runtime::Environment;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 
-use crate::feed::MIN_MESSAGE_INTERVAL;
 use crate::wire::{Sender, ShardMessage};
 
 /// TCP alone shares a link well enough among this many subscriptions.
@@ -27,19 +26,11 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
 /// What the subscriptions of one sequencer share.
 pub(super) struct FeedBudget {
     bytes: Semaphore,
-    message_gap: Duration,
 }
 
-impl FeedBudget {
-    pub fn new(max_messages_per_s: u32) -> Self {
-        let message_gap = Duration::from_secs(1) / max_messages_per_s;
-        Self { bytes: Semaphore::new(BUDGET_BYTES), message_gap }
-    }
-
-    /// Returns the least time between two messages on each of `connection_count` connections.
-    pub fn get_message_interval(&self, connection_count: usize) -> Duration {
-        let interval = self.message_gap * connection_count as u32;
-        if interval < MIN_MESSAGE_INTERVAL { Duration::ZERO } else { interval }
+impl Default for FeedBudget {
+    fn default() -> Self {
+        Self { bytes: Semaphore::new(BUDGET_BYTES) }
     }
 }
 
@@ -96,9 +87,8 @@ impl<'a> Pacer<'a> {
         self.backlog_bytes = self.backlog_bytes.saturating_sub(size_bytes);
     }
 
-    /// Waits until the subscription may send another update.
-    pub async fn wait_for_next_update(&self) {
-        let mut interval = self.budget.get_message_interval(self.subscription_count);
+    /// Waits until the subscription may send another update, which is for at least `interval`.
+    pub async fn wait_for_next_update(&self, mut interval: Duration) {
         if self.subscription_count > MAX_UNPACED_SUBSCRIPTIONS {
             interval = interval.max(UPDATE_GAP * self.subscription_count as u32);
         }
@@ -138,7 +128,7 @@ mod tests {
         duration: Duration,
     ) -> usize {
         let environment = TestNetwork::new(1).create_host("a").get_environment();
-        let (budget, sender) = (FeedBudget::new(1), Sender::create_unconnected());
+        let (budget, sender) = (FeedBudget::default(), Sender::create_unconnected());
         let sent_bytes = Cell::new(0);
         let send_backlog = async |_| {
             let (answered_count, answers) = watch::channel(0);

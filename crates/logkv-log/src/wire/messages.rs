@@ -45,7 +45,11 @@ pub type NodeTime = Duration;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum NodeMessage {
-    Heartbeat(NodeTime),
+    Heartbeat {
+        send_time: NodeTime,
+        /// By how much the last heartbeat's round trip exceeded the connection's shortest.
+        queue_delay: Duration,
+    },
     Barrier {
         id: u64,
         send_time: NodeTime,
@@ -61,8 +65,14 @@ pub enum NodeMessage {
 pub enum SequencerMessage {
     /// The first message, with the sequencer's time.
     Welcome(Arc<ClusterView>, Timestamp),
-    /// Answers a heartbeat, with the sequencer's time.
-    Head(Head, Timestamp),
+    /// Answers the heartbeat that was sent at `echo`.
+    Heartbeat {
+        head: Head,
+        store_time: Timestamp,
+        echo: NodeTime,
+        /// The shortest time between two barriers, or two small messages of writes, of one node.
+        message_interval: Duration,
+    },
     Barrier {
         id: u64,
         head: Head,
@@ -128,8 +138,6 @@ pub struct ClusterView {
     pub sequencer_addresses: Vec<String>,
     /// The length of the sequencer's read lease.
     pub lease: Duration,
-    /// The shortest time between two barriers, or two small messages of writes, of one node.
-    pub barrier_interval: Duration,
     /// The committed settings.
     pub settings: Arc<StoreSettings>,
     /// False while a new sequencer waits for the nodes to report. Nodes keep their routes until then.
