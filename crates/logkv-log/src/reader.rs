@@ -268,6 +268,11 @@ impl SegmentCache {
         drop(self.get_cell(&segment.header).set(segment));
     }
 
+    /// Returns the segment at `position` if it is cached.
+    pub fn find_segment(&self, position: Position) -> Option<Segment> {
+        self.contents.lock().segments.get(&position)?.0.get().cloned()
+    }
+
     /// Returns a segment, from the bucket if necessary.
     pub async fn get_segment(&self, header: &Arc<SegmentHeader>) -> Result<Segment, BucketError> {
         self.get_cell(header).get_or_try_init(|| self.reader.read_segment(header)).await.cloned()

@@ -149,3 +149,19 @@ async fn txid_in_an_unfinished_upload_is_not_refused_as_future() {
     let error = node.client.confirm_txid(Txid(2)).await.unwrap_err();
     assert_eq!(error.get_code(), ErrorCode::FutureTxid);
 }
+
+/// The subscriptions share the feed's budget, and the reads of the segments that the cache lacks.
+#[tokio::test(start_paused = true)]
+async fn hundreds_of_replicas_catch_up_from_a_restarted_sequencer() {
+    let store = Store::new(1);
+    let (active, standby, node) = store.start_cluster().await;
+    let writes = node.put_keys(&"k".repeat(1000), 700).await;
+    [active.host, standby.host].iter().for_each(|host| host.kill_process());
+    let _restarted = store.start_sequencer("a");
+    node.client.request_barrier().await;
+    let shard_id = node.client.get_view().shards[0].id;
+    let replicas: Vec<_> = (0..200).map(|_| Replica::start(&node, shard_id)).collect();
+    let last_txid = writes.iter().map(|(txid, _)| *txid).max().unwrap();
+    wait_until(20, || replicas.iter().all(|replica| replica.get_committed_txid() >= last_txid))
+        .await;
+}
