@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 use logkv_client::v1::request::Operation;
-use logkv_client::{Client, ClientConfig, Environment, ResponseSink, Result, v1};
+use logkv_client::{Client, ClientConfig, Environment, Error, ResponseSink, Result, WatchSink, v1};
 use rand::seq::IndexedRandom;
 
 /// One thread's connection to the system under test. The methods have the contracts of the
@@ -16,6 +18,25 @@ pub trait Store: Send + Sync {
 
     /// Follows the transactions after a point.
     fn watch(&self, request: v1::WatchRequest) -> BoxStream<'static, Result<v1::ChangeBatch>>;
+
+    /// Like [`Self::watch`], but passes each batch to `sink`, and returns the error that ends the watch.
+    fn run_watch(
+        &self,
+        request: v1::WatchRequest,
+        tag: u64,
+        sink: Arc<dyn WatchSink>,
+    ) -> BoxFuture<'static, Error> {
+        let mut batches = self.watch(request);
+        Box::pin(async move {
+            loop {
+                match batches.next().await {
+                    Some(Ok(batch)) => sink.receive_batches(&[(tag, &batch)]),
+                    Some(Err(error)) => return error,
+                    None => return Error::unavailable("the watch ended without an error"),
+                }
+            }
+        })
+    }
 
     /// Replays the transactions of a txid range.
     fn history(&self, request: v1::HistoryRequest) -> BoxStream<'static, Result<v1::ChangeBatch>>;
@@ -82,6 +103,15 @@ impl Store for ClientStore {
 
     fn watch(&self, request: v1::WatchRequest) -> BoxStream<'static, Result<v1::ChangeBatch>> {
         self.select_reader().watch(request)
+    }
+
+    fn run_watch(
+        &self,
+        request: v1::WatchRequest,
+        tag: u64,
+        sink: Arc<dyn WatchSink>,
+    ) -> BoxFuture<'static, Error> {
+        self.select_reader().run_watch(request, tag, sink).boxed()
     }
 
     fn history(&self, request: v1::HistoryRequest) -> BoxStream<'static, Result<v1::ChangeBatch>> {

@@ -30,6 +30,7 @@ mod routing;
 mod transport;
 mod unary;
 
+pub use changes::WatchSink;
 pub use client::Client;
 pub use config::ClientConfig;
 pub use logkv_protocol::{Error, ErrorCode, KeySelector, RequestId, Result, Txid, v1};

@@ -21,5 +21,6 @@ mod statistics;
 mod write;
 
 pub use access::Session;
+pub use changes::EncodedBatch;
 pub use node::{Node, NodeConfig};
 pub use read::expand_scan_cursor;

@@ -22,5 +22,7 @@ mod shard;
 pub use context::{IndexConfig, IndexContext};
 pub use indexer::{IndexLog, planner, run_garbage_collector, run_indexer};
 pub use maintenance::{Progress, RebuildReport, VerifyReport, rebuild_index, verify_store};
-pub use read::{DiffPage, HistoryPage, HistoryQuery, RangeQuery, ScanPage, Version};
+pub use read::{
+    DiffPage, HistoryPage, HistoryQuery, HistoryRecords, RangeQuery, ScanPage, Version,
+};
 pub use shard::ShardIndex;

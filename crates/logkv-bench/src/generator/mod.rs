@@ -10,6 +10,7 @@ mod state;
 mod streams;
 mod subscription;
 mod ticker;
+mod watch_group;
 
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};

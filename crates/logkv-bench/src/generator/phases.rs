@@ -76,7 +76,13 @@ pub async fn run_phases(
         (settings.connector)()?
     };
     let collector = LogCollector::start(&tenants, replay_store.clone(), &settings, history.clone());
-    let runner = StreamRunner { thread: thread.clone(), store, shared, clock: settings.clock };
+    let runner = StreamRunner {
+        thread: thread.clone(),
+        store,
+        shared,
+        clock: settings.clock,
+        watches: Arc::default(),
+    };
     let mut driver = Driver {
         replay_runner: StreamRunner { store: replay_store, ..runner.clone() },
         runner,
@@ -116,7 +122,7 @@ impl Driver {
         &mut self,
         mut is_complete: impl FnMut(&mut ThreadState, u64) -> Result<bool>,
     ) -> Result<()> {
-        let StreamRunner { thread, store, shared, clock } = &self.runner;
+        let StreamRunner { thread, store, shared, clock, .. } = &self.runner;
         loop {
             self.ticker.wait_for_tick().await?;
             if let Some(reason) = shared.stop_reason.get() {
@@ -217,7 +223,10 @@ impl Driver {
             let handle = runtime.get_handle();
             let _context = handle.enter();
             let store = (self.settings.connector)()?;
-            self.watch_runners.push((StreamRunner { store, ..self.runner.clone() }, runtime));
+            self.watch_runners.push((
+                StreamRunner { store, watches: Arc::default(), ..self.runner.clone() },
+                runtime,
+            ));
         }
         let (runner, runtime) = &self.watch_runners[index];
         Ok((runner.clone(), runtime.get_handle()))

@@ -3,9 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{Either, select};
+use logkv_client::Result;
+
 use super::Shared;
 use super::state::ThreadHandle;
 use super::subscription::Subscription;
+use super::watch_group::WatchGroup;
 use crate::clock::Clock;
 use crate::plan::{ReplayLoop, StreamPlan};
 use crate::store::Store;
@@ -20,6 +24,8 @@ pub struct StreamRunner {
     pub store: Arc<dyn Store>,
     pub shared: Arc<Shared>,
     pub clock: Clock,
+    /// The watches of `store` that consume their batches at once.
+    pub watches: Arc<WatchGroup>,
 }
 
 impl StreamRunner {
@@ -44,31 +50,59 @@ impl StreamRunner {
             self.clock.sleep_until(scheduled_us).await;
         }
         let resume_us = plan.resume_us;
-        let mut subscription = Subscription::new(self.thread.clone(), plan, scheduled_us);
+        let mut subscription = Box::new(Subscription::new(self.thread.clone(), plan, scheduled_us));
         let mut result = None;
-        if let Some(resume_us) = resume_us {
-            let batches = subscription.open_stream(&*self.store);
-            tokio::select! {
-                end = subscription.receive_batches(batches) => result = Some(end),
-                time_us = Box::pin(self.wait_for_offset(resume_us)) => subscription.prepare_resume(time_us),
+        for close_us in [resume_us, None] {
+            (subscription, result) = self.receive_batches(subscription, close_us).await;
+            match result {
+                Some(_) => break,
+                None => {
+                    subscription.prepare_resume(self.shared.start_us.wait() + close_us.unwrap_or(0))
+                }
             }
         }
-        let result = match result {
-            Some(result) => result,
-            None => subscription.receive_batches(subscription.open_stream(&*self.store)).await,
-        };
-        subscription.finish_stream(result.as_ref().err());
-        result.is_ok()
+        let error = result.and_then(Result::err);
+        subscription.finish_stream(error.as_ref());
+        error.is_none()
     }
 
-    /// Waits until `offset_us` into the run, which may not have started, and returns that time.
-    async fn wait_for_offset(&self, offset_us: u64) -> u64 {
+    /// Opens the stream, and returns how it ended, or `None` after closing it at the offset `close_us`.
+    async fn receive_batches(
+        &self,
+        mut subscription: Box<Subscription>,
+        close_us: Option<u64>,
+    ) -> (Box<Subscription>, Option<Result<()>>) {
+        let close = match close_us {
+            Some(close_us) => Either::Left(Box::pin(self.wait_for_offset(close_us))),
+            None => Either::Right(std::future::pending()),
+        };
+        if !subscription.is_prompt_watch() {
+            let batches = subscription.open_stream(&*self.store);
+            let result = run_until(Box::pin(subscription.receive_batches(batches)), close).await;
+            return (subscription, result);
+        }
+        let request = subscription.create_watch_request();
+        let member = self.watches.add_subscription(subscription);
+        let error =
+            run_until(self.store.run_watch(request, member.tag, self.watches.clone()), close).await;
+        (member.into_subscription(), error.map(Err))
+    }
+
+    /// Waits until `offset_us` into the run, which may not have started.
+    async fn wait_for_offset(&self, offset_us: u64) {
         loop {
             if let Some(start_us) = self.shared.start_us.get() {
-                self.clock.sleep_until(start_us + offset_us).await;
-                return start_us + offset_us;
+                return self.clock.sleep_until(start_us + offset_us).await;
             }
             tokio::time::sleep(Duration::from_micros(offset_us.max(1000))).await;
         }
+    }
+}
+
+/// Returns the output of `future`, or drops it once `close` completes.
+async fn run_until<F: Future + Unpin>(future: F, close: impl Future + Unpin) -> Option<F::Output> {
+    match select(future, close).await {
+        Either::Left((output, _)) => Some(output),
+        Either::Right(_) => None,
     }
 }

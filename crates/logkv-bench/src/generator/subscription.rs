@@ -7,9 +7,10 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use logkv_check::{Record, Rule};
 use logkv_client::{Error, Result, Txid, v1};
-use smallvec::SmallVec;
+use logkv_runtime::prefetch_value;
 
 use super::state::{Snapshot, ThreadHandle, ThreadState};
+use crate::clock::Clock;
 use crate::dataset::Tenant;
 use crate::history;
 use crate::measurement::Metric;
@@ -17,12 +18,13 @@ use crate::plan::StreamPlan;
 use crate::store::Store;
 use crate::verifier::{Cursor, Observation, Version};
 
-/// For each change of a batch, its key and version or what is wrong with it.
-type Events = SmallVec<[Result<(u32, Version), String>; 2]>;
+/// The key and version of one change, or what is wrong with it.
+pub type Event = Result<(u32, Version), String>;
 
 /// One watch or replay. Dropping it completes its history record.
 pub struct Subscription {
-    thread: Arc<ThreadHandle>,
+    pub thread: Arc<ThreadHandle>,
+    pub clock: Clock,
     tenants: Arc<[Tenant]>,
     plan: StreamPlan,
     cursor: u32,
@@ -61,10 +63,11 @@ impl Subscription {
         let is_awaited = plan.consume_per_s.is_none();
         state.started_stream_count += 1;
         state.awaited_stream_count += usize::from(is_awaited);
-        let tenants = state.tenants.clone();
+        let (tenants, clock) = (state.tenants.clone(), state.clock);
         drop(state);
         Self {
             thread,
+            clock,
             tenants,
             plan,
             cursor,
@@ -87,10 +90,31 @@ impl Subscription {
         self.catch_up_txid = Some(find_catch_up_txid(&state, &self.plan, self.after_txid));
     }
 
+    /// Returns whether this is a watch that consumes each batch at once.
+    pub fn is_prompt_watch(&self) -> bool {
+        self.plan.replay_metric.is_none() && self.plan.consume_per_s.is_none()
+    }
+
+    /// Returns whether a batch has the same events for this subscription and for `other`.
+    pub fn has_same_keys(&self, other: &Self) -> bool {
+        self.plan.tenant == other.plan.tenant
+            && self.plan.selection.keys == other.plan.selection.keys
+    }
+
+    pub fn prefetch_tenant(&self) {
+        prefetch_value(&self.tenants[self.plan.tenant as usize]);
+    }
+
+    pub fn create_watch_request(&self) -> v1::WatchRequest {
+        v1::WatchRequest {
+            tenant: self.tenants[self.plan.tenant as usize].name.clone(),
+            selector: Some(self.plan.selection.selector.clone().into()),
+            after: self.after_txid.map(|txid| Txid(txid).into()),
+        }
+    }
+
     pub fn open_stream(&self, store: &dyn Store) -> BoxStream<'static, Result<v1::ChangeBatch>> {
-        let tenant = self.tenants[self.plan.tenant as usize].name.clone();
-        let selector = Some(self.plan.selection.selector.clone().into());
-        let after = self.after_txid.map(|txid| Txid(txid).into());
+        let v1::WatchRequest { tenant, selector, after } = self.create_watch_request();
         match self.plan.replay_metric {
             Some(_) => store.history(v1::HistoryRequest { tenant, selector, after, through: None }),
             None => store.watch(v1::WatchRequest { tenant, selector, after }),
@@ -102,14 +126,12 @@ impl Subscription {
         mut batches: BoxStream<'static, Result<v1::ChangeBatch>>,
     ) -> Result<()> {
         let thread = self.thread.clone();
-        let clock = thread.0.lock().clock;
         while let Some(batch) = batches.next().await.transpose()? {
-            let received_us = clock.get_time_us();
-            if let Some(record) = &mut self.record {
-                history::append_batch(record, &batch, received_us);
-            }
-            let events = self.parse_events(&batch);
-            self.check_batch(&mut thread.0.lock(), &batch, events, received_us);
+            let received_us = self.clock.get_time_us();
+            let mut events = Vec::new();
+            self.parse_events(&batch, &mut events);
+            self.record_batch(&batch, received_us);
+            self.check_batch(&mut thread.0.lock(), &batch, &events, received_us);
             let transaction_count = batch.transactions.len();
             drop(batch);
             if let Some(rate) = self.plan.consume_per_s {
@@ -126,14 +148,27 @@ impl Subscription {
         }
     }
 
+    /// Adds `batch` to the stream's size, and to the history if its tenant is sampled.
+    pub fn record_batch(&mut self, batch: &v1::ChangeBatch, received_us: u64) {
+        // A watch reports only the size of its catch-up.
+        if self.plan.replay_metric.is_some() || self.catch_up_txid.is_some() {
+            for v1::Mutation { key, value } in
+                batch.transactions.iter().flat_map(|item| &item.changes)
+            {
+                self.size_bytes += key.len() + value.as_ref().map_or(0, |value| value.len());
+            }
+        }
+        if let Some(record) = &mut self.record {
+            history::append_batch(record, batch, received_us);
+        }
+    }
+
     /// Checks the keys and values of `batch`, which is most of the work and needs no lock.
-    fn parse_events(&mut self, batch: &v1::ChangeBatch) -> Events {
+    pub fn parse_events(&self, batch: &v1::ChangeBatch, events: &mut Vec<Event>) {
         let (tenant, selection) = (&self.tenants[self.plan.tenant as usize], &self.plan.selection);
-        let mut events = Events::new();
         for v1::Transaction { txid, changes, .. } in &batch.transactions {
             let first_index = events.len();
             for v1::Mutation { key, value } in changes {
-                self.size_bytes += key.len() + value.as_ref().map_or(0, |value| value.len());
                 let index =
                     tenant.keys.find_index(key).filter(|index| selection.keys.contains(index));
                 let index = index.ok_or_else(|| {
@@ -147,18 +182,17 @@ impl Subscription {
             events[first_index..]
                 .sort_unstable_by_key(|event| event.as_ref().ok().map(|event| event.0));
         }
-        events
     }
 
-    fn check_batch(
+    pub fn check_batch(
         &mut self,
         state: &mut ThreadState,
         batch: &v1::ChangeBatch,
-        events: Events,
+        events: &[Event],
         now_us: u64,
     ) {
         let tenant = self.plan.tenant;
-        let mut events = events.into_iter();
+        let mut events = events.iter();
         let mut position_txid = match self.position_txid {
             Some(txid) => txid,
             None => self.start_stream(state, batch, now_us),
@@ -172,7 +206,7 @@ impl Subscription {
             let is_new = transaction.txid > position_txid;
             for event in events.by_ref().take(transaction.changes.len()).filter(|_| is_new) {
                 match event {
-                    Ok((key, version)) => {
+                    &Ok((key, version)) => {
                         let (cursor, received_us) = (self.cursor, now_us);
                         state.verifier.add_observation(Observation::Event {
                             cursor,
@@ -181,9 +215,7 @@ impl Subscription {
                             received_us,
                         });
                     }
-                    Err(message) => {
-                        state.recorder.add_violation(Rule::WrongEvent, tenant, &message)
-                    }
+                    Err(message) => state.recorder.add_violation(Rule::WrongEvent, tenant, message),
                 }
             }
             position_txid = position_txid.max(transaction.txid);

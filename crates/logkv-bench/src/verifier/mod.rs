@@ -131,6 +131,7 @@ impl Verifier {
             self.verified_round_count += 1;
             count += round.observations.len();
             self.prefetch_versions(&round.observations);
+            self.prefetch_cursors(&round.observations);
             for observation in round.observations {
                 self.verify_observation(observation, recorder);
             }

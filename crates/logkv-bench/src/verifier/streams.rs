@@ -3,10 +3,14 @@
 use std::ops::Range;
 
 use logkv_check::Rule;
+use logkv_runtime::prefetch_value;
 
-use super::{Change, TenantModel, Verifier, Version, describe_version};
+use super::{Change, Observation, TenantModel, Verifier, Version, describe_version};
 use crate::generator::Recorder;
 use crate::measurement::Metric;
+
+/// More would leave the processor's cache before their turn.
+const MAX_PREFETCHED_CURSORS: usize = 1024;
 
 pub struct Cursor {
     tenant: u32,
@@ -31,6 +35,23 @@ impl Cursor {
 }
 
 impl Verifier {
+    /// A stream's batch ends with its progress, so the tenants of those are prefetched.
+    pub(super) fn prefetch_cursors(&self, observations: &[Observation]) {
+        let cursors = observations.iter().filter_map(|observation| match observation {
+            Observation::Progress { cursor, .. } => self.cursors.get(*cursor as usize),
+            _ => None,
+        });
+        let cursors: Vec<_> = cursors.take(MAX_PREFETCHED_CURSORS).collect();
+        for cursor in &cursors {
+            prefetch_value(&self.models[cursor.tenant as usize]);
+            prefetch_value(&self.tenants[cursor.tenant as usize]);
+        }
+        for cursor in cursors {
+            let model = &self.models[cursor.tenant as usize];
+            cursor.get_index(model).and_then(|index| model.changes.get(index)).map(prefetch_value);
+        }
+    }
+
     pub(super) fn start_cursor(&mut self, cursor: u32, txid: u64) {
         let cursor = &mut self.cursors[cursor as usize];
         let model = &self.models[cursor.tenant as usize];

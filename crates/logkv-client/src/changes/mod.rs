@@ -3,11 +3,15 @@
 mod multiplexer;
 mod replay;
 mod resume;
+mod subscribers;
+
+use std::sync::Arc;
 
 use futures::stream::BoxStream;
-use logkv_protocol::{Result, v1};
+use logkv_protocol::{Error, Result, v1};
 pub(crate) use multiplexer::Multiplexer;
 use resume::{ChangeRequest, ChangeStream};
+pub use subscribers::WatchSink;
 
 use crate::Client;
 
@@ -20,6 +24,20 @@ impl Client {
     /// `history_expired`, is the last item.
     pub fn watch(&self, request: v1::WatchRequest) -> BoxStream<'static, Result<v1::ChangeBatch>> {
         ChangeStream::start(self, ChangeRequest::Watch(request))
+    }
+
+    /// Like [`Self::watch`], but passes each batch to `sink` with `tag`, and returns the error that ends
+    /// the watch. Once the future is dropped, `sink` receives no more of its batches.
+    ///
+    /// One call of `sink` carries the batches of many watches, and no task wakes for them. That takes
+    /// less processor time for thousands of watches, but a slow sink delays all of them.
+    pub fn run_watch(
+        &self,
+        request: v1::WatchRequest,
+        tag: u64,
+        sink: Arc<dyn WatchSink>,
+    ) -> impl Future<Output = Error> + Send + use<> {
+        ChangeStream::new(self, ChangeRequest::Watch(request)).feed_sink(tag, sink)
     }
 
     /// Like [`Self::watch`], but the first failure of any kind ends the stream with an error.

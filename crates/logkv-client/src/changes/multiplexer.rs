@@ -6,43 +6,34 @@
 //! unread watch delays nothing else.
 
 use std::convert::Infallible;
-use std::mem;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::channel::mpsc::{self, UnboundedReceiver, UnboundedSender};
-use logkv_protocol::limits::INITIAL_WATCH_CREDIT_BYTES;
 use logkv_protocol::v1::watch_command::Action;
-use logkv_protocol::v1::watch_update::Outcome;
 use logkv_protocol::{Error, Result, v1};
-use logkv_runtime::HashMap;
 use parking_lot::Mutex;
 use prost::Message;
 
+use super::subscribers::{ConsumedBytes, Subscribers, WatchSink};
 use crate::pipeline::RECONNECT_TICK_COUNT;
 use crate::routing::{Node, Router};
 
-/// The consumed bytes that are returned in one command.
-const CREDIT_RETURN_BYTES: u64 = INITIAL_WATCH_CREDIT_BYTES / 4;
 /// The product of these two is below the message limit, so that no request ends the call.
 const MAX_BATCH_COMMANDS: usize = 256;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
-/// Each update wakes a subscriber, and the requests on this thread would wait behind all of them.
-const MAX_UPDATES_PER_TURN: usize = 16;
+/// The updates that one turn looks up.
+const MAX_UPDATES_PER_TURN: usize = 256;
 /// The silence after which the node is probed. Its heartbeats are too rare to detect a pause.
 const PROBE_TICK_COUNT: u32 = 2;
 /// The time without watches after which the connection closes.
 const IDLE_TICK_COUNT: u32 = 20;
 
-type BatchSender = UnboundedSender<Result<v1::ChangeBatch>>;
-
 pub(crate) struct Multiplexer {
     /// Bounded by the watches: each queues an open, a close, and the credit that it consumed.
     commands: UnboundedSender<v1::WatchCommand>,
-    /// `None` once the call has ended.
-    subscribers: Mutex<Option<HashMap<u64, BatchSender>>>,
+    subscribers: Mutex<Subscribers>,
     /// Why the call ended. Invariant: set before any subscriber's queue is closed without an error.
     error: OnceLock<Error>,
     next_watch_id: AtomicU64,
@@ -54,8 +45,7 @@ pub(super) struct Subscription {
     multiplexer: Arc<Multiplexer>,
     watch_id: u64,
     batches: UnboundedReceiver<Result<v1::ChangeBatch>>,
-    /// Consumed and not yet returned as credit.
-    consumed_bytes: u64,
+    consumed_bytes: ConsumedBytes,
 }
 
 impl Multiplexer {
@@ -87,7 +77,7 @@ impl Multiplexer {
         let (commands, receiver) = mpsc::unbounded();
         let multiplexer = Self {
             commands,
-            subscribers: Mutex::new(Some(HashMap::default())),
+            subscribers: Mutex::default(),
             error: OnceLock::new(),
             next_watch_id: AtomicU64::new(0),
             silent_tick_count: AtomicU32::new(0),
@@ -98,8 +88,13 @@ impl Multiplexer {
     fn add_subscriber(self: Arc<Self>) -> Option<Subscription> {
         let watch_id = self.next_watch_id.fetch_add(1, Ordering::Relaxed);
         let (sender, batches) = mpsc::unbounded();
-        self.subscribers.lock().as_mut()?.insert(watch_id, sender);
-        Some(Subscription { multiplexer: self, watch_id, batches, consumed_bytes: 0 })
+        self.subscribers.lock().add_watch(watch_id, sender)?;
+        Some(Subscription {
+            multiplexer: self,
+            watch_id,
+            batches,
+            consumed_bytes: ConsumedBytes::default(),
+        })
     }
 
     async fn run_call(
@@ -114,9 +109,7 @@ impl Multiplexer {
             Err(error) = self.receive_updates(&router, &node, commands) => error,
         };
         self.error.get_or_init(|| error);
-        // Dropping the senders wakes the subscribers, which must not wait for the lock.
-        let subscribers = self.subscribers.lock().take();
-        drop(subscribers);
+        self.subscribers.lock().close_queues();
     }
 
     async fn receive_updates(
@@ -127,16 +120,23 @@ impl Multiplexer {
     ) -> Result<Infallible> {
         let channel = router.connector.open_channel(&node.endpoint).await?;
         let batches = commands.ready_chunks(MAX_BATCH_COMMANDS);
-        let batches = batches.map(|commands| v1::WatchCommandBatch { commands });
+        let batches = batches
+            .map(|commands| v1::WatchCommandBatch { commands, accepts_shared_updates: true });
         let response = channel.create_key_value_client().multiplex_watches(batches).await;
         let mut updates = response.map_err(|status| node.convert_status(&status))?.into_inner();
         loop {
-            let batch = node.require_message(updates.message().await)?;
+            let mut batch = node.require_message(updates.message().await)?;
             self.silent_tick_count.store(0, Ordering::Relaxed);
-            let mut updates = batch.updates.into_iter();
-            while updates.len() > 0 {
-                let turn = updates.by_ref().take(MAX_UPDATES_PER_TURN);
-                turn.for_each(|update| self.deliver_update(update));
+            let mut updates = &mut batch.updates[..];
+            while !updates.is_empty() {
+                let turn_length = updates.len().min(MAX_UPDATES_PER_TURN);
+                let update_count = self.subscribers.lock().deliver_updates(
+                    &mut updates[..turn_length],
+                    |watch_id, credit_bytes| {
+                        self.send_command(watch_id, Action::CreditBytes(credit_bytes))
+                    },
+                );
+                updates = &mut updates[update_count..];
                 tokio::task::yield_now().await;
             }
         }
@@ -155,40 +155,18 @@ impl Multiplexer {
                 router.request_probe(node);
             }
             let mut subscribers = self.subscribers.lock();
-            let is_idle = subscribers.as_ref().is_none_or(HashMap::is_empty);
-            idle_tick_count = if is_idle { idle_tick_count + 1 } else { 0 };
+            idle_tick_count = if subscribers.is_empty() { idle_tick_count + 1 } else { 0 };
             if idle_tick_count >= IDLE_TICK_COUNT {
-                *subscribers = None;
+                subscribers.refuse_watches();
                 return Error::unavailable("the call has no watches");
             }
         }
     }
 
-    fn deliver_update(&self, update: v1::WatchUpdate) {
-        let subscribers = self.subscribers.lock();
-        let Some(sender) = subscribers.as_ref().and_then(|map| map.get(&update.watch_id)) else {
-            return;
-        };
-        let result = match update.outcome {
-            Some(Outcome::Batch(batch)) if sender.is_empty() => Ok(batch),
-            Some(Outcome::Batch(batch)) => Ok(copy_out_of_message(batch)),
-            Some(Outcome::Error(error)) => Err(error.into()),
-            None => Err(Error::unavailable("the watch update has no outcome")),
-        };
-        sender.unbounded_send(result).ok();
+    /// A command for a call that has ended is dropped, and `receive_batch` reports the cause.
+    fn send_command(&self, watch_id: u64, action: Action) {
+        self.commands.unbounded_send(v1::WatchCommand { watch_id, action: Some(action) }).ok();
     }
-}
-
-/// Values are slices of their message, which holds the updates of other watches too. A watch that
-/// is behind gets copies, so that its queue retains no more memory than its credit.
-fn copy_out_of_message(mut batch: v1::ChangeBatch) -> v1::ChangeBatch {
-    for transaction in &mut batch.transactions {
-        let values = transaction.changes.iter_mut().filter_map(|change| change.value.as_mut());
-        for bytes in values.chain([&mut transaction.request_id]) {
-            *bytes = Bytes::copy_from_slice(bytes);
-        }
-    }
-    batch
 }
 
 impl Subscription {
@@ -197,26 +175,30 @@ impl Subscription {
             return Err(self.multiplexer.error.get().expect("the error is set first").clone());
         };
         let batch = result?;
-        self.consumed_bytes += batch.encoded_len() as u64;
-        if self.consumed_bytes >= CREDIT_RETURN_BYTES {
-            let credit_bytes = mem::take(&mut self.consumed_bytes);
+        if let Some(credit_bytes) = self.consumed_bytes.add_bytes(batch.encoded_len()) {
             self.send_command(Action::CreditBytes(credit_bytes));
         }
         Ok(batch)
     }
 
-    /// A command for a call that has ended is dropped, and `receive_batch` reports the cause.
+    /// See [`Subscribers::attach_sink`]. [`Self::receive_batch`] then returns only an error.
+    pub fn attach_sink(&self, sink: &Arc<dyn WatchSink>, tag: u64, resume_txid: u64) {
+        self.multiplexer.subscribers.lock().attach_sink(self.watch_id, sink, tag, resume_txid);
+    }
+
+    /// See [`Subscribers::detach_sink`].
+    pub fn detach_sink(&self) -> Option<u64> {
+        self.multiplexer.subscribers.lock().detach_sink(self.watch_id)
+    }
+
     fn send_command(&self, action: Action) {
-        let command = v1::WatchCommand { watch_id: self.watch_id, action: Some(action) };
-        self.multiplexer.commands.unbounded_send(command).ok();
+        self.multiplexer.send_command(self.watch_id, action);
     }
 }
 
 impl Drop for Subscription {
     fn drop(&mut self) {
-        if let Some(subscribers) = self.multiplexer.subscribers.lock().as_mut() {
-            subscribers.remove(&self.watch_id);
-        }
+        self.multiplexer.subscribers.lock().remove_watch(self.watch_id);
         self.send_command(Action::Close(true));
     }
 }

@@ -13,6 +13,7 @@ use logkv_runtime::Instant;
 
 use super::multiplexer::{Multiplexer, Subscription};
 use super::replay::{Replay, is_last_batch};
+use super::subscribers::WatchSink;
 use crate::routing::Node;
 use crate::{Client, retry};
 
@@ -69,18 +70,22 @@ pub(super) struct ChangeStream {
 }
 
 impl ChangeStream {
-    pub fn start(
-        client: &Client,
-        request: ChangeRequest,
-    ) -> BoxStream<'static, Result<v1::ChangeBatch>> {
-        let state = Box::new(Self {
+    pub fn new(client: &Client, request: ChangeRequest) -> Self {
+        Self {
             client: client.clone(),
             request,
             connection: None,
             resume_txid: None,
             retry_count: 0,
             deadline: None,
-        });
+        }
+    }
+
+    pub fn start(
+        client: &Client,
+        request: ChangeRequest,
+    ) -> BoxStream<'static, Result<v1::ChangeBatch>> {
+        let state = Box::new(Self::new(client, request));
         let stream = stream::unfold(Some(state), |state| async move {
             let mut state = state?;
             let result = state.receive_batch().await;
@@ -88,6 +93,20 @@ impl ChangeStream {
             Some((result, has_more.then_some(state)))
         });
         stream.fuse().boxed()
+    }
+
+    /// Passes each batch of a watch to `sink`, and returns the error that ends it.
+    pub async fn feed_sink(mut self, tag: u64, sink: Arc<dyn WatchSink>) -> Error {
+        loop {
+            let batch = match self.receive_batch().await {
+                Ok(batch) => batch,
+                Err(error) => return error,
+            };
+            sink.receive_batches(&[(tag, &batch)]);
+            if let Some((_, Source::Watch(subscription))) = &self.connection {
+                subscription.attach_sink(&sink, tag, batch.resume_txid);
+            }
+        }
     }
 
     async fn receive_batch(&mut self) -> Result<v1::ChangeBatch> {
@@ -98,7 +117,11 @@ impl ChangeStream {
             },
             None => None,
         };
-        self.connection = None;
+        if let Some((_, Source::Watch(subscription))) = self.connection.take()
+            && let Some(resume_txid) = subscription.detach_sink()
+        {
+            self.record_batch(v1::ChangeBatch { resume_txid, ..Default::default() });
+        }
         // Boxed so that an open watch does not hold the memory of this rarely used future.
         match Box::pin(self.reconnect_source(failure)).await {
             Ok(batch) => Ok(self.record_batch(batch)),

@@ -1,78 +1,76 @@
-//! Matches a replica's committed transactions to the topics that are watched on this node.
+//! Publishes a replica's committed transactions to the topics that are watched on this node.
 //!
-//! A change costs one lookup of its tenant and, if that has topics, one lookup for each distinct
-//! length of their keys and prefixes. It does not depend on the number of watches.
+//! A slice waits an upload's time for its commit, and has left the processor's caches by then. So its
+//! tenants are listed when it arrives, and the commit looks them all up, and prefetches what each match
+//! reads, before it encodes anything. A topic gets one batch for each commit.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use logkv_log::record::{TransactionView, iterate_transactions};
-use logkv_protocol::{KeySelector, TenantHash, Txid};
-use logkv_runtime::{Environment, HashMap};
+use logkv_log::record::iterate_transactions;
+use logkv_protocol::{TenantHash, Txid};
+use logkv_runtime::{Environment, HashMap, prefetch_value};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use super::Topic;
-use super::mailbox::{Mailbox, Subscribers, SubscriptionEnd, publish_transaction};
+use super::encoding::BatchBuilder;
+use super::mailbox::{Mailbox, SubscriptionEnd};
+use super::topics::{Commit, TenantTopics, WatchedTopic};
 
-/// The topics of the tenants with one hash whose selectors have the same text: usually one.
-type TopicList = SmallVec<[(Arc<Topic>, Subscribers); 1]>;
+/// The tenants whose transactions are prefetched ahead of the one that is being encoded.
+const PREFETCH_DISTANCE: usize = 4;
 
-struct TenantTopics {
-    by_text: HashMap<Box<[u8]>, TopicList>,
-    /// The number of entries in `by_text` for each length.
-    text_lengths: BTreeMap<usize, usize>,
+/// The tenants with one hash: almost always one.
+type TenantList = SmallVec<[TenantTopics; 1]>;
+
+struct PendingSlice {
+    bytes: Bytes,
+    /// The txid of one of its transactions, which are committed together.
+    txid: Txid,
+    /// The consecutive transactions of each tenant hash.
+    runs: Vec<(TenantHash, Range<usize>)>,
 }
 
-impl TenantTopics {
-    fn dispatch_transaction(&self, transaction: TransactionView<'_>) {
-        let mut matches = SmallVec::<[&TopicList; 4]>::new();
-        for change in transaction.iterate_changes() {
-            let texts = self.text_lengths.keys().map_while(|length| change.key.get(..*length));
-            matches.extend(texts.filter_map(|text| self.by_text.get(text)));
-        }
-        // Sorting by text instead of by address keeps the order deterministic.
-        matches.sort_by_key(|topics| topics[0].0.selector.as_str());
-        matches.dedup_by_key(|topics| std::ptr::from_ref(*topics));
-        for (topic, subscribers) in matches.into_iter().flatten() {
-            if topic.get_tenant() == transaction.get_tenant()
-                && let Some(selected) = transaction.select_changes(&topic.selector)
-            {
-                publish_transaction(&subscribers.0, selected);
+impl PendingSlice {
+    fn new(bytes: Bytes) -> Self {
+        let (mut runs, mut txid, mut offset) = (Vec::<(_, Range<_>)>::new(), Txid::ZERO, 0);
+        for transaction in iterate_transactions(&bytes).flatten() {
+            let (hash, end) =
+                (transaction.get_tenant_hash(), offset + transaction.as_bytes().len());
+            match runs.last_mut() {
+                Some((last_hash, range)) if *last_hash == hash => range.end = end,
+                _ => runs.push((hash, offset..end)),
             }
+            (txid, offset) = (transaction.get_txid(), end);
         }
-    }
-
-    fn iterate_mailboxes(&self) -> impl Iterator<Item = &Arc<Mailbox>> {
-        self.by_text.values().flatten().flat_map(|(_, subscribers)| &subscribers.0)
+        Self { bytes, txid, runs }
     }
 }
 
 struct DispatcherState {
-    tenants: HashMap<TenantHash, TenantTopics>,
+    tenants: HashMap<TenantHash, TenantList>,
     /// The slices that are not committed yet, in log order.
-    slices: VecDeque<Bytes>,
+    slices: VecDeque<PendingSlice>,
+    /// Every match up to this txid, inclusive, has been published.
+    dispatched_txid: Txid,
     /// Set once the replica is closed.
     end: Option<SubscriptionEnd>,
 }
 
 pub(crate) struct Dispatcher {
+    environment: Environment,
     state: Mutex<DispatcherState>,
-    /// Every match up to this txid, inclusive, is in its mailboxes. It changes under the lock.
-    dispatched_txid: AtomicU64,
 }
 
 impl Dispatcher {
     pub fn new(environment: &Environment) -> Self {
         let tenants = HashMap::with_hasher(environment.create_hasher());
-        let state = DispatcherState { tenants, slices: VecDeque::new(), end: None };
-        Self { state: Mutex::new(state), dispatched_txid: 0.into() }
-    }
-
-    pub fn get_dispatched_txid(&self) -> Txid {
-        Txid(self.dispatched_txid.load(Ordering::Acquire))
+        let (slices, dispatched_txid, end) = Default::default();
+        let state = Mutex::new(DispatcherState { tenants, slices, dispatched_txid, end });
+        Self { environment: environment.clone(), state }
     }
 
     /// Skips to `txid`. The subscriptions end first, so that none takes the jump for progress.
@@ -80,10 +78,11 @@ impl Dispatcher {
         let mut state = self.state.lock();
         state.end_subscriptions(&SubscriptionEnd::Detached);
         state.slices.clear();
-        self.dispatched_txid.store(txid.0, Ordering::Release);
+        state.dispatched_txid = txid;
     }
 
     pub fn append_slice(&self, slice: Bytes) {
+        let slice = PendingSlice::new(slice);
         self.state.lock().slices.push_back(slice);
     }
 
@@ -93,33 +92,49 @@ impl Dispatcher {
 
     /// Dispatches the slices up to `txid`, which is the end of a segment.
     pub fn commit_through(&self, txid: Txid) {
-        let mut state = self.state.lock();
-        let is_committed = |slice: &mut Bytes| {
-            iterate_transactions(slice)
-                .flatten()
-                .next()
-                .is_none_or(|first| first.get_txid() <= txid)
-        };
-        while let Some(slice) = state.slices.pop_front_if(is_committed) {
-            if state.tenants.is_empty() {
-                continue;
-            }
-            for transaction in iterate_transactions(&slice).flatten() {
-                if let Some(topics) = state.tenants.get(&transaction.get_tenant_hash()) {
-                    topics.dispatch_transaction(transaction);
-                }
+        let state = &mut *self.state.lock();
+        let slice_count = state.slices.iter().take_while(|slice| slice.txid <= txid).count();
+        let mut matches = Vec::new();
+        for PendingSlice { bytes, runs, .. } in state.slices.range(..slice_count) {
+            prefetch_value(&runs[..]);
+            matches.reserve(runs.len());
+            // This loop is short enough for the processor to overlap the misses of its lookups.
+            for (hash, range) in runs {
+                let tenants = state.tenants.get(hash).inspect(|tenants| prefetch_value(*tenants));
+                matches.extend(tenants.map(|tenants| (*hash, tenants, &bytes[range.clone()])));
             }
         }
-        self.dispatched_txid.store(txid.0, Ordering::Release);
+        // The sort is stable, so each tenant's transactions stay in txid order.
+        matches.sort_by_key(|(hash, ..)| *hash);
+        let groups = matches.chunk_by(|a, b| a.0 == b.0);
+        let mut prefetches = groups.clone().map(|group| {
+            group[0].1.iter().for_each(TenantTopics::prefetch_topics);
+            group.iter().for_each(|(.., run)| prefetch_value(*run));
+        });
+        prefetches.by_ref().take(PREFETCH_DISTANCE).count();
+        let mut commit = Commit { txid, batch: BatchBuilder::default() };
+        for group in groups {
+            prefetches.next();
+            for tenant in group[0].1 {
+                let transactions = (group.iter())
+                    .flat_map(|(.., run)| iterate_transactions(run).flatten())
+                    .filter(|transaction| transaction.get_tenant().name == &tenant.name);
+                tenant.dispatch_transactions(transactions, &mut commit);
+            }
+        }
+        state.slices.drain(..slice_count);
+        state.dispatched_txid = txid;
     }
 
-    /// Requests a progress mark from the watches of the tenants whose hash is `phase` modulo `period`.
-    pub fn wake_subscribers(&self, phase: u64, period: u64) {
+    /// Sends a progress mark to the idle topics of the tenants whose hash is `phase` modulo `period`.
+    pub fn publish_progress(&self, phase: u64, period: u64) {
         let state = self.state.lock();
         let tenants = state.tenants.iter().filter(|(hash, _)| hash.0 % period == phase);
-        tenants
-            .flat_map(|(_, topics)| topics.iterate_mailboxes())
-            .for_each(|mailbox| mailbox.request_progress());
+        let topics = tenants.flat_map(|(_, list)| list).flat_map(TenantTopics::iterate_topics);
+        let topics: Vec<&WatchedTopic> = topics.filter(|topic| topic.is_progress_due()).collect();
+        topics.iter().for_each(|topic| topic.subscribers.prefetch_mailboxes());
+        let mark = BatchBuilder { resume_txid: state.dispatched_txid, ..BatchBuilder::default() };
+        topics.iter().for_each(|topic| topic.subscribers.publish_batch(&mark));
     }
 
     pub fn end_subscriptions(&self, end: &SubscriptionEnd) {
@@ -134,38 +149,30 @@ impl Dispatcher {
     }
 
     /// Sends `mailbox` every transaction of `topic` above the returned txid.
-    pub(super) fn add_subscriber(&self, topic: &Arc<Topic>, mailbox: Arc<Mailbox>) -> Txid {
-        let mut state = self.state.lock();
+    pub(super) fn add_subscriber(&self, topic: &Topic, mailbox: Arc<Mailbox>) -> Txid {
+        let state = &mut *self.state.lock();
         if let Some(end) = &state.end {
             mailbox.end_subscription(end);
-            return self.get_dispatched_txid();
+            return state.dispatched_txid;
         }
-        let by_text = HashMap::with_hasher(state.tenants.hasher().clone());
-        let create_tenant = || TenantTopics { by_text, text_lengths: BTreeMap::new() };
-        let tenant = state.tenants.entry(topic.tenant_hash).or_insert_with(create_tenant);
-        let text = get_text(&topic.selector);
-        let topics = tenant.by_text.entry(text.into()).or_insert_with(|| {
-            *tenant.text_lengths.entry(text.len()).or_default() += 1;
-            TopicList::new()
+        let tenants = state.tenants.entry(topic.tenant_hash).or_default();
+        let index = tenants.iter().position(|tenant| *tenant.name == *topic.tenant);
+        let index = index.unwrap_or_else(|| {
+            tenants.push(TenantTopics::new(&topic.tenant));
+            tenants.len() - 1
         });
-        match topics.iter_mut().find(|(other, _)| other == topic) {
-            Some((_, subscribers)) => subscribers.0.push(mailbox),
-            None => topics.push((topic.clone(), Subscribers(vec![mailbox]))),
-        }
-        self.get_dispatched_txid()
+        tenants[index].add_mailbox(&self.environment, &topic.selector, mailbox);
+        state.dispatched_txid
     }
 
     pub(super) fn remove_subscriber(&self, topic: &Topic, mailbox: &Arc<Mailbox>) {
-        let (mut state, text) = (self.state.lock(), get_text(&topic.selector));
-        let Some(tenant) = state.tenants.get_mut(&topic.tenant_hash) else { return };
-        let Some(topics) = tenant.by_text.get_mut(text) else { return };
-        topics.retain(|(_, subscribers)| subscribers.remove_mailbox(mailbox));
-        if topics.is_empty() {
-            tenant.by_text.remove(text);
-            tenant.text_lengths.entry(text.len()).and_modify(|count| *count -= 1);
-            tenant.text_lengths.retain(|_, count| *count > 0);
-        }
-        if tenant.by_text.is_empty() {
+        let mut state = self.state.lock();
+        let Some(tenants) = state.tenants.get_mut(&topic.tenant_hash) else { return };
+        tenants.retain(|tenant| {
+            tenant.remove_mailbox(&topic.selector, mailbox);
+            !tenant.is_empty()
+        });
+        if tenants.is_empty() {
             state.tenants.remove(&topic.tenant_hash);
         }
     }
@@ -173,12 +180,91 @@ impl Dispatcher {
 
 impl DispatcherState {
     fn end_subscriptions(&mut self, end: &SubscriptionEnd) {
-        for (_, topics) in self.tenants.drain() {
-            topics.iterate_mailboxes().for_each(|mailbox| mailbox.end_subscription(end));
+        for tenant in self.tenants.drain().flat_map(|(_, tenants)| tenants) {
+            tenant.iterate_topics().for_each(|topic| topic.subscribers.end_subscriptions(end));
         }
     }
 }
 
-fn get_text(selector: &KeySelector) -> &[u8] {
-    selector.as_str().as_bytes()
+#[cfg(test)]
+mod tests {
+    use std::task::{Context, Poll, Waker};
+
+    use logkv_protocol::v1::Mutation;
+    use logkv_protocol::{KeySelector, Tenant};
+    use logkv_runtime::testing::TestNetwork;
+
+    use super::*;
+    use crate::changes::budget::BufferBudget;
+    use crate::changes::encoding::tests::create_record;
+
+    /// Two tenants with one hash.
+    const ACME: Tenant<'_> = Tenant { hash: TenantHash(1), name: "acme" };
+    const OTHER: Tenant<'_> = Tenant { hash: TenantHash(1), name: "other" };
+
+    fn create_dispatcher() -> Dispatcher {
+        Dispatcher::new(&TestNetwork::new(1).create_host("node").get_environment())
+    }
+
+    fn subscribe_mailbox(dispatcher: &Dispatcher, selector: KeySelector) -> Arc<Mailbox> {
+        let mailbox = Mailbox::new(BufferBudget::new(1 << 20).into(), None);
+        let topic = Topic { tenant_hash: ACME.hash, tenant: ACME.name.into(), selector };
+        dispatcher.add_subscriber(&topic, mailbox.clone());
+        mailbox
+    }
+
+    fn append_records(dispatcher: &Dispatcher, records: &[(Tenant<'_>, u64, &[&str])]) {
+        let encode = |&(tenant, txid, keys): &(Tenant<'_>, u64, &[&str])| {
+            create_record(tenant, txid, &Vec::from_iter(keys.iter().copied().map(Mutation::delete)))
+        };
+        dispatcher.append_slice(records.iter().flat_map(encode).collect());
+    }
+
+    /// Returns each queued change as `txid:key`, and then the resume txid.
+    fn read_changes(mailbox: &Mailbox) -> String {
+        let context = Context::from_waker(Waker::noop());
+        let Poll::Ready(batch) = mailbox.poll_batch(&context, &mut Txid::default()) else {
+            return String::new();
+        };
+        let (batch, mut text) = (batch.unwrap().decode_batch(), String::new());
+        for transaction in batch.transactions {
+            let changes = transaction.changes.iter();
+            text.extend(changes.map(|change| format!("{}:{} ", transaction.txid, change.key)));
+        }
+        format!("{text}{}", batch.resume_txid)
+    }
+
+    #[tokio::test]
+    async fn commit_publishes_only_its_own_slices_and_each_match_once() {
+        let dispatcher = create_dispatcher();
+        append_records(&dispatcher, &[(ACME, 2, &["a", "ab", "b"]), (OTHER, 1, &["a"])]);
+        let selectors = [
+            KeySelector::Prefix(String::new()),
+            KeySelector::Prefix("a".into()),
+            KeySelector::Key("a".into()),
+        ];
+        let mailboxes = selectors.map(|selector| subscribe_mailbox(&dispatcher, selector));
+        let read_all = || mailboxes.each_ref().map(|mailbox| read_changes(mailbox));
+        append_records(&dispatcher, &[(ACME, 3, &["ab"])]);
+        append_records(&dispatcher, &[(ACME, 5, &["a"])]);
+        assert_eq!(read_all(), ["", "", ""]);
+        dispatcher.commit_through(Txid(4));
+        assert_eq!(read_all(), ["2:a 2:ab 2:b 3:ab 4", "2:a 2:ab 3:ab 4", "2:a 4"]);
+        dispatcher.discard_uncommitted();
+        dispatcher.commit_through(Txid(6));
+        assert_eq!(read_all(), ["", "", ""]);
+    }
+
+    #[tokio::test]
+    async fn batch_replaces_one_progress_mark() {
+        let dispatcher = create_dispatcher();
+        let mailbox = subscribe_mailbox(&dispatcher, KeySelector::Prefix(String::new()));
+        append_records(&dispatcher, &[(ACME, 1, &["a"])]);
+        dispatcher.commit_through(Txid(1));
+        dispatcher.commit_through(Txid(9));
+        for expected in ["1:a 1", "9"] {
+            dispatcher.publish_progress(0, 1);
+            assert_eq!(read_changes(&mailbox), expected);
+        }
+    }
 }

@@ -1,21 +1,20 @@
-//! The live transactions that one watch has not delivered yet.
+//! The live batches that one watch has not delivered yet.
+//!
+//! While a multiplexed watch waits at its empty mailbox and has credit, a publisher writes its batches
+//! straight to the stream's outbox, and only moves the position here. So a watch that keeps up is never
+//! woken. Any other batch is queued, which ends that wait, so later batches queue behind it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 
-use logkv_protocol::limits::BATCH_SIZE_BYTES;
-use logkv_protocol::v1::Transaction;
+use logkv_protocol::limits::{BATCH_SIZE_BYTES, INITIAL_WATCH_CREDIT_BYTES};
 use logkv_protocol::{Error, Txid};
 use parking_lot::Mutex;
-use prost::Message;
 
-/// A mailbox below this size does not count against the node's limit, so one that keeps up touches
-/// no shared counter and is not cut off because of others.
-const UNCOUNTED_BYTES: usize = 64 << 10;
-/// The node's limit, as a multiple of one watch's.
-const NODE_BUFFER_MULTIPLE: usize = 64;
+use super::budget::BufferBudget;
+use super::encoding::{BatchBuilder, EncodedBatch};
+use super::outbox::Outbox;
 
 /// Why a subscription receives no more transactions.
 #[derive(Clone, Debug)]
@@ -27,70 +26,32 @@ pub(crate) enum SubscriptionEnd {
     Failed(Error),
 }
 
-pub(super) struct BufferBudget {
-    pub mailbox_limit_bytes: usize,
-    counted_bytes: AtomicUsize,
-}
-
-impl BufferBudget {
-    pub fn new(mailbox_limit_bytes: usize) -> Self {
-        Self { mailbox_limit_bytes, counted_bytes: 0.into() }
-    }
-
-    fn is_exceeded(&self, size_bytes: usize) -> bool {
-        size_bytes > self.mailbox_limit_bytes
-            || size_bytes > UNCOUNTED_BYTES
-                && self.counted_bytes.load(Relaxed)
-                    > NODE_BUFFER_MULTIPLE * self.mailbox_limit_bytes
-    }
-
-    fn record_resize(&self, previous_bytes: usize, size_bytes: usize) {
-        if previous_bytes.max(size_bytes) > UNCOUNTED_BYTES {
-            let change =
-                size_bytes.max(UNCOUNTED_BYTES).wrapping_sub(previous_bytes.max(UNCOUNTED_BYTES));
-            self.counted_bytes.fetch_add(change, Relaxed);
-        }
-    }
-}
-
 #[derive(Default)]
 struct MailboxState {
-    /// In txid order, each with its encoded size. All subscribers of a topic share them.
-    transactions: VecDeque<(Arc<Transaction>, usize)>,
+    /// In txid order. All subscribers of a topic share their bytes.
+    batches: VecDeque<EncodedBatch>,
     size_bytes: usize,
-    end: Option<SubscriptionEnd>,
-    is_progress_due: bool,
+    end: Option<Box<SubscriptionEnd>>,
+    /// Invariant: present only while `batches` is empty and `end` is absent.
     waker: Option<Waker>,
+    /// While `waker` is present, every match up to this txid, inclusive, has been sent.
+    position: Txid,
+    /// What a multiplexed watch may still send.
+    credit_bytes: i64,
 }
 
 pub(super) struct Mailbox {
     state: Mutex<MailboxState>,
     budget: Arc<BufferBudget>,
-}
-
-/// What [`Mailbox::poll_delivery`] takes out.
-pub(super) enum Delivery {
-    /// `is_complete` says that nothing else was queued and that the subscription had not ended.
-    Transactions {
-        transactions: Vec<Transaction>,
-        is_complete: bool,
-    },
-    End(SubscriptionEnd),
-}
-
-/// Queues `transaction` for each of `mailboxes`, without copying it.
-pub(super) fn publish_transaction(mailboxes: &[Arc<Mailbox>], transaction: Transaction) {
-    let size_bytes = transaction.encoded_len();
-    let copies = std::iter::repeat_n(Arc::new(transaction), mailboxes.len());
-    mailboxes
-        .iter()
-        .zip(copies)
-        .for_each(|(mailbox, copy)| mailbox.push_transaction(copy, size_bytes));
+    /// The stream of a multiplexed watch, and the watch's ID on it.
+    pub destination: Option<(Arc<Outbox>, u64)>,
 }
 
 impl Mailbox {
-    pub fn new(budget: Arc<BufferBudget>) -> Arc<Self> {
-        Arc::new(Self { state: Mutex::default(), budget })
+    pub fn new(budget: Arc<BufferBudget>, destination: Option<(Arc<Outbox>, u64)>) -> Arc<Self> {
+        let credit_bytes = INITIAL_WATCH_CREDIT_BYTES as i64;
+        let state = Mutex::new(MailboxState { credit_bytes, ..MailboxState::default() });
+        Arc::new(Self { state, budget, destination })
     }
 
     fn update_state(&self, update: impl FnOnce(&mut MailboxState)) {
@@ -107,86 +68,99 @@ impl Mailbox {
     }
 
     /// The limit applies to what is already queued, so a transaction of any size is admitted.
-    fn push_transaction(&self, transaction: Arc<Transaction>, size_bytes: usize) {
-        self.update_state(|state| {
-            if self.budget.is_exceeded(state.size_bytes) {
-                (state.transactions, state.size_bytes) = Default::default();
-                state.end = Some(SubscriptionEnd::Overflowed);
-            } else {
-                state.transactions.push_back((transaction, size_bytes));
-                state.size_bytes += size_bytes;
+    pub fn push_batch(&self, batch: EncodedBatch) {
+        self.update_state(|state| match state.batches.back_mut() {
+            Some(last) if batch.first_txid.is_none() => last.resume_txid = batch.resume_txid,
+            _ if self.budget.is_exceeded(state.size_bytes) => {
+                (state.batches, state.size_bytes) = Default::default();
+                state.end = Some(SubscriptionEnd::Overflowed.into());
+            }
+            _ => {
+                state.size_bytes += batch.transactions.len();
+                state.batches.push_back(batch);
             }
         });
     }
 
-    pub fn request_progress(&self) {
-        self.update_state(|state| state.is_progress_due = true);
+    /// Counts `batch`, of `size_bytes`, as sent if it is the next one and the watch is waiting with
+    /// credit. Returns `None` otherwise, and else whether the caller, which holds the outbox's lock, must
+    /// write it there.
+    pub fn accept_direct_batch(&self, batch: &BatchBuilder, size_bytes: usize) -> Option<bool> {
+        let mut state = self.state.lock();
+        state.waker.as_ref()?;
+        if batch.resume_txid <= state.position {
+            return Some(false);
+        }
+        if state.credit_bytes <= 0 || batch.first_txid.is_some_and(|txid| txid <= state.position) {
+            return None;
+        }
+        state.position = batch.resume_txid;
+        state.credit_bytes -= size_bytes as i64;
+        Some(true)
     }
 
-    /// Ends the subscription after the queued transactions.
+    pub fn has_credit(&self) -> bool {
+        self.state.lock().credit_bytes > 0
+    }
+
+    /// Adds `change_bytes`, which may be negative, and returns whether the watch had credit before.
+    pub fn add_credit(&self, change_bytes: i64) -> bool {
+        let credit_bytes = &mut self.state.lock().credit_bytes;
+        std::mem::replace(credit_bytes, credit_bytes.saturating_add(change_bytes)) > 0
+    }
+
+    /// Ends the subscription after the queued batches.
     pub fn end_subscription(&self, end: &SubscriptionEnd) {
-        self.update_state(|state| state.end = Some(end.clone()));
+        self.update_state(|state| state.end = Some(end.clone().into()));
+    }
+
+    /// Discards what the previous subscription, which has been dropped, has left.
+    pub fn clear_subscription(&self) {
+        let mut state = self.state.lock();
+        self.budget.record_resize(state.size_bytes, 0);
+        *state = MailboxState { credit_bytes: state.credit_bytes, ..MailboxState::default() };
     }
 
     pub fn get_end(&self) -> Option<SubscriptionEnd> {
-        self.state.lock().end.clone()
+        self.state.lock().end.as_deref().cloned()
     }
 
-    pub fn has_overflowed(&self) -> bool {
-        matches!(self.state.lock().end, Some(SubscriptionEnd::Overflowed))
-    }
-
-    /// Also returns the source's txid. That is read under the lock, so every match up to it is
-    /// queued, and a later one is followed by a request for progress that this call does not consume.
-    pub fn poll_delivery(
+    /// Takes the next batches. Every match up to `position` has been sent, and this call advances it
+    /// past the batches that publishers have sent since.
+    pub fn poll_batch(
         &self,
-        context: &mut Context<'_>,
-        get_published_txid: impl FnOnce() -> Txid,
-    ) -> Poll<(Delivery, Txid)> {
-        let mut state = self.state.lock();
-        let published_txid = get_published_txid();
-        if state.transactions.is_empty() {
+        context: &Context<'_>,
+        position: &mut Txid,
+    ) -> Poll<Result<EncodedBatch, SubscriptionEnd>> {
+        let state = &mut *self.state.lock();
+        state.position = state.position.max(*position);
+        *position = state.position;
+        let Some(mut batch) = state.batches.pop_front() else {
             if let Some(end) = &state.end {
-                return Poll::Ready((Delivery::End(end.clone()), published_txid));
+                return Poll::Ready(Err(SubscriptionEnd::clone(end)));
             }
-            if !state.is_progress_due {
-                state.waker = Some(context.waker().clone());
-                return Poll::Pending;
+            state.batches = VecDeque::new();
+            state.waker = Some(context.waker().clone());
+            return Poll::Pending;
+        };
+        if !state.batches.is_empty() && batch.transactions.len() < BATCH_SIZE_BYTES {
+            let mut joined = BatchBuilder::default();
+            joined.append_batch(&batch);
+            while joined.transactions.len() < BATCH_SIZE_BYTES
+                && let Some(next) = state.batches.pop_front()
+            {
+                joined.append_batch(&next);
             }
+            batch = joined.into();
         }
-        let (previous_bytes, mut transactions) = (state.size_bytes, Vec::with_capacity(1));
-        while previous_bytes - state.size_bytes < BATCH_SIZE_BYTES
-            && let Some((transaction, size_bytes)) = state.transactions.pop_front()
-        {
-            state.size_bytes -= size_bytes;
-            transactions.push(Arc::unwrap_or_clone(transaction));
-        }
-        self.budget.record_resize(previous_bytes, state.size_bytes);
-        state.is_progress_due = false;
-        let is_complete = state.transactions.is_empty() && state.end.is_none();
-        if is_complete {
-            state.transactions.shrink_to(16);
-        }
-        Poll::Ready((Delivery::Transactions { transactions, is_complete }, published_txid))
+        self.budget.record_resize(state.size_bytes, state.size_bytes - batch.transactions.len());
+        state.size_bytes -= batch.transactions.len();
+        Poll::Ready(Ok(batch))
     }
 }
 
 impl Drop for Mailbox {
     fn drop(&mut self) {
         self.budget.record_resize(self.state.get_mut().size_bytes, 0);
-    }
-}
-
-/// The mailboxes of one topic.
-#[derive(Default)]
-pub(super) struct Subscribers(pub Vec<Arc<Mailbox>>);
-
-impl Subscribers {
-    /// Returns whether any subscriber remains.
-    pub fn remove_mailbox(&mut self, mailbox: &Arc<Mailbox>) -> bool {
-        if let Some(index) = self.0.iter().rposition(|other| Arc::ptr_eq(other, mailbox)) {
-            self.0.swap_remove(index);
-        }
-        !self.0.is_empty()
     }
 }

@@ -5,24 +5,31 @@
 //! subscribes to its topic, replays the transactions before the subscription, and then reads its
 //! mailbox. Whenever the subscription is lost, it repeats these steps from its last txid.
 
+mod budget;
 mod dispatcher;
+mod encoding;
 mod mailbox;
 mod multiplexer;
+mod outbox;
 mod read_ahead;
 mod relay;
 mod remote_replay;
 mod replay;
+mod subscribers;
+mod topics;
 mod watch;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::validate_selector;
 use logkv_protocol::{KeySelector, Result, Tenant, TenantHash};
 use tokio::sync::Semaphore;
 
+use self::budget::BufferBudget;
 pub(crate) use self::dispatcher::Dispatcher;
-use self::mailbox::BufferBudget;
+pub use self::encoding::EncodedBatch;
 pub(crate) use self::mailbox::SubscriptionEnd;
 use self::relay::Relays;
 use crate::Session;
@@ -54,6 +61,7 @@ pub(crate) struct ChangeResources {
     page_reads: Semaphore,
     read_ahead_pages: Arc<Semaphore>,
     remote_replays: Arc<Semaphore>,
+    outbox_count: AtomicU64,
 }
 
 impl ChangeResources {
@@ -64,7 +72,12 @@ impl ChangeResources {
             page_reads: Semaphore::new(MAX_PAGE_READS),
             read_ahead_pages: Arc::new(Semaphore::new(MAX_READ_AHEAD_PAGES)),
             remote_replays: Arc::new(Semaphore::new(MAX_REMOTE_REPLAYS)),
+            outbox_count: 0.into(),
         }
+    }
+
+    fn create_outbox_id(&self) -> u64 {
+        self.outbox_count.fetch_add(1, Relaxed) + 1
     }
 }
 

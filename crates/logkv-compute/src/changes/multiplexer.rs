@@ -1,36 +1,39 @@
-//! Many watches on one stream. A watch is polled only while it has credit, so one that its client
-//! does not read fills its own mailbox and delays no other.
+//! Many watches on one stream.
+//!
+//! Publishers write the batches of live watches to the stream's outbox. This task applies the client's
+//! commands, and polls the watches that are opening or behind. It polls a watch only while that has credit,
+//! so one that its client does not read fills its own mailbox and delays no other.
 
-use std::pin::Pin;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::task::AtomicWaker;
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
-use logkv_protocol::limits::{BATCH_SIZE_BYTES, INITIAL_WATCH_CREDIT_BYTES};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use logkv_protocol::v1::watch_command::Action;
-use logkv_protocol::v1::watch_update::Outcome;
 use logkv_protocol::{Error, Result, v1};
-use logkv_runtime::HashMap;
+use logkv_runtime::{HashMap, ThreadPool};
 use parking_lot::Mutex;
-use prost::Message;
 
+use super::mailbox::Mailbox;
+use super::outbox::Outbox;
 use super::replay::BatchStream;
 use crate::Session;
 use crate::statistics::record_error;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// The watches that are polled before the stream yields its thread.
-const MAX_POLLS_PER_BATCH: usize = 128;
+/// The watches that are polled before the task yields its thread.
+const MAX_POLLS_PER_TURN: usize = 128;
 
 /// The IDs of the watches that may have a batch, oldest first.
 #[derive(Default)]
 struct ReadyQueue {
-    watch_ids: Mutex<std::collections::VecDeque<u64>>,
-    stream_waker: AtomicWaker,
+    watch_ids: Mutex<VecDeque<u64>>,
+    task_waker: AtomicWaker,
 }
 
 struct WatchWaker {
@@ -45,13 +48,13 @@ impl Wake for WatchWaker {
 
     fn wake_by_ref(self: &Arc<Self>) {
         self.queue.watch_ids.lock().push_back(self.watch_id);
-        self.queue.stream_waker.wake();
+        self.queue.task_waker.wake();
     }
 }
 
 struct OpenWatch {
     batches: BatchStream,
-    credit_bytes: i64,
+    mailbox: Arc<Mailbox>,
     waker: Waker,
 }
 
@@ -61,50 +64,81 @@ struct Multiplexer {
     commands: Option<BoxStream<'static, Result<v1::WatchCommandBatch>>>,
     watches: HashMap<u64, OpenWatch>,
     ready: Arc<ReadyQueue>,
+    outbox: Arc<Outbox>,
     heartbeat: BoxFuture<'static, ()>,
-    has_failed: bool,
 }
 
 impl Session {
-    /// Runs the watches that `commands` open, each with its own flow control.
+    /// Runs the watches that `commands` open, each with its own flow control. Returns
+    /// [`v1::WatchUpdateBatch`] messages in gRPC's framing.
     pub fn multiplex_watches(
         &self,
         commands: BoxStream<'static, Result<v1::WatchCommandBatch>>,
-    ) -> BoxStream<'static, Result<v1::WatchUpdateBatch>> {
-        let environment = &self.get_state().environment;
-        Box::pin(Multiplexer {
+    ) -> BoxStream<'static, Result<Bytes>> {
+        let (environment, outbox) = (&self.get_state().environment, Outbox::new(self.clone()));
+        let multiplexer = Multiplexer {
             session: self.clone(),
             commands: Some(commands),
             watches: HashMap::with_hasher(environment.create_hasher()),
             ready: Arc::default(),
+            outbox: outbox.clone(),
             heartbeat: environment.sleep(HEARTBEAT_INTERVAL),
-            has_failed: false,
-        })
+        };
+        let task = environment.with_pool(ThreadPool::Stream).spawn_task(multiplexer.run_call());
+        let keep_task = move |_: &_| {
+            let _task = &task;
+        };
+        outbox.read_messages().inspect(keep_task).boxed()
     }
 }
 
 impl Multiplexer {
-    /// Handles one batch of commands per call, so that commands do not starve updates.
-    fn poll_commands(&mut self, context: &mut Context<'_>) -> Result<()> {
-        let Some(commands) = &mut self.commands else { return Ok(()) };
-        match commands.poll_next_unpin(context)? {
-            Poll::Ready(Some(batch)) => {
-                context.waker().wake_by_ref();
-                batch.commands.into_iter().try_for_each(|command| self.apply_command(command))
+    async fn run_call(mut self) {
+        let end = loop {
+            // Tokio's budget would make every watch after the 128th wait spuriously and wake again.
+            let turn = std::future::poll_fn(|context| self.poll_turn(context));
+            match tokio::task::unconstrained(turn).await {
+                Ok(true) => tokio::task::yield_now().await,
+                end => break end.map(drop),
             }
-            Poll::Ready(None) => {
-                self.commands = None;
-                Ok(())
-            }
-            Poll::Pending => Ok(()),
+        };
+        self.watches.clear();
+        self.outbox.lock_writer().end_call(end);
+    }
+
+    /// Is ready after some work, with whether the call continues.
+    fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<Result<bool>> {
+        let had_commands = self.poll_commands(context)?.is_ready();
+        let has_more_watches = self.poll_watches(context).is_ready();
+        let is_draining = self.session.get_state().shutdown.is_cancelled();
+        if self.watches.is_empty() && (self.commands.is_none() || is_draining) {
+            return Poll::Ready(Ok(false));
         }
+        while self.heartbeat.poll_unpin(context).is_ready() {
+            self.outbox.lock_writer().write_heartbeat();
+            self.heartbeat = self.session.get_state().environment.sleep(HEARTBEAT_INTERVAL);
+        }
+        if had_commands || has_more_watches { Poll::Ready(Ok(true)) } else { Poll::Pending }
+    }
+
+    /// Handles one batch of commands per call, so that commands do not starve updates.
+    fn poll_commands(&mut self, context: &mut Context<'_>) -> Poll<Result<()>> {
+        let Some(commands) = &mut self.commands else { return Poll::Pending };
+        let Some(batch) = std::task::ready!(commands.poll_next_unpin(context)?) else {
+            self.commands = None;
+            return Poll::Pending;
+        };
+        if batch.accepts_shared_updates {
+            self.outbox.lock_writer().accept_shared_updates();
+        }
+        Poll::Ready(batch.commands.into_iter().try_for_each(|command| self.apply_command(command)))
     }
 
     fn apply_command(
         &mut self,
         v1::WatchCommand { watch_id, action }: v1::WatchCommand,
     ) -> Result<()> {
-        match (action, self.watches.get_mut(&watch_id)) {
+        match (action, self.watches.get(&watch_id)) {
             (Some(Action::Open(_)), Some(_)) => {
                 return Err(Error::invalid_argument(format!(
                     "watch_id {watch_id} is already open"
@@ -112,10 +146,9 @@ impl Multiplexer {
             }
             (Some(Action::Open(request)), None) => self.open_watch(watch_id, request),
             (Some(Action::CreditBytes(credit_bytes)), Some(watch)) => {
-                if watch.credit_bytes <= 0 {
+                if !watch.mailbox.add_credit(credit_bytes.try_into().unwrap_or(i64::MAX)) {
                     watch.waker.wake_by_ref();
                 }
-                watch.credit_bytes = watch.credit_bytes.saturating_add_unsigned(credit_bytes);
             }
             (Some(Action::Close(_)), _) => drop(self.watches.remove(&watch_id)),
             // The watch has ended, and the client has not seen its error yet.
@@ -128,79 +161,46 @@ impl Multiplexer {
     }
 
     fn open_watch(&mut self, watch_id: u64, request: v1::WatchRequest) {
-        let session = self.session.clone();
-        let open = Box::pin(async move { session.watch(request).await });
+        let (session, destination) = (self.session.clone(), (self.outbox.clone(), watch_id));
+        let mailbox = Mailbox::new(session.get_state().changes.buffers.clone(), Some(destination));
+        let watch_mailbox = mailbox.clone();
+        let open = Box::pin(async move { session.open_watch(request, watch_mailbox).await });
         let waker = Waker::from(Arc::new(WatchWaker { watch_id, queue: self.ready.clone() }));
         waker.wake_by_ref();
-        let (batches, credit_bytes) =
-            (stream::once(open).try_flatten().boxed(), INITIAL_WATCH_CREDIT_BYTES as i64);
-        self.watches.insert(watch_id, OpenWatch { batches, credit_bytes, waker });
+        let batches = stream::once(open).try_flatten().boxed();
+        self.watches.insert(watch_id, OpenWatch { batches, mailbox, waker });
     }
 
-    fn poll_watch(&mut self, watch_id: u64) -> Option<(Outcome, usize)> {
-        let watch = self.watches.get_mut(&watch_id).filter(|watch| watch.credit_bytes > 0)?;
-        let Poll::Ready(item) =
-            watch.batches.poll_next_unpin(&mut Context::from_waker(&watch.waker))
-        else {
-            return None;
+    /// Is ready if the turn ended while more watches may have a batch.
+    fn poll_watches(&mut self, context: &Context<'_>) -> Poll<()> {
+        self.ready.task_waker.register(context.waker());
+        for _ in 0..MAX_POLLS_PER_TURN {
+            std::task::ready!(self.outbox.poll_capacity(context));
+            let Some(watch_id) = self.ready.watch_ids.lock().pop_front() else {
+                return Poll::Pending;
+            };
+            self.poll_watch(watch_id);
+        }
+        Poll::Ready(())
+    }
+
+    fn poll_watch(&mut self, watch_id: u64) {
+        let watch = self.watches.get_mut(&watch_id).filter(|watch| watch.mailbox.has_credit());
+        let Some(OpenWatch { batches, mailbox, waker }) = watch else { return };
+        let Poll::Ready(item) = batches.poll_next_unpin(&mut Context::from_waker(waker)) else {
+            return;
         };
         match item.unwrap_or_else(|| Err(Error::unavailable("the watch has ended"))) {
             Ok(batch) => {
-                let size_bytes = batch.encoded_len();
-                watch.credit_bytes -= size_bytes as i64;
+                mailbox.add_credit(-(batch.get_size() as i64));
+                self.outbox.lock_writer().write_batch(&[watch_id], &batch);
                 self.ready.watch_ids.lock().push_back(watch_id);
-                Some((Outcome::Batch(batch), size_bytes))
             }
             Err(error) => {
                 record_error(&error);
                 self.watches.remove(&watch_id);
-                Some((Outcome::Error(error.into()), 0))
+                self.outbox.lock_writer().write_error(watch_id, error);
             }
         }
-    }
-
-    fn collect_updates(&mut self, context: &Context<'_>) -> Vec<v1::WatchUpdate> {
-        self.ready.stream_waker.register(context.waker());
-        let (mut updates, mut size_bytes) = (Vec::new(), 0);
-        for _ in 0..MAX_POLLS_PER_BATCH {
-            let Some(watch_id) = self.ready.watch_ids.lock().pop_front() else { return updates };
-            if let Some((outcome, update_size_bytes)) = self.poll_watch(watch_id) {
-                updates.push(v1::WatchUpdate { watch_id, outcome: Some(outcome) });
-                size_bytes += update_size_bytes;
-            }
-            if size_bytes >= BATCH_SIZE_BYTES {
-                break;
-            }
-        }
-        context.waker().wake_by_ref();
-        updates
-    }
-}
-
-impl Stream for Multiplexer {
-    type Item = Result<v1::WatchUpdateBatch>;
-
-    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        if self.has_failed {
-            return Poll::Ready(None);
-        }
-        if let Err(error) = self.poll_commands(context) {
-            self.has_failed = true;
-            return Poll::Ready(Some(Err(error)));
-        }
-        // Tokio's budget would make every watch after the 128th wait spuriously and wake again.
-        let collect = std::future::poll_fn(|context| Poll::Ready(self.collect_updates(context)));
-        let Poll::Ready(updates) = tokio::task::unconstrained(collect).poll_unpin(context) else {
-            unreachable!("the closure is always ready");
-        };
-        if updates.is_empty() {
-            let is_draining = self.session.get_state().shutdown.is_cancelled();
-            if self.watches.is_empty() && (self.commands.is_none() || is_draining) {
-                return Poll::Ready(None);
-            }
-            std::task::ready!(self.heartbeat.poll_unpin(context));
-            self.heartbeat = self.session.get_state().environment.sleep(HEARTBEAT_INTERVAL);
-        }
-        Poll::Ready(Some(Ok(v1::WatchUpdateBatch { updates })))
     }
 }

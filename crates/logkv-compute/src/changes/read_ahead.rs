@@ -11,10 +11,11 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use logkv_index::HistoryPage;
 use logkv_protocol::{Result, Txid};
 use logkv_runtime::{Environment, Task};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+use super::encoding::EncodedBatch;
 
 /// The most pages that one replay reads at once.
 const MAX_READS: usize = 32;
@@ -24,10 +25,17 @@ const MAX_PLANNERS: usize = 3;
 /// The txids above the first and up to the second, inclusive.
 pub(super) type TxidRange = (Txid, Txid);
 
+/// Consecutive batches of a replay.
+pub(super) struct Page {
+    pub batches: Vec<EncodedBatch>,
+    /// That of the last batch.
+    pub resume_txid: Txid,
+}
+
 /// The transactions of one topic.
 pub(super) trait PageSource: Clone + Send + Sync + 'static {
     /// Returns the first page of `txids`.
-    fn read_page(self, txids: TxidRange) -> impl Future<Output = Result<HistoryPage>> + Send;
+    fn read_page(self, txids: TxidRange) -> impl Future<Output = Result<Page>> + Send;
     /// Returns the ascending txids within `txids`, exclusive, at which windows end.
     fn list_window_ends(self, txids: TxidRange) -> impl Future<Output = Vec<Txid>> + Send;
     /// Returns the ascending ends of the first pages of `txids`, at least one.
@@ -37,7 +45,7 @@ pub(super) trait PageSource: Clone + Send + Sync + 'static {
 /// The read of the txids above the previous read's and up to `through`, inclusive.
 struct PageRead {
     through: Txid,
-    page: Task<Result<HistoryPage>>,
+    page: Task<Result<Page>>,
     permit: Option<OwnedSemaphorePermit>,
 }
 
@@ -57,6 +65,7 @@ pub(super) struct ReadAhead<S> {
 }
 
 impl<S: PageSource> ReadAhead<S> {
+    /// The first page is read in the pool of `environment`, and the others in the background.
     pub fn new(
         environment: Environment,
         source: S,
@@ -68,13 +77,12 @@ impl<S: PageSource> ReadAhead<S> {
     }
 
     /// Returns the next page, or `None` at the end.
-    pub async fn read_page(&mut self) -> Result<Option<HistoryPage>> {
+    pub async fn read_page(&mut self) -> Result<Option<Page>> {
         let (after, through) = self.remaining;
         if after == through {
             return Ok(None);
         }
         let page = match self.read_limit {
-            // The catch-up of a watch is usually this one small page, so it has the normal priority.
             1 => self.environment.spawn_task(self.source.clone().read_page(self.remaining)).await?,
             _ => self.wait_for_page().await?,
         };
@@ -84,7 +92,7 @@ impl<S: PageSource> ReadAhead<S> {
     }
 
     /// Starts the reads of planned pages until the first read has completed.
-    async fn wait_for_page(&mut self) -> Result<HistoryPage> {
+    async fn wait_for_page(&mut self) -> Result<Page> {
         let (position, through) = self.remaining;
         let page = loop {
             let plan = || plan_pages(&self.environment, &self.source, self.remaining);
@@ -159,7 +167,7 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
     use std::time::Duration;
 
-    use logkv_protocol::v1::Transaction;
+    use logkv_protocol::v1::{ChangeBatch, Transaction};
     use logkv_runtime::testing::TestNetwork;
 
     use super::*;
@@ -186,15 +194,15 @@ mod tests {
     }
 
     impl PageSource for Arc<FakeIndex> {
-        async fn read_page(self, range: TxidRange) -> Result<HistoryPage> {
+        async fn read_page(self, range: TxidRange) -> Result<Page> {
             let txids = self.load_txids(range).await;
             let page = &txids[..txids.len().min(PAGE_LENGTH)];
             self.read_count.fetch_add(page.len(), Relaxed);
             let create_transaction = |txid: &u64| Transaction { txid: *txid, ..<_>::default() };
-            Ok(HistoryPage {
-                transactions: page.iter().map(create_transaction).collect(),
+            let transactions = page.iter().map(create_transaction).collect();
+            Ok(Page {
+                batches: vec![ChangeBatch { transactions, ..<_>::default() }.into()],
                 resume_txid: txids.get(PAGE_LENGTH).map_or(range.1, |next| Txid(next - 1)),
-                ..HistoryPage::default()
             })
         }
 
@@ -219,7 +227,10 @@ mod tests {
         let mut reader = ReadAhead::new(environment.clone(), index.clone(), permits, range);
         let mut actual = Vec::new();
         while let Some(page) = reader.read_page().await.unwrap() {
-            actual.extend(page.transactions.iter().map(|transaction| transaction.txid));
+            let batches = page.batches.into_iter().map(EncodedBatch::decode_batch);
+            actual.extend(
+                batches.flat_map(|batch| batch.transactions).map(|transaction| transaction.txid),
+            );
         }
         assert_eq!((&actual, index.read_count.load(Relaxed)), (&index.txids, actual.len()));
         (environment.get_instant() - start).as_millis() / ROUND_TRIP.as_millis()

@@ -1,7 +1,6 @@
 //! One watch on another node, shared by all watches of its topic on this node.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use futures::StreamExt;
@@ -11,7 +10,9 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use super::Topic;
-use super::mailbox::{Mailbox, Subscribers, SubscriptionEnd, publish_transaction};
+use super::encoding::BatchBuilder;
+use super::mailbox::{Mailbox, SubscriptionEnd};
+use super::subscribers::Subscribers;
 use crate::node::NodeState;
 use crate::routing::Location;
 
@@ -20,11 +21,17 @@ use crate::routing::Location;
 pub(super) struct Relays(Arc<Mutex<BTreeMap<Arc<Topic>, Weak<Relay>>>>);
 
 #[derive(Default)]
+struct FanoutState {
+    subscribers: Subscribers,
+    /// Every transaction up to this txid, inclusive, has been published.
+    relayed_txid: Txid,
+    /// Why the upstream watch ended.
+    end: Option<SubscriptionEnd>,
+}
+
+#[derive(Default)]
 struct Fanout {
-    /// The subscribers, or why the upstream watch ended.
-    subscribers: Mutex<(Subscribers, Option<SubscriptionEnd>)>,
-    /// Every transaction up to this txid, inclusive, is in the mailboxes. It changes under the lock.
-    relayed_txid: AtomicU64,
+    state: Mutex<FanoutState>,
     /// Cancelled when the upstream watch has started or ended.
     start: CancellationToken,
 }
@@ -50,7 +57,7 @@ impl Relays {
         let mut relays = self.0.lock();
         previous = relays.get(topic).and_then(Weak::upgrade);
         if let Some(relay) =
-            previous.as_ref().filter(|relay| relay.fanout.subscribers.lock().1.is_none())
+            previous.as_ref().filter(|relay| relay.fanout.state.lock().end.is_none())
         {
             return relay.clone();
         }
@@ -65,22 +72,18 @@ impl Relays {
 }
 
 impl Relay {
-    pub fn get_relayed_txid(&self) -> Txid {
-        Txid(self.fanout.relayed_txid.load(Ordering::Acquire))
-    }
-
     /// Sends `mailbox` every transaction above the returned txid.
     pub fn add_subscriber(&self, mailbox: Arc<Mailbox>) -> Txid {
-        let mut guard = self.fanout.subscribers.lock();
-        match &mut *guard {
-            (_, Some(end)) => mailbox.end_subscription(end),
-            (subscribers, None) => subscribers.0.push(mailbox),
+        let state = &mut *self.fanout.state.lock();
+        match &state.end {
+            Some(end) => mailbox.end_subscription(end),
+            None => state.subscribers.add_mailbox(mailbox),
         }
-        self.get_relayed_txid()
+        state.relayed_txid
     }
 
     pub fn remove_subscriber(&self, mailbox: &Arc<Mailbox>) {
-        self.fanout.subscribers.lock().0.remove_mailbox(mailbox);
+        self.fanout.state.lock().subscribers.remove_mailbox(mailbox);
     }
 }
 
@@ -94,25 +97,10 @@ impl Drop for Relay {
 }
 
 impl Fanout {
-    fn publish_batch(&self, batch: v1::ChangeBatch) {
-        let guard = self.subscribers.lock();
-        let mailboxes = &guard.0.0;
-        // A subscriber may take the transactions before `relayed_txid` changes, and the upstream
-        // watch does not repeat a txid.
-        let has_progress =
-            batch.transactions.last().is_none_or(|last| last.txid < batch.resume_txid);
-        for mut transaction in batch.transactions {
-            // The values are slices of a message that holds the updates of other topics too.
-            let values = transaction.changes.iter_mut().filter_map(|change| change.value.as_mut());
-            values
-                .chain([&mut transaction.request_id])
-                .for_each(|bytes| *bytes = bytes.to_vec().into());
-            publish_transaction(mailboxes, transaction);
-        }
-        self.relayed_txid.store(batch.resume_txid, Ordering::Release);
-        if has_progress {
-            mailboxes.iter().for_each(|mailbox| mailbox.request_progress());
-        }
+    fn publish_batch(&self, batch: &v1::ChangeBatch) {
+        let (batch, mut state) = (BatchBuilder::from(batch), self.state.lock());
+        state.subscribers.publish_batch(&batch);
+        state.relayed_txid = batch.resume_txid;
     }
 }
 
@@ -130,7 +118,7 @@ async fn run_upstream(state: Arc<NodeState>, topic: Arc<Topic>, fanout: Arc<Fano
             {
                 break SubscriptionEnd::Detached;
             }
-            Ok(batch) => fanout.publish_batch(batch),
+            Ok(batch) => fanout.publish_batch(&batch),
             Err(error)
                 if state.shutdown.is_cancelled() || error.get_code() == ErrorCode::DataCorrupt =>
             {
@@ -145,47 +133,8 @@ async fn run_upstream(state: Arc<NodeState>, topic: Arc<Topic>, fanout: Arc<Fano
             fanout.start.cancel();
         }
     };
-    let mut guard = fanout.subscribers.lock();
-    guard.0.0.drain(..).for_each(|mailbox| mailbox.end_subscription(&end));
-    guard.1 = Some(end);
+    let mut fanout_state = fanout.state.lock();
+    std::mem::take(&mut fanout_state.subscribers).end_subscriptions(&end);
+    fanout_state.end = Some(end);
     fanout.start.cancel();
-}
-
-#[cfg(test)]
-mod tests {
-    use std::task::{Context, Poll, Wake, Waker};
-
-    use super::*;
-    use crate::changes::mailbox::BufferBudget;
-
-    /// Reads its mailbox at the instant of each wakeup, as a task on another thread may.
-    struct EagerSubscriber {
-        fanout: Fanout,
-        mailbox: Arc<Mailbox>,
-        seen_txid: AtomicU64,
-    }
-
-    impl Wake for EagerSubscriber {
-        fn wake(self: Arc<Self>) {
-            let waker = Waker::from(self.clone());
-            let get_txid = || Txid(self.fanout.relayed_txid.load(Ordering::Acquire));
-            while let Poll::Ready((_, txid)) =
-                self.mailbox.poll_delivery(&mut Context::from_waker(&waker), get_txid)
-            {
-                self.seen_txid.store(txid.0, Ordering::Relaxed);
-            }
-        }
-    }
-
-    #[test]
-    fn subscriber_that_reads_at_once_learns_the_resume_txid_of_a_batch() {
-        let (fanout, mailbox) = (Fanout::default(), Mailbox::new(BufferBudget::new(1000).into()));
-        fanout.subscribers.lock().0.0.push(mailbox.clone());
-        let subscriber = Arc::new(EagerSubscriber { fanout, mailbox, seen_txid: 0.into() });
-        subscriber.clone().wake();
-        let transactions = vec![v1::Transaction { txid: 5, ..Default::default() }];
-        let batch = v1::ChangeBatch { transactions, resume_txid: 9, through_txid: None };
-        subscriber.fanout.publish_batch(batch);
-        assert_eq!(subscriber.seen_txid.load(Ordering::Relaxed), 9);
-    }
 }

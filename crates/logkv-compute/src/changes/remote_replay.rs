@@ -6,11 +6,11 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use logkv_protocol::{Error, Result, Txid, v1};
+use logkv_protocol::{Error, Result, Txid};
 use logkv_runtime::Environment;
-use prost::Message;
 use tokio::sync::Semaphore;
 
+use super::encoding::EncodedBatch;
 use super::replay::BatchStream;
 
 const CHUNK_SIZE_BYTES: usize = 4 << 20;
@@ -32,7 +32,7 @@ pub(super) fn replay_in_chunks(
         async move {
             let Some(task) = task else { return Ok::<_, Error>(None) };
             let batches = task.await?;
-            let end = batches.last().map(|batch| Txid(batch.resume_txid));
+            let end = batches.last().map(|batch| batch.resume_txid);
             Ok(end.map(|end| (stream::iter(batches).map(Ok::<_, Error>), end)))
         }
     });
@@ -43,13 +43,13 @@ pub(super) fn replay_in_chunks(
 async fn read_chunk(
     mut source: BatchStream,
     (after, through): (Txid, Txid),
-) -> Result<Vec<v1::ChangeBatch>> {
+) -> Result<Vec<EncodedBatch>> {
     let (mut batches, mut size_bytes) = (Vec::new(), 0);
     while let Some(batch) = source.try_next().await? {
-        size_bytes += batch.encoded_len();
+        size_bytes += batch.get_size();
         // A stream that is read to its end leaves its connection for reuse.
-        let is_full = size_bytes >= CHUNK_SIZE_BYTES && batch.resume_txid < through.0;
-        batches.extend((batch.resume_txid > after.0).then_some(batch));
+        let is_full = size_bytes >= CHUNK_SIZE_BYTES && batch.resume_txid < through;
+        batches.extend((batch.resume_txid > after).then_some(batch));
         if is_full {
             break;
         }
@@ -61,6 +61,7 @@ async fn read_chunk(
 mod tests {
     use std::time::Duration;
 
+    use logkv_protocol::v1;
     use logkv_runtime::testing::TestNetwork;
 
     use super::*;
@@ -75,7 +76,7 @@ mod tests {
                 tokio::time::sleep(Duration::from_millis(10)).await;
                 let changes = vec![v1::Mutation::put("k", "v".repeat(1 << 20))];
                 let transactions = vec![v1::Transaction { changes, ..Default::default() }];
-                Ok(v1::ChangeBatch { resume_txid, transactions, ..Default::default() })
+                Ok(v1::ChangeBatch { resume_txid, transactions, ..Default::default() }.into())
             });
             batches.inspect(move |_| assert_eq!(connection.num_permits(), 1)).boxed()
         };
@@ -90,7 +91,7 @@ mod tests {
                 .all(|replay| futures::FutureExt::now_or_never(replay.next()).is_none())
         );
         let read_txids =
-            |_| start_replay().map_ok(|batch| batch.resume_txid).try_collect::<Vec<_>>();
+            |_| start_replay().map_ok(|batch| batch.resume_txid.0).try_collect::<Vec<_>>();
         let replays = futures::future::try_join_all((0..8).map(read_txids));
         let actual = tokio::time::timeout(Duration::from_secs(60), replays).await.unwrap().unwrap();
         assert_eq!(actual, vec![Vec::from_iter(1..=10); 8]);

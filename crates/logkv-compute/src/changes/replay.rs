@@ -1,18 +1,18 @@
 //! The transactions of a txid range: history, and the catch-up of a watch.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::TryFutureExt;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use logkv_index::{HistoryPage, HistoryQuery, ShardIndex};
+use logkv_index::{HistoryQuery, HistoryRecords, ShardIndex};
 use logkv_protocol::limits::BATCH_SIZE_BYTES;
 use logkv_protocol::{Error, Result, Txid, v1};
-use prost::Message;
+use logkv_runtime::ThreadPool;
 
 use super::Topic;
-use super::read_ahead::{PageSource, ReadAhead, TxidRange};
+use super::encoding::{BatchBuilder, EncodedBatch};
+use super::read_ahead::{Page, PageSource, ReadAhead, TxidRange};
 use super::remote_replay::replay_in_chunks;
 use crate::Session;
 use crate::node::NodeState;
@@ -25,37 +25,28 @@ const MAX_JOINED_BYTES: usize = 1 << 20;
 /// The bytes of a replay that count as one get in its tenant's usage.
 const BYTES_PER_USAGE_UNIT: usize = 2 << 10;
 
-pub(super) type BatchStream = BoxStream<'static, Result<v1::ChangeBatch>>;
+pub(super) type BatchStream = BoxStream<'static, Result<EncodedBatch>>;
 
-struct LocalReplay {
-    state: Arc<NodeState>,
-    topic: Arc<Topic>,
-    pages: ReadAhead<LocalSource>,
-    /// The rest of the last page.
-    transactions: VecDeque<v1::Transaction>,
-    /// Every transaction up to this txid, inclusive, was returned or is in `transactions`.
-    position: Txid,
-}
-
-impl LocalReplay {
-    async fn read_batch(mut self) -> Result<Option<(v1::ChangeBatch, Self)>> {
-        if self.transactions.is_empty() {
-            let Some(page) = self.pages.read_page().await? else { return Ok(None) };
-            (self.position, self.transactions) = (page.resume_txid, page.transactions.into());
+/// Appends the matches among `records` to `batches`. The last batch may have no transaction.
+fn encode_records(
+    records: &HistoryRecords,
+    query: HistoryQuery<'_>,
+    batches: &mut Vec<EncodedBatch>,
+) {
+    let (mut batch, mut remaining_bytes) = (BatchBuilder::default(), records.get_size());
+    for transaction in records.iterate_transactions(query) {
+        let size_bytes = transaction.as_bytes().len();
+        if batch.first_txid.is_some() && batch.transactions.len() + size_bytes > BATCH_SIZE_BYTES {
+            batches.push(std::mem::take(&mut batch).into());
         }
-        let (mut batch, mut size_bytes) = (v1::ChangeBatch::default(), 0);
-        while size_bytes < BATCH_SIZE_BYTES
-            && let Some(transaction) = self.transactions.pop_front()
-        {
-            size_bytes += transaction.encoded_len();
-            batch.transactions.push(transaction);
+        if batch.transactions.capacity() == 0 && query.selector.as_str().is_empty() {
+            batch.transactions.reserve(remaining_bytes.min(BATCH_SIZE_BYTES));
         }
-        batch.resume_txid = self.transactions.front().map_or(self.position.0, |next| next.txid - 1);
-        self.state
-            .admission
-            .add_usage(self.topic.tenant_hash, 1 + size_bytes / BYTES_PER_USAGE_UNIT);
-        Ok(Some((batch, self)))
+        batch.push_transaction(transaction, |key| query.selector.matches(key));
+        remaining_bytes -= size_bytes;
     }
+    batch.resume_txid = records.resume_txid;
+    batches.push(batch.into());
 }
 
 /// A topic on this node's replica.
@@ -78,29 +69,29 @@ impl LocalSource {
 
 /// A plan that fails is left undivided, so that its read reports the error in txid order.
 impl PageSource for LocalSource {
-    async fn read_page(self, (after, through): TxidRange) -> Result<HistoryPage> {
+    async fn read_page(self, (after, through): TxidRange) -> Result<Page> {
         let state = &self.state;
         while let Some(delay) = state.admission.get_retry_delay(self.topic.tenant_hash) {
             state.environment.sleep(delay).await;
         }
         let _permit = state.changes.page_reads.acquire().await;
-        let mut pages = HistoryPage { resume_txid: after, ..HistoryPage::default() };
+        let (mut page, mut read_size_bytes) = (Page { batches: Vec::new(), resume_txid: after }, 0);
         for _ in 0..MAX_JOINED_PAGES {
-            let query = self.create_query((pages.resume_txid, through));
+            let query = self.create_query((page.resume_txid, through));
             let read = async {
                 let index = self.acquire_index(through).await?;
-                let page = index.read_history(query);
-                page.or_else(|error| state.confirm_corruption(&index, error)).await
+                let records = index.read_history_records(query);
+                records.or_else(|error| state.confirm_corruption(&index, error)).await
             };
-            let page = state.limit_wait(read).await?;
-            pages.transactions.extend(page.transactions);
-            pages.resume_txid = page.resume_txid;
-            pages.read_size_bytes += page.read_size_bytes;
-            if pages.resume_txid == through || pages.read_size_bytes >= MAX_JOINED_BYTES {
+            let records = state.limit_wait(read).await?;
+            encode_records(&records, query, &mut page.batches);
+            page.resume_txid = records.resume_txid;
+            read_size_bytes += records.get_size();
+            if page.resume_txid == through || read_size_bytes >= MAX_JOINED_BYTES {
                 break;
             }
         }
-        Ok(pages)
+        Ok(page)
     }
 
     async fn list_window_ends(self, (after, through): TxidRange) -> Vec<Txid> {
@@ -116,38 +107,46 @@ impl PageSource for LocalSource {
     }
 }
 
-/// Replays `(after, through]`, which is committed, from this node's replica or from another node's.
-/// Each batch advances `resume_txid`, and the last one reaches `through`.
-pub(super) fn replay_range(
+/// Replays `txids`, which are committed, from this node's replica. Each batch advances `resume_txid`,
+/// and the last one reaches the end. The first page is read in `pool`.
+pub(super) fn replay_locally(
     state: &Arc<NodeState>,
     topic: &Arc<Topic>,
-    (after, through): (Txid, Txid),
-    is_remote: bool,
+    txids: TxidRange,
+    pool: ThreadPool,
 ) -> BatchStream {
-    if is_remote && after < through {
-        let (peers, topic) = (state.routing.peers.clone(), topic.clone());
-        let open_stream = move |after: Txid| {
-            let batches = peers.history(v1::HistoryRequest {
-                tenant: topic.tenant.to_string(),
-                selector: Some(topic.selector.clone().into()),
-                after: Some(after.into()),
-                through: Some(through.into()),
-            });
-            batches.boxed()
-        };
-        let permits = state.changes.remote_replays.clone();
-        return replay_in_chunks(state.environment.clone(), permits, (after, through), open_stream);
-    }
+    let (state, hash) = (state.clone(), topic.tenant_hash);
     let source = LocalSource { state: state.clone(), topic: topic.clone() };
     let permits = state.changes.read_ahead_pages.clone();
-    let replay = LocalReplay {
-        state: state.clone(),
-        topic: topic.clone(),
-        pages: ReadAhead::new(state.environment.clone(), source, permits, (after, through)),
-        transactions: VecDeque::new(),
-        position: after,
+    let pages = ReadAhead::new(state.environment.with_pool(pool), source, permits, txids);
+    let pages = stream::try_unfold(pages, async |mut pages| {
+        let page = pages.read_page().await?;
+        Ok::<_, Error>(page.map(|page| (stream::iter(page.batches).map(Ok), pages)))
+    });
+    let add_usage = move |batch: &EncodedBatch| {
+        state.admission.add_usage(hash, 1 + batch.transactions.len() / BYTES_PER_USAGE_UNIT);
     };
-    stream::try_unfold(replay, LocalReplay::read_batch).boxed()
+    pages.try_flatten().inspect_ok(add_usage).boxed()
+}
+
+/// Like [`replay_locally`], but from another node's replica.
+pub(super) fn replay_remotely(
+    state: &NodeState,
+    topic: &Arc<Topic>,
+    txids: TxidRange,
+) -> BatchStream {
+    let (peers, topic) = (state.routing.peers.clone(), topic.clone());
+    let open_stream = move |after: Txid| {
+        let batches = peers.history(v1::HistoryRequest {
+            tenant: topic.tenant.to_string(),
+            selector: Some(topic.selector.clone().into()),
+            after: Some(after.into()),
+            through: Some(txids.1.into()),
+        });
+        batches.map_ok(EncodedBatch::from).boxed()
+    };
+    let permits = state.changes.remote_replays.clone();
+    replay_in_chunks(state.environment.clone(), permits, txids, open_stream)
 }
 
 impl Session {
@@ -158,7 +157,7 @@ impl Session {
         let (session, mut resume_txid) = (self.clone(), None);
         let batches = batches.map(move |batch| {
             let batch = batch.and_then(|batch| session.check_token().map(|()| batch));
-            batch.inspect(|batch| resume_txid = Some(batch.resume_txid)).map_err(|mut error| {
+            batch.inspect(|batch| resume_txid = Some(batch.resume_txid.0)).map_err(|mut error| {
                 error.resume_txid = resume_txid;
                 error
             })
@@ -174,7 +173,7 @@ impl Session {
         let state = self.get_state();
         state.prepare_routes(get_point_kind(&request.through)).await?;
         if self.should_forward(topic.tenant_hash).await {
-            let mut batches = state.routing.peers.history(request);
+            let mut batches = state.routing.peers.history(request).map_ok(EncodedBatch::from);
             let first = batches.try_next().await?;
             return Ok(stream::iter(first.map(Ok)).chain(batches).boxed());
         }
@@ -201,17 +200,16 @@ impl Session {
             state.check_retention(after)?;
         }
         state.check_retention(through)?;
-        let first = v1::ChangeBatch { resume_txid: after.0, ..Default::default() };
-        let batches =
-            stream::iter([Ok(first)]).chain(replay_range(state, &topic, (after, through), false));
-        Ok(batches
-            .map_ok(move |batch| v1::ChangeBatch { through_txid: Some(through.0), ..batch })
+        let first = EncodedBatch::create_progress_mark(after);
+        let batches = replay_locally(state, &topic, (after, through), ThreadPool::Background);
+        Ok((stream::iter([Ok(first)]).chain(batches))
+            .map_ok(move |batch| EncodedBatch { through_txid: Some(through), ..batch })
             .boxed())
     }
 }
 
 fn end_after_error(
-    batches: impl futures::Stream<Item = Result<v1::ChangeBatch>> + Send + Unpin + 'static,
+    batches: impl futures::Stream<Item = Result<EncodedBatch>> + Send + Unpin + 'static,
 ) -> BatchStream {
     stream::try_unfold(batches, |mut batches| async move {
         Ok(batches.try_next().await?.map(|batch| (batch, batches)))

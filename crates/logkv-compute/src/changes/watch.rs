@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_protocol::{Error, ErrorCode, Result, Txid, v1};
-use logkv_runtime::Backoff;
+use logkv_runtime::{Backoff, ThreadPool};
 
-use super::mailbox::{Delivery, Mailbox, SubscriptionEnd};
+use super::encoding::EncodedBatch;
+use super::mailbox::{Mailbox, SubscriptionEnd};
 use super::relay::Relay;
-use super::replay::{BatchStream, replay_range};
+use super::replay::{BatchStream, replay_locally, replay_remotely};
 use super::{Dispatcher, Topic};
 use crate::Session;
 use crate::access::WatchPermit;
@@ -30,18 +31,6 @@ struct Subscription {
     mailbox: Arc<Mailbox>,
 }
 
-impl Subscription {
-    /// Returns the next delivery, and a txid up to which a complete delivery holds every match.
-    async fn receive_delivery(&self) -> (Delivery, Txid) {
-        let get_published_txid = || match &self.source {
-            Source::Local(dispatcher, _) => dispatcher.get_dispatched_txid(),
-            Source::Remote(relay) => relay.get_relayed_txid(),
-        };
-        std::future::poll_fn(|context| self.mailbox.poll_delivery(context, get_published_txid))
-            .await
-    }
-}
-
 impl Drop for Subscription {
     fn drop(&mut self) {
         match &self.source {
@@ -54,8 +43,9 @@ impl Drop for Subscription {
 struct WatchCursor {
     session: Session,
     topic: Arc<Topic>,
-    /// Every match up to this txid, inclusive, has been returned.
+    /// Every match up to this txid, inclusive, has been returned, or sent by a publisher.
     position: Txid,
+    mailbox: Arc<Mailbox>,
     /// Invariant: it receives every match above the end of `catch_up`, or else above `position`.
     subscription: Option<Subscription>,
     catch_up: Option<BatchStream>,
@@ -65,6 +55,15 @@ struct WatchCursor {
 impl Session {
     /// Follows the transactions after a point. The first batch has none, and names that point.
     pub async fn watch(&self, request: v1::WatchRequest) -> Result<BatchStream> {
+        self.open_watch(request, Mailbox::new(self.get_state().changes.buffers.clone(), None)).await
+    }
+
+    /// The stream omits the batches that publishers write to the outbox of `mailbox`, if it has one.
+    pub(super) async fn open_watch(
+        &self,
+        request: v1::WatchRequest,
+        mailbox: Arc<Mailbox>,
+    ) -> Result<BatchStream> {
         let (state, topic) =
             (self.get_state(), self.authorize_topic(&request.tenant, request.selector)?);
         let _permit = state.admit_watch(topic.get_tenant(), self.is_forwarded())?;
@@ -76,7 +75,8 @@ impl Session {
             state.limit_wait(state.resolve_point("after", get_point_kind(&request.after))).await?;
         state.check_retention(position)?;
         let (session, subscription, catch_up) = (self.clone(), None, None);
-        let mut cursor = WatchCursor { session, topic, position, subscription, catch_up, _permit };
+        let mut cursor =
+            WatchCursor { session, topic, position, mailbox, subscription, catch_up, _permit };
         cursor.subscribe_to_topic().await?;
         let batches = stream::try_unfold(cursor, |mut cursor| async move {
             match cursor.read_batch().await {
@@ -84,13 +84,13 @@ impl Session {
                 Err(error) => Err(error.with_resume_txid(cursor.position)),
             }
         });
-        let first = v1::ChangeBatch { resume_txid: position.0, ..Default::default() };
+        let first = EncodedBatch::create_progress_mark(position);
         Ok(stream::iter([Ok(first)]).chain(batches).boxed())
     }
 }
 
 impl WatchCursor {
-    async fn read_batch(&mut self) -> Result<v1::ChangeBatch> {
+    async fn read_batch(&mut self) -> Result<EncodedBatch> {
         loop {
             let batch = match (&mut self.catch_up, &self.subscription) {
                 (Some(catch_up), _) => {
@@ -100,19 +100,24 @@ impl WatchCursor {
                     }
                     batch
                 }
-                (None, Some(subscription)) => {
-                    let (delivery, published_txid) = subscription.receive_delivery().await;
-                    self.convert_delivery(delivery, published_txid)?
+                (None, Some(_)) => {
+                    let (mailbox, position) = (&self.mailbox, &mut self.position);
+                    match std::future::poll_fn(|context| mailbox.poll_batch(context, position))
+                        .await
+                    {
+                        Ok(batch) => Some(batch.skip_transactions(self.position)),
+                        Err(end) => self.handle_end(end).map(|()| None)?,
+                    }
                 }
                 // Boxed, so that a live watch does not hold the memory of this future.
                 (None, None) => Box::pin(self.subscribe_to_topic()).await.map(|()| None)?,
             };
             self.session.check_token()?;
-            if let Some(batch) = batch.filter(|batch| batch.resume_txid > self.position.0) {
-                self.position = Txid(batch.resume_txid);
+            if let Some(batch) = batch.filter(|batch| batch.resume_txid > self.position) {
+                self.position = batch.resume_txid;
                 let statistics = &self.session.get_state().statistics;
-                statistics.delivered_transaction_count.increment(batch.transactions.len() as u64);
-                return Ok(v1::ChangeBatch { through_txid: None, ..batch });
+                statistics.delivered_transaction_count.increment(batch.transaction_count as u64);
+                return Ok(EncodedBatch { through_txid: None, ..batch });
             }
         }
     }
@@ -120,33 +125,24 @@ impl WatchCursor {
     /// A subscriber that is still catching up is not cut off: it replays what its mailbox lost.
     fn finish_catch_up(&mut self) {
         self.catch_up = None;
-        self.subscription.take_if(|subscription| subscription.mailbox.has_overflowed());
+        self.subscription
+            .take_if(|_| matches!(self.mailbox.get_end(), Some(SubscriptionEnd::Overflowed)));
     }
 
-    fn convert_delivery(
-        &mut self,
-        delivery: Delivery,
-        published_txid: Txid,
-    ) -> Result<Option<v1::ChangeBatch>> {
+    /// Returns the error that ends the watch, unless it can subscribe again.
+    fn handle_end(&mut self, end: SubscriptionEnd) -> Result<()> {
         let state = self.session.get_state();
-        match delivery {
-            Delivery::Transactions { mut transactions, is_complete } => {
-                transactions.retain(|transaction| transaction.txid > self.position.0);
-                let last_txid = transactions.last().map_or(0, |transaction| transaction.txid);
-                let resume_txid =
-                    if is_complete { last_txid.max(published_txid.0) } else { last_txid };
-                Ok(Some(v1::ChangeBatch { transactions, resume_txid, through_txid: None }))
-            }
-            Delivery::End(SubscriptionEnd::Detached) => {
+        match end {
+            SubscriptionEnd::Detached => {
                 self.subscription = None;
                 let is_local =
                     state.routing.get_location(self.topic.tenant_hash) == Location::Local;
                 if self.session.is_forwarded() && !is_local {
                     return Err(Error::unavailable("the shard has moved to another node"));
                 }
-                Ok(None)
+                Ok(())
             }
-            Delivery::End(SubscriptionEnd::Overflowed) => {
+            SubscriptionEnd::Overflowed => {
                 metrics::counter!("logkv_watch_cutoffs_total").increment(1);
                 let (limit_bytes, position) =
                     (state.changes.buffers.mailbox_limit_bytes, self.position);
@@ -156,7 +152,7 @@ impl WatchCursor {
                 );
                 Err(Error::new(ErrorCode::SlowSubscriber, message))
             }
-            Delivery::End(SubscriptionEnd::Failed(error)) => Err(error),
+            SubscriptionEnd::Failed(error) => Err(error),
         }
     }
 
@@ -164,23 +160,30 @@ impl WatchCursor {
     async fn subscribe_to_topic(&mut self) -> Result<()> {
         let state = self.session.get_state().clone();
         let (subscription, start_txid) =
-            state.limit_wait(open_subscription(&self.session, &self.topic)).await?;
-        let is_remote = matches!(subscription.source, Source::Remote(_));
+            state.limit_wait(open_subscription(&self.session, &self.topic, &self.mailbox)).await?;
+        let txids = (self.position, start_txid);
+        self.catch_up = (self.position < start_txid).then(|| match subscription.source {
+            // The catch-up is usually one small page, so that page has the normal priority.
+            Source::Local(..) => replay_locally(&state, &self.topic, txids, ThreadPool::Request),
+            Source::Remote(_) => replay_remotely(&state, &self.topic, txids),
+        });
         self.subscription = Some(subscription);
-        self.catch_up = (self.position < start_txid)
-            .then(|| replay_range(&state, &self.topic, (self.position, start_txid), is_remote));
         Ok(())
     }
 }
 
 /// Returns a subscription that receives every match above the returned txid.
-async fn open_subscription(session: &Session, topic: &Arc<Topic>) -> Result<(Subscription, Txid)> {
+async fn open_subscription(
+    session: &Session,
+    topic: &Arc<Topic>,
+    mailbox: &Arc<Mailbox>,
+) -> Result<(Subscription, Txid)> {
     let (state, mut backoff) = (session.get_state(), SUBSCRIBE_BACKOFF);
     loop {
         if state.shutdown.is_cancelled() {
             return Err(Error::unavailable("the node is shutting down"));
         }
-        let mailbox = Mailbox::new(state.changes.buffers.clone());
+        mailbox.clear_subscription();
         let (start_txid, source) = if session.should_forward(topic.tenant_hash).await {
             let relay = state.changes.relays.acquire_relay(state, topic).await;
             (relay.add_subscriber(mailbox.clone()), Source::Remote(relay))
@@ -191,7 +194,7 @@ async fn open_subscription(session: &Session, topic: &Arc<Topic>) -> Result<(Sub
             let start_txid = replica.dispatcher.add_subscriber(topic, mailbox.clone());
             (start_txid, Source::Local(replica.dispatcher.clone(), topic.clone()))
         };
-        let subscription = Subscription { source, mailbox };
+        let subscription = Subscription { source, mailbox: mailbox.clone() };
         match subscription.mailbox.get_end() {
             None => return Ok((subscription, start_txid)),
             Some(SubscriptionEnd::Failed(error)) => return Err(error),

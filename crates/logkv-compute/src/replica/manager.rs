@@ -22,7 +22,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a replica that is not assigned stays after its last use.
 const DEMAND_TIMEOUT: Duration = Duration::from_secs(5);
-/// The ticks between two progress marks of an idle watch, unless the retention is very short.
+/// The ticks between two progress marks of an idle watch, unless the retention is very short. The
+/// first mark after a transaction takes up to twice as long.
 const PROGRESS_TICK_COUNT: u64 = 20;
 
 struct ManagedReplica {
@@ -218,7 +219,7 @@ impl Manager {
         }
     }
 
-    /// Wakes a share of the watches for a progress mark, and ends those of a replica that has stalled.
+    /// Sends a share of the watches a progress mark, and ends those of a replica that has stalled.
     fn check_watches(&mut self) {
         let (log, now) = (&self.state.log, self.state.environment.get_instant());
         let retention_ticks = self.view.settings.retention.as_millis() / TICK_INTERVAL.as_millis();
@@ -236,7 +237,7 @@ impl Manager {
             } else if now - progress.0 > AVAILABILITY_TIMEOUT {
                 format!("shard {id} has received no commit for {AVAILABILITY_TIMEOUT:?}")
             } else {
-                replica.dispatcher.wake_subscribers(self.tick_count % period, period);
+                replica.dispatcher.publish_progress(self.tick_count % period, period);
                 continue;
             };
             replica

@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use logkv_log::record::{TransactionView, iterate_transactions};
 use logkv_protocol::v1::Transaction;
 use logkv_protocol::{HashRange, KeySelector, Result, Tenant, Txid};
+use logkv_runtime::prefetch_value;
 use logkv_storage::{BucketError, Priority};
 
 use super::matches::{MAX_TRANSACTIONS_PER_PAGE, Matches, find_matches};
@@ -20,6 +21,8 @@ use crate::shard::{ReadError, Window};
 const PAGE_READ_BYTES: usize = 4 << 20;
 /// The source files whose directories a page reads, in parallel.
 const MAX_SOURCES_PER_PAGE: usize = 64;
+/// The slices that are prefetched ahead of the one in use. In the tail, each is one transaction.
+const PREFETCH_DISTANCE: usize = 2;
 pub(super) const PRIORITY: Priority = Priority::CatchUp;
 
 /// The transactions of `tenant` in `(after, through]` that change a selected key.
@@ -41,6 +44,37 @@ pub struct HistoryPage {
     pub resume_txid: Txid,
     /// The bytes that were read for it, matching or not.
     pub read_size_bytes: usize,
+}
+
+/// A [`HistoryPage`] in the log's encoding, with transactions and changes that do not match.
+pub struct HistoryRecords {
+    slices: Vec<Bytes>,
+    /// Invariant: above the query's `after`, unless that equals `through`.
+    pub resume_txid: Txid,
+}
+
+impl HistoryRecords {
+    /// Returns the bytes that were read, matching or not.
+    pub fn get_size(&self) -> usize {
+        self.slices.iter().map(Bytes::len).sum()
+    }
+
+    /// Returns the transactions of `query`'s tenant and range in txid order, with all their changes.
+    pub fn iterate_transactions(
+        &self,
+        query: HistoryQuery<'_>,
+    ) -> impl Iterator<Item = TransactionView<'_>> {
+        let mut upcoming = self.slices.iter().skip(PREFETCH_DISTANCE);
+        let views = self.slices.iter().flat_map(move |slice| {
+            upcoming.next().into_iter().for_each(|next| prefetch_value(&next[..]));
+            iterate_transactions(slice).flatten()
+        });
+        views.filter(move |view| {
+            query.after < view.get_txid()
+                && view.get_txid() <= self.resume_txid
+                && view.get_tenant() == query.tenant
+        })
+    }
 }
 
 /// Encoded transactions, which include every match up to `complete_txid`.
@@ -73,24 +107,20 @@ impl<'a> Locations<'a> {
 impl ShardIndex {
     /// Returns the first page of `query`.
     pub async fn read_history(&self, query: HistoryQuery<'_>) -> Result<HistoryPage> {
+        let records = self.read_history_records(query).await?;
+        let views = records.iterate_transactions(query);
+        Ok(HistoryPage {
+            transactions: views.filter_map(|view| view.select_changes(query.selector)).collect(),
+            resume_txid: records.resume_txid,
+            read_size_bytes: records.get_size(),
+        })
+    }
+
+    /// Like [`Self::read_history`], without copying the transactions.
+    pub async fn read_history_records(&self, query: HistoryQuery<'_>) -> Result<HistoryRecords> {
         let Candidates { slices, complete_txid } =
             self.retry_read(|| self.find_candidates(query)).await?;
-        let resume_txid = complete_txid.min(query.through);
-        let views = slices.iter().flat_map(|slice| iterate_transactions(slice).flatten());
-        let is_in_range = |view: &TransactionView<'_>| {
-            query.after < view.get_txid()
-                && view.get_txid() <= resume_txid
-                && view.get_tenant() == query.tenant
-        };
-        let transactions = views
-            .filter(is_in_range)
-            .filter_map(|view| view.select_changes(query.selector))
-            .collect();
-        Ok(HistoryPage {
-            transactions,
-            resume_txid,
-            read_size_bytes: slices.iter().map(Bytes::len).sum(),
-        })
+        Ok(HistoryRecords { slices, resume_txid: complete_txid.min(query.through) })
     }
 
     /// Returns the ascending txids in `(after, through)` at which a window, a list of windows or the

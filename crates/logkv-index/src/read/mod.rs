@@ -14,7 +14,7 @@ mod tenants;
 
 pub use diff::DiffPage;
 pub use get::Version;
-pub use history::{HistoryPage, HistoryQuery};
+pub use history::{HistoryPage, HistoryQuery, HistoryRecords};
 pub use merge::RangeQuery;
 pub use scan::ScanPage;
 

@@ -1,7 +1,6 @@
 //! The gRPC interface: dispatches each call to its service.
 
 mod health;
-mod pipeline;
 mod services;
 mod streams;
 
@@ -124,10 +123,11 @@ impl Services {
             "pipeline" | "multiplex_watches" => body.into_stream(),
             _ => Body::new(body.map_err(Status::from)),
         });
-        if operation == "pipeline" && !is_admin {
-            return Ok(pipeline::serve_pipeline(&session, request.into_body()));
+        if streams::OPERATIONS.contains(&operation) && !is_admin {
+            let environment = self.context.get_environment();
+            return streams::serve_stream(environment, &session, operation, request.into_body())
+                .await;
         }
-        let environment = self.context.get_environment();
         let (service, limit) = (SessionService(session), MAX_MESSAGE_BYTES);
         let Ok(response) = if is_admin {
             AdminServer::new(service).max_decoding_message_size(limit).oneshot(request).await
@@ -137,9 +137,6 @@ impl Services {
         match Status::from_header_map(response.headers()) {
             // Clients expect this code for an unknown method or compression.
             Some(status) if status.code() != Code::Unimplemented => Err(convert_status(status)),
-            _ if let Some(pool) = streams::find_pool(operation) => {
-                Ok(response.map(|body| streams::poll_in_pool(&environment.with_pool(pool), body)))
-            }
             _ => Ok(response),
         }
     }

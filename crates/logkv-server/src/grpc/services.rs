@@ -1,36 +1,19 @@
 //! The services of `logkv.v1`. Each call gets an instance that holds its session.
 
 use async_trait::async_trait;
-use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::stream::BoxStream;
 use logkv_compute::Session;
 use logkv_protocol::v1;
 use logkv_protocol::v1::admin_server::Admin;
 use logkv_protocol::v1::key_value_server::KeyValue;
 use tonic::{Request, Response, Status, Streaming};
 
-use super::convert_status;
-
 type Reply<T> = Result<Response<T>, Status>;
 type ReplyStream<T> = BoxStream<'static, Result<T, Status>>;
-type SessionStream<T> = BoxStream<'static, logkv_protocol::Result<T>>;
+
+const STREAMING_CALL: &str = "Services::call_service passes streaming calls to serve_stream";
 
 pub(super) struct SessionService(pub Session);
-
-fn receive_stream<T: 'static>(request: Request<Streaming<T>>) -> SessionStream<T> {
-    request.into_inner().map_err(convert_status).boxed()
-}
-
-fn send_stream<T: Send + 'static>(stream: SessionStream<T>) -> Reply<ReplyStream<T>> {
-    // A stream that always has a message would keep its thread until the connection's buffer is full.
-    let messages = stream::unfold((stream, false), |(mut stream, has_sent)| async move {
-        if has_sent {
-            tokio::task::yield_now().await;
-        }
-        Some((stream.next().await?.map_err(Status::from), (stream, true)))
-    });
-    Ok(messages.fuse().boxed().into())
-}
 
 #[async_trait]
 impl KeyValue for SessionService {
@@ -63,26 +46,26 @@ impl KeyValue for SessionService {
         Ok(self.0.diff(request.into_inner()).await?.into())
     }
 
-    async fn history(&self, request: Request<v1::HistoryRequest>) -> Reply<Self::HistoryStream> {
-        send_stream(self.0.history(request.into_inner()).await?)
+    async fn history(&self, _: Request<v1::HistoryRequest>) -> Reply<Self::HistoryStream> {
+        unreachable!("{STREAMING_CALL}")
     }
 
-    async fn watch(&self, request: Request<v1::WatchRequest>) -> Reply<Self::WatchStream> {
-        send_stream(self.0.watch(request.into_inner()).await?)
+    async fn watch(&self, _: Request<v1::WatchRequest>) -> Reply<Self::WatchStream> {
+        unreachable!("{STREAMING_CALL}")
     }
 
     async fn pipeline(
         &self,
         _: Request<Streaming<v1::RequestBatch>>,
     ) -> Reply<Self::PipelineStream> {
-        unreachable!("Services::call_service passes this call to serve_pipeline")
+        unreachable!("{STREAMING_CALL}")
     }
 
     async fn multiplex_watches(
         &self,
-        request: Request<Streaming<v1::WatchCommandBatch>>,
+        _: Request<Streaming<v1::WatchCommandBatch>>,
     ) -> Reply<Self::MultiplexWatchesStream> {
-        send_stream(self.0.multiplex_watches(receive_stream(request)))
+        unreachable!("{STREAMING_CALL}")
     }
 
     async fn get_topology(&self, _: Request<v1::GetTopologyRequest>) -> Reply<v1::Topology> {

@@ -1,27 +1,94 @@
-//! Response bodies whose messages are produced and encoded off the threads that serve requests.
+//! The calls with a stream of responses. Those are already encoded, so they bypass the generated service.
 
+use std::convert::Infallible;
+
+use bytes::Bytes;
 use futures::channel::mpsc;
-use futures::{FutureExt, StreamExt, stream};
-use http_body_util::{BodyStream, StreamBody};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use http::header::CONTENT_TYPE;
+use http::{HeaderMap, Response};
+use http_body_util::StreamBody;
+use hyper::body::Frame;
+use logkv_compute::{EncodedBatch, Session};
+use logkv_protocol::limits::MAX_MESSAGE_BYTES;
+use logkv_protocol::{BoundedCodec, Error, Result};
 use logkv_runtime::{Environment, ThreadPool};
+use prost::Message;
 use tonic::body::Body;
+use tonic::metadata::GRPC_CONTENT_TYPE;
+use tonic::{Status, Streaming};
 
-/// Returns the pool of an operation with large messages.
-pub(super) fn find_pool(operation: &str) -> Option<ThreadPool> {
-    match operation {
-        "multiplex_watches" => Some(ThreadPool::Stream),
-        "history" => Some(ThreadPool::Background),
-        _ => None,
-    }
+use super::convert_status;
+
+pub(super) const OPERATIONS: [&str; 4] = ["pipeline", "multiplex_watches", "watch", "history"];
+
+/// Messages in gRPC's framing, or consecutive parts of them.
+type Messages = BoxStream<'static, Result<Bytes>>;
+
+/// Serves `operation`, one of [`OPERATIONS`].
+pub(super) async fn serve_stream(
+    environment: &Environment,
+    session: &Session,
+    operation: &str,
+    body: Body,
+) -> Result<Response<Body>> {
+    Ok(create_response(match operation {
+        "pipeline" => session.run_pipeline(decode_requests(body)),
+        "multiplex_watches" => session.multiplex_watches(decode_requests(body)),
+        "watch" => frame_batches(session.watch(decode_request(body).await?).await?),
+        _ => {
+            let batches = session.history(decode_request(body).await?).await?;
+            frame_batches(poll_in_background(environment, batches))
+        }
+    }))
 }
 
-/// Returns the frames of `body`, which a task polls at most two frames ahead of the connection.
-pub(super) fn poll_in_pool(environment: &Environment, body: Body) -> Body {
-    let (sender, mut frames) = mpsc::channel(0);
-    let forward = BodyStream::new(body).map(Ok).forward(sender).map(drop);
-    let task = environment.spawn_task(forward);
-    Body::new(StreamBody::new(stream::poll_fn(move |context| {
+fn decode_requests<T: Message + Default + 'static>(body: Body) -> BoxStream<'static, Result<T>> {
+    let decoder = BoundedCodec::<(), T>::default();
+    let requests = Streaming::new_request(decoder, body, None, Some(MAX_MESSAGE_BYTES));
+    requests.map_err(convert_status).boxed()
+}
+
+async fn decode_request<T: Message + Default + 'static>(body: Body) -> Result<T> {
+    let mut requests = decode_requests(body);
+    let request = requests.try_next().await?;
+    // A body that is dropped before its end would reset the call.
+    while requests.try_next().await?.is_some() {}
+    request.ok_or_else(|| Error::invalid_argument("the call has no request message"))
+}
+
+fn frame_batches(batches: BoxStream<'static, Result<EncodedBatch>>) -> Messages {
+    batches.map_ok(|batch| stream::iter(batch.into_grpc_message().map(Ok))).try_flatten().boxed()
+}
+
+/// Returns `items`, which a background task polls at most two items ahead of the connection.
+fn poll_in_background<T: Send + 'static>(
+    environment: &Environment,
+    items: BoxStream<'static, T>,
+) -> BoxStream<'static, T> {
+    let (sender, receiver) = mpsc::channel(0);
+    let forward = items.map(Ok).forward(sender).map(drop);
+    let task = environment.with_pool(ThreadPool::Background).spawn_task(forward);
+    let keep_task = move |_: &T| {
         let _task = &task;
-        frames.poll_next_unpin(context)
-    })))
+    };
+    receiver.inspect(keep_task).boxed()
+}
+
+fn create_response(messages: Messages) -> Response<Body> {
+    let frames = stream::unfold(Some(messages), |messages| async move {
+        let mut messages = messages?;
+        let status = match messages.next().await {
+            Some(Ok(message)) => return Some((Frame::data(message), Some(messages))),
+            Some(Err(error)) => error.into(),
+            None => Status::ok(""),
+        };
+        let mut trailers = HeaderMap::new();
+        status.add_header(&mut trailers).expect("a status is percent-encoded and Base64-encoded");
+        Some((Frame::trailers(trailers), None))
+    });
+    let mut response = Response::new(Body::new(StreamBody::new(frames.map(Ok::<_, Infallible>))));
+    response.headers_mut().insert(CONTENT_TYPE, GRPC_CONTENT_TYPE);
+    response
 }

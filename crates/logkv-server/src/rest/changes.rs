@@ -7,9 +7,10 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
 use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use http::HeaderName;
 use http::header::CONTENT_TYPE;
+use logkv_compute::EncodedBatch;
 use logkv_protocol::json::AppendJson;
 use logkv_protocol::{Error, Result, Txid, json, v1};
 use logkv_runtime::Environment;
@@ -36,7 +37,7 @@ pub(super) async fn replay_history(
         through: query.take_point("through")?,
     };
     query.reject_unknown()?;
-    let chunks = encode_batches(session.history(request).await?, HistoryEncoder);
+    let chunks = encode_batches(decode_batches(session.history(request).await?), HistoryEncoder);
     Ok(create_stream_response("application/x-ndjson", chunks))
 }
 
@@ -48,8 +49,13 @@ pub(super) async fn watch_changes(mut call: Call) -> Result<Response> {
     }
     let batches =
         call.session.watch(v1::WatchRequest { tenant: call.tenant, selector, after }).await?;
-    let chunks = encode_batches(add_heartbeats(call.environment, batches), EventEncoder);
+    let chunks =
+        encode_batches(add_heartbeats(call.environment, decode_batches(batches)), EventEncoder);
     Ok(create_stream_response("text/event-stream", chunks))
+}
+
+fn decode_batches(batches: BoxStream<'static, Result<EncodedBatch>>) -> Batches {
+    batches.map_ok(EncodedBatch::decode_batch).boxed()
 }
 
 fn create_stream_response(

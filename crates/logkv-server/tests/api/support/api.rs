@@ -281,7 +281,7 @@ impl Api {
         let (sender, commands) = mpsc::unbounded_channel();
         let send_command = move |action| {
             let commands = vec![v1::WatchCommand { watch_id: 7, action: Some(action) }];
-            sender.send(v1::WatchCommandBatch { commands }).ok();
+            sender.send(v1::WatchCommandBatch { commands, ..Default::default() }).ok();
         };
         send_command(Action::Open(request));
         let commands = self.create_authorized_request(UnboundedReceiverStream::new(commands));

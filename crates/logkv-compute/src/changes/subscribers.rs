@@ -1,0 +1,80 @@
+//! The mailboxes of one topic.
+
+use std::sync::Arc;
+
+use logkv_runtime::prefetch_value;
+use smallvec::SmallVec;
+
+use super::encoding::BatchBuilder;
+use super::mailbox::{Mailbox, SubscriptionEnd};
+
+/// The mailboxes that are prefetched ahead of the one in use.
+const PREFETCH_DISTANCE: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Subscribers {
+    /// Sorted by the ID of the watch's outbox, which is 0 without one.
+    mailboxes: SmallVec<[(u64, Arc<Mailbox>); 1]>,
+}
+
+impl Subscribers {
+    pub fn is_empty(&self) -> bool {
+        self.mailboxes.is_empty()
+    }
+
+    /// Returns the outbox ID of `mailbox`, and the index after the last mailbox with that ID.
+    fn find_group_end(&self, mailbox: &Mailbox) -> (u64, usize) {
+        let id = mailbox.destination.as_ref().map_or(0, |(outbox, _)| outbox.id);
+        (id, self.mailboxes.partition_point(|(other_id, _)| *other_id <= id))
+    }
+
+    pub fn add_mailbox(&mut self, mailbox: Arc<Mailbox>) {
+        let (id, end) = self.find_group_end(&mailbox);
+        self.mailboxes.insert(end, (id, mailbox));
+    }
+
+    pub fn remove_mailbox(&mut self, mailbox: &Arc<Mailbox>) {
+        let candidates = &self.mailboxes[..self.find_group_end(mailbox).1];
+        if let Some(index) = candidates.iter().rposition(|(_, other)| Arc::ptr_eq(other, mailbox)) {
+            self.mailboxes.remove(index);
+        }
+    }
+
+    pub fn end_subscriptions(&self, end: &SubscriptionEnd) {
+        self.mailboxes.iter().for_each(|(_, mailbox)| mailbox.end_subscription(end));
+    }
+
+    pub fn prefetch_mailboxes(&self) {
+        let first_mailboxes = self.mailboxes.iter().take(PREFETCH_DISTANCE);
+        first_mailboxes.for_each(|(_, mailbox)| prefetch_value(&**mailbox));
+    }
+
+    /// Writes `batch` to the outboxes of the watches that wait for it, and queues one shared copy for
+    /// the others. The caller publishes one batch of this topic at a time.
+    pub fn publish_batch(&self, batch: &BatchBuilder) {
+        let (size_bytes, mut copy) = (batch.get_size(), None);
+        let mut upcoming = self.mailboxes.iter().skip(PREFETCH_DISTANCE);
+        for group in self.mailboxes.chunk_by(|a, b| a.0 == b.0) {
+            let outbox = group[0].1.destination.as_ref().map(|(outbox, _)| outbox);
+            let mut writer = outbox.and_then(|outbox| outbox.lock_for_publisher());
+            let mut watch_ids = SmallVec::<[u64; 4]>::new();
+            for (_, mailbox) in group {
+                upcoming.next().into_iter().for_each(|(_, next)| prefetch_value(&**next));
+                let is_direct = writer
+                    .as_ref()
+                    .is_some_and(|writer| writer.has_capacity(watch_ids.len(), size_bytes));
+                match is_direct.then(|| mailbox.accept_direct_batch(batch, size_bytes)).flatten() {
+                    Some(true) => watch_ids.extend(mailbox.destination.as_ref().map(|(_, id)| *id)),
+                    Some(false) => {}
+                    None => {
+                        mailbox.push_batch(copy.get_or_insert_with(|| batch.copy_batch()).clone())
+                    }
+                }
+            }
+            if let Some(writer) = &mut writer {
+                writer.write_batch(&watch_ids, batch);
+                writer.count_transactions(watch_ids.len() * batch.transaction_count);
+            }
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! The watched topics of one tenant, and the matching of its transactions to them.
+//!
+//! A change costs one lookup for each distinct length of the watched keys and prefixes. It does not
+//! depend on the number of watches.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use arrayvec::ArrayString;
+use logkv_log::record::TransactionView;
+use logkv_protocol::limits::{BATCH_SIZE_BYTES, MAX_TENANT_BYTES};
+use logkv_protocol::{KeySelector, Txid};
+use logkv_runtime::{Environment, HashMap, prefetch_value};
+use smallvec::SmallVec;
+
+use super::encoding::BatchBuilder;
+use super::mailbox::Mailbox;
+use super::subscribers::Subscribers;
+
+#[derive(Default)]
+pub(super) struct WatchedTopic {
+    pub subscribers: Subscribers,
+    /// Whether a batch since the last turn for a progress mark has made that mark unnecessary.
+    has_recent_batch: Cell<bool>,
+}
+
+impl WatchedTopic {
+    /// Publishes the changes of `transactions` whose key `is_selected`, which are all in the commit.
+    fn publish_transactions<'a>(
+        &self,
+        transactions: impl Iterator<Item = TransactionView<'a>>,
+        is_selected: impl Fn(&[u8]) -> bool,
+        Commit { txid, batch }: &mut Commit,
+    ) {
+        if self.subscribers.is_empty() {
+            return;
+        }
+        for transaction in transactions {
+            if batch.transactions.len() >= BATCH_SIZE_BYTES {
+                self.publish_batch(batch);
+            }
+            batch.push_transaction(transaction, &is_selected);
+        }
+        if batch.first_txid.is_some() {
+            batch.resume_txid = *txid;
+            self.publish_batch(batch);
+        }
+    }
+
+    fn publish_batch(&self, batch: &mut BatchBuilder) {
+        self.subscribers.publish_batch(batch);
+        self.has_recent_batch.set(true);
+        batch.clear_transactions();
+    }
+
+    pub fn is_progress_due(&self) -> bool {
+        !self.has_recent_batch.take() && !self.subscribers.is_empty()
+    }
+}
+
+/// The commit that is being dispatched.
+pub(super) struct Commit {
+    pub txid: Txid,
+    /// Empty between topics, which share its capacity.
+    pub batch: BatchBuilder,
+}
+
+/// The topics whose selectors have the same text.
+#[derive(Default)]
+struct TextTopics {
+    prefix: WatchedTopic,
+    key: WatchedTopic,
+}
+
+impl TextTopics {
+    fn get_subscribers(&mut self, selector: &KeySelector) -> &mut Subscribers {
+        match selector {
+            KeySelector::Prefix(_) => &mut self.prefix.subscribers,
+            KeySelector::Key(_) => &mut self.key.subscribers,
+        }
+    }
+}
+
+struct NarrowTopics {
+    by_text: HashMap<Box<[u8]>, TextTopics>,
+    /// Each length in `by_text` with its number of entries, ascending.
+    text_lengths: SmallVec<[(usize, usize); 2]>,
+}
+
+/// What a match reads is inline, so that one prefetch loads it.
+pub(super) struct TenantTopics {
+    pub name: ArrayString<MAX_TENANT_BYTES>,
+    /// The topic with the empty prefix.
+    whole: WatchedTopic,
+    /// Invariant: not empty.
+    narrow: Option<Box<NarrowTopics>>,
+}
+
+impl TenantTopics {
+    pub fn new(name: &str) -> Self {
+        let name = ArrayString::from(name).expect("a tenant's name has been validated");
+        Self { name, whole: WatchedTopic::default(), narrow: None }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.whole.subscribers.is_empty() && self.narrow.is_none()
+    }
+
+    pub fn add_mailbox(
+        &mut self,
+        environment: &Environment,
+        selector: &KeySelector,
+        mailbox: Arc<Mailbox>,
+    ) {
+        let text = selector.as_str().as_bytes();
+        if text.is_empty() {
+            return self.whole.subscribers.add_mailbox(mailbox);
+        }
+        let NarrowTopics { by_text, text_lengths } = &mut **self.narrow.get_or_insert_with(|| {
+            let by_text = HashMap::with_hasher(environment.create_hasher());
+            Box::new(NarrowTopics { by_text, text_lengths: SmallVec::new() })
+        });
+        let topics = by_text.entry(text.into()).or_insert_with(|| {
+            match text_lengths.binary_search_by_key(&text.len(), |(length, _)| *length) {
+                Ok(index) => text_lengths[index].1 += 1,
+                Err(index) => text_lengths.insert(index, (text.len(), 1)),
+            }
+            TextTopics::default()
+        });
+        topics.get_subscribers(selector).add_mailbox(mailbox);
+    }
+
+    pub fn remove_mailbox(&mut self, selector: &KeySelector, mailbox: &Arc<Mailbox>) {
+        let text = selector.as_str().as_bytes();
+        if text.is_empty() {
+            return self.whole.subscribers.remove_mailbox(mailbox);
+        }
+        let Some(narrow) = &mut self.narrow else { return };
+        let Some(topics) = narrow.by_text.get_mut(text) else { return };
+        topics.get_subscribers(selector).remove_mailbox(mailbox);
+        if topics.prefix.subscribers.is_empty() && topics.key.subscribers.is_empty() {
+            narrow.by_text.remove(text);
+            narrow.text_lengths.retain(|(length, count)| {
+                *count -= usize::from(*length == text.len());
+                *count > 0
+            });
+        }
+        self.narrow.take_if(|narrow| narrow.by_text.is_empty());
+    }
+
+    pub fn iterate_topics(&self) -> impl Iterator<Item = &WatchedTopic> {
+        let narrow = self.narrow.iter().flat_map(|narrow| narrow.by_text.values());
+        narrow.flat_map(|topics| [&topics.prefix, &topics.key]).chain([&self.whole])
+    }
+
+    pub fn prefetch_topics(&self) {
+        self.whole.subscribers.prefetch_mailboxes();
+        self.narrow.iter().for_each(|narrow| prefetch_value(&**narrow));
+    }
+
+    /// Publishes the tenant's `transactions` of `commit`, which are in txid order.
+    pub fn dispatch_transactions<'a>(
+        &self,
+        transactions: impl Iterator<Item = TransactionView<'a>> + Clone,
+        commit: &mut Commit,
+    ) {
+        self.whole.publish_transactions(transactions.clone(), |_| true, commit);
+        let Some(narrow) = &self.narrow else { return };
+        let mut matches = Vec::new();
+        for transaction in transactions {
+            for change in transaction.iterate_changes() {
+                let lengths = narrow.text_lengths.iter();
+                let texts = lengths.map_while(|(length, _)| change.key.get(..*length));
+                let entries = texts.filter_map(|text| narrow.by_text.get_key_value(text));
+                matches.extend(entries.map(|(text, topics)| (&**text, topics, transaction)));
+            }
+        }
+        // The sort is stable, and sorting by text instead of by address keeps it deterministic.
+        matches.sort_by_key(|(text, ..)| *text);
+        matches.dedup_by_key(|(text, _, transaction)| (*text, transaction.get_txid()));
+        for group in matches.chunk_by(|a, b| a.0 == b.0) {
+            let ((text, topics, _), transactions) = (group[0], group.iter().map(|entry| entry.2));
+            let has_prefix = |key: &[u8]| key.starts_with(text);
+            topics.prefix.publish_transactions(transactions.clone(), has_prefix, commit);
+            topics.key.publish_transactions(transactions, |key| key == text, commit);
+        }
+    }
+}
