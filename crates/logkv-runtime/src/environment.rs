@@ -38,6 +38,12 @@ pub trait Platform: Send + Sync {
 
     /// Runs `work` on a thread where it may block.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+
+    /// Returns the share of the time since the calling thread's previous sample for which it was
+    /// runnable without a core, if that is known.
+    fn sample_core_wait(&self) -> Option<f64> {
+        None
+    }
 }
 
 /// A deadline passed before the future completed.
@@ -101,6 +107,11 @@ impl Environment {
     /// See [`Platform::get_clock_id`].
     pub fn get_clock_id(&self) -> String {
         self.platform.get_clock_id()
+    }
+
+    /// See [`Platform::sample_core_wait`].
+    pub fn sample_core_wait(&self) -> Option<f64> {
+        self.platform.sample_core_wait()
     }
 
     /// See [`Platform::get_random_u64`].

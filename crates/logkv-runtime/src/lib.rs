@@ -6,6 +6,7 @@
 //! given a faulty clock.
 
 mod backoff;
+mod core_wait;
 mod environment;
 mod hash;
 mod hyper_support;
@@ -20,6 +21,7 @@ mod time;
 mod tls;
 
 pub use backoff::Backoff;
+pub use core_wait::read_core_wait;
 pub use environment::{Environment, Platform, TimeoutError};
 pub use hash::{HashMap, HashSet};
 pub use hyper_support::HyperTimer;

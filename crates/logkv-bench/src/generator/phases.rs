@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use anyhow::{Result, bail};
 use logkv_client::{ErrorCode, ResponseSink};
@@ -328,11 +327,9 @@ impl Driver {
 
 fn get_cpu_times() -> CpuTimes {
     let read_clock = |clock| clock_gettime(clock).try_into().unwrap_or_default();
-    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
-    let wait_ns = statistics.split(' ').nth(1).and_then(|field| field.parse().ok());
     CpuTimes {
         thread: read_clock(ClockId::ThreadCPUTime),
         process: read_clock(ClockId::ProcessCPUTime),
-        thread_wait: Duration::from_nanos(wait_ns.unwrap_or(0)),
+        thread_wait: logkv_runtime::read_core_wait().unwrap_or_default(),
     }
 }

@@ -11,6 +11,7 @@ mod encoding;
 mod mailbox;
 mod multiplexer;
 mod outbox;
+mod pacing;
 mod read_ahead;
 mod relay;
 mod remote_replay;
@@ -31,6 +32,7 @@ use self::budget::BufferBudget;
 pub(crate) use self::dispatcher::Dispatcher;
 pub use self::encoding::EncodedBatch;
 pub(crate) use self::mailbox::SubscriptionEnd;
+use self::pacing::ReplayPacer;
 use self::relay::Relays;
 use crate::Session;
 
@@ -61,6 +63,7 @@ pub(crate) struct ChangeResources {
     page_reads: Semaphore,
     read_ahead_pages: Arc<Semaphore>,
     remote_replays: Arc<Semaphore>,
+    pub replay_pacer: ReplayPacer,
     outbox_count: AtomicU64,
 }
 
@@ -72,6 +75,7 @@ impl ChangeResources {
             page_reads: Semaphore::new(MAX_PAGE_READS),
             read_ahead_pages: Arc::new(Semaphore::new(MAX_READ_AHEAD_PAGES)),
             remote_replays: Arc::new(Semaphore::new(MAX_REMOTE_REPLAYS)),
+            replay_pacer: ReplayPacer::default(),
             outbox_count: 0.into(),
         }
     }

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use futures::TryFutureExt;
+use futures::future::OptionFuture;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use logkv_index::{HistoryQuery, HistoryRecords, ShardIndex};
 use logkv_protocol::limits::BATCH_SIZE_BYTES;
-use logkv_protocol::{Error, Result, Txid, v1};
+use logkv_protocol::{Error, Result, TenantHash, Txid, v1};
 use logkv_runtime::ThreadPool;
 
 use super::Topic;
@@ -153,7 +153,11 @@ impl Session {
     /// Replays the transactions of a txid range. The first batch has none, and names the range.
     pub async fn history(&self, request: v1::HistoryRequest) -> Result<BatchStream> {
         let topic = self.authorize_topic(&request.tenant, request.selector.clone())?;
-        let batches = self.get_state().limit_wait(self.start_history(topic, request)).await?;
+        let (state, hash) = (self.get_state(), topic.tenant_hash);
+        let batches = state.limit_wait(self.start_history(topic, request)).await?;
+        // Another node forwards a watch's catch-up, or a replay that it paces itself.
+        let batches =
+            if self.is_forwarded() { batches } else { pace_batches(state.clone(), hash, batches) };
         let (session, mut resume_txid) = (self.clone(), None);
         let batches = batches.map(move |batch| {
             let batch = batch.and_then(|batch| session.check_token().map(|()| batch));
@@ -206,6 +210,17 @@ impl Session {
             .map_ok(move |batch| EncodedBatch { through_txid: Some(through), ..batch })
             .boxed())
     }
+}
+
+fn pace_batches(state: Arc<NodeState>, hash: TenantHash, batches: BatchStream) -> BatchStream {
+    let delay_batch = move |batch: EncodedBatch| {
+        let (environment, pacer) = (&state.environment, &state.changes.replay_pacer);
+        let send_instant = pacer.schedule_batch(hash, batch.get_size(), environment.get_instant());
+        let delay =
+            OptionFuture::from(send_instant.map(|instant| environment.sleep_until(instant)));
+        delay.map(|_| Ok(batch))
+    };
+    batches.and_then(delay_batch).boxed()
 }
 
 fn end_after_error(

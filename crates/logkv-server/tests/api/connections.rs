@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use futures::{TryStreamExt, stream};
 use logkv_protocol::{ErrorCode, v1};
-use logkv_runtime::Connection;
+use logkv_runtime::{Connection, Environment};
 use logkv_server::ServerConfig;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
 use crate::support::*;
@@ -184,4 +186,44 @@ async fn shutdown_answers_requests_in_flight_and_ends_streams_with_a_cause() {
         );
     };
     tokio::join!(cluster.nodes[0].stop_gracefully(), finish_requests);
+}
+
+/// Forwards connections to `address` until `freeze` is cancelled, and then keeps them open and silent.
+async fn run_freezing_proxy(listener: TcpListener, address: String, freeze: CancellationToken) {
+    loop {
+        let mut client = listener.accept().await.unwrap().0;
+        let (mut server, freeze) = (TcpStream::connect(&address).await.unwrap(), freeze.clone());
+        tokio::spawn(async move {
+            let forward = tokio::io::copy_bidirectional(&mut client, &mut server);
+            if freeze.run_until_cancelled(forward).await.is_none() {
+                std::future::pending::<()>().await;
+            }
+        });
+    }
+}
+
+#[tokio::test]
+async fn watch_of_a_client_that_vanished_without_closing_is_released() {
+    let config = ServerConfig { keepalive_interval: SHORT_TIMEOUT, ..Default::default() };
+    let (cluster, admin) = start_server(config).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (url, freeze) =
+        (format!("http://{}", listener.local_addr().unwrap()), CancellationToken::new());
+    tokio::spawn(run_freezing_proxy(listener, cluster.nodes[0].address.clone(), freeze.clone()));
+    let mut watches = Vec::new();
+    for interface in [Interface::Unary, Interface::Pipeline] {
+        let api = Api::new(
+            Environment::from_system(),
+            interface,
+            url.clone(),
+            ADMIN_TOKEN,
+            "acme".into(),
+        );
+        watches.push((api.watch(None, None).await.unwrap(), api));
+    }
+    let count_watches = async || cluster.admin.get_status().await.unwrap().nodes[0].watch_count;
+    wait_until(async || count_watches().await == 2).await;
+    freeze.cancel();
+    admin.put("key", "").await.unwrap();
+    wait_until(async || count_watches().await == 0).await;
 }

@@ -37,8 +37,11 @@ async fn find_active_sequencer(cluster: &Cluster) -> usize {
 async fn expect_no_failure<T>(inject_fault: impl AsyncFnOnce(&mut Cluster) -> T) {
     let mut cluster = start_redundant_cluster().await;
     let (client, write_count, is_running) = (cluster.admin.clone(), Cell::new(0), Cell::new(true));
-    let mut watch = client.watch(v1::WatchRequest { tenant: "acme".into(), ..Default::default() });
+    let request = v1::WatchRequest { tenant: "acme".into(), ..Default::default() };
+    let (mut watch, mut sink_watch) =
+        (client.watch(request.clone()), watch_with_sink(&client, request));
     watch.try_next().await.unwrap();
+    sink_watch.try_next().await.unwrap();
     let run_writer = async |writer_index: usize| {
         let (key, mut txids) = (writer_index.to_string(), Vec::new());
         while is_running.get() {
@@ -71,7 +74,7 @@ async fn expect_no_failure<T>(inject_fault: impl AsyncFnOnce(&mut Cluster) -> T)
     expected.sort_unstable();
     let history =
         client.history(v1::HistoryRequest { tenant: "acme".into(), ..Default::default() });
-    for mut batches in [watch, history] {
+    for mut batches in [watch, sink_watch, history] {
         let transactions = read_transactions(&mut batches, *expected.last().unwrap()).await;
         assert_eq!(list_txids(&transactions), expected);
     }

@@ -4,6 +4,8 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use logkv_protocol::v1::Mutation;
+use logkv_protocol::v1::watch_command::Action;
+use logkv_protocol::v1::watch_update::Outcome;
 use logkv_protocol::{ErrorCode, v1};
 
 use crate::support::http_client::read_lines;
@@ -169,5 +171,57 @@ async fn transaction_larger_than_the_buffer_is_delivered_whole() {
     for (api, watch) in apis.iter().zip(watches) {
         let transactions = read_transactions(&mut watch.unwrap().1, txid).await;
         assert!(transactions.len() == 1 && transactions[0].changes == mutations, "{api:?}");
+    }
+}
+
+#[tokio::test]
+async fn watches_of_one_topic_each_receive_everything_through_sinks_and_streams() {
+    let cluster = Cluster::start().await;
+    let request = v1::WatchRequest { tenant: "acme".into(), ..Default::default() };
+    let mut watches: Vec<_> =
+        (0..3).map(|_| watch_with_sink(&cluster.admin, request.clone())).collect();
+    watches.extend((0..2).map(|_| cluster.admin.watch(request.clone())));
+    for batches in &mut watches {
+        batches.try_next().await.unwrap();
+    }
+    // Each value uses all the credit of a watch.
+    for _ in 0..8 {
+        let txid = write_large_value(&cluster).await;
+        for batches in &mut watches {
+            assert_eq!(list_txids(&read_transactions(batches, txid).await), [txid]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn updates_are_shared_only_with_a_client_that_accepts_that() {
+    let cluster = Cluster::start_single_node(Default::default()).await;
+    let api = cluster.create_api(Interface::Pipeline, 0, ADMIN_TOKEN).with_tenant("acme");
+    for (accepts_shared_updates, expected) in
+        [(false, vec![vec![1], vec![2]]), (true, vec![vec![1, 2]])]
+    {
+        let request = v1::WatchRequest { tenant: "acme".into(), ..Default::default() };
+        let open =
+            |watch_id| v1::WatchCommand { watch_id, action: Some(Action::Open(request.clone())) };
+        let commands =
+            v1::WatchCommandBatch { commands: [1, 2].map(open).into(), accepts_shared_updates };
+        let commands = api.create_authorized_request(futures::stream::iter([commands]));
+        let batches =
+            api.create_grpc_client().multiplex_watches(commands).await.unwrap().into_inner();
+        let mut updates = batches.flat_map(|batch| futures::stream::iter(batch.unwrap().updates));
+        limit_time(updates.by_ref().take(2).count()).await;
+        api.put("key", "").await.unwrap();
+        let list_watch_ids = async |update: v1::WatchUpdate| {
+            let Some(Outcome::Batch(batch)) = update.outcome else {
+                panic!("{update:?} has no batch")
+            };
+            let mut watch_ids = [vec![update.watch_id], update.other_watch_ids].concat();
+            watch_ids.sort_unstable();
+            (!batch.transactions.is_empty()).then_some(watch_ids)
+        };
+        let groups = updates.filter_map(list_watch_ids).take(expected.len());
+        let mut actual: Vec<_> = limit_time(groups.collect()).await;
+        actual.sort_unstable();
+        assert_eq!(actual, expected);
     }
 }

@@ -6,9 +6,12 @@ pub mod http_client;
 mod rest;
 
 use std::fmt::Debug;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use futures::TryStreamExt;
+use futures::channel::mpsc::{UnboundedSender, unbounded};
+use futures::{StreamExt, TryStreamExt};
+use logkv_client::{Client, WatchSink};
 use logkv_protocol::{Error, ErrorCode, KeySelector, RequestId, Result, Txid, v1};
 
 pub use self::api::{Api, Batches, Interface, convert_status};
@@ -102,4 +105,19 @@ fn check_batch_order(batch: &v1::ChangeBatch, mut resume_txid: u64) -> u64 {
 
 pub fn list_txids(transactions: &[v1::Transaction]) -> Vec<u64> {
     transactions.iter().map(|transaction| transaction.txid).collect()
+}
+
+struct ChannelSink(UnboundedSender<v1::ChangeBatch>);
+
+impl WatchSink for ChannelSink {
+    fn receive_batches(&self, batches: &[(u64, &v1::ChangeBatch)]) {
+        batches.iter().for_each(|&(_, batch)| drop(self.0.unbounded_send(batch.clone())));
+    }
+}
+
+/// Returns the batches that [`Client::run_watch`] passes to its sink. The watch runs in a task.
+pub fn watch_with_sink(client: &Client, request: v1::WatchRequest) -> Batches {
+    let (sender, batches) = unbounded();
+    tokio::spawn(client.run_watch(request, 0, Arc::new(ChannelSink(sender))));
+    batches.map(Ok).boxed()
 }
