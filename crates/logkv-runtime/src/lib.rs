@@ -12,6 +12,7 @@ mod hash;
 mod hyper_support;
 mod network;
 mod prefetch;
+mod rate_limit;
 mod system;
 mod task;
 #[cfg(feature = "testing")]
@@ -27,6 +28,7 @@ pub use hash::{HashMap, HashSet};
 pub use hyper_support::HyperTimer;
 pub use network::{Connection, Listener, Network, Transport, is_loopback_address};
 pub use prefetch::{prefetch_memory, prefetch_value, search_cold_items};
+pub use rate_limit::RateLimiter;
 pub use system::{LISTEN_BACKLOG, SystemPlatform, TcpNetwork, bind_socket};
 pub use task::Task;
 pub use threads::ThreadPool;

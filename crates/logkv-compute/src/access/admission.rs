@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use logkv_protocol::{Error, Result, Tenant, TenantHash};
-use logkv_runtime::Instant;
+use logkv_runtime::{Instant, RateLimiter};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -22,8 +22,6 @@ const REPLAY_TARGET_DELAY: Duration = Duration::from_millis(5);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// `logkv_node_overloaded` is 1 for this many intervals after a refusal.
 const REPORTED_INTERVAL_COUNT: u64 = 20;
-/// A tenant with a rate limit may use this much of it at once.
-const RATE_BURST: Duration = Duration::from_secs(1);
 const MAX_WATCHES_PER_NODE: u64 = 1_000_000;
 
 pub(crate) struct Admission {
@@ -35,8 +33,8 @@ pub(crate) struct Admission {
     /// Whether a request was refused in this interval.
     has_refused: AtomicBool,
     intervals_since_refusal: AtomicU64,
-    /// For each tenant with a rate limit, when its reads so far would end at exactly that rate.
-    rate_schedules: Mutex<BTreeMap<TenantHash, Instant>>,
+    /// For the tenants with a `reads_per_s`.
+    read_limiters: Mutex<BTreeMap<TenantHash, RateLimiter>>,
     watch_counts: Arc<Mutex<WatchCounts>>,
     /// One permit for each pipelined request that has a task of its own.
     pub waiting_requests: Arc<Semaphore>,
@@ -69,7 +67,7 @@ impl Admission {
             replay_limit: UsageLimit::NONE.0.into(),
             has_refused: false.into(),
             intervals_since_refusal: REPORTED_INTERVAL_COUNT.into(),
-            rate_schedules: Mutex::default(),
+            read_limiters: Mutex::default(),
             watch_counts: Arc::default(),
             waiting_requests: Arc::new(Semaphore::new(max_waiting_requests)),
         }
@@ -175,20 +173,13 @@ impl NodeState {
 
     fn apply_rate_limit(&self, tenant: Tenant<'_>, reads_per_s: u64) -> Result<()> {
         let now = self.environment.get_instant();
-        let period =
-            Duration::try_from_secs_f64(1.0 / reads_per_s as f64).unwrap_or(2 * RATE_BURST);
-        let mut schedules = self.admission.rate_schedules.lock();
-        let schedule = schedules.entry(tenant.hash).or_default();
-        let end = now.max(*schedule) + period;
-        if end - now > RATE_BURST {
-            let message = format!("tenant {tenant} is over its limit of {reads_per_s} reads/s");
-            return Err(Error::throttled(
-                message,
-                end - now - RATE_BURST + Duration::from_millis(1),
-            ));
-        }
-        *schedule = end;
-        Ok(())
+        let mut limiters = self.admission.read_limiters.lock();
+        limiters.entry(tenant.hash).or_default().admit_request(1, reads_per_s, now).map_err(
+            |delay| {
+                let message = format!("tenant {tenant} is over its limit of {reads_per_s} reads/s");
+                Error::throttled(message, delay)
+            },
+        )
     }
 
     /// Admits one watch. A forwarded one was counted against its tenant by the first node.

@@ -19,7 +19,7 @@ use logkv_runtime::Instant;
 use super::SequencerConfig;
 use super::admission::{Admission, Verdict};
 use super::conflicts::ConflictWindow;
-use super::weights::WriteQuotas;
+use super::quotas::WriteQuotas;
 use super::window::CommitWindow;
 use crate::format::{
     Epoch, Position, RequestIdentity, SegmentHeader, SegmentLink, SegmentPlan,

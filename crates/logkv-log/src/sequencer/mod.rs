@@ -30,6 +30,7 @@ mod model;
 mod pacing;
 mod placement;
 mod probes;
+mod quotas;
 mod standby;
 mod takeover;
 mod term;
