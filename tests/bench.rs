@@ -6,6 +6,7 @@ use std::path::Path;
 use std::process::Output;
 use std::time::{Duration, SystemTime};
 
+use logkv_protocol::cluster_file::ClusterFile;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use support::{Cluster, Process, create_command, run_with_timeout, send_signal, wait_until};
@@ -130,19 +131,23 @@ async fn generators_share_a_cluster_without_process_ids() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("on this machine"));
 }
 
+/// Starts a long run that pauses a node. Returns its process, and the IDs of its compute nodes.
+async fn start_long_run(directory: &Path) -> (Process, Vec<u32>) {
+    let fault =
+        r#"faults = [{ at = "0s", action = "pause", target = "compute_node", duration = "1h" }]"#;
+    let (workload, data) = (write_workload(directory, fault), directory.join("data"));
+    let arguments =
+        ["bench", "--workload", &workload, "--duration=1h", "--data-dir", data.to_str().unwrap()];
+    let bench = Process::start(&mut create_command(&arguments), &directory.join("output"));
+    wait_until("the run has started", async || bench.read_output().contains("run: ")).await;
+    let file = ClusterFile::read(&data.join("cluster.json")).unwrap();
+    (bench, file.compute_nodes.iter().map(|node| node.pid.unwrap()).collect())
+}
+
 #[tokio::test]
 async fn signal_stops_the_run_and_its_paused_cluster() {
     let directory = tempfile::tempdir().unwrap();
-    let fault =
-        r#"faults = [{ at = "0s", action = "pause", target = "compute_node", duration = "1h" }]"#;
-    let (workload, data) = (write_workload(directory.path(), fault), directory.path().join("data"));
-    let arguments =
-        ["bench", "--workload", &workload, "--duration=1h", "--data-dir", data.to_str().unwrap()];
-    let mut bench =
-        Process::start(&mut create_command(&arguments), &directory.path().join("output"));
-    wait_until("the run has started", async || bench.read_output().contains("run: ")).await;
-    let file: Value =
-        serde_json::from_slice(&std::fs::read(data.join("cluster.json")).unwrap()).unwrap();
+    let (mut bench, node_ids) = start_long_run(directory.path()).await;
     send_signal(bench.get_id(), Signal::TERM);
     assert_eq!(bench.wait_for_exit().await.code(), Some(1));
     assert!(
@@ -150,7 +155,14 @@ async fn signal_stops_the_run_and_its_paused_cluster() {
         "{}",
         bench.read_output()
     );
-    for node in file["compute_nodes"].as_array().unwrap() {
-        assert!(!support::is_running(node["pid"].as_u64().unwrap() as u32));
-    }
+    assert!(!node_ids.into_iter().any(support::is_running));
+}
+
+#[tokio::test]
+async fn cluster_does_not_outlive_a_killed_run() {
+    let directory = tempfile::tempdir().unwrap();
+    let (bench, node_ids) = start_long_run(directory.path()).await;
+    send_signal(bench.get_id(), Signal::KILL);
+    let has_exited = async || !node_ids.iter().copied().any(support::is_running);
+    wait_until("the nodes have exited", has_exited).await;
 }

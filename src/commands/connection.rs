@@ -7,12 +7,12 @@ use anyhow::{Context, Result};
 use clap::Args;
 use logkv_client::{Client, ClientConfig, Environment, Error};
 use logkv_protocol::Tenant;
-use serde::{Deserialize, Serialize};
+use logkv_protocol::cluster_file::ClusterFile;
+use serde::Serialize;
 
 use super::output::{print_json, print_line, print_notice};
-use crate::up::is_cluster_stopped;
+use crate::up::{DEFAULT_CLUSTER_PATH, is_cluster_stopped};
 
-const DEFAULT_CLUSTER_PATH: &str = "logkv-data/cluster.json";
 const DEFAULT_TENANT: &str = "default";
 
 #[derive(Args)]
@@ -45,18 +45,6 @@ pub struct ConnectionArguments {
     /// Print results and errors as JSON
     #[arg(long, global = true)]
     pub json: bool,
-}
-
-/// The fields of `cluster.json` that a client needs.
-#[derive(Deserialize)]
-struct ClusterFile {
-    admin_token: String,
-    compute_nodes: Vec<ComputeNode>,
-}
-
-#[derive(Deserialize)]
-struct ComputeNode {
-    url: String,
 }
 
 /// A client with the tenant and the output format of one command.
@@ -116,7 +104,7 @@ fn resolve_credentials(
         false => "--token (LOGKV_TOKEN)",
     };
     let path_text = cluster_path.display();
-    let cluster = read_cluster_file(cluster_path).map_err(|error| {
+    let cluster = ClusterFile::read(cluster_path).map_err(|error| {
         Error::invalid_argument(format!(
             "{missing} is not set, and {path_text} cannot supply it: {error}; \
              set it, or run `logkv up` in this directory"
@@ -127,7 +115,7 @@ fn resolve_credentials(
             format!("the cluster in {path_text} is not running; start it with `logkv up`");
         return Err(Error::unavailable(message));
     }
-    let node_urls: Vec<String> = cluster.compute_nodes.into_iter().map(|node| node.url).collect();
+    let node_urls = cluster.list_node_urls();
     if endpoints.is_empty() {
         return Ok((node_urls, token.unwrap_or(cluster.admin_token)));
     }
@@ -139,8 +127,4 @@ fn resolve_credentials(
         ))),
         None => Ok((endpoints, cluster.admin_token)),
     }
-}
-
-fn read_cluster_file(path: &Path) -> Result<ClusterFile> {
-    Ok(serde_json::from_slice(&std::fs::read(path)?)?)
 }

@@ -1,6 +1,5 @@
 //! Finds the bucket: from `--bucket-url`, from a running `logkv up`, or in a stopped one's directory.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -8,15 +7,15 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use logkv_bucket::{BucketConfig, BucketServer, Profile};
+use logkv_protocol::cluster_file::{CLUSTER_FILE_NAME, ClusterFile};
 use logkv_storage::{Bucket, S3Bucket};
 use object_store::aws::AmazonS3Builder;
-use serde::Deserialize;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use crate::roles::storage::StripeArguments;
-use crate::up::is_cluster_stopped;
+use crate::up::{DEFAULT_CLUSTER_PATH, is_cluster_stopped};
 
 const STAND_IN_NAME: &str = "logkv";
 
@@ -40,23 +39,10 @@ pub struct LocationArguments {
         long,
         env = "LOGKV_CLUSTER",
         value_name = "FILE",
-        default_value = "logkv-data/cluster.json",
+        default_value = DEFAULT_CLUSTER_PATH,
         hide_default_value = true
     )]
     cluster: PathBuf,
-}
-
-#[derive(Deserialize)]
-struct ClusterFile {
-    bucket: BucketDescription,
-}
-
-#[derive(Deserialize)]
-struct BucketDescription {
-    /// `None` if the cluster was started with `--bucket-url`.
-    url: Option<String>,
-    store_url: String,
-    environment: BTreeMap<String, String>,
 }
 
 impl LocationArguments {
@@ -68,7 +54,7 @@ impl LocationArguments {
         let path = self
             .data_dir
             .as_ref()
-            .map_or(self.cluster.clone(), |directory| directory.join("cluster.json"));
+            .map_or(self.cluster.clone(), |directory| directory.join(CLUSTER_FILE_NAME));
         if let Some(bucket) = connect_to_cluster(&path, &self.stripes)? {
             return Ok((bucket, None));
         }
@@ -86,15 +72,15 @@ impl LocationArguments {
 
 /// Returns the bucket that the file at `path` names, unless there is no file or its stand-in is stopped.
 fn connect_to_cluster(path: &Path, stripes: &StripeArguments) -> Result<Option<Arc<dyn Bucket>>> {
-    let bytes = match std::fs::read(path) {
+    let file = match ClusterFile::read(path) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
         outcome => outcome.with_context(|| format!("cannot read {}", path.display()))?,
     };
-    let ClusterFile { bucket } = serde_json::from_slice(&bytes)
-        .with_context(|| format!("cannot parse {}", path.display()))?;
-    let Some(url) = &bucket.url else {
+    let bucket = file.bucket.with_context(|| format!("{} has no bucket", path.display()))?;
+    let url = &bucket.process.url;
+    if url.is_empty() {
         return Ok(Some(stripes.open_bucket(&bucket.store_url, &Handle::current())?));
-    };
+    }
     if is_cluster_stopped(path) {
         return Ok(None);
     }

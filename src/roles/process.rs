@@ -136,7 +136,8 @@ fn abort_on_panic() {
     }));
 }
 
-fn exit_with_parent() -> Result<()> {
+/// Ends this process when its parent, which holds the other end of stdin, exits.
+pub fn exit_with_parent() -> Result<()> {
     // Unlike the thread below, the signal also ends a paused process.
     #[cfg(target_os = "linux")]
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;

@@ -5,12 +5,12 @@ use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use logkv_protocol::cluster_file::CLUSTER_FILE_NAME;
 use serde_json::{Value, json};
 
 use super::plan::{ClusterPlan, Role};
 
 pub const ADMIN_TOKEN_FILE_NAME: &str = "admin-token";
-const CLUSTER_FILE_NAME: &str = "cluster.json";
 
 /// Returns the directory's admin token, which is generated on first use.
 pub fn load_admin_token(directory: &Path) -> Result<String> {

@@ -20,10 +20,12 @@ pub use self::cluster_file::is_cluster_stopped;
 use self::plan::{ClusterPlan, Role};
 use self::supervisor::Supervisor;
 use crate::roles::machine;
-use crate::roles::process::watch_shutdown_signals;
+use crate::roles::process::{exit_with_parent, watch_shutdown_signals};
 use crate::roles::sequencer::StoreArguments;
 
 const DEFAULT_DATA_DIRECTORY: &str = "logkv-data";
+/// The cluster file in [`DEFAULT_DATA_DIRECTORY`].
+pub const DEFAULT_CLUSTER_PATH: &str = "logkv-data/cluster.json";
 const EXAMPLE_COMMANDS: &[&str] = &[
     "put greeting hello",
     "get greeting",
@@ -79,12 +81,19 @@ pub struct UpArguments {
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     threads: Option<u16>,
 
+    /// Exit when the parent, which holds the other end of stdin, exits
+    #[arg(long, hide = true)]
+    exit_with_parent: bool,
+
     #[command(flatten)]
     store: StoreArguments,
 }
 
 /// Runs the cluster until SIGINT or SIGTERM.
 pub fn run_up(arguments: UpArguments) -> Result<ExitCode> {
+    if arguments.exit_with_parent {
+        exit_with_parent()?;
+    }
     machine::raise_open_file_limit();
     let directory = std::path::absolute(&arguments.data_dir).context("invalid --data-dir")?;
     let _lock = DirBuilder::new()

@@ -85,7 +85,7 @@ async fn measure_cluster(arguments: &BenchArguments) -> Result<Measurement> {
                 cluster = LocalCluster::start(settings, arguments.data_dir.as_deref()) => cluster?,
                 name = wait_for_signal() => bail!("received {}", name?),
             };
-            let path = cluster.directory.join("cluster.json");
+            let path = cluster.file_path.clone();
             (Some(cluster), path)
         }
     };

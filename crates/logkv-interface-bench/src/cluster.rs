@@ -6,25 +6,12 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use logkv_client::{Client, ClientConfig, Environment, v1};
 use logkv_protocol::TenantHash;
-use serde::{Deserialize, Serialize};
+use logkv_protocol::cluster_file::ClusterFile;
+use serde::Serialize;
 
 use crate::interfaces::fetch_topology;
 
 const TOKEN_TTL: Duration = Duration::from_secs(3600);
-
-#[derive(Deserialize)]
-struct ClusterFile {
-    admin_token: String,
-    sequencers: Vec<Process>,
-    compute_nodes: Vec<Process>,
-}
-
-#[derive(Deserialize)]
-struct Process {
-    pid: u32,
-    #[serde(default)]
-    url: String,
-}
 
 /// Where the requests of one case go.
 #[derive(Clone, Serialize)]
@@ -42,11 +29,9 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn open(path: &Path) -> Result<Self> {
-        let text =
-            std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let file: ClusterFile = serde_json::from_slice(&text)?;
-        let urls = file.compute_nodes.iter().map(|node| node.url.clone()).collect();
-        let config = ClientConfig::new(urls, file.admin_token.clone());
+        let file =
+            ClusterFile::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let config = ClientConfig::new(file.list_node_urls(), file.admin_token.clone());
         Ok(Self { client: Client::connect(Environment::from_system(), config)?, file })
     }
 
@@ -74,7 +59,7 @@ impl Cluster {
     /// Returns the CPU time of the compute nodes and the sequencers.
     pub fn read_server_cpu_time(&self) -> Result<Duration> {
         let processes = self.file.compute_nodes.iter().chain(&self.file.sequencers);
-        processes.map(|process| read_cpu_time(process.pid)).sum()
+        processes.map(|process| read_cpu_time(process.pid.context("a process has no pid")?)).sum()
     }
 }
 

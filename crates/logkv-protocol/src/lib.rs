@@ -1,5 +1,6 @@
 //! The vocabulary that clients and servers share: identifiers, limits, errors and gRPC messages.
 
+pub mod cluster_file;
 mod codec;
 mod error;
 mod frame;

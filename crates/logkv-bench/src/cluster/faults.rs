@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::processes::ProcessTable;
-use super::{Cluster, ProcessEntry, Role};
+use super::{Cluster, ProcessEntry, Role, list_processes};
 use crate::clock::{Clock, convert_to_us};
 use crate::store::connect_to_node;
 use crate::workload::{Fault, FaultAction, ProcessTarget, Workload};
@@ -78,7 +78,7 @@ impl FaultInjector {
             let has_bucket = fault.action != FaultAction::Bucket || cluster.bucket.is_some();
             ensure!(has_bucket, "bucket faults need the bucket stand-in's URL in the cluster file");
             let is_candidate = |role| fault.target.is_some_and(|target| has_role(target, role));
-            for (role, entry) in file.list_processes().filter(|(role, _)| is_candidate(*role)) {
+            for (role, entry) in list_processes(&file).filter(|(role, _)| is_candidate(*role)) {
                 ensure!(
                     processes.find_process(role, entry).is_some(),
                     "the fault {:?} needs {} on this machine; use the action \"external\" for it",
@@ -193,7 +193,7 @@ impl FaultInjector {
     async fn select_targets(&self, target: ProcessTarget) -> Result<Option<Vec<Target>>> {
         let file = self.cluster.read_file()?;
         let mut candidates: Vec<_> =
-            file.list_processes().filter(|(role, _)| has_role(target, *role)).collect();
+            list_processes(&file).filter(|(role, _)| has_role(target, *role)).collect();
         if matches!(target, ProcessTarget::ActiveSequencer | ProcessTarget::StandbySequencer) {
             let address = self.cluster.admin.get_status().await?.sequencer_address;
             let needs_active = target == ProcessTarget::ActiveSequencer;
@@ -216,7 +216,7 @@ impl FaultInjector {
 
     async fn wait_for_restart(&self, target: &Target) -> Result<()> {
         let ProcessEntry { url, pid, .. } = &target.entry;
-        while self.cluster.read_file()?.list_processes().any(|(_, entry)| entry.pid == *pid) {
+        while list_processes(&self.cluster.read_file()?).any(|(_, entry)| entry.pid == *pid) {
             sleep(POLL_PERIOD).await;
         }
         if target.role == Role::Compute {

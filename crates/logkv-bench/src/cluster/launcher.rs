@@ -1,10 +1,11 @@
 //! Starts and stops the benchmark's own cluster.
 
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, ChildStdin, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use logkv_protocol::cluster_file::CLUSTER_FILE_NAME;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
@@ -17,7 +18,10 @@ const POLL_PERIOD: Duration = Duration::from_millis(20);
 /// A child `logkv up`. Dropping it stops the cluster and removes its temporary directory.
 pub struct LocalCluster {
     child: Child,
+    /// The child exits when this closes, however this process ends.
+    _stdin: Option<ChildStdin>,
     pub directory: PathBuf,
+    pub file_path: PathBuf,
     _temporary_directory: Option<TempDir>,
 }
 
@@ -27,18 +31,23 @@ impl LocalCluster {
             Some(directory) => (directory.to_owned(), None),
             None => create_temporary_directory().map(|new| (new.path().into(), Some(new)))?,
         };
-        let file_path = directory.join("cluster.json");
+        let file_path = directory.join(CLUSTER_FILE_NAME);
         let old_content = std::fs::read(&file_path).ok();
         let mut command = Command::new(std::env::current_exe()?);
         command
-            .args(["up", "--port", "0", "--data-dir"])
+            .args(["up", "--exit-with-parent", "--port", "0", "--data-dir"])
             .arg(&directory)
             .args(list_options(settings));
-        let child = command.stdin(Stdio::null()).stdout(Stdio::null()).spawn();
-        let child = child.context("cannot start logkv up")?;
-        let mut cluster = Self { child, directory, _temporary_directory: temporary_directory };
+        let child = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn();
+        let mut child = child.context("cannot start logkv up")?;
+        let _stdin = child.stdin.take();
+        let mut cluster =
+            Self { child, _stdin, directory, file_path, _temporary_directory: temporary_directory };
         let deadline = Instant::now() + START_TIMEOUT;
-        while std::fs::read(&file_path).ok().is_none_or(|content| Some(content) == old_content) {
+        while std::fs::read(&cluster.file_path)
+            .ok()
+            .is_none_or(|content| Some(content) == old_content)
+        {
             if let Some(status) = cluster.child.try_wait()? {
                 bail!("logkv up ended with {status}");
             }

@@ -13,49 +13,19 @@ pub use bucket::{BucketCounters, BucketStatistics};
 pub use faults::{FaultEvent, FaultInjector};
 pub use launcher::LocalCluster;
 use logkv_client::{Client, ClientConfig, Environment};
+use logkv_protocol::cluster_file::{ClusterFile, ProcessEntry};
 pub use monitor::{CacheUsage, ClusterMeasurement, Monitor, Sample};
 pub use processes::{ResourceGuard, Role, measure_cpu_time};
-use serde::{Deserialize, Deserializer};
 
-/// `cluster.json`. Only `admin_token` and the compute nodes' URLs are required.
-#[derive(Clone, Deserialize)]
-struct ClusterFile {
-    admin_token: String,
-    bucket: Option<ProcessEntry>,
-    #[serde(default)]
-    sequencers: Vec<ProcessEntry>,
-    compute_nodes: Vec<ProcessEntry>,
+fn read_cluster_file(path: &Path) -> Result<ClusterFile> {
+    ClusterFile::read(path)
+        .with_context(|| format!("cannot read the cluster file {}", path.display()))
 }
 
-#[derive(Clone, Deserialize)]
-struct ProcessEntry {
-    pid: Option<u32>,
-    /// A URL, or `host:port` for a sequencer.
-    #[serde(default, alias = "address", deserialize_with = "deserialize_nullable")]
-    url: String,
-    cache_dir: Option<PathBuf>,
-}
-
-fn deserialize_nullable<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
-    Option::deserialize(deserializer).map(Option::unwrap_or_default)
-}
-
-impl ClusterFile {
-    fn read(path: &Path) -> Result<Self> {
-        let parse = || -> Result<Self> {
-            let text = std::fs::read_to_string(path)?;
-            let file: Self = serde_json::from_str(text.trim_start_matches('\u{feff}'))?;
-            ensure!(!file.compute_nodes.is_empty(), "compute_nodes is empty");
-            Ok(file)
-        };
-        parse().with_context(|| format!("cannot read the cluster file {}", path.display()))
-    }
-
-    fn list_processes(&self) -> impl Iterator<Item = (Role, &ProcessEntry)> {
-        (self.bucket.iter().map(|entry| (Role::Bucket, entry)))
-            .chain(self.sequencers.iter().map(|entry| (Role::Sequencer, entry)))
-            .chain(self.compute_nodes.iter().map(|entry| (Role::Compute, entry)))
-    }
+fn list_processes(file: &ClusterFile) -> impl Iterator<Item = (Role, &ProcessEntry)> {
+    (file.bucket.iter().map(|entry| (Role::Bucket, &entry.process)))
+        .chain(file.sequencers.iter().map(|entry| (Role::Sequencer, entry)))
+        .chain(file.compute_nodes.iter().map(|entry| (Role::Compute, entry)))
 }
 
 /// The operator's view of a running cluster.
@@ -71,14 +41,18 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn open(file_path: &Path, ca_certificate_pem: Option<Vec<u8>>) -> Result<Self> {
-        let file = ClusterFile::read(file_path)?;
-        let endpoints = file.compute_nodes.iter().map(|node| node.url.clone()).collect();
+        let file = read_cluster_file(file_path)?;
+        ensure!(!file.compute_nodes.is_empty(), "{} has no compute_nodes", file_path.display());
+        let endpoints = file.list_node_urls();
         let config = ClientConfig {
             ca_certificate_pem,
             ..ClientConfig::new(endpoints, file.admin_token.clone())
         };
         let admin_config = ClientConfig { is_direct: true, ..config.clone() };
-        let bucket = file.bucket.filter(|bucket| bucket.url.starts_with("http://"));
+        let bucket = file
+            .bucket
+            .map(|bucket| bucket.process)
+            .filter(|bucket| bucket.url.starts_with("http://"));
         let bucket =
             bucket.map(|bucket| bucket::BucketControl::new(&bucket.url, &file.admin_token));
         Ok(Self {
@@ -90,6 +64,6 @@ impl Cluster {
     }
 
     fn read_file(&self) -> Result<ClusterFile> {
-        ClusterFile::read(&self.file_path)
+        read_cluster_file(&self.file_path)
     }
 }

@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System, UpdateKind};
 
-use super::{ClusterFile, ProcessEntry};
+use super::{ClusterFile, ProcessEntry, list_processes};
 
 /// The run stops when less than this fraction of the memory or the file system is free.
 const RESERVE_DIVISOR: u64 = 16;
@@ -72,7 +72,7 @@ impl ProcessTable {
     /// Omits the processes that are not on this machine.
     pub(super) fn measure_usage(&mut self, file: &ClusterFile) -> BTreeMap<Role, RoleUsage> {
         let mut usages = BTreeMap::<Role, RoleUsage>::new();
-        for (role, entry) in file.list_processes() {
+        for (role, entry) in list_processes(file) {
             let Some(process) = self.find_process(role, entry) else { continue };
             let (pid, time_ms) = (process.pid(), process.accumulated_cpu_time());
             let usage = usages.entry(role).or_default();
