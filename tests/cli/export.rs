@@ -1,5 +1,8 @@
 //! `export`.
 
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
+
 use rustix::process::{Resource, Rlimit, prlimit};
 use serde_json::json;
 
@@ -72,7 +75,7 @@ fn interrupt_export(cli: &Cli, arguments: &str) {
     let cluster_file = cli.read_file("logkv-data/cluster.json");
     std::io::copy(&mut cluster_file.as_bytes(), export.stdin.as_mut().unwrap()).unwrap();
     assert_ne!(export.wait_for_exit().exit_code, Some(0));
-    assert!(cli.get_path("out.jsonl.resume").exists() && !cli.get_path("out.jsonl").exists());
+    assert!(cli.get_path("out.jsonl.resume").exists());
 }
 
 #[tokio::test]
@@ -82,6 +85,7 @@ async fn interrupted_export_resumes_at_its_snapshot() {
     for selection in ["export", "export --history"] {
         let (expected, command) = (cli.read_text(selection), format!("{selection} -o out.jsonl"));
         interrupt_export(&cli, &command);
+        assert!(!cli.get_path("out.jsonl").exists());
         cli.commit_write(&format!("put row/0059999 '{selection}'"));
         cli.run(&format!("{command} --prefix r"))
             .expect_failure(1, "another tenant, prefix or point");
@@ -91,6 +95,17 @@ async fn interrupted_export_resumes_at_its_snapshot() {
         assert!(!cli.get_path("out.jsonl.resume").exists());
         std::fs::remove_file(cli.get_path("out.jsonl")).unwrap();
     }
+}
+
+#[tokio::test]
+async fn partial_export_is_as_private_as_the_file_that_it_replaces() {
+    let cli = Cli::start().await;
+    cli.import_rows(create_rows(0..60_000, "v"));
+    cli.write_file("out.jsonl", "previous");
+    std::fs::set_permissions(cli.get_path("out.jsonl"), Permissions::from_mode(0o600)).unwrap();
+    interrupt_export(&cli, "export -o out.jsonl");
+    let metadata = cli.get_path("out.jsonl.partial").metadata().unwrap();
+    assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
 }
 
 #[tokio::test]

@@ -3,8 +3,9 @@
 //! The lines go to `FILE.partial`. `FILE.resume` holds a checkpoint and the length of `FILE.partial`
 //! that was durable at that checkpoint. A new run cuts `FILE.partial` to that length.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -46,6 +47,10 @@ impl ExportFile {
         let file = file.with_context(|| format!("cannot create {}", partial_path.display()))?;
         if let Err(TryLockError::WouldBlock) = file.try_lock() {
             bail!("another export is writing {}", partial_path.display());
+        }
+        // The rows must not be readable by more users than those of the file that they replace.
+        if let Ok(replaced) = fs::metadata(&path) {
+            file.set_permissions(Permissions::from_mode(replaced.permissions().mode() | 0o200))?;
         }
         let (resume_path, file_size_bytes) =
             (path.with_added_extension("resume"), file.metadata()?.len());
