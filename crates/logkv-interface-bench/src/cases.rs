@@ -6,7 +6,7 @@ use anyhow::Result;
 use logkv_client::Client;
 use serde::{Deserialize, Serialize};
 
-use crate::dataset::{DATASETS, Dataset, SMALL_VALUE_BYTES, UPDATED_KEY_COUNT, format_key};
+use crate::dataset::{Dataset, SMALL_VALUE_BYTES, UPDATED_KEY_COUNT, format_key};
 
 /// The distinct requests of a case that picks keys at random.
 const RANDOM_REQUEST_COUNT: usize = 20_000;
@@ -123,9 +123,9 @@ impl Case {
 }
 
 /// Loads the datasets, and returns every case. The writes come last, so that they disturb no read.
-pub async fn create_cases(client: &Client) -> Result<Vec<Case>> {
+pub async fn create_cases(client: &Client, datasets: &[Dataset]) -> Result<Vec<Case>> {
     let mut cases = vec![create_case("empty", "none", vec![(Request::Empty, Count::default())])];
-    for dataset in &DATASETS {
+    for dataset in datasets {
         let update_txid = dataset.load_keys(client).await?;
         let reads = list_point_reads(dataset, update_txid).into_iter();
         for (name, requests) in reads.chain(list_range_reads(dataset, update_txid)) {
@@ -140,7 +140,7 @@ pub async fn create_cases(client: &Client) -> Result<Vec<Case>> {
     };
     let requests = vec![(watch, Count::from_rows(LIVE_WATCH_ROWS, SMALL_VALUE_BYTES))];
     cases.push(Case { has_writer: true, ..create_case("watch_live/100b", "live", requests) });
-    for dataset in &DATASETS {
+    for dataset in datasets {
         for (name, requests) in list_writes(dataset) {
             cases.push(create_case(&format!("{name}/{}", dataset.label), "writes", requests));
         }

@@ -27,13 +27,19 @@ pub struct Dataset {
     pub batch_length: usize,
 }
 
-pub const DATASETS: [Dataset; 5] = [
+const DATASETS: [Dataset; 5] = [
     Dataset { label: "0b", key_count: 100_000, value_size_bytes: 0, batch_length: 1000 },
     Dataset { label: "100b", key_count: 300_000, value_size_bytes: 100, batch_length: 1000 },
     Dataset { label: "1k", key_count: 50_000, value_size_bytes: 1 << 10, batch_length: 1 },
     Dataset { label: "16k", key_count: 4_000, value_size_bytes: 16 << 10, batch_length: 1 },
     Dataset { label: "1m", key_count: 64, value_size_bytes: 1 << 20, batch_length: 1 },
 ];
+
+/// Returns the datasets, with at most `max_key_count` keys each.
+pub fn list_datasets(max_key_count: usize) -> [Dataset; 5] {
+    let limit = max_key_count - max_key_count % UPDATED_KEY_COUNT;
+    DATASETS.map(|dataset| Dataset { key_count: dataset.key_count.min(limit), ..dataset })
+}
 
 pub fn format_key(index: usize) -> String {
     format!("objects/{index:012}")
@@ -50,7 +56,7 @@ pub fn create_value(size_bytes: usize) -> Bytes {
 
 impl Dataset {
     pub fn get_tenant(&self) -> String {
-        format!("interfaces-{}", self.label)
+        format!("interfaces-{}-{}", self.label, self.key_count)
     }
 
     /// Writes every key, and then the updated keys in one transaction, whose txid it returns.

@@ -38,6 +38,9 @@ struct Arguments {
     /// How long each measurement starts requests
     #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
     duration: Duration,
+    /// The most keys in each tenant
+    #[arg(long, default_value_t = 300_000, value_parser = clap::value_parser!(u32).range(24..))]
+    max_keys: u32,
     /// Send unary and HTTP requests to a node that is not a replica, and so forwards them
     #[arg(long)]
     forward: bool,
@@ -53,7 +56,8 @@ struct Arguments {
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let cluster = Cluster::open(&arguments.cluster)?;
-    let mut cases = cases::create_cases(&cluster.client).await?;
+    let datasets = dataset::list_datasets(arguments.max_keys as usize);
+    let mut cases = cases::create_cases(&cluster.client, &datasets).await?;
     cases.retain(|case| {
         arguments.cases.is_empty() || arguments.cases.iter().any(|name| case.name.starts_with(name))
     });
