@@ -1,5 +1,6 @@
 """The Python client as a program sees it: its types, and its behavior at exit and after fork."""
 
+import importlib.metadata
 import subprocess
 import sys
 
@@ -48,6 +49,11 @@ for _ in range(2):
     first_line, second_line = run_program(cluster, tenant, source).stdout.splitlines()
     assert first_line == "None"
     assert "was forked" in second_line
+
+
+def test_distribution_includes_the_license():
+    text = importlib.metadata.distribution("logkv").read_text("licenses/LICENSE")
+    assert text == (REPOSITORY / "LICENSE").read_text()
 
 
 def test_programs_in_the_manual_run(cluster, tenant):
