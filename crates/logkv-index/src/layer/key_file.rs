@@ -1,14 +1,13 @@
 //! A key file: compressed blocks of entries, then an envelope with their index and a filter.
 
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use logkv_protocol::{TenantHash, Txid};
 use logkv_runtime::{prefetch_value, search_cold_items};
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketError, CachedObject, Priority};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,10 +16,7 @@ use super::entry::{Extent, compare_positions, parse_tenant_hash};
 use super::filter::Filter;
 use crate::IndexContext;
 use crate::manifest::KeyFileMeta;
-use crate::memory::{FileId, Part};
-
-/// One use of a footer in this many goes through the cache, which then knows that it is in use.
-const USES_PER_CACHE_LOOKUP: u8 = 32;
+use crate::memory::{FileId, Part, Shortcut};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct BlockMeta {
@@ -44,6 +40,9 @@ pub(crate) struct KeyFileIndex {
     /// The tenant of each block's last key, so that most of a search stays in a few cache lines.
     #[serde(skip)]
     last_tenant_hashes: Vec<TenantHash>,
+    /// Parallel to `blocks`.
+    #[serde(skip)]
+    shortcuts: Vec<Shortcut<Block>>,
 }
 
 impl Stored for KeyFileIndex {
@@ -57,7 +56,8 @@ impl KeyFileIndex {
         last_keys: Bytes,
         filter: Filter,
     ) -> Self {
-        Self { object_name: name.into(), blocks, last_keys, filter, last_tenant_hashes: Vec::new() }
+        let (last_tenant_hashes, shortcuts) = Default::default();
+        Self { object_name: name.into(), blocks, last_keys, filter, last_tenant_hashes, shortcuts }
     }
 
     /// Decodes the footer of the object `name`.
@@ -65,11 +65,13 @@ impl KeyFileIndex {
         let mut index = Self::decode(name, bytes).ok().filter(|index| index.object_name == name)?;
         let hashes = index.blocks.iter().map(|block| parse_tenant_hash(index.get_last_key(block)));
         index.last_tenant_hashes = hashes.collect();
+        index.shortcuts.resize_with(index.blocks.len(), Shortcut::default);
         index.last_tenant_hashes.is_sorted().then_some(index)
     }
 
     pub fn get_size(&self) -> usize {
-        self.blocks.len() * (size_of::<BlockMeta>() + size_of::<TenantHash>())
+        self.blocks.len()
+            * (size_of::<BlockMeta>() + size_of::<TenantHash>() + size_of::<Shortcut<Block>>())
             + self.last_keys.len()
             + self.filter.get_size()
     }
@@ -90,7 +92,9 @@ impl KeyFileIndex {
         if hashes.get(start) != Some(&hash) {
             return start;
         }
-        let end = search_cold_items(hashes, |_| {}, |last_hash| *last_hash <= hash);
+        // Most tenants end within a few blocks, so doubling the distance stays in the same cache lines.
+        let mut ends = (0..).map(|exponent| hashes.len().min(start + (1 << exponent)));
+        let end = ends.find(|end| hashes.get(*end) != Some(&hash)).unwrap_or(hashes.len());
         let is_before = |block: &BlockMeta| {
             compare_positions((self.get_last_key(block), block.last_txid), position).is_lt()
         };
@@ -108,8 +112,7 @@ pub(super) struct KeyFile {
     pub id: FileId,
     pub object: Arc<CachedObject>,
     footer_offset: u64,
-    /// The footer while the cache holds it, and its uses until the next lookup there.
-    index: Mutex<(Weak<KeyFileIndex>, u8)>,
+    index: Shortcut<KeyFileIndex>,
     context: Arc<IndexContext>,
 }
 
@@ -119,22 +122,16 @@ impl KeyFile {
             id: FileId::from_name(&object.name),
             object: context.cache.get_object(&object.name, object.size_bytes),
             footer_offset: object.footer_offset,
-            index: Mutex::default(),
+            index: Shortcut::default(),
             context: context.clone(),
         }
     }
 
     fn find_index(&self) -> Option<Arc<KeyFileIndex>> {
-        let mut state = self.index.lock();
-        if let Some(use_count) = state.1.checked_sub(1) {
-            state.1 = use_count;
-            if let Some(index) = state.0.upgrade() {
-                return Some(index);
-            }
-        }
-        let Part::Index(index) = self.context.parts.find_footer(self.id)? else { return None };
-        *state = (Arc::downgrade(&index), USES_PER_CACHE_LOOKUP);
-        Some(index)
+        self.index.find_part(|| match self.context.parts.find_footer(self.id)? {
+            Part::Index(index) => Some(index),
+            _ => None,
+        })
     }
 
     pub async fn load_index(&self, priority: Priority) -> Result<Arc<KeyFileIndex>, BucketError> {
@@ -155,7 +152,10 @@ impl KeyFile {
         block_index: usize,
         priority: Priority,
     ) -> Result<Arc<Block>, BucketError> {
-        if let Some(block) = self.context.parts.find_block(self.id, block_index) {
+        let look_up = || self.context.parts.find_block(self.id, block_index);
+        if let Some(block) =
+            index.shortcuts.get(block_index).and_then(|shortcut| shortcut.find_part(look_up))
+        {
             return Ok(block);
         }
         let meta = index.blocks.get(block_index).ok_or_else(|| {

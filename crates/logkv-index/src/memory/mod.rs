@@ -3,7 +3,9 @@
 mod parts;
 mod row_key;
 mod rows;
+mod shortcut;
 
 pub(crate) use self::parts::{FileId, Part, PartCache};
 pub(crate) use self::row_key::RowKey;
 pub(crate) use self::rows::RowCache;
+pub(crate) use shortcut::Shortcut;

@@ -1,6 +1,7 @@
 //! The key of the tail's hash table and of the row cache.
 
 use logkv_protocol::Tenant;
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A key of one replica, which is hashed once.
@@ -18,12 +19,15 @@ impl<'a> RowKey<'a> {
         Self { seed, hash: xxh3_64_with_seed(key, seed ^ tenant.hash.0), tenant: tenant.name, key }
     }
 
-    /// Returns `tenant | 0 | key | suffix`.
-    pub fn encode(&self, suffix: &[u8]) -> Vec<u8> {
-        [self.tenant.as_bytes(), &[0], self.key, suffix].concat()
+    /// Returns `tenant | 0 | key`.
+    pub fn encode(&self) -> SmallVec<[u8; 128]> {
+        let mut bytes = SmallVec::from_slice(self.tenant.as_bytes());
+        bytes.push(0);
+        bytes.extend_from_slice(self.key);
+        bytes
     }
 
-    /// Returns whether `bytes` are this key's encoding without a suffix.
+    /// Returns whether `bytes` are this key's encoding.
     pub fn matches(&self, bytes: &[u8]) -> bool {
         let rest = bytes.strip_prefix(self.tenant.as_bytes()).and_then(<[u8]>::split_first);
         rest == Some((&0, self.key))

@@ -209,15 +209,15 @@ impl RowCache {
         if suffix.len() > MAX_VALUE_BYTES {
             return;
         }
-        let bytes = key.encode(suffix);
+        let encoded_key = key.encode();
         let header = RowHeader {
             seed: key.seed,
             txid: *txid,
             next_txid: next_txid.0.into(),
-            key_length: (bytes.len() - suffix.len()) as u16,
+            key_length: encoded_key.len() as u16,
             has_value: value.is_some(),
         };
-        let row = Row(ThinArc::from_header_and_slice(header, &bytes));
+        let row = Row(ThinArc::from_header_and_slice(header, &[&encoded_key, suffix].concat()));
         // Adding first keeps the counter from going below zero.
         self.counters.size_bytes.fetch_add(row.get_weight(), Relaxed);
         let index = self.get_set_index(key.hash);

@@ -21,8 +21,12 @@ impl ShardIndex {
     /// Returns the value of `key` at `at`.
     pub async fn get(&self, tenant: Tenant<'_>, key: &[u8], at: Txid) -> Result<Option<Version>> {
         let key = self.create_row_key(tenant, key);
-        let cached = self.context.rows.find_version(&key, at);
-        let (txid, value) = match cached.or_else(|| self.read_from_tail(tenant, &key, at)) {
+        let mut version = self.context.rows.find_version(&key, at);
+        if version.is_none() {
+            self.wait_for_writer(tenant).await;
+            version = self.read_from_tail(tenant, &key, at);
+        }
+        let (txid, value) = match version {
             Some(version) => version,
             None => Box::pin(self.retry_read(|| self.read_from_layers(tenant, &key, at))).await?,
         };

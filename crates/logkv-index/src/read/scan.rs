@@ -60,6 +60,7 @@ impl ShardIndex {
         keys_only: bool,
     ) -> Result<ScanPage> {
         let query = RangeQuery { start: query.start.max(query.prefix), ..query };
+        self.wait_for_writer(query.tenant).await;
         self.retry_read(|| self.scan_page(query, at, (delimiter, keys_only))).await
     }
 

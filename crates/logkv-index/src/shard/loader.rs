@@ -13,11 +13,9 @@ use logkv_log::shard::ShardState;
 use logkv_protocol::{HashRange, Txid};
 use logkv_runtime::Backoff;
 use logkv_storage::{BucketError, CachedObject, Priority};
-use parking_lot::RwLock;
 use tokio::sync::watch;
 
-use super::partitions::Contents;
-use super::tail::Removal;
+use super::partitions::{Contents, Partition};
 use super::{ShardIndex, View, Window};
 use crate::IndexContext;
 use crate::memory::FileId;
@@ -184,15 +182,16 @@ impl ShardIndex {
     }
 
     /// Removes the tail up to `watermark`, a slice at a time so that readers run in between. Blocks.
-    fn trim_tail(&self, partition: &RwLock<Contents>, watermark: Txid) {
-        let slices: Vec<Bytes> = {
-            let tail = &partition.read().tail;
-            tail.iterate_slices(Txid::ZERO, watermark).map(|slice| slice.bytes.clone()).collect()
+    fn trim_tail(&self, partition: &Partition, watermark: Txid) {
+        let list_slices = |contents: &Contents| {
+            let slices = contents.tail.iterate_slices(Txid::ZERO, watermark);
+            slices.map(|slice| slice.bytes.clone()).collect()
         };
+        let slices: Vec<Bytes> =
+            partition.try_read_indexed().as_deref().map(list_slices).unwrap_or_default();
         self.renew_rows(partition, slices.iter().map(|slice| &slice[..]), watermark);
-        for slice in &slices {
-            partition.write().tail.remove_versions(slice, Removal::Through(watermark));
-        }
-        partition.write().tail.remove_slices(watermark);
+        let pop_slice = || partition.get_unindexed().write().tail.pop_flushed_slice(watermark);
+        // Each is freed after the lock is released.
+        std::iter::from_fn(pop_slice).for_each(drop);
     }
 }

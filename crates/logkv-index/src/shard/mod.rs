@@ -122,13 +122,17 @@ impl ShardIndex {
     /// Removes the transactions above the applied txid.
     pub fn discard_uncommitted(&self) {
         for partition in self.partitions.iterate_partitions() {
-            partition.write().tail.discard_after(self.get_applied_txid());
+            partition.get_unindexed().write().tail.discard_after(self.get_applied_txid());
         }
     }
 
     /// Starts switching to the manifest of `state`.
     pub fn update_state(&self, state: &ShardState) {
         self.state.send_replace(state.clone());
+    }
+
+    pub(crate) fn wait_for_writer(&self, tenant: Tenant<'_>) -> impl Future<Output = ()> {
+        self.partitions.get_partition(tenant.hash).wait_for_writer(&self.context.environment)
     }
 
     pub(crate) fn create_row_key<'a>(&self, tenant: Tenant<'a>, key: &'a [u8]) -> RowKey<'a> {

@@ -2,14 +2,18 @@
 //!
 //! A batch of reads touches most shards, so with one lock per shard every worker thread would wait
 //! behind each append and each trim (journal/tail-locks.md).
+//!
+//! Clients read each tenant from one replica, so a partition that nobody reads is indexed only on demand.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use logkv_log::record::iterate_transactions;
 use logkv_protocol::{HashRange, TenantHash};
 use logkv_runtime::Environment;
-use parking_lot::RwLock;
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use super::tail::Tail;
 use super::{ReadError, View};
@@ -17,6 +21,16 @@ use super::{ReadError, View};
 const PARTITION_COUNT: u64 = 16;
 /// Keeps the lock about as briefly as a reader spins before it sleeps.
 const MAX_RECORDS_PER_LOCK: usize = 16;
+/// About 20 µs, in which a running writer ends.
+const MAX_SPIN_COUNT: usize = 1000;
+const WRITER_WAIT: Duration = Duration::from_micros(100);
+/// Afterwards a reader queues for the lock, so that writers cannot starve it.
+const MAX_WRITER_WAITS: usize = 8;
+/// A read makes a partition index this many of the following slices when they arrive.
+const EAGER_SLICES_PER_READ: u32 = 256;
+const MAX_EAGER_SLICES: u32 = 4096;
+/// Bounds the indexing that one read waits for to a few milliseconds.
+const MAX_UNINDEXED_RECORDS: u64 = 4096;
 
 /// Invariant: the tail holds every appended transaction of its tenants above the view's watermark.
 pub(crate) struct Contents {
@@ -31,17 +45,83 @@ impl Contents {
     }
 }
 
+#[repr(align(64))]
+pub(crate) struct Partition {
+    contents: RwLock<Contents>,
+    /// The coming slices that are indexed when they arrive.
+    eager_slice_count: AtomicU32,
+}
+
+impl Partition {
+    /// Locks the partition with every slice indexed.
+    pub fn read(&self) -> RwLockReadGuard<'_, Contents> {
+        if self.eager_slice_count.load(Relaxed) + EAGER_SLICES_PER_READ <= MAX_EAGER_SLICES {
+            self.eager_slice_count.fetch_add(EAGER_SLICES_PER_READ, Relaxed);
+        }
+        self.try_read_indexed().unwrap_or_else(|| RwLockWriteGuard::downgrade(self.write()))
+    }
+
+    /// Waits, without blocking the thread, while a writer holds the lock for long. That writer has lost
+    /// its core, and a blocked thread would delay the reads of all other partitions too.
+    pub async fn wait_for_writer(&self, environment: &Environment) {
+        let is_locked = || {
+            (0..MAX_SPIN_COUNT).all(|_| {
+                std::hint::spin_loop();
+                self.contents.is_locked_exclusive()
+            })
+        };
+        for _ in 0..MAX_WRITER_WAITS {
+            if !is_locked() {
+                return;
+            }
+            environment.sleep(WRITER_WAIT).await;
+        }
+    }
+
+    /// Like [`Self::read`], unless that would index slices.
+    pub fn try_read_indexed(&self) -> Option<RwLockReadGuard<'_, Contents>> {
+        Some(self.contents.read())
+            .filter(|contents| contents.tail.get_unindexed_record_count() == 0)
+    }
+
+    /// Like [`Self::read`], for a change.
+    pub fn write(&self) -> RwLockWriteGuard<'_, Contents> {
+        let mut contents = self.contents.write();
+        contents.tail.index_slices();
+        contents
+    }
+
+    /// Returns the lock, for callers that look up no key and no tenant in the tail.
+    pub fn get_unindexed(&self) -> &RwLock<Contents> {
+        &self.contents
+    }
+
+    fn append_slice(&self, slice: Bytes) {
+        let is_eager = self
+            .eager_slice_count
+            .try_update(Relaxed, Relaxed, |count| count.checked_sub(1))
+            .is_ok();
+        let tail = &mut self.contents.write().tail;
+        tail.append_slice(slice);
+        if is_eager || tail.get_unindexed_record_count() > MAX_UNINDEXED_RECORDS {
+            tail.index_slices();
+        }
+    }
+}
+
 pub(crate) struct Partitions {
     first_hash: u64,
     hashes_per_partition: u64,
     /// In hash order.
-    partitions: Box<[RwLock<Contents>]>,
+    partitions: Box<[Partition]>,
 }
 
 impl Partitions {
     pub fn new(environment: &Environment, range: HashRange, seed: u64) -> Self {
-        let create_partition =
-            |_| RwLock::new(Contents { tail: Tail::new(environment, seed), view: None });
+        let create_partition = |_| Partition {
+            contents: RwLock::new(Contents { tail: Tail::new(environment, seed), view: None }),
+            eager_slice_count: 0.into(),
+        };
         Self {
             first_hash: range.first.0,
             hashes_per_partition: (range.last.0 - range.first.0) / PARTITION_COUNT + 1,
@@ -55,22 +135,24 @@ impl Partitions {
     }
 
     /// Returns the partition of the tenants with `hash`.
-    pub fn get_partition(&self, hash: TenantHash) -> &RwLock<Contents> {
+    pub fn get_partition(&self, hash: TenantHash) -> &Partition {
         &self.partitions[self.get_index(hash)]
     }
 
-    pub fn iterate_partitions(&self) -> impl Iterator<Item = &RwLock<Contents>> {
+    pub fn iterate_partitions(&self) -> impl Iterator<Item = &Partition> {
         self.partitions.iter()
     }
 
     /// Returns the view that was set last in every partition.
     pub fn get_view(&self) -> Option<Arc<View>> {
-        self.partitions[self.partitions.len() - 1].read().view.clone()
+        self.partitions[self.partitions.len() - 1].contents.read().view.clone()
     }
 
     /// The caller may trim the tails to the view's watermark afterwards.
     pub fn set_view(&self, view: &Arc<View>) {
-        self.partitions.iter().for_each(|partition| partition.write().view = Some(view.clone()));
+        self.partitions
+            .iter()
+            .for_each(|partition| partition.contents.write().view = Some(view.clone()));
     }
 
     /// Appends the parts of `slice`, which is in hash order, to their partitions.
@@ -83,7 +165,7 @@ impl Partitions {
             record_count += transaction.get_change_count();
             let next_index = transactions.peek().map(|next| self.get_index(next.get_tenant_hash()));
             if next_index != Some(index) || record_count >= MAX_RECORDS_PER_LOCK {
-                self.partitions[index].write().tail.append_slice(slice.slice(start..end));
+                self.partitions[index].append_slice(slice.slice(start..end));
                 (start, record_count) = (end, 0);
             }
         }

@@ -2,10 +2,9 @@
 
 use logkv_log::record::iterate_transactions;
 use logkv_protocol::Txid;
-use parking_lot::RwLock;
 use smallvec::SmallVec;
 
-use super::partitions::Contents;
+use super::partitions::{Contents, Partition};
 use super::{ShardIndex, VisibleVersion};
 use crate::memory::RowKey;
 
@@ -47,18 +46,17 @@ impl ShardIndex {
     /// read of such a key would otherwise search the layers.
     pub(super) fn renew_rows<'a>(
         &self,
-        partition: &RwLock<Contents>,
+        partition: &Partition,
         slices: impl Iterator<Item = &'a [u8]>,
         watermark: Txid,
     ) {
         self.visit_rows(slices, |key, txid| {
-            if self.context.rows.has_older_row(key, txid) {
-                let contents = partition.read();
-                if let (Some(version), next_txid) =
+            if self.context.rows.has_older_row(key, txid)
+                && let Some(contents) = partition.try_read_indexed()
+                && let (Some(version), next_txid) =
                     contents.tail.find_versions_around(key, watermark)
-                {
-                    self.cache_version(&contents, key, &version, next_txid);
-                }
+            {
+                self.cache_version(&contents, key, &version, next_txid);
             }
         });
     }

@@ -1,6 +1,6 @@
 //! The transactions above the watermark, indexed in memory.
 //!
-//! Slices are indexed when they arrive, before they are committed. Versions above the committed txid
+//! Slices may be indexed before they are committed. Versions above the committed txid
 //! are invisible to every read, so a commit changes nothing here. Values stay in the slices. A hash
 //! table serves gets, and a sorted set per tenant serves scans.
 
@@ -82,6 +82,9 @@ pub(crate) struct Tail {
     /// In log order.
     slices: VecDeque<TailSlice>,
     first_slice_number: u32,
+    /// `keys` and `tenants` describe this many of the first slices.
+    indexed_slice_count: usize,
+    unindexed_record_count: u64,
     keys: HashTable<TailKey>,
     tenants: HashMap<Box<str>, TenantTail>,
     pub dead_ranges: DeadRanges,
@@ -92,7 +95,7 @@ pub(crate) type VisibleVersion = (Txid, Option<Bytes>);
 
 /// The versions that [`Tail::remove_versions`] removes.
 #[derive(Clone, Copy)]
-pub(super) enum Removal {
+enum Removal {
     Through(Txid),
     After(Txid),
 }
@@ -116,7 +119,17 @@ impl Tail {
     pub fn new(environment: &Environment, seed: u64) -> Self {
         let (slices, first_slice_number, keys, dead_ranges) = Default::default();
         let tenants = HashMap::with_hasher(environment.create_hasher());
-        Self { seed, slices, first_slice_number, keys, tenants, dead_ranges }
+        let (indexed_slice_count, unindexed_record_count) = (0, 0);
+        Self {
+            seed,
+            slices,
+            first_slice_number,
+            indexed_slice_count,
+            unindexed_record_count,
+            keys,
+            tenants,
+            dead_ranges,
+        }
     }
 
     /// Returns the slices in `(after, through]`, both of which are ends of segments.
@@ -129,22 +142,50 @@ impl Tail {
         self.tenants.keys().map(|name| &**name)
     }
 
-    pub fn append_slice(&mut self, bytes: Bytes) {
-        let slice_number = self.first_slice_number.wrapping_add(self.slices.len() as u32);
-        let locate = |part: &[u8]| SliceRange {
-            slice_number,
-            offset: (part.as_ptr().addr() - bytes.as_ptr().addr()) as u32,
-            length: part.len() as u32,
-        };
+    /// Returns the records that lookups do not find until [`Self::index_slices`].
+    pub(super) fn get_unindexed_record_count(&self) -> u64 {
+        self.unindexed_record_count
+    }
+
+    /// Adds a slice without indexing it.
+    pub(super) fn append_slice(&mut self, bytes: Bytes) {
         let (mut last_txid, mut record_count) = (Txid::ZERO, 0);
-        for transaction in iterate_transactions(&bytes).flatten() {
-            self.add_transaction(transaction, locate);
-            record_count += transaction.get_change_count() as u64;
-            last_txid = last_txid.max(transaction.get_txid());
+        for view in iterate_transactions(&bytes).flatten() {
+            let (tenant, txid) = (view.get_tenant(), view.get_txid());
+            for change in view.iterate_changes() {
+                if change.value.is_some() {
+                    self.dead_ranges.remove_key(tenant, change.key);
+                } else {
+                    let hash = RowKey::new(self.seed, tenant, change.key).hash;
+                    self.dead_ranges.sample_delete((tenant, change.key), hash, txid);
+                }
+                record_count += 1;
+            }
+            last_txid = last_txid.max(txid);
         }
         if record_count > 0 {
+            self.unindexed_record_count += record_count;
             self.slices.push_back(TailSlice { bytes, last_txid, record_count });
         }
+    }
+
+    pub(super) fn index_slices(&mut self) {
+        let slices = std::mem::take(&mut self.slices);
+        for (index, TailSlice { bytes, .. }) in
+            slices.iter().enumerate().skip(self.indexed_slice_count)
+        {
+            let slice_number = self.first_slice_number.wrapping_add(index as u32);
+            let locate = |part: &[u8]| SliceRange {
+                slice_number,
+                offset: (part.as_ptr().addr() - bytes.as_ptr().addr()) as u32,
+                length: part.len() as u32,
+            };
+            iterate_transactions(bytes)
+                .flatten()
+                .for_each(|view| self.add_transaction(view, locate));
+        }
+        (self.indexed_slice_count, self.unindexed_record_count) = (slices.len(), 0);
+        self.slices = slices;
     }
 
     fn add_transaction(&mut self, view: TransactionView<'_>, locate: impl Fn(&[u8]) -> SliceRange) {
@@ -158,14 +199,10 @@ impl Tail {
             let key = RowKey::new(self.seed, tenant, change.key);
             let entry = self.keys.entry(key.hash, |item| item.matches(&key), |item| item.hash);
             let create_key = || {
-                let encoded_key: Arc<[u8]> = key.encode(&[]).into();
+                let encoded_key: Arc<[u8]> = key.encode()[..].into();
                 tenant_tail.encoded_keys.insert(OrderedKey::new(key.key, encoded_key.clone()));
                 TailKey { hash: key.hash, encoded_key, versions: SmallVec::new() }
             };
-            match change.value {
-                Some(_) => self.dead_ranges.remove_key(tenant, change.key),
-                None => self.dead_ranges.sample_delete((tenant, change.key), key.hash, txid),
-            }
             let version = TailVersion { txid, value: change.value.map(&locate) };
             entry.or_insert_with(create_key).get_mut().versions.push(version);
         }
@@ -174,13 +211,31 @@ impl Tail {
     /// Removes the slices above `txid`, which is the end of a segment.
     pub fn discard_after(&mut self, txid: Txid) {
         while let Some(slice) = self.slices.pop_back_if(|slice| slice.last_txid > txid) {
-            self.remove_versions(&slice.bytes, Removal::After(txid));
+            let is_indexed = self.indexed_slice_count > self.slices.len();
+            self.remove_slice(&slice, is_indexed, Removal::After(txid));
+        }
+    }
+
+    /// Removes and returns the first slice, if it is at or below `watermark`.
+    pub fn pop_flushed_slice(&mut self, watermark: Txid) -> Option<TailSlice> {
+        let slice = self.slices.pop_front_if(|slice| slice.last_txid <= watermark)?;
+        self.first_slice_number = self.first_slice_number.wrapping_add(1);
+        self.remove_slice(&slice, self.indexed_slice_count > 0, Removal::Through(watermark));
+        Some(slice)
+    }
+
+    fn remove_slice(&mut self, slice: &TailSlice, is_indexed: bool, removal: Removal) {
+        if is_indexed {
+            self.indexed_slice_count -= 1;
+            self.remove_versions(&slice.bytes, removal);
+        } else {
+            self.unindexed_record_count -= slice.record_count;
         }
     }
 
     /// Applies `removal` to the keys and the tenants of one slice. Each key loses all those versions
     /// at once, so a read between two calls never finds an old version without the newer ones.
-    pub(super) fn remove_versions(&mut self, slice: &[u8], removal: Removal) {
+    fn remove_versions(&mut self, slice: &[u8], removal: Removal) {
         for view in iterate_transactions(slice).flatten() {
             let tenant = view.get_tenant();
             let Some(tenant_tail) = self.tenants.get_mut(tenant.name) else { continue };
@@ -204,13 +259,6 @@ impl Tail {
                 self.tenants.remove(tenant.name);
             }
         }
-    }
-
-    /// Removes the slices up to `watermark`, after their versions were removed.
-    pub fn remove_slices(&mut self, watermark: Txid) {
-        let count = self.slices.partition_point(|slice| slice.last_txid <= watermark);
-        self.first_slice_number = self.first_slice_number.wrapping_add(count as u32);
-        self.slices.drain(..count);
     }
 
     pub fn find_version(&self, key: &RowKey<'_>, at: Txid) -> Option<VisibleVersion> {
@@ -240,7 +288,7 @@ impl Tail {
     pub fn iterate_keys(&self, tenant: Tenant<'_>, start: &[u8]) -> impl Iterator<Item = &[u8]> {
         let keys = self.tenants.get(tenant.name).map(|tenant_tail| {
             let start =
-                OrderedKey::new(start, RowKey::new(self.seed, tenant, start).encode(&[]).into());
+                OrderedKey::new(start, RowKey::new(self.seed, tenant, start).encode()[..].into());
             tenant_tail.encoded_keys.range((Bound::Included(start), Bound::Unbounded))
         });
         let key_offset = tenant.name.len() + 1;
