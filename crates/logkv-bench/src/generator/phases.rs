@@ -139,6 +139,7 @@ impl Driver {
             // The client sends before the verification takes the thread.
             tokio::task::yield_now().await;
             let state = &mut *thread.0.lock();
+            state.apply_acknowledgements();
             state.verifier.verify_rounds(&mut state.recorder);
             if now_us >= self.next_publish_us {
                 self.next_publish_us = now_us + PUBLISH_PERIOD_US;
@@ -310,6 +311,7 @@ impl Driver {
     async fn finish_run(&mut self) -> ThreadResult {
         self.streams.shutdown().await;
         let state = &mut *self.runner.thread.0.lock();
+        state.apply_acknowledgements();
         let records = state.pending.iter_mut().filter_map(|(_, request)| request.record.take());
         state.recorder.history.extend(records.map(|record| *record));
         while state.pending.is_empty() && !state.verifier.is_idle() {

@@ -3,6 +3,7 @@
 use logkv_check::Rule;
 use logkv_client::v1::response::Outcome;
 use logkv_client::{Error, ErrorCode, Result, v1};
+use logkv_runtime::prefetch_value;
 
 use super::requests::ABSENT_KEY_SUFFIX;
 use super::state::{Call, PendingRequest, PendingWrite, Snapshot, ThreadState, Work};
@@ -12,9 +13,44 @@ use crate::measurement::Metric;
 use crate::plan::{Action, Step, Value, Write};
 use crate::verifier::{Change, Observation, Version};
 
+/// The acknowledged writes whose state is prefetched together.
+const PREFETCH_WRITE_COUNT: usize = 32;
+
 impl ThreadState {
-    pub fn complete_request(&mut self, tag: u64, result: Result<Outcome>) {
+    /// The state of a write has left the processor's cache, so [`Self::apply_acknowledgements`] does
+    /// most of the work for it.
+    pub fn receive_response(&mut self, tag: u64, result: Result<Outcome>) {
         let now_us = self.clock.get_time_us();
+        match result {
+            Ok(Outcome::Write(response)) => {
+                self.frontier.observe_txid(response.txid);
+                self.acknowledgements.push((tag, response, now_us));
+            }
+            result => self.complete_request(tag, result, now_us),
+        }
+    }
+
+    pub fn apply_acknowledgements(&mut self) {
+        let mut acknowledgements = std::mem::take(&mut self.acknowledgements);
+        for batch in acknowledgements.chunks(PREFETCH_WRITE_COUNT) {
+            let requests = batch.iter().map(|(tag, ..)| &self.pending[*tag as usize]);
+            requests.clone().for_each(prefetch_value);
+            requests
+                .clone()
+                .for_each(|request| prefetch_value(&self.tenants[request.call.tenant as usize]));
+            self.verifier.prefetch_writes(requests.filter_map(|request| match &request.work {
+                Work::Write(pending) => Some((request.call.tenant, pending.write.first_key)),
+                _ => None,
+            }));
+            for &(tag, response, time_us) in batch {
+                self.complete_request(tag, Ok(Outcome::Write(response)), time_us);
+            }
+        }
+        acknowledgements.clear();
+        self.acknowledgements = acknowledgements;
+    }
+
+    fn complete_request(&mut self, tag: u64, result: Result<Outcome>, now_us: u64) {
         let PendingRequest { call, work, mut record } = self.pending.remove(tag as usize);
         if let Some(record) = &mut record {
             history::complete_record(record, &result, now_us);
@@ -141,7 +177,6 @@ impl ThreadState {
             );
             self.recorder.add_violation(Rule::TxidOrder, tenant, &message);
         }
-        self.frontier.observe_txid(txid);
         let model = &mut self.verifier.models[tenant as usize];
         for (key, value) in list_values(pending) {
             let change = Change { txid, key, value, scheduled_us, acknowledged_us: now_us };

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use logkv_check::{Record, Rule};
+use logkv_client::v1::WriteResponse;
 use logkv_client::v1::request::Operation;
 use logkv_client::v1::response::Outcome;
 use logkv_client::{Error, ResponseSink, Result};
@@ -90,6 +91,8 @@ pub struct ThreadState {
     pub recorder: Recorder,
     /// By tag.
     pub pending: Slab<PendingRequest>,
+    /// The tag, the response and its time, for the writes that the model does not have yet.
+    pub acknowledgements: Vec<(u64, WriteResponse, u64)>,
     /// The requests that the next tick submits.
     pub outbox: Vec<(u64, Operation)>,
     pub load: LoadState,
@@ -104,7 +107,7 @@ pub struct ThreadHandle(pub Mutex<ThreadState>);
 
 impl ResponseSink for ThreadHandle {
     fn complete_request(&self, tag: u64, result: Result<Outcome>) {
-        self.0.lock().complete_request(tag, result);
+        self.0.lock().receive_response(tag, result);
     }
 }
 
@@ -121,6 +124,7 @@ impl ThreadState {
             recorder: Recorder::new(tenants.clone(), settings.duration_us),
             tenants,
             pending: Slab::new(),
+            acknowledgements: Vec::new(),
             outbox: Vec::new(),
             load: LoadState::default(),
             started_stream_count: 0,

@@ -1,5 +1,6 @@
 //! Draws the requests of a workload's operation groups.
 
+use logkv_runtime::prefetch_value;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::weighted::WeightedAliasIndex;
@@ -14,6 +15,8 @@ use crate::workload::{Data, KeyChoice, OperationGroup, OperationKind};
 
 /// A prime above every key count, so that multiplication by it permutes a tenant's keys.
 const KEY_STRIDE: u64 = 2_654_435_761;
+/// Tenants are drawn this many at a time, so that their cache misses overlap.
+const TENANTS_PER_DRAW: usize = 32;
 
 /// The keys of one tenant.
 pub struct KeyPopulation {
@@ -72,6 +75,7 @@ struct Source {
     group: OperationGroup,
     metric: Metric,
     tenants: WeightedAliasIndex<f64>,
+    next_tenants: Vec<usize>,
     mean_gap_us: f64,
     next_us: f64,
     end_us: f64,
@@ -131,6 +135,7 @@ impl Arrivals {
             group: group.clone(),
             metric,
             tenants,
+            next_tenants: Vec::new(),
             mean_gap_us: 1e6 / rate_per_s,
             next_us: convert_to_us(group.from) as f64,
             end_us: group.until.map_or(f64::INFINITY, |until| convert_to_us(until) as f64),
@@ -142,8 +147,13 @@ impl Arrivals {
 
     fn draw_step(&mut self, source_index: usize) -> Step {
         let Self { sources, populations, keys, .. } = self;
-        let Source { group, metric, tenants, next_us, random, .. } = &mut sources[source_index];
-        let (tenant, scheduled_us) = (tenants.sample(random), *next_us as u64);
+        let Source { group, metric, tenants, next_tenants, next_us, random, .. } =
+            &mut sources[source_index];
+        if next_tenants.is_empty() {
+            next_tenants.extend((0..TENANTS_PER_DRAW).map(|_| tenants.sample(random)));
+            next_tenants.iter().for_each(|tenant| prefetch_value(&populations[*tenant]));
+        }
+        let (tenant, scheduled_us) = (next_tenants.pop().expect("it was filled"), *next_us as u64);
         let population = &mut populations[tenant];
         let key_count = (group.max_key_count)
             .map_or(group.key_count, |max_count| random.random_range(group.key_count..=max_count));

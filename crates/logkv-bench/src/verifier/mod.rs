@@ -20,7 +20,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use logkv_check::Rule;
-use logkv_runtime::prefetch_value;
+use logkv_runtime::{prefetch_memory, prefetch_value};
 pub use model::{Change, TenantModel, Version};
 use slab::Slab;
 pub use streams::Cursor;
@@ -140,13 +140,24 @@ impl Verifier {
 
     fn prefetch_versions(&self, observations: &[Observation]) {
         prefetch_value(observations);
-        let reads = observations.iter().filter_map(|observation| match observation {
-            Observation::Read { tenant, key, .. } => Some((&self.models[*tenant as usize], *key)),
+        self.prefetch_keys(observations.iter().filter_map(|observation| match observation {
+            Observation::Read { tenant, key, .. } => Some((*tenant, *key)),
             _ => None,
-        });
-        reads.clone().for_each(|(model, _)| prefetch_value(model));
-        reads.clone().for_each(|(model, key)| model.prefetch_key(key));
-        reads.for_each(|(model, key)| model.prefetch_last_version(key));
+        }));
+    }
+
+    /// Starts loading what a change of each tenant and key touches.
+    pub fn prefetch_writes(&self, keys: impl Iterator<Item = (u32, u32)> + Clone) {
+        self.prefetch_keys(keys.clone());
+        keys.filter_map(|(tenant, _)| self.models[tenant as usize].changes.back())
+            .for_each(|last| prefetch_memory(last, 2 * size_of::<Change>()));
+    }
+
+    fn prefetch_keys(&self, keys: impl Iterator<Item = (u32, u32)> + Clone) {
+        let keys = keys.map(|(tenant, key)| (&self.models[tenant as usize], key));
+        keys.clone().for_each(|(model, _)| prefetch_value(model));
+        keys.clone().for_each(|(model, key)| model.prefetch_key(key));
+        keys.for_each(|(model, key)| model.prefetch_last_version(key));
     }
 
     fn verify_observation(&mut self, observation: Observation, recorder: &mut Recorder) {
