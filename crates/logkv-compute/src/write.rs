@@ -185,8 +185,7 @@ impl Session {
         condition: &v1::Condition,
         at: Txid,
     ) -> Result<()> {
-        let (tenant, key) = (write.request.tenant.clone(), condition.key.clone());
-        let read = self.prepare_get(v1::GetRequest { tenant, key, as_of: Some(at.into()) })?;
+        let read = self.prepare_get(&write.request.tenant, &condition.key, Some(at.into()))?;
         let actual_txid = match self.route_read(read).await {
             Ok(v1::response::Outcome::Get(response)) => response.txid,
             Err(error) if error.get_code() != ErrorCode::HistoryExpired => return Err(error),

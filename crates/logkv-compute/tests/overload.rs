@@ -76,7 +76,8 @@ async fn run_flood(heavy_operation: Operation, first_batch_index: u64) -> [Total
                     [&heavy_operation, &light_operation][usize::from(index == 0)].clone(),
                 ),
             });
-            sender.unbounded_send(Ok(v1::RequestBatch { requests: requests.collect() })).unwrap();
+            let batch = v1::RequestBatch { requests: requests.collect() };
+            sender.unbounded_send(Ok(batch.encode_to_vec().into())).unwrap();
         }
     });
     let mut totals = <[Totals; 2]>::default();

@@ -3,7 +3,6 @@
 //! An empty list item is 2 bytes on the wire and over 100 once decoded, so the limit on a
 //! message's length does not bound its memory. This codec counts the fields before it decodes.
 
-use std::any::TypeId;
 use std::marker::PhantomData;
 
 use bytes::Buf;
@@ -13,12 +12,9 @@ use tonic::Status;
 use tonic::codec::{BufferSettings, Codec, DecodeBuf, Decoder};
 use tonic_prost::ProstEncoder;
 
+use crate::Error;
 use crate::limits::MAX_MESSAGE_FIELDS;
-use crate::{Error, v1};
 
-/// The field numbers of `RequestBatch.requests` and `Request.transact`, the only list in a list
-/// that a node receives.
-const PIPELINED_TRANSACTION_PATH: [u32; 2] = [1, 5];
 const MIN_FIELD_BYTES: usize = 2;
 
 /// Encodes `T` and decodes `U`.
@@ -40,23 +36,13 @@ impl<T: Message + 'static, U: Message + Default + 'static> Codec for BoundedCode
     }
 }
 
-impl<T, U: Message + Default + 'static> Decoder for BoundedCodec<T, U> {
+impl<T, U: Message + Default> Decoder for BoundedCodec<T, U> {
     type Item = U;
     type Error = Status;
 
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<U>, Status> {
         // The buffer is contiguous, so its chunk is the whole message.
-        let encoded = buffer.chunk();
-        if encoded.len() > MAX_MESSAGE_FIELDS * MIN_FIELD_BYTES {
-            let is_batch = TypeId::of::<U>() == TypeId::of::<v1::RequestBatch>();
-            let path: &[u32] = if is_batch { &PIPELINED_TRANSACTION_PATH } else { &[] };
-            let field_count = count_fields(encoded, path).map_err(convert_decode_error)?;
-            if field_count > MAX_MESSAGE_FIELDS {
-                return Err(Status::from(Error::too_large(format!(
-                    "message has {field_count} fields and list items; the limit is {MAX_MESSAGE_FIELDS}"
-                ))));
-            }
-        }
+        check_field_count(buffer.chunk(), &[]).map_err(convert_decode_error)??;
         U::decode(buffer).map(Some).map_err(convert_decode_error)
     }
 }
@@ -64,6 +50,22 @@ impl<T, U: Message + Default + 'static> Decoder for BoundedCodec<T, U> {
 /// The status has no [`Error`]: for a client, an undecodable response leaves the outcome unknown.
 fn convert_decode_error(error: DecodeError) -> Status {
     Status::internal(error.to_string())
+}
+
+/// Refuses a well-formed message in which [`count_fields`] finds too many.
+pub(crate) fn check_field_count(
+    encoded: &[u8],
+    path: &[u32],
+) -> Result<crate::Result<()>, DecodeError> {
+    if encoded.len() > MAX_MESSAGE_FIELDS * MIN_FIELD_BYTES
+        && let field_count = count_fields(encoded, path)?
+        && field_count > MAX_MESSAGE_FIELDS
+    {
+        return Ok(Err(Error::too_large(format!(
+            "message has {field_count} fields and list items; the limit is {MAX_MESSAGE_FIELDS}"
+        ))));
+    }
+    Ok(Ok(()))
 }
 
 /// Counts the fields of a message, and those of the messages along the field numbers in `path`.

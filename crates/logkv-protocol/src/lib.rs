@@ -3,11 +3,11 @@
 pub mod cluster_file;
 mod codec;
 mod error;
-mod frame;
 mod identifiers;
 pub mod json;
 pub mod limits;
 mod messages;
+pub mod pipeline;
 mod selector;
 mod tenant;
 mod timestamp;
@@ -15,7 +15,6 @@ pub mod validation;
 
 pub use codec::BoundedCodec;
 pub use error::{Error, Result};
-pub use frame::ResponseFrame;
 pub use identifiers::{RequestId, Txid};
 pub use selector::KeySelector;
 pub use tenant::{HashRange, Tenant, TenantHash};

@@ -15,12 +15,13 @@ use futures::StreamExt;
 use futures::future::{BoxFuture, Fuse, FusedFuture, FutureExt};
 use futures::stream::FuturesUnordered;
 use logkv_protocol::limits::BATCH_SIZE_BYTES;
+use logkv_protocol::pipeline::{append_request, decode_responses};
 use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{Error, ErrorCode, Result, TenantHash, Timestamp, v1};
 use logkv_runtime::{Backoff, Instant};
 
 use super::in_flight::InFlightRequests;
-use super::stream::{PipelineStream, append_request, start_unary_call};
+use super::stream::{PipelineStream, start_unary_call};
 use super::throttle::Throttle;
 use super::{PendingRequest, RECONNECT_TICK_COUNT, TICK_INTERVAL};
 use crate::retry;
@@ -134,7 +135,9 @@ impl Driver {
                 biased;
                 () = &mut tick => self.handle_tick()?,
                 result = stream.responses.message() => {
-                    let batch = self.node.require_message(result)?;
+                    let batch = decode_responses(&self.node.require_message(result)?).map_err(|error| {
+                        Error::unavailable(format!("{} sent a malformed batch: {error}", self.node.endpoint))
+                    })?;
                     response_count += batch.responses.len();
                     self.handle_batch(batch);
                 }

@@ -2,28 +2,24 @@
 
 use std::sync::Arc;
 
-use bytes::BufMut;
+use bytes::{BufMut, Bytes};
 use futures::future::BoxFuture;
 use http::uri::PathAndQuery;
 use logkv_protocol::limits::MAX_MESSAGE_BYTES;
+use logkv_protocol::pipeline::FrameDecoder;
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{Error, ErrorCode, Result, v1};
-use prost::encoding::{WireType, encode_key, encode_varint, uint64};
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::codec::{BufferSettings, Codec, EncodeBuf, Encoder};
+use tonic::codec::{Codec, EncodeBuf, Encoder};
 use tonic::{Request, Status, Streaming};
-use tonic_prost::ProstDecoder;
 
 use crate::routing::Node;
 use crate::transport::{Channel, Connector};
 use crate::unary::is_refusal;
 
 const PIPELINE_PATH: &str = "/logkv.v1.KeyValue/Pipeline";
-/// The field numbers of `RequestBatch.requests` and `Request.id`.
-const REQUESTS_FIELD: u32 = 1;
-const ID_FIELD: u32 = 1;
 /// The encoded batches that may wait for the connection. Later requests stay in the backlog, where
 /// they are known not to be applied.
 const MAX_BUFFERED_BATCHES: usize = 2;
@@ -32,7 +28,8 @@ const MAX_BUFFERED_BATCHES: usize = 2;
 pub(super) struct PipelineStream {
     /// Each item is an encoded `RequestBatch`; an empty one is a probe.
     pub batches: mpsc::Sender<Vec<u8>>,
-    pub responses: Streaming<v1::ResponseBatch>,
+    /// Each item is an encoded `ResponseBatch`.
+    pub responses: Streaming<Bytes>,
     pub channel: Channel,
 }
 
@@ -50,15 +47,6 @@ impl PipelineStream {
         let response = response.await.map_err(|status| node.convert_status(&status))?;
         Ok(Self { batches, responses: response.into_inner(), channel })
     }
-}
-
-/// Appends a `Request` to an encoded `RequestBatch`. The generated encoder would need to own a
-/// copy of `operation`, whose original is kept for retries.
-pub(super) fn append_request(batch: &mut Vec<u8>, id: u64, operation: &Operation) {
-    encode_key(REQUESTS_FIELD, WireType::LengthDelimited, batch);
-    encode_varint((uint64::encoded_len(ID_FIELD, &id) + operation.encoded_len()) as u64, batch);
-    uint64::encode(ID_FIELD, &id, batch);
-    operation.encode(batch);
 }
 
 /// Runs `operation` as a unary call, and returns the response that the pipeline would give.
@@ -91,21 +79,21 @@ pub(super) fn start_unary_call(
     })
 }
 
-/// Sends batches that are already encoded, and decodes responses as the generated client does.
+/// Sends and receives encoded batches.
 struct PipelineCodec;
 
 impl Codec for PipelineCodec {
     type Encode = Vec<u8>;
-    type Decode = v1::ResponseBatch;
+    type Decode = Bytes;
     type Encoder = Self;
-    type Decoder = ProstDecoder<v1::ResponseBatch>;
+    type Decoder = FrameDecoder;
 
     fn encoder(&mut self) -> Self {
         Self
     }
 
     fn decoder(&mut self) -> Self::Decoder {
-        ProstDecoder::new(BufferSettings::default())
+        FrameDecoder
     }
 }
 

@@ -21,6 +21,7 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use logkv_client::ResponseSink;
 use logkv_log::feed::{WriteBatch, WriteOutcome, WriteSink};
+use logkv_protocol::pipeline::{RequestView, decode_requests};
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{Error, Result, v1};
@@ -67,11 +68,11 @@ struct SortedRequests {
 }
 
 impl Session {
-    /// Answers `requests` in any order, with `ResponseBatch` messages in gRPC's framing. The output
-    /// ends once the input has ended and is answered.
+    /// Answers `requests`, which are encoded `RequestBatch` messages, in any order, with `ResponseBatch`
+    /// messages in gRPC's framing. The output ends once the input has ended and is answered.
     pub fn run_pipeline(
         &self,
-        requests: BoxStream<'static, Result<v1::RequestBatch>>,
+        requests: BoxStream<'static, Result<Bytes>>,
     ) -> BoxStream<'static, Result<Bytes>> {
         let (state, receiver) = (self.get_state().clone(), OutboxReceiver(Arc::default()));
         let pipeline = Arc::new(Pipeline {
@@ -97,7 +98,7 @@ impl Session {
 impl Pipeline {
     async fn receive_batches(
         self: &Arc<Self>,
-        mut requests: BoxStream<'static, Result<v1::RequestBatch>>,
+        mut requests: BoxStream<'static, Result<Bytes>>,
     ) -> Result<()> {
         let mut shutdown = std::pin::pin!(self.session.get_state().shutdown.cancelled());
         let environment = &self.session.get_state().environment;
@@ -110,15 +111,19 @@ impl Pipeline {
                 () = &mut shutdown => return Err(Error::unavailable("the node is shutting down")),
                 batch = input_timer.wait_for(requests.next()) => batch,
             };
-            match batch.transpose()? {
-                Some(batch) if batch.requests.is_empty() => self.outbox.answer_probe(),
-                Some(batch) => self.start_requests(batch.requests, input_timer.get_wake_instant()),
-                None => return Ok(()),
+            let Some(batch) = batch.transpose()? else { return Ok(()) };
+            match decode_requests(&batch)? {
+                requests if requests.is_empty() => self.outbox.answer_probe(),
+                requests => self.start_requests(requests, input_timer.get_wake_instant()),
             }
         }
     }
 
-    fn start_requests(self: &Arc<Self>, requests: Vec<v1::Request>, ready_instant: Instant) {
+    fn start_requests(
+        self: &Arc<Self>,
+        requests: Vec<(u64, RequestView<'_>)>,
+        ready_instant: Instant,
+    ) {
         let state = self.session.get_state();
         let start = state.environment.get_instant();
         let admission = if self.outbox.begin_requests(requests.len()) >= MAX_IN_FLIGHT_REQUESTS {
@@ -130,10 +135,10 @@ impl Pipeline {
         let (mut sorted, table) = (SortedRequests::default(), state.routing.get_table());
         let arrivals = self.main_lane.admit_arrivals(state, ready_instant);
         sorted.local_reads.reserve_capacity(requests.len());
-        for v1::Request { id, operation } in requests {
+        for (id, request) in requests {
             let outcome = admission
                 .clone()
-                .and_then(|()| self.sort_request(id, operation, &table, &arrivals, &mut sorted));
+                .and_then(|()| self.sort_request(id, request, &table, &arrivals, &mut sorted));
             if let Err(error) = outcome {
                 sorted.refusals.push(id, Err(error));
             }
@@ -153,25 +158,30 @@ impl Pipeline {
     fn sort_request(
         self: &Arc<Self>,
         id: u64,
-        operation: Option<Operation>,
+        request: RequestView<'_>,
         table: &RoutingTable,
         arrivals: &LaneAdmission<'_>,
         sorted: &mut SortedRequests,
     ) -> Result<()> {
-        let read = match operation {
-            Some(Operation::Get(request)) => self.session.prepare_get(request)?,
-            Some(Operation::Scan(request)) => self.session.prepare_scan(request)?,
-            Some(Operation::Diff(request)) => self.session.prepare_diff(request)?,
-            Some(Operation::Put(request)) => {
-                return self.sort_write(id, request.into(), arrivals, sorted);
+        let read = match request {
+            RequestView::Get { tenant, key, as_of } => {
+                self.session.prepare_get(tenant, key, as_of)?
             }
-            Some(Operation::Delete(request)) => {
-                return self.sort_write(id, request.into(), arrivals, sorted);
+            RequestView::Owned(None) => {
+                return Err(Error::invalid_argument(format!("request {id} has no operation")));
             }
-            Some(Operation::Transact(request)) => {
-                return self.sort_write(id, request, arrivals, sorted);
-            }
-            None => return Err(Error::invalid_argument(format!("request {id} has no operation"))),
+            RequestView::Owned(Some(operation)) => match operation {
+                Operation::Get(get) => {
+                    self.session.prepare_get(&get.tenant, &get.key, get.as_of)?
+                }
+                Operation::Scan(scan) => self.session.prepare_scan(scan)?,
+                Operation::Diff(diff) => self.session.prepare_diff(diff)?,
+                Operation::Put(put) => return self.sort_write(id, put.into(), arrivals, sorted),
+                Operation::Delete(delete) => {
+                    return self.sort_write(id, delete.into(), arrivals, sorted);
+                }
+                Operation::Transact(write) => return self.sort_write(id, write, arrivals, sorted),
+            },
         };
         match table.find_shard(read.tenant_hash).map(|shard| shard.location) {
             Some(Location::Local) => sorted.local_reads.add_read(self, id, read),

@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
+use logkv_protocol::Result;
 use logkv_protocol::limits::BATCH_SIZE_BYTES;
+use logkv_protocol::pipeline::ResponseFrame;
 use logkv_protocol::v1::Response;
 use logkv_protocol::v1::response::Outcome;
-use logkv_protocol::{ResponseFrame, Result};
 use parking_lot::Mutex;
 
 use tokio::sync::Notify;

@@ -1,7 +1,6 @@
 //! A validated get, which usually has no allocation of its own.
 //!
-//! The thread that decodes a request frees its strings at once, while they are in its cache, and the
-//! thread that serves it reads one contiguous value (journal/cpu-per-request.md).
+//! The thread that serves it reads one contiguous value (journal/cpu-per-request.md).
 
 use arrayvec::ArrayString;
 use logkv_protocol::limits::MAX_TENANT_BYTES;

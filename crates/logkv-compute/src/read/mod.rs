@@ -63,7 +63,8 @@ fn get_scan_start(request: &v1::ScanRequest) -> Vec<u8> {
 impl Session {
     /// Reads one key.
     pub async fn get(&self, request: v1::GetRequest) -> Result<v1::GetResponse> {
-        match self.run_read(OperationKind::Get, self.prepare_get(request)).await? {
+        let read = self.prepare_get(&request.tenant, &request.key, request.as_of);
+        match self.run_read(OperationKind::Get, read).await? {
             Outcome::Get(response) => Ok(response),
             _ => Err(create_mismatch_error()),
         }
@@ -85,10 +86,15 @@ impl Session {
         }
     }
 
-    pub(crate) fn prepare_get(&self, request: v1::GetRequest) -> Result<Read> {
-        validate_key(&request.key)?;
-        let tenant = self.authorize_keys(&request.tenant, Scope::Read, [&*request.key])?;
-        let query = Query::Get(GetQuery::new(tenant, &request.key, request.as_of));
+    pub(crate) fn prepare_get(
+        &self,
+        tenant: &str,
+        key: &str,
+        as_of: Option<v1::Point>,
+    ) -> Result<Read> {
+        validate_key(key)?;
+        let tenant = self.authorize_keys(tenant, Scope::Read, [key])?;
+        let query = Query::Get(GetQuery::new(tenant, key, as_of));
         Ok(Read { tenant_hash: tenant.hash, query })
     }
 

@@ -3,16 +3,17 @@
 //! The thread that read a value encodes it while it is in that processor's cache, and frees what it
 //! allocated. The connection then writes the buffer as it is (journal/pipeline-encoding.md).
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use prost::Message;
-use prost::encoding::message;
+use tonic::Status;
+use tonic::codec::{DecodeBuf, Decoder};
 
+use super::buffer_pool::PooledBuffer;
+use super::responses::append_response;
 use crate::v1::{Response, ResponseBatch};
 
 /// A compression flag, then the message's length in big-endian order.
 const HEADER_BYTES: usize = 5;
-/// The field number of `ResponseBatch.responses`.
-const RESPONSES_FIELD: u32 = 1;
 /// Holds the fields that [`ResponseFrame::finish_frame`] adds.
 const TRAILER_BYTES: usize = 32;
 
@@ -20,7 +21,7 @@ const TRAILER_BYTES: usize = 32;
 #[derive(Debug, Default)]
 pub struct ResponseFrame {
     /// Empty, or the header's space and then the responses.
-    bytes: Vec<u8>,
+    bytes: PooledBuffer,
     response_count: usize,
 }
 
@@ -37,14 +38,16 @@ impl ResponseFrame {
 
     /// Reserves capacity for `size_bytes` of responses.
     pub fn reserve_bytes(&mut self, size_bytes: usize) {
-        self.bytes.reserve(HEADER_BYTES + size_bytes + TRAILER_BYTES);
-        self.bytes.resize(self.bytes.len().max(HEADER_BYTES), 0);
+        self.bytes.reserve_bytes(HEADER_BYTES + size_bytes + TRAILER_BYTES);
+        if self.bytes.is_empty() {
+            self.bytes.resize(HEADER_BYTES, 0);
+        }
     }
 
     /// Encodes `response`.
     pub fn push_response(&mut self, response: &Response) {
         self.reserve_bytes(0);
-        message::encode(RESPONSES_FIELD, response, &mut self.bytes);
+        append_response(&mut self.bytes, response);
         self.response_count += 1;
     }
 
@@ -59,9 +62,21 @@ impl ResponseFrame {
     pub fn finish_frame(mut self, topology_version: u64, time_us: u64) -> Bytes {
         self.reserve_bytes(0);
         let fields = ResponseBatch { responses: Vec::new(), topology_version, time_us };
-        fields.encode_raw(&mut self.bytes);
+        fields.encode_raw(&mut *self.bytes);
         let length = (self.bytes.len() - HEADER_BYTES) as u32;
         self.bytes[1..HEADER_BYTES].copy_from_slice(&length.to_be_bytes());
-        self.bytes.into()
+        Bytes::from_owner(self.bytes)
+    }
+}
+
+/// Returns each gRPC message without decoding it.
+pub struct FrameDecoder;
+
+impl Decoder for FrameDecoder {
+    type Item = Bytes;
+    type Error = Status;
+
+    fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<Bytes>, Status> {
+        Ok(Some(buffer.copy_to_bytes(buffer.remaining())))
     }
 }

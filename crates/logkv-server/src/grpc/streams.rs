@@ -12,10 +12,12 @@ use http_body_util::StreamBody;
 use hyper::body::Frame;
 use logkv_compute::{EncodedBatch, Session};
 use logkv_protocol::limits::MAX_MESSAGE_BYTES;
+use logkv_protocol::pipeline::FrameDecoder;
 use logkv_protocol::{BoundedCodec, Error, Result};
 use logkv_runtime::{Environment, ThreadPool};
 use prost::Message;
 use tonic::body::Body;
+use tonic::codec::Decoder;
 use tonic::metadata::GRPC_CONTENT_TYPE;
 use tonic::{Status, Streaming};
 
@@ -34,7 +36,7 @@ pub(super) async fn serve_stream(
     body: Body,
 ) -> Result<Response<Body>> {
     Ok(create_response(match operation {
-        "pipeline" => session.run_pipeline(decode_requests(body)),
+        "pipeline" => session.run_pipeline(receive_messages(FrameDecoder, body)),
         "multiplex_watches" => session.multiplex_watches(decode_requests(body)),
         "watch" => frame_batches(session.watch(decode_request(body).await?).await?),
         _ => {
@@ -45,7 +47,13 @@ pub(super) async fn serve_stream(
 }
 
 fn decode_requests<T: Message + Default + 'static>(body: Body) -> BoxStream<'static, Result<T>> {
-    let decoder = BoundedCodec::<(), T>::default();
+    receive_messages(BoundedCodec::<(), T>::default(), body)
+}
+
+fn receive_messages<T: 'static>(
+    decoder: impl Decoder<Item = T, Error = Status> + Send + 'static,
+    body: Body,
+) -> BoxStream<'static, Result<T>> {
     let requests = Streaming::new_request(decoder, body, None, Some(MAX_MESSAGE_BYTES));
     requests.map_err(convert_status).boxed()
 }

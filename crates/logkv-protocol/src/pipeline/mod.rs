@@ -1,0 +1,23 @@
+//! The encoding of the `Pipeline` call's batches.
+//!
+//! The generated code allocates each string, reads a buffer byte by byte, and changes a reference count
+//! for each value. So gets, puts and scans are read and written here directly, in the field order that
+//! protobuf libraries use. Every other message, field order or error is left to the generated code
+//! (journal/pipeline-encoding.md).
+
+mod buffer_pool;
+mod fields;
+mod frame;
+mod requests;
+mod responses;
+#[cfg(test)]
+mod tests;
+
+pub use frame::{FrameDecoder, ResponseFrame};
+pub use requests::{RequestView, append_request, decode_requests};
+pub use responses::decode_responses;
+
+/// The field number of a batch's requests or responses.
+const ITEMS_FIELD: u8 = 1;
+/// The field number of a request's or a response's ID.
+const ID_FIELD: u8 = 1;

@@ -1,0 +1,92 @@
+//! A `RequestBatch`.
+
+use bytes::Bytes;
+use prost::encoding::{WireType, encode_key, encode_varint};
+use prost::{DecodeError, Message};
+
+use super::fields::{Field, FieldReader, Fields};
+use super::{ID_FIELD, ITEMS_FIELD};
+use crate::codec::check_field_count;
+use crate::v1::request::Operation;
+use crate::v1::{GetRequest, Point, PutRequest, Request, RequestBatch};
+use crate::{Error, Result};
+
+/// The field numbers of a `Request`'s operations.
+const GET_FIELD: u8 = 2;
+const PUT_FIELD: u8 = 3;
+/// The only list in a list that a node receives.
+const TRANSACT_FIELD: u8 = 5;
+
+/// The operation of a request.
+#[derive(Debug)]
+pub enum RequestView<'a> {
+    /// A get, which borrows its strings from the batch.
+    Get {
+        /// Not validated.
+        tenant: &'a str,
+        /// Not validated.
+        key: &'a str,
+        /// `None` for the latest txid.
+        as_of: Option<Point>,
+    },
+    /// Any operation, or none.
+    Owned(Option<Operation>),
+}
+
+/// Appends a `Request` to an encoded `RequestBatch`.
+pub fn append_request(batch: &mut Vec<u8>, id: u64, operation: &Operation) {
+    let id = Field(ID_FIELD, id);
+    match operation {
+        Operation::Get(GetRequest { tenant, key, as_of: None }) => {
+            let get = (Field(1, tenant.as_bytes()), Field(2, key.as_bytes()));
+            Field(ITEMS_FIELD, (id, Field(GET_FIELD, get))).append_to(batch);
+        }
+        Operation::Put(PutRequest { tenant, key, value, request_id }) => {
+            let (tenant, key) = (Field(1, tenant.as_bytes()), Field(2, key.as_bytes()));
+            let put = (tenant, key, Field(3, &value[..]), Field(4, &request_id[..]));
+            Field(ITEMS_FIELD, (id, Field(PUT_FIELD, put))).append_to(batch);
+        }
+        _ => {
+            encode_key(ITEMS_FIELD.into(), WireType::LengthDelimited, batch);
+            encode_varint((id.get_size() + operation.encoded_len()) as u64, batch);
+            id.append_to(batch);
+            operation.encode(batch);
+        }
+    }
+}
+
+/// Returns the ID and the operation of each request in an encoded `RequestBatch`.
+pub fn decode_requests(batch: &Bytes) -> Result<Vec<(u64, RequestView<'_>)>> {
+    let convert_error = |error: DecodeError| Error::invalid_argument(error.to_string());
+    check_field_count(batch, &[ITEMS_FIELD.into(), TRANSACT_FIELD.into()])
+        .map_err(convert_error)??;
+    let convert_request = |Request { id, operation }| (id, RequestView::Owned(operation));
+    let mut reader = FieldReader(batch);
+    let mut requests = Vec::with_capacity({ reader }.take_list(ITEMS_FIELD).count());
+    for item in reader.take_list(ITEMS_FIELD) {
+        requests.push(match read_request(batch, FieldReader(item)) {
+            Some(request) => request,
+            None => convert_request(Request::decode(batch.slice_ref(item)).map_err(convert_error)?),
+        });
+    }
+    let rest = RequestBatch::decode(batch.slice_ref(reader.0)).map_err(convert_error)?;
+    requests.extend(rest.requests.into_iter().map(convert_request));
+    Ok(requests)
+}
+
+fn read_request<'a>(batch: &Bytes, mut request: FieldReader<'a>) -> Option<(u64, RequestView<'a>)> {
+    let id = request.take_integer(ID_FIELD);
+    let view = if let Some(mut get) = request.take_bytes(GET_FIELD).map(FieldReader) {
+        let (tenant, key) = (get.take_string(1)?, get.take_string(2)?);
+        let as_of = get.take_bytes(3).map(Point::decode).transpose().ok()?;
+        get.finish_with(RequestView::Get { tenant, key, as_of })?
+    } else {
+        let mut put = FieldReader(request.take_bytes(PUT_FIELD)?);
+        let (tenant, key) = (put.take_string(1)?.into(), put.take_string(2)?.into());
+        let [value, request_id] =
+            [3, 4].map(|number| batch.slice_ref(put.take_bytes(number).unwrap_or_default()));
+        let operation = Operation::Put(PutRequest { tenant, key, value, request_id });
+        put.finish_with(RequestView::Owned(Some(operation)))?
+    };
+    request.finish_with((id, view))
+}
