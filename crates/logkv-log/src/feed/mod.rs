@@ -172,9 +172,8 @@ impl LogClient {
             message_interval_us: 0.into(),
             fallback: Fallback::default(),
         });
-        let stream_environment = environment.with_pool(ThreadPool::Stream);
         let lanes = (0..WRITE_CONNECTION_COUNT)
-            .map(|index| stream_environment.spawn_task(writes::run_lane(shared.clone(), index)));
+            .map(|index| environment.spawn_task(writes::run_lane(shared.clone(), index)));
         let control = environment.spawn_task(control::run_control_connection(shared.clone()));
         Self { _tasks: lanes.chain([control]).collect(), shared }
     }

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::v1::Mutation;
 use logkv_protocol::{Error, RequestId, Tenant};
-use logkv_runtime::{Instant, ThreadPool};
+use logkv_runtime::Instant;
 use parking_lot::Mutex;
 
 use super::{Link, Shared, create_timeout_error};
@@ -257,9 +257,8 @@ pub(super) async fn run_lane(shared: Arc<Shared>, index: usize) {
 async fn serve_lane(shared: &Shared, lane: &WriteLane, link: Option<Link>) -> io::Result<()> {
     let Some(link) = link else { return std::future::pending().await };
     let purpose = Purpose::Writes(link.epoch);
-    let environment = shared.environment.with_pool(ThreadPool::Stream);
     let (sender, mut receiver) =
-        open_connection(&environment, &shared.credentials, &link.address, purpose).await?;
+        open_connection(&shared.environment, &shared.credentials, &link.address, purpose).await?;
     let _connected = Connected(lane);
     {
         let mut state = lane.0.lock();
