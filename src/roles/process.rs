@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
-use logkv_runtime::ThreadPool;
+use logkv_runtime::{ThreadPool, WORKER_THREAD_NAME, start_core_placement};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
@@ -21,6 +21,16 @@ pub struct ProcessArguments {
     /// Worker threads [default: one per core]
     #[arg(long, env = "LOGKV_THREADS", value_name = "N")]
     threads: Option<NonZeroUsize>,
+
+    /// Run one request thread on each of these cores, such as 0,1,2, and the other threads elsewhere
+    // It halves the tail latency of reads (journal/core-placement.md). It is off by default, since only
+    // the operator knows which cores no other process needs. `logkv up` sets it.
+    #[arg(long, env = "LOGKV_REQUEST_CORES", value_name = "LIST", value_delimiter = ',')]
+    request_cores: Vec<usize>,
+
+    /// Keep the other threads off these cores too, which are other processes' --request-cores
+    #[arg(long, env = "LOGKV_RESERVED_CORES", value_name = "LIST", value_delimiter = ',')]
+    reserved_cores: Vec<usize>,
 
     /// Log filter, such as `debug` or `info,logkv_log=debug`
     #[arg(long, env = "LOGKV_LOG", default_value = "info", value_name = "FILTER")]
@@ -61,7 +71,15 @@ impl ProcessArguments {
         machine::raise_open_file_limit();
         #[cfg(target_os = "linux")]
         crate::allocator::start_prefaulting()?;
-        let runtime = pool.build_runtime("worker", self.get_thread_count())?;
+        let thread_count = self.get_thread_count();
+        ThreadPool::set_process_thread_count(thread_count);
+        if !self.request_cores.is_empty() || !self.reserved_cores.is_empty() {
+            start_core_placement(&self.request_cores, &self.reserved_cores)
+                .context("invalid --request-cores or --reserved-cores")?;
+        }
+        let worker_count =
+            if self.request_cores.is_empty() { thread_count } else { self.request_cores.len() };
+        let runtime = pool.build_runtime(WORKER_THREAD_NAME, worker_count)?;
         let result = runtime.block_on(async { role(watch_shutdown_signals()?).await });
         // The process exits next. Tasks of other pools hold timers of this runtime, which would panic if
         // it were shut down.

@@ -46,7 +46,7 @@ pub struct UpArguments {
     port: u16,
 
     /// Number of compute nodes
-    #[arg(long, default_value_t = 3, value_name = "N", value_parser = value_parser!(u16).range(0..=1000))]
+    #[arg(long, default_value_t = logkv_protocol::cluster_file::DEFAULT_NODE_COUNT, value_name = "N", value_parser = value_parser!(u16).range(0..=1000))]
     compute_nodes: u16,
 
     /// Number of sequencers; one is active and the others stand by
@@ -77,7 +77,7 @@ pub struct UpArguments {
     #[arg(long, value_name = "SIZE")]
     memory_size: Option<ByteSize>,
 
-    /// Cores to divide among the processes [default: all]
+    /// Cores to divide among the processes, without reserving any [default: all; from 16 on, half are reserved for requests]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     threads: Option<u16>,
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use logkv_runtime::bind_socket;
+use logkv_runtime::{ClusterCores, bind_socket};
 use tokio::net::TcpSocket;
 
 use super::{UpArguments, cluster_file};
@@ -14,7 +14,13 @@ use crate::roles::machine;
 
 const STAND_IN_BUCKET_URL: &str = "s3://logkv";
 /// Variables with these prefixes cannot apply to every child alike.
-const PER_PROCESS_VARIABLES: [&str; 3] = ["LOGKV_ADVERTISE", "LOGKV_METRICS_LISTEN", "LOGKV_TLS"];
+const PER_PROCESS_VARIABLES: [&str; 5] = [
+    "LOGKV_REQUEST_CORES",
+    "LOGKV_RESERVED_CORES",
+    "LOGKV_ADVERTISE",
+    "LOGKV_METRICS_LISTEN",
+    "LOGKV_TLS",
+];
 const MAX_SEQUENCER_MEMORY_BYTES: u64 = 2 << 30;
 
 /// In the order in which processes are stopped.
@@ -83,9 +89,14 @@ impl ClusterPlan {
         let core_count = arguments.threads.map_or_else(machine::get_core_count, usize::from);
         // The fixed ports come first, so that no free port is picked among them.
         plan.add_compute_nodes(arguments, core_count * 3 / 4)?;
-        plan.add_sequencers(arguments, core_count / 8)?;
+        plan.add_sequencers(arguments, core_count / 6)?;
         if arguments.bucket_url.is_none() {
-            plan.add_bucket(arguments, core_count / 8)?;
+            plan.add_bucket(arguments, core_count / 6)?;
+        }
+        if arguments.threads.is_none()
+            && let Some(cores) = ClusterCores::plan(arguments.compute_nodes.into())
+        {
+            plan.assign_cores(&cores);
         }
         let variables = Arc::new(plan.create_environment());
         plan.processes.iter_mut().for_each(|process| process.variables = variables.clone());
@@ -98,6 +109,23 @@ impl ClusterPlan {
 
     pub fn get_processes(&self, role: Role) -> impl Iterator<Item = &ProcessPlan> {
         self.processes.iter().filter(move |process| process.role == role)
+    }
+
+    fn assign_cores(&mut self, cores: &ClusterCores) {
+        let format_option = |name: &str, cores: &[usize]| {
+            let cores: Vec<_> = cores.iter().map(usize::to_string).collect();
+            OsString::from(format!("--{name}-cores={}", cores.join(",")))
+        };
+        let mut node_cores = cores.nodes.iter().map(Vec::as_slice);
+        for process in &mut self.processes {
+            let request_cores = match process.role {
+                Role::Compute => node_cores.next(),
+                Role::Sequencer => Some(std::slice::from_ref(&cores.sequencer)),
+                Role::Bucket => None,
+            };
+            process.arguments.extend(request_cores.map(|cores| format_option("request", cores)));
+            process.arguments.push(format_option("reserved", &cores.list_cores()));
+        }
     }
 
     fn add_compute_nodes(&mut self, arguments: &UpArguments, core_count: usize) -> Result<()> {

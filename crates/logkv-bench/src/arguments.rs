@@ -97,7 +97,7 @@ pub struct LoadArguments {
     /// Repeat an earlier run's requests, given the same --threads [default: a fresh seed]
     #[arg(long)]
     pub seed: Option<u64>,
-    /// Generator threads [default: one per 100,000 requests a second of the peak mix]
+    /// Generator threads [default: one per 130,000 requests and events a second]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub threads: Option<u16>,
     /// The period at which each thread sends the requests that are due; latency includes the wait

@@ -73,7 +73,7 @@ async fn measure_cluster(arguments: &BenchArguments) -> Result<Measurement> {
     let mut run = Run::from_arguments(&arguments.load)?;
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).ok();
-    let settings = &mut run.workload.cluster;
+    let (settings, thread_count) = (&mut run.workload.cluster, run.plan.threads.len());
     settings.compute_nodes = arguments.compute_nodes.or(settings.compute_nodes);
     settings.bucket_profile = arguments.bucket_profile.clone().or(settings.bucket_profile.take());
     settings.retention = arguments.retention.or(settings.retention);
@@ -82,7 +82,7 @@ async fn measure_cluster(arguments: &BenchArguments) -> Result<Measurement> {
         Some(path) => (None, path.clone()),
         None => {
             let cluster = tokio::select! {
-                cluster = LocalCluster::start(settings, arguments.data_dir.as_deref()) => cluster?,
+                cluster = LocalCluster::start(settings, arguments.data_dir.as_deref(), thread_count) => cluster?,
                 name = wait_for_signal() => bail!("received {}", name?),
             };
             let path = cluster.file_path.clone();
@@ -107,7 +107,7 @@ async fn measure_cluster(arguments: &BenchArguments) -> Result<Measurement> {
         max_pending_bytes: cluster
             .config
             .max_pending_bytes
-            .min(MAX_PENDING_BYTES / run.plan.threads.len().max(1)),
+            .min(MAX_PENDING_BYTES / thread_count.max(1)),
         ..cluster.config.clone()
     };
     let target = Target {

@@ -8,6 +8,8 @@ use serde::{Deserialize, Deserializer};
 
 /// The file's name in a data directory.
 pub const CLUSTER_FILE_NAME: &str = "cluster.json";
+/// The compute nodes that `logkv up` starts by default.
+pub const DEFAULT_NODE_COUNT: u16 = 3;
 
 /// A cluster. A file that describes a remote one needs only the token and the nodes' URLs.
 #[derive(Clone, Deserialize)]

@@ -7,6 +7,7 @@
 
 mod backoff;
 mod core_wait;
+mod cores;
 mod environment;
 mod hash;
 mod hyper_support;
@@ -23,6 +24,7 @@ mod tls;
 
 pub use backoff::Backoff;
 pub use core_wait::read_core_wait;
+pub use cores::{ClusterCores, GeneratorCores, claim_request_core, start_core_placement};
 pub use environment::{Environment, Platform, TimeoutError};
 pub use hash::{HashMap, HashSet};
 pub use hyper_support::HyperTimer;
@@ -31,7 +33,7 @@ pub use prefetch::{prefetch_memory, prefetch_value, search_cold_items};
 pub use rate_limit::RateLimiter;
 pub use system::{LISTEN_BACKLOG, SystemPlatform, TcpNetwork, bind_socket};
 pub use task::Task;
-pub use threads::ThreadPool;
+pub use threads::{ThreadPool, WORKER_THREAD_NAME};
 pub use time::Instant;
 pub use tls::{TlsError, TlsNetwork, create_tls_connector, start_tls};
 pub use tokio_rustls::TlsConnector;

@@ -8,6 +8,13 @@ use std::sync::OnceLock;
 
 use tokio::runtime::{Builder, Runtime};
 
+use crate::cores::{claim_request_core, leave_request_core};
+
+/// The name of the threads of a process's main runtime, which take its request cores.
+pub const WORKER_THREAD_NAME: &str = "worker";
+
+static PROCESS_THREAD_COUNT: OnceLock<usize> = OnceLock::new();
+
 /// The threads that run a task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ThreadPool {
@@ -21,6 +28,11 @@ pub enum ThreadPool {
 }
 
 impl ThreadPool {
+    /// Sizes the other pools as if there were `thread_count` request threads.
+    pub fn set_process_thread_count(thread_count: usize) {
+        PROCESS_THREAD_COUNT.get_or_init(|| thread_count);
+    }
+
     /// Returns the pool's runtime, which the first call starts. Requests use the caller's own.
     pub(crate) fn get_runtime(self, request_thread_count: usize) -> Option<&'static Runtime> {
         static STREAM: OnceLock<Runtime> = OnceLock::new();
@@ -31,19 +43,24 @@ impl ThreadPool {
             Self::Background => (&BACKGROUND, "background"),
         };
         // Each commit wakes all stream threads at once, and they must leave cores for requests.
-        let thread_count = request_thread_count.div_ceil(2);
+        let thread_count = PROCESS_THREAD_COUNT.get().unwrap_or(&request_thread_count).div_ceil(2);
         let start = || self.build_runtime(name, thread_count).expect("a thread pool must start");
         Some(runtime.get_or_init(start))
     }
 
     /// Builds a runtime whose threads are called `name`, and are scheduled as this pool's.
     pub fn build_runtime(self, name: &str, thread_count: usize) -> std::io::Result<Runtime> {
-        Builder::new_multi_thread()
-            .worker_threads(thread_count)
-            .thread_name(name)
-            .on_thread_start(move || self.schedule_current_thread())
-            .enable_all()
-            .build()
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(thread_count).thread_name(name).enable_all();
+        builder.on_thread_start(move || {
+            leave_request_core();
+            self.schedule_current_thread();
+        });
+        if self == Self::Request && name == WORKER_THREAD_NAME {
+            // Threads for blocking calls never park.
+            builder.on_thread_park(claim_request_core);
+        }
+        builder.build()
     }
 
     /// Makes the kernel schedule the calling thread as one of this pool. It needs no privilege.

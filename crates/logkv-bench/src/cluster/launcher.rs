@@ -5,7 +5,8 @@ use std::process::{Child, ChildStdin, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use logkv_protocol::cluster_file::CLUSTER_FILE_NAME;
+use logkv_protocol::cluster_file::{CLUSTER_FILE_NAME, DEFAULT_NODE_COUNT};
+use logkv_runtime::GeneratorCores;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
@@ -26,7 +27,11 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
-    pub async fn start(settings: &ClusterSettings, directory: Option<&Path>) -> Result<Self> {
+    pub async fn start(
+        settings: &ClusterSettings,
+        directory: Option<&Path>,
+        generator_thread_count: usize,
+    ) -> Result<Self> {
         let (directory, temporary_directory) = match directory {
             Some(directory) => (directory.to_owned(), None),
             None => create_temporary_directory().map(|new| (new.path().into(), Some(new)))?,
@@ -38,7 +43,11 @@ impl LocalCluster {
             .args(["up", "--exit-with-parent", "--port", "0", "--data-dir"])
             .arg(&directory)
             .args(list_options(settings));
-        let child = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn();
+        command.stdin(Stdio::piped()).stdout(Stdio::null());
+        let child = match plan_cores(settings, generator_thread_count) {
+            Some(cores) => cores.start_placement(|| command.spawn()),
+            None => command.spawn(),
+        };
         let mut child = child.context("cannot start logkv up")?;
         let _stdin = child.stdin.take();
         let mut cluster =
@@ -66,6 +75,16 @@ impl Drop for LocalCluster {
             self.child.wait().ok();
         }
     }
+}
+
+/// Returns `None` if the cluster would reserve no cores, or others than this plan's.
+fn plan_cores(settings: &ClusterSettings, generator_thread_count: usize) -> Option<GeneratorCores> {
+    let changes_plan =
+        |option: &String| option.starts_with("--threads") || option.starts_with("--compute-nodes");
+    let node_count =
+        settings.compute_nodes.map_or(DEFAULT_NODE_COUNT.into(), |count| count as usize);
+    GeneratorCores::plan(generator_thread_count, node_count)
+        .filter(|_| !settings.up_options.iter().any(changes_plan))
 }
 
 fn create_temporary_directory() -> Result<TempDir> {

@@ -1,6 +1,7 @@
 //! The generator threads. Each owns its tenants, a single-threaded runtime and a client.
 
 mod frontier;
+mod inbox;
 mod phases;
 mod recorder;
 mod requests;
@@ -18,7 +19,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::Result;
-use logkv_runtime::ThreadPool;
+use logkv_runtime::{ThreadPool, claim_request_core};
 use parking_lot::Mutex;
 pub use recorder::Recorder;
 
@@ -118,6 +119,7 @@ pub fn spawn_thread(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let run_thread = move || {
         ThreadPool::Request.schedule_current_thread();
+        claim_request_core();
         let result = runtime.block_on(phases::run_phases(plan, settings, shared.clone(), history));
         result.unwrap_or_else(|error| {
             shared.stop_run(format!("{error:#}"));

@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering;
 
 use anyhow::{Result, bail};
 use logkv_client::{ErrorCode, ResponseSink};
-use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -69,7 +68,7 @@ pub async fn run_phases(
     for stream in replay_loops.iter().flat_map(|replays| &replays.replays).chain(&streams) {
         state.verifier.models[stream.tenant as usize].is_followed = true;
     }
-    let thread = Arc::new(ThreadHandle(Mutex::new(state)));
+    let thread = Arc::new(ThreadHandle::new(state));
     let replay_store = {
         let _context = settings.replay_runtime.enter();
         (settings.connector)()?
@@ -129,7 +128,7 @@ impl Driver {
             }
             let now_us = clock.get_time_us();
             let (is_complete, requests) = {
-                let state = &mut *thread.0.lock();
+                let state = &mut *thread.lock_state();
                 state.frontier.synchronize_txid(&shared.visible_txid, now_us);
                 let is_complete = is_complete(state, now_us)?;
                 let next_outbox = Vec::with_capacity(state.outbox.len() * 5 / 4);
@@ -138,7 +137,7 @@ impl Driver {
             store.submit_requests(requests, &self.sink);
             // The client sends before the verification takes the thread.
             tokio::task::yield_now().await;
-            let state = &mut *thread.0.lock();
+            let state = &mut *thread.lock_state();
             state.apply_acknowledgements();
             state.verifier.verify_rounds(&mut state.recorder);
             if now_us >= self.next_publish_us {
@@ -188,7 +187,7 @@ impl Driver {
         .await?;
         for streams in streams.chunks(MAX_OPENING_COUNT) {
             let open_us = self.runner.clock.get_time_us();
-            let last_count = self.runner.thread.0.lock().started_stream_count + streams.len();
+            let last_count = self.runner.thread.lock_state().started_stream_count + streams.len();
             streams.iter().try_for_each(|plan| self.spawn_stream(plan.clone(), open_us))?;
             self.tick_until(|state, now_us| {
                 let is_open =
@@ -200,7 +199,7 @@ impl Driver {
         shared.ready_thread_count.fetch_add(1, Ordering::AcqRel);
         self.tick_until(|_, _| Ok(shared.start_us.get().is_some())).await?;
         let start_us = *shared.start_us.wait();
-        self.runner.thread.0.lock().recorder.start_us = start_us;
+        self.runner.thread.lock_state().recorder.start_us = start_us;
         Ok(start_us)
     }
 
@@ -310,7 +309,7 @@ impl Driver {
     /// Closes the streams. Requests are still pending only if the run was stopped.
     async fn finish_run(&mut self) -> ThreadResult {
         self.streams.shutdown().await;
-        let state = &mut *self.runner.thread.0.lock();
+        let state = &mut *self.runner.thread.lock_state();
         state.apply_acknowledgements();
         let records = state.pending.iter_mut().filter_map(|(_, request)| request.record.take());
         state.recorder.history.extend(records.map(|record| *record));

@@ -2,19 +2,21 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::mpsc::{Receiver, Sender, channel};
 
 use logkv_check::{Record, Rule};
 use logkv_client::v1::WriteResponse;
 use logkv_client::v1::request::Operation;
 use logkv_client::v1::response::Outcome;
 use logkv_client::{Error, ResponseSink, Result};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use slab::Slab;
 use smallvec::SmallVec;
 
 use super::frontier::Frontier;
+use super::inbox::StreamMessage;
 use super::scans::ScanProgress;
 use super::{Recorder, Settings, Shared};
 use crate::clock::Clock;
@@ -102,12 +104,33 @@ pub struct ThreadState {
     published_violation_count: u64,
 }
 
-/// Besides its own thread, only a watch or a replay locks it, briefly and once per batch.
-pub struct ThreadHandle(pub Mutex<ThreadState>);
+/// Besides its own thread, only a stream that starts or ends locks the state.
+pub struct ThreadHandle {
+    state: Mutex<ThreadState>,
+    pub inbox: Sender<StreamMessage>,
+    messages: Mutex<Receiver<StreamMessage>>,
+}
+
+impl ThreadHandle {
+    pub fn new(state: ThreadState) -> Self {
+        let (inbox, messages) = channel();
+        Self { state: Mutex::new(state), inbox, messages: Mutex::new(messages) }
+    }
+
+    /// Locks the state, with every message of the inbox applied.
+    pub fn lock_state(&self) -> MutexGuard<'_, ThreadState> {
+        let mut state = self.state.lock();
+        for StreamMessage { observations, visible_txid } in self.messages.lock().try_iter() {
+            state.frontier.observe_txid(visible_txid);
+            state.verifier.add_observations(observations);
+        }
+        state
+    }
+}
 
 impl ResponseSink for ThreadHandle {
     fn complete_request(&self, tag: u64, result: Result<Outcome>) {
-        self.0.lock().receive_response(tag, result);
+        self.state.lock().receive_response(tag, result);
     }
 }
 

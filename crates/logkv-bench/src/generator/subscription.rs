@@ -9,6 +9,7 @@ use logkv_check::{Record, Rule};
 use logkv_client::{Error, Result, Txid, v1};
 use logkv_runtime::prefetch_value;
 
+use super::inbox::StreamOutput;
 use super::state::{Snapshot, ThreadHandle, ThreadState};
 use crate::clock::Clock;
 use crate::dataset::Tenant;
@@ -45,7 +46,7 @@ pub struct Subscription {
 
 impl Subscription {
     pub fn new(thread: Arc<ThreadHandle>, plan: StreamPlan, scheduled_us: u64) -> Self {
-        let mut state = thread.0.lock();
+        let mut state = thread.lock_state();
         let is_watch = plan.replay_metric.is_none();
         let cursor = Cursor::new(plan.tenant, plan.selection.keys.clone(), is_watch);
         let cursor = state.verifier.cursors.insert(cursor) as u32;
@@ -86,7 +87,7 @@ impl Subscription {
     pub fn prepare_resume(&mut self, now_us: u64) {
         self.after_txid = self.position_txid.or(self.after_txid);
         self.scheduled_us = now_us;
-        let state = self.thread.0.lock();
+        let state = self.thread.lock_state();
         self.catch_up_txid = Some(find_catch_up_txid(&state, &self.plan, self.after_txid));
     }
 
@@ -131,7 +132,12 @@ impl Subscription {
             let mut events = Vec::new();
             self.parse_events(&batch, &mut events);
             self.record_batch(&batch, received_us);
-            self.check_batch(&mut thread.0.lock(), &batch, &events, received_us);
+            self.check_batch(
+                &mut StreamOutput::new(&thread, events.len() + 1),
+                &batch,
+                &events,
+                received_us,
+            );
             let transaction_count = batch.transactions.len();
             drop(batch);
             if let Some(rate) = self.plan.consume_per_s {
@@ -186,7 +192,7 @@ impl Subscription {
 
     pub fn check_batch(
         &mut self,
-        state: &mut ThreadState,
+        output: &mut StreamOutput<'_>,
         batch: &v1::ChangeBatch,
         events: &[Event],
         now_us: u64,
@@ -195,27 +201,31 @@ impl Subscription {
         let mut events = events.iter();
         let mut position_txid = match self.position_txid {
             Some(txid) => txid,
-            None => self.start_stream(state, batch, now_us),
+            None => self.start_stream(&mut output.lock_state(), batch, now_us),
         };
         for transaction in &batch.transactions {
             if transaction.txid <= position_txid {
                 let message =
                     format!("txid {} was delivered after txid {position_txid}", transaction.txid);
-                state.recorder.add_violation(Rule::StreamOrder, tenant, &message);
+                output.lock_state().recorder.add_violation(Rule::StreamOrder, tenant, &message);
             }
             let is_new = transaction.txid > position_txid;
             for event in events.by_ref().take(transaction.changes.len()).filter(|_| is_new) {
                 match event {
                     &Ok((key, version)) => {
                         let (cursor, received_us) = (self.cursor, now_us);
-                        state.verifier.add_observation(Observation::Event {
+                        output.message.observations.push(Observation::Event {
                             cursor,
                             key,
                             version,
                             received_us,
                         });
                     }
-                    Err(message) => state.recorder.add_violation(Rule::WrongEvent, tenant, message),
+                    Err(message) => output.lock_state().recorder.add_violation(
+                        Rule::WrongEvent,
+                        tenant,
+                        message,
+                    ),
                 }
             }
             position_txid = position_txid.max(transaction.txid);
@@ -223,16 +233,16 @@ impl Subscription {
         let txid = batch.resume_txid;
         if txid < position_txid {
             let message = format!("resume_txid {txid} came after txid {position_txid}");
-            state.recorder.add_violation(Rule::StreamOrder, tenant, &message);
+            output.lock_state().recorder.add_violation(Rule::StreamOrder, tenant, &message);
         } else if txid > position_txid || batch.through_txid.is_some() {
-            state.verifier.add_observation(Observation::Progress { cursor: self.cursor, txid });
+            output.message.observations.push(Observation::Progress { cursor: self.cursor, txid });
         }
         self.position_txid = Some(position_txid.max(txid));
         if self.plan.replay_metric.is_none() {
-            state.frontier.observe_txid(txid);
+            output.message.visible_txid = output.message.visible_txid.max(txid);
         }
         if self.catch_up_txid.take_if(|catch_up_txid| *catch_up_txid <= txid).is_some() {
-            self.finish_catch_up(state, now_us);
+            self.finish_catch_up(&mut output.lock_state(), now_us);
         }
     }
 
@@ -271,7 +281,7 @@ impl Subscription {
 
     pub fn finish_stream(&mut self, error: Option<&Error>) {
         let thread = self.thread.clone();
-        let state = &mut *thread.0.lock();
+        let state = &mut *thread.lock_state();
         let metric = self.plan.replay_metric.unwrap_or(Metric::WATCH_OPEN);
         match error {
             None => self.record_success(state, metric, state.clock.get_time_us()),
@@ -301,7 +311,7 @@ impl Subscription {
 impl Drop for Subscription {
     fn drop(&mut self) {
         let thread = self.thread.clone();
-        let state = &mut *thread.0.lock();
+        let state = &mut *thread.lock_state();
         if self.is_awaited {
             let metric = self.plan.replay_metric.unwrap_or(Metric::WATCH_CATCH_UP);
             let origin = state.recorder.create_origin(metric, self.plan.tenant, self.scheduled_us);

@@ -7,6 +7,7 @@ use logkv_runtime::prefetch_value;
 use parking_lot::Mutex;
 use slab::Slab;
 
+use super::inbox::StreamOutput;
 use super::subscription::Subscription;
 
 /// Subscriptions of one generator thread, by tag.
@@ -64,9 +65,9 @@ impl WatchSink for WatchGroup {
             });
             subscriptions[tag as usize].record_batch(batch, received_us);
         }
-        let state = &mut *thread.0.lock();
+        let output = &mut StreamOutput::new(&thread, events.len() + batches.len());
         for (&(tag, batch), range) in batches.iter().zip(event_ranges) {
-            subscriptions[tag as usize].check_batch(state, batch, &events[range], received_us);
+            subscriptions[tag as usize].check_batch(output, batch, &events[range], received_us);
         }
     }
 }

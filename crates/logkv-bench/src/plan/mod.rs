@@ -163,7 +163,11 @@ fn assign_tenants(weights: &[f64], rate_per_s: f64, arguments: &LoadArguments) -
     let generator_count = usize::from(arguments.generator_count);
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let needed_count = (rate_per_s / generator_count as f64 / THREAD_RATE_PER_S).ceil() as usize;
-    let default_count = needed_count.clamp(1, core_count.div_ceil(2));
+    // A thread can take twice its rate, which leaves a local cluster three quarters of the cores.
+    let default_count = needed_count
+        .min(core_count / 4)
+        .max(needed_count.div_ceil(2))
+        .clamp(1, core_count.div_ceil(2));
     let mut generators = balance_weights(weights, 0..weights.len(), generator_count);
     let ranks = generators.swap_remove(arguments.generator_index.into());
     let thread_count = arguments.threads.map_or(default_count, usize::from);

@@ -110,6 +110,10 @@ impl Verifier {
         self.current_round.observations.push(observation);
     }
 
+    pub fn add_observations(&mut self, mut observations: Vec<Observation>) {
+        self.current_round.observations.append(&mut observations);
+    }
+
     pub fn has_verified_closed_rounds(&self) -> bool {
         self.rounds.is_empty()
     }

@@ -1,0 +1,166 @@
+//! Gives each request thread a core of its own, and keeps all other threads off those cores.
+//!
+//! Linux often wakes a thread on a busy core while others are idle, and it may then wait for a whole
+//! scheduler tick. A request needs about eight wakeups (journal/core-placement.md).
+
+mod plan;
+#[cfg_attr(target_os = "linux", path = "linux.rs")]
+#[cfg_attr(not(target_os = "linux"), path = "unsupported.rs")]
+mod system;
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+pub use self::plan::{ClusterCores, GeneratorCores};
+use self::system::{
+    get_thread_id, list_allowed_cores, list_threads, read_core_times, set_affinity,
+};
+
+const MONITOR_INTERVAL: Duration = Duration::from_millis(500);
+/// The other threads get the reserved cores too when theirs would be this busy, and this many times
+/// busier than those. The second value of each pair ends that.
+const SHARED_UTILIZATIONS: [f64; 2] = [0.75, 0.6];
+const UTILIZATION_RATIOS: [f64; 2] = [3.0, 2.5];
+
+static PLACEMENT: OnceLock<Mutex<Placement>> = OnceLock::new();
+
+thread_local! {
+    static HAS_CLAIMED: Cell<bool> = const { Cell::new(false) };
+}
+
+struct Placement {
+    /// This process's request cores that have no thread yet.
+    free_cores: Vec<usize>,
+    pinned_thread_ids: BTreeSet<i32>,
+    /// Where the other threads run now.
+    other_cores: BTreeSet<usize>,
+}
+
+/// Scheduler ticks on some cores.
+#[derive(Clone, Copy, Default)]
+struct CoreTimes {
+    /// In user mode at the normal priority, which request threads have.
+    normal: f64,
+    /// In user mode at a lower priority.
+    nice: f64,
+    kernel: f64,
+    idle: f64,
+}
+
+/// Starts the placement of this process's threads. `request_cores` are for [`claim_request_core`].
+/// The other threads avoid them and `reserved_cores`, which are other processes' request cores.
+pub fn start_core_placement(request_cores: &[usize], reserved_cores: &[usize]) -> io::Result<()> {
+    let all_cores = BTreeSet::from_iter(list_allowed_cores()?);
+    let reserved: BTreeSet<usize> = request_cores.iter().chain(reserved_cores).copied().collect();
+    let shared = &all_cores - &reserved;
+    if let Some(core) = request_cores.iter().find(|core| !all_cores.contains(core)) {
+        return Err(io::Error::other(format!("core {core} is not among this process's cores")));
+    }
+    if shared.is_empty() {
+        return Err(io::Error::other("no core is left for the other threads"));
+    }
+    let placement = PLACEMENT.get_or_init(|| {
+        let (free_cores, other_cores) = (request_cores.to_vec(), shared.clone());
+        Mutex::new(Placement { free_cores, pinned_thread_ids: BTreeSet::new(), other_cores })
+    });
+    placement.lock().move_other_threads()?;
+    let monitor = move || {
+        let Err(error) = monitor_cores(placement, &shared, &all_cores);
+        tracing::warn!(%error, "cannot monitor the cores");
+    };
+    std::thread::Builder::new().name("core-monitor".into()).spawn(monitor).map(drop)
+}
+
+/// Pins the calling thread to a free request core, if there is one. Later calls do nothing.
+pub fn claim_request_core() {
+    if !HAS_CLAIMED.replace(true)
+        && let Some(mut placement) = PLACEMENT.get().map(Mutex::lock)
+        && let Some(core) = placement.free_cores.pop()
+    {
+        let thread_id = get_thread_id();
+        placement.pinned_thread_ids.insert(thread_id);
+        set_affinity(thread_id, &[core].into());
+    }
+}
+
+/// Moves a new thread off the core of the request thread that may have started it.
+pub(crate) fn leave_request_core() {
+    if let Some(placement) = PLACEMENT.get() {
+        set_affinity(get_thread_id(), &placement.lock().other_cores);
+    }
+}
+
+impl Placement {
+    fn move_other_threads(&self) -> io::Result<()> {
+        let ids = list_threads()?.into_iter().filter(|id| !self.pinned_thread_ids.contains(id));
+        ids.for_each(|id| set_affinity(id, &self.other_cores));
+        Ok(())
+    }
+}
+
+/// Every process reads the same counters, so they agree without a message.
+fn monitor_cores(
+    placement: &Mutex<Placement>,
+    shared_cores: &BTreeSet<usize>,
+    all_cores: &BTreeSet<usize>,
+) -> io::Result<std::convert::Infallible> {
+    let shared_fraction = shared_cores.len() as f64 / all_cores.len() as f64;
+    let (mut previous, mut is_lent) = (read_core_times(all_cores)?, false);
+    loop {
+        std::thread::sleep(MONITOR_INTERVAL);
+        let times = read_core_times(all_cores)?;
+        is_lent = times.subtract(previous).needs_reserved_cores(shared_fraction, is_lent);
+        previous = times;
+        let mut placement = placement.lock();
+        placement.other_cores.clone_from(if is_lent { all_cores } else { shared_cores });
+        // This also moves the threads that libraries have started since.
+        placement.move_other_threads()?;
+    }
+}
+
+impl CoreTimes {
+    fn subtract(self, earlier: Self) -> Self {
+        Self {
+            normal: self.normal - earlier.normal,
+            nice: self.nice - earlier.nice,
+            kernel: self.kernel - earlier.kernel,
+            idle: self.idle - earlier.idle,
+        }
+    }
+
+    /// Returns whether the reservation wastes cores that the other threads need, as under a load of
+    /// only writes. The estimate divides the kernel's time like the user time, so it does not depend on
+    /// where threads run now.
+    fn needs_reserved_cores(self, shared_fraction: f64, is_lent: bool) -> bool {
+        let user = (self.normal + self.nice).max(1.0);
+        let utilization = (user + self.kernel) / (user + self.kernel + self.idle);
+        let shared = utilization * self.nice / user / shared_fraction;
+        let reserved = utilization * self.normal / user / (1.0 - shared_fraction);
+        let index = usize::from(is_lent);
+        shared > SHARED_UTILIZATIONS[index] && shared > reserved * UTILIZATION_RATIOS[index]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reserved_cores_are_lent_only_while_they_are_much_less_busy() {
+        let is_needed = |[normal, nice, idle]: [f64; 3], is_lent| {
+            CoreTimes { normal, nice, kernel: 0.0, idle }.needs_reserved_cores(1.0 / 3.0, is_lent)
+        };
+        let (idle, mixed, writes) = ([1.0, 9.0, 290.0], [140.0, 100.0, 60.0], [40.0, 100.0, 160.0]);
+        assert_eq!(
+            [idle, mixed, writes].map(|times| is_needed(times, false)),
+            [false, false, true]
+        );
+        let fewer_writes = [30.0, 70.0, 200.0];
+        assert_eq!([false, true].map(|is_lent| is_needed(fewer_writes, is_lent)), [false, true]);
+    }
+}
