@@ -24,7 +24,7 @@ impl StoredValue<'_> {
     pub fn prefetch_bytes(&self) {
         match self {
             Self::Loaded(value) => prefetch_value(&**value),
-            Self::InSource(read) => read.source.object.prefetch_range(read.extent.get_range()),
+            Self::InSource(read) => read.prefetch_bytes(),
         }
     }
 

@@ -140,6 +140,11 @@ impl ExtentRead<'_> {
         }
     }
 
+    /// Starts loading the bytes into the processor's cache.
+    pub fn prefetch_bytes(&self) {
+        self.source.object.prefetch_range(self.extent.get_range());
+    }
+
     pub async fn read(self, priority: Priority) -> Result<Bytes, BucketError> {
         read_group(&[(0, self)], priority).await
     }

@@ -21,14 +21,9 @@ impl ShardIndex {
     /// Returns the value of `key` at `at`.
     pub async fn get(&self, tenant: Tenant<'_>, key: &[u8], at: Txid) -> Result<Option<Version>> {
         let key = self.create_row_key(tenant, key);
-        let mut version = self.context.rows.find_version(&key, at);
-        if version.is_none() {
-            self.wait_for_writer(tenant).await;
-            version = self.read_from_tail(tenant, &key, at);
-        }
-        let (txid, value) = match version {
+        let (txid, value) = match self.context.rows.find_version(&key, at) {
             Some(version) => version,
-            None => Box::pin(self.retry_read(|| self.read_from_layers(tenant, &key, at))).await?,
+            None => Box::pin(self.retry_read(|| self.read_version(tenant, &key, at))).await?,
         };
         Ok(value.map(|value| Version { value, txid: txid.0 }))
     }
@@ -38,43 +33,41 @@ impl ShardIndex {
         self.create_row_key(tenant, key).hash
     }
 
-    fn read_from_tail(
-        &self,
-        tenant: Tenant<'_>,
-        key: &RowKey<'_>,
-        at: Txid,
-    ) -> Option<VisibleVersion> {
-        let contents = self.partitions.get_partition(tenant.hash).read();
-        let (version, next_txid) = contents.tail.find_versions_around(key, at);
-        version.inspect(|version| self.cache_version(&contents, key, version, next_txid))
-    }
-
-    /// Reads a key that had no version at `at` in the tail. Any manifest from then on covers the rest.
-    async fn read_from_layers(
+    /// Reads a key from the tail, or else from the layers.
+    async fn read_version(
         &self,
         tenant: Tenant<'_>,
         key: &RowKey<'_>,
         at: Txid,
     ) -> Result<VisibleVersion, ReadError> {
-        let view = self.partitions.get_partition(tenant.hash).read().get_view()?;
+        self.wait_for_writer(tenant).await;
+        let partition = self.partitions.get_partition(tenant.hash);
+        let view = {
+            let contents = partition.read();
+            if let (Some(version), next_txid) = contents.tail.find_versions_around(key, at) {
+                self.cache_version(&contents, key, &version, next_txid);
+                return Ok(version);
+            }
+            contents.get_view()?
+        };
         let (window, watermark) =
             (view.load_window(&self.context, at).await?, view.manifest.get_watermark());
         let version = match find_in_window(&window, &SortKey::new(tenant, key.key), at).await? {
             Some((txid, Some(StoredValue::InSource(read)))) => {
+                read.prefetch_bytes();
                 (txid, Some(read.read(Priority::Foreground).await?))
             }
             Some((txid, Some(StoredValue::Loaded(value)))) => (txid, Some(value)),
             Some((txid, None)) => (txid, None),
             None => (view.manifest.get_image_txid(), None),
         };
-        if at >= watermark {
-            // The lock keeps the watermark from changing, and so the tail from being trimmed past it.
-            let contents = self.partitions.get_partition(tenant.hash).read();
-            if contents.view.as_ref().is_some_and(|view| view.manifest.get_watermark() == watermark)
-            {
-                let (_, next_txid) = contents.tail.find_versions_around(key, at);
-                self.cache_version(&contents, key, &version, next_txid);
-            }
+        // The lock keeps the watermark from changing, and so the tail from being trimmed past it.
+        if at >= watermark
+            && let Some(contents) = partition.try_read()
+            && contents.view.as_ref().is_some_and(|view| view.manifest.get_watermark() == watermark)
+        {
+            let (_, next_txid) = contents.tail.find_versions_around(key, at);
+            self.cache_version(&contents, key, &version, next_txid);
         }
         Ok(version)
     }

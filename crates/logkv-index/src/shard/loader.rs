@@ -188,7 +188,7 @@ impl ShardIndex {
             slices.map(|slice| slice.bytes.clone()).collect()
         };
         let slices: Vec<Bytes> =
-            partition.try_read_indexed().as_deref().map(list_slices).unwrap_or_default();
+            partition.read_if_indexed().as_deref().map(list_slices).unwrap_or_default();
         self.renew_rows(partition, slices.iter().map(|slice| &slice[..]), watermark);
         let pop_slice = || partition.get_unindexed().write().tail.pop_flushed_slice(watermark);
         // Each is freed after the lock is released.

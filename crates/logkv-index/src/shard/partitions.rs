@@ -40,6 +40,10 @@ pub(crate) struct Contents {
 }
 
 impl Contents {
+    fn is_indexed(&self) -> bool {
+        self.tail.get_unindexed_record_count() == 0
+    }
+
     pub fn get_view(&self) -> Result<Arc<View>, ReadError> {
         self.view.clone().ok_or(ReadError::NotLoaded)
     }
@@ -58,7 +62,7 @@ impl Partition {
         if self.eager_slice_count.load(Relaxed) + EAGER_SLICES_PER_READ <= MAX_EAGER_SLICES {
             self.eager_slice_count.fetch_add(EAGER_SLICES_PER_READ, Relaxed);
         }
-        self.try_read_indexed().unwrap_or_else(|| RwLockWriteGuard::downgrade(self.write()))
+        self.read_if_indexed().unwrap_or_else(|| RwLockWriteGuard::downgrade(self.write()))
     }
 
     /// Waits, without blocking the thread, while a writer holds the lock for long. That writer has lost
@@ -79,9 +83,13 @@ impl Partition {
     }
 
     /// Like [`Self::read`], unless that would index slices.
-    pub fn try_read_indexed(&self) -> Option<RwLockReadGuard<'_, Contents>> {
-        Some(self.contents.read())
-            .filter(|contents| contents.tail.get_unindexed_record_count() == 0)
+    pub fn read_if_indexed(&self) -> Option<RwLockReadGuard<'_, Contents>> {
+        Some(self.contents.read()).filter(|contents| contents.is_indexed())
+    }
+
+    /// Like [`Self::read`], unless that would index slices or wait.
+    pub fn try_read(&self) -> Option<RwLockReadGuard<'_, Contents>> {
+        self.contents.try_read().filter(|contents| contents.is_indexed())
     }
 
     /// Like [`Self::read`], for a change.

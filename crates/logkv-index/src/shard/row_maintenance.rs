@@ -52,7 +52,7 @@ impl ShardIndex {
     ) {
         self.visit_rows(slices, |key, txid| {
             if self.context.rows.has_older_row(key, txid)
-                && let Some(contents) = partition.try_read_indexed()
+                && let Some(contents) = partition.read_if_indexed()
                 && let (Some(version), next_txid) =
                     contents.tail.find_versions_around(key, watermark)
             {
