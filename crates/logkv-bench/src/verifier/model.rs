@@ -135,13 +135,13 @@ impl TenantModel {
     /// Returns the last acknowledged version at or below `txid`, or `None` if it may be dropped.
     pub fn find_version(&self, key: u32, txid: u64) -> Option<Version> {
         let versions = self.versions.get(key as usize).map_or(&[][..], SmallVec::as_slice);
-        match versions.last() {
-            None => Some(Version::INITIAL),
-            Some(&last) if last.txid <= txid => Some(last),
-            Some(_) => match versions.partition_point(|version| version.txid <= txid) {
-                0 => (txid >= self.dropped_version_txid).then_some(Version::INITIAL),
-                count => Some(versions[count - 1]),
-            },
+        // A latest read is at most a few versions behind, so the search starts with the last ones.
+        let mut starts = (0..).map(|exponent| versions.len().saturating_sub(1 << (2 * exponent)));
+        let start = starts.find(|&start| start == 0 || versions[start].txid <= txid)?;
+        match start + versions[start..].partition_point(|version| version.txid <= txid) {
+            0 => (versions.is_empty() || txid >= self.dropped_version_txid)
+                .then_some(Version::INITIAL),
+            count => Some(versions[count - 1]),
         }
     }
 }
