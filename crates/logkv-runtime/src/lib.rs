@@ -24,7 +24,9 @@ mod tls;
 
 pub use backoff::Backoff;
 pub use core_wait::read_core_wait;
-pub use cores::{ClusterCores, GeneratorCores, claim_request_core, start_core_placement};
+pub use cores::{
+    ClusterCores, GeneratorCores, claim_request_core, set_request_thread_hook, start_core_placement,
+};
 pub use environment::{Environment, Platform, TimeoutError};
 pub use hash::{HashMap, HashSet};
 pub use hyper_support::HyperTimer;

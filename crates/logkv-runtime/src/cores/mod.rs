@@ -28,6 +28,7 @@ const SHARED_UTILIZATIONS: [f64; 2] = [0.75, 0.6];
 const UTILIZATION_RATIOS: [f64; 2] = [3.0, 2.5];
 
 static PLACEMENT: OnceLock<Mutex<Placement>> = OnceLock::new();
+static REQUEST_THREAD_HOOK: OnceLock<fn()> = OnceLock::new();
 
 thread_local! {
     static HAS_CLAIMED: Cell<bool> = const { Cell::new(false) };
@@ -76,12 +77,18 @@ pub fn start_core_placement(request_cores: &[usize], reserved_cores: &[usize]) -
     std::thread::Builder::new().name("core-monitor".into()).spawn(monitor).map(drop)
 }
 
+/// Makes each thread call `hook` before it is pinned to a request core.
+pub fn set_request_thread_hook(hook: fn()) {
+    REQUEST_THREAD_HOOK.get_or_init(|| hook);
+}
+
 /// Pins the calling thread to a free request core, if there is one. Later calls do nothing.
 pub fn claim_request_core() {
     if !HAS_CLAIMED.replace(true)
         && let Some(mut placement) = PLACEMENT.get().map(Mutex::lock)
         && let Some(core) = placement.free_cores.pop()
     {
+        REQUEST_THREAD_HOOK.get().inspect(|hook| hook());
         let thread_id = get_thread_id();
         placement.pinned_thread_ids.insert(thread_id);
         set_affinity(thread_id, &[core].into());
