@@ -1,18 +1,22 @@
 //! Flow control for bulk writes.
 //!
-//! The window bounds the bytes in flight. It doubles with each round of prompt commits and halves
-//! with each round of slow ones. A commit is slow under backpressure, over a tenant's limit and on a
-//! slow link, and in each case more requests in flight would only be sent again or time out.
+//! The window bounds the bytes in flight. With each round of prompt commits it grows to what the
+//! observed rate would commit in [`MAX_BACKPRESSURE_DELAY`], and it halves with each round of slow ones.
+//! A commit is slow under backpressure, over a tenant's limit and on a slow link, and in each case more
+//! requests in flight would only be sent again or time out.
 
 use std::time::Duration;
 
 use logkv_protocol::limits::MAX_BACKPRESSURE_DELAY;
 
-/// What a small batch counts as, which bounds the number of batches in flight.
-const MIN_BATCH_BYTES: usize = 256 << 10;
+/// What a small batch counts as, which bounds the number of batches in flight. Twice as many keys
+/// in flight outrun the indexer and cause backpressure (journal/bulk-commands.md).
+const MIN_BATCH_BYTES: usize = 512 << 10;
 const INITIAL_WINDOW_BYTES: usize = 4 << 20;
-/// At a commit latency of 0.2 s, this allows 640,000 keys/s or 160 MiB/s.
-const MAX_WINDOW_BYTES: usize = 32 << 20;
+/// At a commit latency of 0.2 s, this allows 640,000 keys/s or 320 MiB/s.
+const MAX_WINDOW_BYTES: usize = 64 << 20;
+/// A very short latency shows little of the rate, since buffers and a tenant's burst absorb a round.
+const MAX_GROWTH_FACTOR: f64 = 5.0;
 
 pub struct SendWindow {
     /// Invariant: positive, so that an empty window is never full.
@@ -40,7 +44,8 @@ impl SendWindow {
         let size_bytes = size_bytes.max(MIN_BATCH_BYTES);
         self.used_bytes -= size_bytes;
         self.size_bytes = if latency < MAX_BACKPRESSURE_DELAY {
-            MAX_WINDOW_BYTES.min(self.size_bytes + size_bytes)
+            let factor = MAX_BACKPRESSURE_DELAY.div_duration_f64(latency).min(MAX_GROWTH_FACTOR);
+            MAX_WINDOW_BYTES.min(self.size_bytes + (size_bytes as f64 * (factor - 1.0)) as usize)
         } else {
             MIN_BATCH_BYTES.max(self.size_bytes.saturating_sub(size_bytes / 2))
         };
@@ -63,9 +68,11 @@ mod tests {
     }
 
     #[test]
-    fn window_doubles_when_prompt_and_halves_when_slow() {
+    fn window_grows_by_the_headroom_of_the_latency_and_halves_when_slow() {
         let window = &mut SendWindow::default();
-        assert_eq!([200; 5].map(|latency| run_round(window, latency)), [16, 32, 64, 128, 128]);
+        assert_eq!([500; 2].map(|latency| run_round(window, latency)), [8, 16]);
+        let window = &mut SendWindow::default();
+        assert_eq!([200, 0, 200].map(|latency| run_round(window, latency)), [8, 40, 128]);
         let slow_rounds = [3000; 9].map(|latency| run_round(window, latency));
         assert_eq!(slow_rounds, [128, 64, 32, 16, 8, 4, 2, 1, 1]);
     }
