@@ -60,3 +60,9 @@ fail a tenant whose client uses one node. It allows a burst of one second, and c
 
 If the sequencer's CPU or link is the bottleneck, writes queue in the nodes, up to 384 MiB per connection, and are then refused
 without regard to the tenant.
+
+## Rate limiters
+
+A tenant's read and write limits had a copy each of the generic cell rate algorithm, and now share `RateLimiter`. It is 10 lines, because a
+transaction may have more mutations than the burst, and must then overdraw it instead of being refused forever. The token bucket for bucket requests
+stays apart: its rate changes with every response, and each priority has its own threshold. No library was built in or measured for either.

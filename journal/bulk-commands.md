@@ -46,6 +46,20 @@ The first version had a fixed window of 128 transactions. Over a limit, all of t
 
 The gain is limited because the window grows during the limit's burst, and learns of throttling only when a batch commits.
 
+Doubling from 4 MiB to 32 MiB took four round trips, so 50 MB arrived at 55 MB/s, and 32 MiB then limited the rate. Now a commit adds
+its size times the headroom of its latency below 1 s: the window grows fivefold per round at 0.2 s, and more slowly than before above 0.5 s.
+Seconds on `reference`, with `logkv up --threads 8` on an idle machine, three alternating runs:
+
+| Window | 50,000 values of 1 KiB | 300,000 of 1 KiB | 1,000,000 of 100 B, after those |
+|---|---|---|---|
+| Doubles, to 32 MiB or 128 transactions | 0.95, 0.92, 0.97 | 2.58, 2.64, 2.60 | 3.28, 2.62, 2.51 |
+| By headroom, to 64 MiB or 256 transactions | 0.74, 0.71, 0.74 | 1.61, 1.65, 1.59 | 5.81, 1.93, 4.68 |
+| **By headroom, to 64 MiB or 128 transactions** | 0.73, 0.70, 0.72 | 1.66, 1.66, 1.66 | 3.95, 2.49, 2.48 |
+
+The second row alternated with its own runs of the first, which took 2.3 to 2.8 s for the small values. Its slow runs are probably backpressure,
+since a million records come near the tail's bound; I did not confirm that. The command's memory rose from 90 to 130 MB with 1 KiB values.
+Under the limit of 5,000 writes/s, both the first and the last took 19 s, with 128 and 138 throttled requests (one run each).
+
 ## Export
 
 Timing every command showed one outlier: a snapshot export took 2.3 to 3.3 s, while the same data as a history took 0.7 to

@@ -82,6 +82,10 @@ A get now skips the router unless CORS is on. The three were changed together, a
 The gain of 4 to 30% is about as large as the noise, which the last row shows. `/livez` still passes the router, which favors the get
 in their ratio. The profile of a put is flat too. It costs the servers one to three empty handlers more than a put on the pipeline.
 
+On an idle machine, with no further change, three runs gave 1.6, 1.5 and 1.3 times the empty handler for an HTTP get. A second profile of a unary put had no
+function of logkv above 1.2%. Two fifths of its samples were on the stream threads, which send and index the writes, and half of those in the kernel: 256 callers make only
+17,000 to 31,000 writes/s, so each wakeup serves few. That cost is the same on the pipeline, and I left it.
+
 ## The command line
 
 Half of the samples of `logkv get` were the kernel zeroing huge pages, and with fragmented memory one took 25 to 44 ms of CPU. Client

@@ -24,6 +24,9 @@ layers (estimated from the write amplification), and a local disk may take 240 M
 | Memory only | Node memory would bound the data |
 | **Memory first, disk on eviction or within 16 MB/s** | Chosen. At multiple 1 the nodes held 40 GiB in memory and 2 GiB on disk, against 41 GiB on disk at multiple 0.5 before |
 
+A library's hybrid cache, such as `foyer`, was not built or measured, so no figure supports a cache of our own over it. The reasons are features: reads of
+a range of a partly downloaded object, objects that are evicted last, and a memory tier without a copy.
+
 An object enters memory as the buffer that was uploaded or downloaded, so it is never copied. The cost is that a busy node restarts with a
 colder disk cache. Clients send each half of a shard's hash range to one replica, so that a replica reads only half of the files of a closed
 window and the rest age out. This change's own gain in latency was not isolated: the machine was overloaded on both sides of it.

@@ -1,7 +1,7 @@
 //! A limit on the rate of requests, by the generic cell rate algorithm. It does no I/O.
 //!
-//! A request that is admitted may overdraw the burst. Libraries refuse a request that is larger than
-//! the burst, so a transaction of more mutations than a tenant's rate would never commit.
+//! A request that is admitted may overdraw the burst. Otherwise a transaction of more mutations than
+//! a tenant's rate would never commit.
 
 use std::time::Duration;
 
