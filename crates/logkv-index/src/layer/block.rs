@@ -88,6 +88,17 @@ impl Block {
         self.entries.as_ptr().wrapping_add(offset as usize)
     }
 
+    /// Starts loading the offsets into the processor's cache.
+    pub fn prefetch_offsets(&self) {
+        prefetch_value(&*self.offsets);
+    }
+
+    /// Starts loading up to `count` entries from `index` on into the processor's cache.
+    pub fn prefetch_entries(&self, index: usize, count: usize) {
+        let end = self.offsets[self.get_entry_count().min(index + count)];
+        prefetch_value(&self.entries[self.offsets[index] as usize..end as usize]);
+    }
+
     fn decode_position(&self, offset: u32) -> (&[u8], Txid) {
         Entry::decode_position(&mut &self.entries[offset as usize..]).unwrap_or_default()
     }

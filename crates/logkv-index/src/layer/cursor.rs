@@ -3,14 +3,19 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures::FutureExt;
+use futures::future::try_join_all;
 use logkv_protocol::Txid;
 use logkv_storage::{BucketError, Priority};
+use smallvec::SmallVec;
 
 use super::entry::{Entry, compare_positions};
 use super::{Block, Run};
 
 /// Most seeks move a short way, which is cheaper by stepping than by searching.
 const LINEAR_SEEK_STEPS: usize = 2;
+/// The entries that are loaded into the processor's cache from a search's result on.
+const PREFETCHED_ENTRY_COUNT: usize = 8;
 
 pub(crate) struct RunCursor<'a> {
     pub run: &'a Run,
@@ -25,17 +30,75 @@ pub(crate) struct RunCursor<'a> {
 }
 
 impl<'a> RunCursor<'a> {
+    /// Has no entry until a position is loaded.
+    pub fn new(run: &'a Run, priority: Priority) -> Self {
+        let (file_index, block_index, entry_index, block_rank, block) = Default::default();
+        Self { run, priority, file_index, block_index, entry_index, block_rank, block }
+    }
+
     /// Starts at the first entry that is not before `position`.
     pub async fn open(
         run: &'a Run,
         position: (&[u8], Txid),
         priority: Priority,
     ) -> Result<Self, BucketError> {
-        let (file_index, block_index, entry_index, block_rank, block) = Default::default();
-        let mut cursor =
-            Self { run, priority, file_index, block_index, entry_index, block_rank, block };
+        let mut cursor = Self::new(run, priority);
         cursor.load_position(position).await?;
         Ok(cursor)
+    }
+
+    /// Moves each of `cursors` to its first entry that is not before `position`. The blocks that are
+    /// not cached are fetched concurrently.
+    pub async fn load_positions(
+        cursors: &mut [Self],
+        position: (&[u8], Txid),
+    ) -> Result<(), BucketError> {
+        let mut loaded_count = 0;
+        // A fetch continues when its future is dropped, so an attempt wastes nothing.
+        while let Some(cursor) = cursors.get_mut(loaded_count)
+            && let Some(outcome) = cursor.load_block(position).now_or_never()
+        {
+            outcome?;
+            cursor.block.iter().for_each(|block| block.prefetch_offsets());
+            loaded_count += 1;
+        }
+        if loaded_count < cursors.len() {
+            let remaining = cursors[loaded_count..].iter_mut();
+            let loads: Vec<_> = remaining.map(|cursor| cursor.load_block(position)).collect();
+            try_join_all(loads).await?;
+        }
+        Self::search_blocks(cursors, position);
+        Ok(())
+    }
+
+    /// Runs the binary searches of all blocks in lockstep, so that their cache misses overlap.
+    fn search_blocks(cursors: &mut [Self], position: (&[u8], Txid)) {
+        // The result is in `entry_index..=last_index`, since a block's last entry is not before `position`.
+        let mut searches = SmallVec::<[(&Block, &mut usize, usize); 32]>::new();
+        for Self { block, entry_index, .. } in cursors {
+            if let Some(block) = block {
+                let last_index = block.get_entry_count() - 1;
+                block.prefetch_entries(last_index / 2, 1);
+                searches.push((block, entry_index, last_index));
+            }
+        }
+        let mut is_unfinished = true;
+        while std::mem::take(&mut is_unfinished) {
+            for (block, first_index, last_index) in &mut searches {
+                if **first_index == *last_index {
+                    continue;
+                }
+                let middle = first_index.midpoint(*last_index);
+                if compare_positions(block.get_position(middle), position).is_lt() {
+                    **first_index = middle + 1;
+                } else {
+                    *last_index = middle;
+                }
+                let count = if **first_index == *last_index { PREFETCHED_ENTRY_COUNT } else { 1 };
+                block.prefetch_entries(first_index.midpoint(*last_index), count);
+                is_unfinished = true;
+            }
+        }
     }
 
     pub fn get_entry(&self) -> Option<Entry<'_>> {
@@ -54,17 +117,25 @@ impl<'a> RunCursor<'a> {
 
     /// Moves forward to the first entry that is not before `position`.
     pub async fn seek_to(&mut self, position: (&[u8], Txid)) -> Result<(), BucketError> {
-        let Some(block) = &self.block else { return Ok(()) };
+        if !self.seek_in_block(position) {
+            Box::pin(self.load_position(position)).await?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::seek_to`], but returns false and does not move if the entry is in a later block.
+    pub fn seek_in_block(&mut self, position: (&[u8], Txid)) -> bool {
+        let Some(block) = &self.block else { return true };
         let entry_count = block.get_entry_count();
         let mut nearby =
             self.entry_index..entry_count.min(self.entry_index + 1 + LINEAR_SEEK_STEPS);
         let index =
             nearby.find(|index| compare_positions(block.get_position(*index), position).is_ge());
-        self.entry_index = index.unwrap_or_else(|| block.find_entry(nearby.end, position));
-        if self.entry_index == entry_count {
-            Box::pin(self.load_position(position)).await?;
+        let index = index.unwrap_or_else(|| block.find_entry(nearby.end, position));
+        if index < entry_count {
+            self.entry_index = index;
         }
-        Ok(())
+        index < entry_count
     }
 
     /// Moves to the next entry.
@@ -162,13 +233,23 @@ impl<'a> RunCursor<'a> {
     }
 
     async fn load_position(&mut self, position: (&[u8], Txid)) -> Result<(), BucketError> {
-        (self.block, self.file_index) = (None, self.run.find_key_file(position));
+        self.load_block(position).await?;
+        if let Some(block) = &self.block {
+            self.entry_index = block.find_first_entry(position).min(block.get_entry_count() - 1);
+        }
+        Ok(())
+    }
+
+    /// Moves to the start of the block that holds the first entry that is not before `position`. It
+    /// does not depend on the cursor's state, so it can be repeated after a cancellation.
+    async fn load_block(&mut self, position: (&[u8], Txid)) -> Result<(), BucketError> {
+        (self.block, self.entry_index) = (None, 0);
+        self.file_index = self.run.find_key_file(position);
         let Some(file) = self.run.key_files.get(self.file_index) else { return Ok(()) };
         let index = file.load_index(self.priority).await?;
         self.block_index = index.find_block(position);
-        let block = file.load_block(&index, self.block_index, self.priority).await?;
-        self.entry_index = block.find_first_entry(position).min(block.get_entry_count() - 1);
-        (self.block, self.block_rank) = (Some(block), index.get_start_rank(self.block_index));
+        self.block = Some(file.load_block(&index, self.block_index, self.priority).await?);
+        self.block_rank = index.get_start_rank(self.block_index);
         Ok(())
     }
 }

@@ -4,14 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::try_join_all;
 use logkv_protocol::{Tenant, Txid};
 use logkv_storage::{BucketError, Priority};
 
 use super::get::StoredVersion;
 use crate::ShardIndex;
-use crate::layer::{Run, RunCursor, SortKey, StoredValue, compare_positions, read_extents};
+use crate::layer::{RunCursor, SortKey, StoredValue, compare_positions, read_extents};
 use crate::shard::{ReadError, VisibleVersion, Window};
 
 /// Bounds the time for which one page holds the tail's lock.
@@ -167,19 +165,10 @@ impl<'a> KeyMerger<'a> {
     ) -> Result<Self, BucketError> {
         let Snapshot { window, tail_rows, tail_end, at, .. } = snapshot;
         let (position, at) = (SortKey::new(query.tenant, query.start.max(query.prefix)), *at);
-        let open_cursor =
-            |run: &'a Run| RunCursor::open(run, (&position, at), Priority::Foreground);
-        let runs: Vec<_> = window.iterate_runs(at).collect();
-        let mut cursors = Vec::with_capacity(runs.len());
-        while let Some(cursor) =
-            runs.get(cursors.len()).and_then(|run| open_cursor(run).now_or_never())
-        {
-            cursors.push(cursor?);
-        }
-        if cursors.len() < runs.len() {
-            let openings: Vec<_> = runs[cursors.len()..].iter().copied().map(open_cursor).collect();
-            cursors.extend(try_join_all(openings).await?);
-        }
+        let runs = window.iterate_runs(at);
+        let mut cursors = Vec::with_capacity(window.runs.len());
+        cursors.extend(runs.map(|run| RunCursor::new(run, Priority::Foreground)));
+        RunCursor::load_positions(&mut cursors, (&position, at)).await?;
         let prefix = SortKey::new(query.tenant, query.prefix);
         let mut merger = Self {
             cursors,
@@ -223,9 +212,20 @@ impl<'a> KeyMerger<'a> {
     pub async fn seek_to(&mut self, key: &[u8]) -> Result<(), BucketError> {
         self.position.replace_suffix(self.key_offset, key);
         while self.tail_rows.pop_front_if(|(tail_key, _)| **tail_key < *key).is_some() {}
-        for cursor in &mut self.cursors {
-            cursor.seek_to((&self.position, self.at)).await?;
-        }
+        let target = (&*self.position, self.at);
+        let unmoved = self.cursors.extract_if(.., |cursor| !cursor.seek_in_block(target)).collect();
+        self.load_cursors(unmoved, self.at).await
+    }
+
+    /// Moves `unmoved` to `position` and `txid`, which is in a later block of each, and adds them to
+    /// `cursors`.
+    async fn load_cursors(
+        &mut self,
+        mut unmoved: Vec<RunCursor<'a>>,
+        txid: Txid,
+    ) -> Result<(), BucketError> {
+        Box::pin(RunCursor::load_positions(&mut unmoved, (&self.position, txid))).await?;
+        self.cursors.append(&mut unmoved);
         self.sort_cursors();
         Ok(())
     }
@@ -289,11 +289,13 @@ impl<'a> KeyMerger<'a> {
         let key = &self.position[self.key_offset..];
         let tail_row = self.tail_rows.pop_front_if(|(tail_key, _)| tail_key == key);
         let mut version = tail_row.map(|(_, (txid, value))| (txid, value.map(StoredValue::Loaded)));
+        let mut unmoved = Vec::new();
         while let Some(cursor) = self.cursors.last_mut()
             && let (sort_key, txid) = get_position(cursor)
             && *sort_key == *self.position
         {
             if version.is_none() && txid > self.at {
+                // Only one run has txids on both sides of `at`, so there is no other to wait for.
                 cursor.seek_to((&self.position, self.at)).await?;
             } else {
                 if version.is_none()
@@ -301,13 +303,16 @@ impl<'a> KeyMerger<'a> {
                 {
                     version = Some((txid, cursor.run.locate_value(&entry)?));
                 }
-                cursor.advance_position().await?;
-                if *get_position(cursor).0 == *self.position {
-                    // No entry has txid 0, so this skips all the key's versions.
-                    cursor.seek_to((&self.position, Txid::ZERO)).await?;
+                // No entry has txid 0, so this skips all the key's versions.
+                if !cursor.seek_in_block((&self.position, Txid::ZERO)) {
+                    unmoved.extend(self.cursors.pop());
+                    continue;
                 }
             }
             self.reorder_last_cursor();
+        }
+        if !unmoved.is_empty() {
+            self.load_cursors(unmoved, Txid::ZERO).await?;
         }
         Ok(version)
     }
