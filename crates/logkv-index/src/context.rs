@@ -8,6 +8,7 @@ use logkv_storage::{BucketClient, ObjectCache};
 use tokio::sync::Semaphore;
 
 use crate::memory::{PartCache, RowCache};
+use crate::read::ReadAheadTable;
 
 const MAX_CONCURRENT_IMAGES: usize = 4;
 
@@ -80,6 +81,7 @@ pub struct IndexContext {
     pub(crate) config: IndexConfig,
     pub(crate) parts: PartCache,
     pub(crate) rows: RowCache,
+    pub(crate) read_aheads: ReadAheadTable,
     /// Limits the images that are built at once, each of which buffers several files.
     pub(crate) image_permits: Semaphore,
 }
@@ -92,6 +94,7 @@ impl IndexContext {
             environment: bucket.get_environment().with_pool(ThreadPool::Stream),
             parts: PartCache::new(part_capacity_bytes),
             rows: RowCache::new(config.memory_size_bytes - part_capacity_bytes),
+            read_aheads: ReadAheadTable::new(config.memory_size_bytes),
             image_permits: Semaphore::new(MAX_CONCURRENT_IMAGES),
             bucket,
             cache,

@@ -278,7 +278,11 @@ impl Read {
         at: Txid,
     ) -> Result<Outcome> {
         let query = self.create_range_query(&request.prefix, request.limit, continuation)?;
-        let page = index.scan(query, at, &request.delimiter, request.keys_only).await?;
+        let page = if request.cursor.is_empty() {
+            index.scan(query, at, &request.delimiter, request.keys_only).await?
+        } else {
+            Box::pin(index.continue_scan(query, at, &request.delimiter, request.keys_only)).await?
+        };
         state.admission.add_usage(self.tenant_hash, page.items.len() + page.prefixes.len());
         let create_cursor = |start| cursor::create_scan_cursor(request, continuation, at, start);
         Ok(Outcome::Scan(v1::ScanResponse {

@@ -8,6 +8,7 @@ mod entry;
 mod filter;
 mod key_file;
 mod merger;
+mod prefetch;
 mod run;
 mod source;
 #[cfg(test)]
@@ -22,5 +23,6 @@ pub(crate) use entry::{
 };
 pub(crate) use key_file::KeyFileIndex;
 pub(crate) use merger::EntryMerger;
+pub(crate) use prefetch::FETCH_SIZE_BYTES;
 pub(crate) use run::{Run, StoredValue};
 pub(crate) use source::{ExtentRead, SourceDirectory, SourceFile, read_extents};

@@ -9,6 +9,7 @@ mod get;
 mod history;
 mod matches;
 mod merge;
+mod read_ahead;
 mod scan;
 mod tenants;
 
@@ -16,6 +17,7 @@ pub use diff::DiffPage;
 pub use get::Version;
 pub use history::{HistoryPage, HistoryQuery, HistoryRecords};
 pub use merge::RangeQuery;
+pub(crate) use read_ahead::ReadAheadTable;
 pub use scan::ScanPage;
 
 /// Above every byte of UTF-8, so a prefix followed by it is above all the prefix's keys.

@@ -6,12 +6,13 @@
 use logkv_protocol::limits::{DEFAULT_PAGE_ROWS, PAGE_SIZE_BYTES};
 use logkv_protocol::v1::Entry;
 use logkv_protocol::{Result, Txid};
+use logkv_storage::BucketError;
 use tokio::sync::MutexGuard;
 
 use super::PREFIX_END;
 use super::merge::{Deletes, KeyMerger, RangeQuery, Row, Snapshot, Step, convert_key, read_values};
 use crate::ShardIndex;
-use crate::layer::{SortKey, parse_sort_key};
+use crate::layer::{SortKey, StoredValue, parse_sort_key};
 use crate::shard::{DeadRange, LiveSpan, ReadError};
 
 /// A scan that crosses this many consecutive deletes records them as a dead range. Fewer suffice if the
@@ -31,6 +32,13 @@ pub struct ScanPage {
     pub next_start: Option<Vec<u8>>,
 }
 
+/// What is known of a page once its keys are merged, and before its last values are read.
+pub(super) struct MergedPage<'a> {
+    pub next_start: Option<&'a [u8]>,
+    pub size_bytes: usize,
+    pub values: &'a [StoredValue<'a>],
+}
+
 /// A page that is being filled.
 #[derive(Default)]
 struct PartialPage {
@@ -48,6 +56,15 @@ impl PartialPage {
     fn is_full(&self, limit: usize) -> bool {
         self.get_row_count() == limit || self.size_bytes >= PAGE_SIZE_BYTES
     }
+
+    /// Reads `values`, which belong to the last items.
+    async fn fill_values(&mut self, values: Vec<StoredValue<'_>>) -> Result<(), BucketError> {
+        let values = read_values(values).await?;
+        let first_index = self.page.items.len() - values.len();
+        let items = self.page.items[first_index..].iter_mut();
+        items.zip(values).for_each(|(item, value)| item.value = value);
+        Ok(())
+    }
 }
 
 impl ShardIndex {
@@ -59,9 +76,20 @@ impl ShardIndex {
         delimiter: &str,
         keys_only: bool,
     ) -> Result<ScanPage> {
+        self.scan_with_observer(query, at, (delimiter, keys_only), &|_| {}).await
+    }
+
+    /// Like [`Self::scan`]. Each attempt calls `observe_merge` before it waits for its last values.
+    pub(super) async fn scan_with_observer(
+        &self,
+        query: RangeQuery<'_>,
+        at: Txid,
+        options: (&str, bool),
+        observe_merge: &(dyn Fn(MergedPage<'_>) + Sync),
+    ) -> Result<ScanPage> {
         let query = RangeQuery { start: query.start.max(query.prefix), ..query };
         self.wait_for_writer(query.tenant).await;
-        self.retry_read(|| self.scan_page(query, at, (delimiter, keys_only))).await
+        self.retry_read(|| self.scan_page(query, at, options, observe_merge)).await
     }
 
     async fn scan_page(
@@ -69,11 +97,12 @@ impl ShardIndex {
         query: RangeQuery<'_>,
         at: Txid,
         options: (&str, bool),
+        observe_merge: &(dyn Fn(MergedPage<'_>) + Sync),
     ) -> Result<ScanPage, ReadError> {
         let (mut partial, mut guard) = (PartialPage::default(), None);
         // Few of a page's rows are usually in the tail, so the first pass copies only some from it.
         let mut tail_row_count = query.limit / 3 + 2;
-        for _ in 0..MAX_PASSES_PER_PAGE {
+        for pass_count in 1..=MAX_PASSES_PER_PAGE {
             let resumed_start = partial.page.next_start.take();
             let start = resumed_start.as_deref().unwrap_or(query.start);
             let LiveSpan { skipped, end } =
@@ -83,12 +112,20 @@ impl ShardIndex {
             let (query, end) =
                 (RangeQuery { start, ..query }, end.filter(|end| end.starts_with(query.prefix)));
             let row_count = if options.0.is_empty() { tail_row_count } else { usize::MAX };
-            let snapshot = self.take_snapshot_below(&query, end, at, row_count).await?;
-            self.extend_page(&mut partial, snapshot, (query, end), options).await?;
-            if partial.page.next_start.is_none()
+            let mut snapshot = self.take_snapshot_below(&query, end, at, row_count).await?;
+            let values =
+                self.merge_rows(&mut partial, &mut snapshot, (query, end), options).await?;
+            let is_last = partial.page.next_start.is_none()
                 || partial.is_full(query.limit)
                 || partial.work >= self.context.config.page_work_limit
-            {
+                || pass_count == MAX_PASSES_PER_PAGE;
+            if is_last {
+                let (next_start, size_bytes) =
+                    (partial.page.next_start.as_deref(), partial.size_bytes);
+                observe_merge(MergedPage { next_start, size_bytes, values: &values });
+            }
+            partial.fill_values(values).await?;
+            if is_last {
                 break;
             }
             tail_row_count = (query.limit - partial.get_row_count()).saturating_add(1);
@@ -118,18 +155,19 @@ impl ShardIndex {
         span
     }
 
-    async fn extend_page(
+    /// Adds the rows of one pass to `partial`, and returns their values, which are not read yet.
+    async fn merge_rows<'a>(
         &self,
         partial: &mut PartialPage,
-        mut snapshot: Snapshot,
-        (query, dead_range_start): (RangeQuery<'_>, Option<&[u8]>),
+        snapshot: &'a mut Snapshot,
+        (query, dead_range_start): (RangeQuery<'a>, Option<&[u8]>),
         (delimiter, keys_only): (&str, bool),
-    ) -> Result<(), ReadError> {
-        let (at, previous_count) = (snapshot.at, partial.page.items.len());
+    ) -> Result<Vec<StoredValue<'a>>, ReadError> {
+        let at = snapshot.at;
         let (work_limit, first_row_index) =
             (self.context.config.page_work_limit, partial.get_row_count());
         let min_delete_count = (work_limit / 8).clamp(1, MIN_DEAD_RANGE_KEYS);
-        let mut merger = KeyMerger::open(&mut snapshot, &query, work_limit - partial.work).await?;
+        let mut merger = KeyMerger::open(snapshot, &query, work_limit - partial.work).await?;
         let mut values = Vec::with_capacity(query.limit.min(DEFAULT_PAGE_ROWS as usize));
         partial.page.items.reserve(values.capacity());
         partial.page.next_start = loop {
@@ -173,12 +211,7 @@ impl ShardIndex {
             partial.page.items.push(Entry { key, txid: txid.0, ..Entry::default() });
         };
         partial.work = work_limit - merger.get_remaining_work();
-        let values = read_values(values).await?;
-        partial.page.items[previous_count..]
-            .iter_mut()
-            .zip(values)
-            .for_each(|(item, value)| item.value = value);
-        Ok(())
+        Ok(values)
     }
 
     /// Records that there are only deletes from `query.start` up to `step`.

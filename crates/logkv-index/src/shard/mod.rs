@@ -9,7 +9,7 @@ mod tail;
 mod view;
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,6 +36,8 @@ const MAX_READ_ATTEMPTS: usize = 4;
 /// The index of one shard on one node. Its write methods mirror [`logkv_log::shard::ShardSink`].
 pub struct ShardIndex {
     pub(crate) context: Arc<IndexContext>,
+    /// For the tasks that a read starts.
+    pub(crate) handle: Weak<Self>,
     pub(crate) id: ShardId,
     pub(crate) range: HashRange,
     pub(crate) partitions: Partitions,
@@ -63,7 +65,8 @@ impl ShardIndex {
     pub fn new(context: Arc<IndexContext>, state: &ShardState) -> Arc<Self> {
         let seed = context.environment.get_random_u64();
 
-        let index = Arc::new(Self {
+        let index = Arc::new_cyclic(|handle| Self {
+            handle: handle.clone(),
             partitions: Partitions::new(&context.environment, state.range, seed),
             missing_object_signal: Arc::default(),
             dead_range_lock: tokio::sync::Mutex::default(),

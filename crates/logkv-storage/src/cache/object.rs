@@ -24,6 +24,10 @@ const PREFETCH_RANGE_BYTES: u64 = 8 << 20;
 /// A budget that makes only smaller requests cheap has enough requests for chunks.
 const MIN_WHOLE_FETCH_LIMIT_BYTES: u64 = 1 << 20;
 
+/// A miss of up to this many chunks fetches each by itself, and so shares the requests of concurrent
+/// misses next to it, such as those of a scan's pages.
+const MAX_SEPARATE_CHUNKS: usize = 2;
+
 /// More than one tenant's replay causes in one object.
 const MAX_RANGE_MISSES: u64 = 8;
 
@@ -212,13 +216,15 @@ impl CachedObject {
             tracing::warn!(self.name, "discarding a corrupt cache file");
             self.discard_file();
         }
-        let chunks = if self.is_fetched_whole(&cache) {
-            self.get_chunks(&(0..self.size_bytes))
-        } else {
-            chunks
-        };
+        let is_fetched_whole = self.is_fetched_whole(&cache);
+        let chunks = if is_fetched_whole { self.get_chunks(&(0..self.size_bytes)) } else { chunks };
         let offset = chunks.start as u64 * self.chunk_size_bytes;
-        let bytes = self.fetch_chunks(chunks, priority).await?;
+        let bytes = if !is_fetched_whole && (2..=MAX_SEPARATE_CHUNKS).contains(&chunks.len()) {
+            let fetches = chunks.map(|chunk| self.fetch_chunks(chunk..chunk + 1, priority));
+            try_join_all(fetches).await?.concat().into()
+        } else {
+            self.fetch_chunks(chunks, priority).await?
+        };
         cache.miss_count.fetch_add(1, Relaxed);
         // A copy, so that a small value does not keep its chunks in memory.
         let bytes = &bytes[(range.start - offset) as usize..(range.end - offset) as usize];

@@ -1,5 +1,6 @@
 //! Reads that follow their pages to the end.
 
+use futures::FutureExt;
 use logkv_index::{HistoryQuery, RangeQuery, ShardIndex};
 use logkv_protocol::v1::{Difference, Entry, Transaction};
 use logkv_protocol::{Result, Txid};
@@ -13,8 +14,17 @@ pub async fn scan_all(
 ) -> Result<(Vec<Entry>, Vec<String>)> {
     let (mut items, mut prefixes, mut next_start) = (vec![], vec![], Some(query.start.to_vec()));
     while let Some(start) = next_start {
-        let page =
-            index.scan(RangeQuery { start: &start, ..query }, at, delimiter, keys_only).await?;
+        let page_query = RangeQuery { start: &start, ..query };
+        let page = if start == query.start {
+            index.scan(page_query, at, delimiter, keys_only).await?
+        } else {
+            // A node polls a read once, and starts it again in a task if it has to wait.
+            let read = || index.continue_scan(page_query, at, delimiter, keys_only);
+            match read().now_or_never() {
+                Some(outcome) => outcome?,
+                None => read().await?,
+            }
+        };
         assert!(page.items.len() + page.prefixes.len() <= query.limit);
         assert!(page.next_start.as_ref().is_none_or(|next| *next > start), "a page must advance");
         items.extend(page.items);
