@@ -38,12 +38,17 @@ pub(super) async fn run_control_connection(shared: Arc<Shared>) {
         shared.fallback.log.send_replace(None);
         record_view(&shared, view.clone(), &mut addresses);
         resend_state(&shared, &sender);
+        // The lanes keep the connections that they opened before the welcome.
+        shared.write_link.send_if_modified(|current| {
+            current.replace(link.clone()).is_none_or(|previous| previous.epoch != link.epoch)
+        });
         shared.link.send_replace(Some(link));
         let _heartbeats = shared.environment.spawn_task(send_heartbeats(shared.clone(), sender));
         let Err(error) = receive_messages(&shared, receiver, view, &mut addresses).await;
         tracing::warn!(%error, "lost the sequencer");
         shared.channel.lock().sender = None;
         shared.link.send_replace(None);
+        shared.write_link.send_replace(None);
     }
 }
 
@@ -124,7 +129,14 @@ async fn wait_for_sequencer(shared: &Shared, address: String, min_epoch: Epoch) 
                 open_connection(&shared.environment, &shared.credentials, &address, purpose)
                     .await?;
             let _contact = shared.fallback.contact.clone();
-            io::Result::Ok((sender, receiver.receive().await?.0, receiver))
+            loop {
+                match receiver.receive().await?.0 {
+                    SequencerMessage::Recovered(epoch) if epoch >= min_epoch => {
+                        advance_write_link(shared, Link { epoch, address: address.clone() })
+                    }
+                    message => return io::Result::Ok((sender, message, receiver)),
+                }
+            }
         };
         if let Ok((sender, SequencerMessage::Welcome(view, time), receiver)) = connect.await
             && view.epoch >= min_epoch
@@ -134,6 +146,17 @@ async fn wait_for_sequencer(shared: &Shared, address: String, min_epoch: Epoch) 
         }
         backoff.wait_for_delay(&shared.environment).await;
     }
+}
+
+/// Sends the writes to `link`, unless they go to the same or a later epoch.
+fn advance_write_link(shared: &Shared, link: Link) {
+    shared.write_link.send_if_modified(|current| {
+        let is_later = current.as_ref().is_none_or(|current| current.epoch < link.epoch);
+        if is_later {
+            *current = Some(link);
+        }
+        is_later
+    });
 }
 
 async fn send_heartbeats(shared: Arc<Shared>, sender: Sender<NodeMessage>) {
@@ -178,7 +201,7 @@ async fn receive_messages(
             SequencerMessage::Barrier { id, head, proof } => {
                 shared.handle_barrier_reply(id, head, proof)
             }
-            SequencerMessage::Welcome(..) => {
+            SequencerMessage::Recovered(_) | SequencerMessage::Welcome(..) => {
                 return Err(io::Error::other("unexpected second welcome"));
             }
             SequencerMessage::View(change) => {

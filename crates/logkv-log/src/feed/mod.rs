@@ -79,6 +79,9 @@ struct Shared {
     url: String,
     channel: Mutex<ControlChannel>,
     link: watch::Sender<Option<Link>>,
+    /// Like `link`, but set as soon as a successor accepts writes, so that their uploads overlap its
+    /// wait for the predecessor's lease.
+    write_link: watch::Sender<Option<Link>>,
     view: ArcSwap<ClusterView>,
     view_changes: watch::Sender<()>,
     /// The ID and the txid of the last answered barrier.
@@ -115,13 +118,13 @@ impl Shared {
         }
     }
 
-    /// Calls `serve` with each active sequencer in turn, and with `None` between them. Cancels it when
+    /// Calls `serve` with each sequencer of `links` in turn, and with `None` between them. Cancels it when
     /// its argument is no longer current, and returns when it succeeds.
     async fn follow_link<F: Future<Output = std::io::Result<()>>>(
         &self,
+        mut links: watch::Receiver<Option<Link>>,
         mut serve: impl FnMut(Option<Link>) -> F,
     ) {
-        let mut links = self.link.subscribe();
         loop {
             let link = links.borrow_and_update().clone();
             tokio::select! {
@@ -160,6 +163,7 @@ impl LogClient {
             url,
             channel: Mutex::default(),
             link: watch::Sender::new(None),
+            write_link: watch::Sender::new(None),
             view: ArcSwap::default(),
             view_changes: watch::Sender::default(),
             barrier_replies: watch::Sender::default(),

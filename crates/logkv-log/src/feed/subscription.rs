@@ -74,7 +74,7 @@ pub(super) async fn run_subscription(
             None => subscription.follow_bucket().await.map_err(io::Error::other),
         }
     };
-    subscription.shared.follow_link(serve).await;
+    subscription.shared.follow_link(subscription.shared.link.subscribe(), serve).await;
 }
 
 impl Subscription {

@@ -251,7 +251,8 @@ pub(super) async fn run_lane(shared: Arc<Shared>, index: usize) {
             }
         }
     };
-    futures::join!(shared.follow_link(|link| serve_lane(&shared, lane, link)), expire_batches);
+    let serve = |link| serve_lane(&shared, lane, link);
+    futures::join!(shared.follow_link(shared.write_link.subscribe(), serve), expire_batches);
 }
 
 async fn serve_lane(shared: &Shared, lane: &WriteLane, link: Option<Link>) -> io::Result<()> {

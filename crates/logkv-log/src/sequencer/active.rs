@@ -167,9 +167,14 @@ impl ActiveSequencer {
     }
 
     /// Waits until every write and record that was accepted before this call is committed.
-    pub async fn wait_until_accepted_is_committed(&self) {
-        let end = self.appender.lock().get_accepted_end();
-        drop(self.head.subscribe().wait_for(|head| head.end >= end).await);
+    pub fn wait_until_accepted_is_committed(&self) -> impl Future<Output = ()> + use<> {
+        let (end, mut head) = (self.appender.lock().get_accepted_end(), self.head.subscribe());
+        async move { drop(head.wait_for(|head| head.end >= end).await) }
+    }
+
+    /// Sends the replies that were held until the term became active.
+    pub fn release_replies(&self) {
+        self.signal.notify_one();
     }
 
     async fn run_appender(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<WriteMessage>) {
@@ -195,11 +200,13 @@ impl ActiveSequencer {
                 write_count += message.0.len();
                 messages.push(message);
             }
+            let is_active = self.term.is_active();
             let (deadline, replies) = {
                 let mut appender = self.appender.lock();
                 self.advance_appender(&mut appender, &mut uploads, messages);
                 self.min_commit_time_us.store(appender.min_commit_time.0, Ordering::Relaxed);
-                (appender.get_deadline(), std::mem::take(&mut appender.replies))
+                let replies = is_active.then(|| std::mem::take(&mut appender.replies));
+                (appender.get_deadline(), replies.unwrap_or_default())
             };
             self.send_replies(replies);
             if let Some(deadline) = deadline.filter(|deadline| *deadline < timer_deadline) {

@@ -127,6 +127,7 @@ impl<R> Appender<R> {
         let SequencerConfig { shard_count, retention, .. } = appender.config;
         // It is rejected, and the store keeps its settings, unless the log is empty.
         drop(appender.propose_record(ControlRecord::CreateStore { shard_count, retention }));
+        appender.update_pressures();
         appender
     }
 

@@ -26,7 +26,13 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
         }
         Call::FindRequest(request) => return find_request(&active, &request).await,
         Call::ResolveTime(time) => return resolve_time(&active, time).await.map(Reply::Txid),
-        Call::WaitForUploads => active.wait_until_accepted_is_committed().await,
+        Call::WaitForUploads => {
+            // A successor uploads segments before this epoch's lease has expired.
+            futures::join!(
+                active.wait_until_accepted_is_committed(),
+                active.term.confirm_leadership()
+            );
+        }
         Call::GetControlState => {
             return Ok(Reply::ControlState(active.appender.lock().state.committed.control.clone()));
         }

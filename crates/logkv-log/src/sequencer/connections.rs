@@ -73,7 +73,13 @@ async fn serve_purpose(
         if let Purpose::Heartbeats(_) = purpose {
             return send_heartbeats(&process, &term, sender.cast_message_type(), receiver).await;
         }
-        let Some(active) = term.wait_until_active().await else { return Ok(()) };
+        let Some(active) = term.wait_until_recovered().await else { return Ok(()) };
+        if matches!(purpose, Purpose::Control { .. }) && !term.is_active() {
+            sender.cast_message_type().send(&SequencerMessage::Recovered(term.epoch));
+        }
+        if !matches!(purpose, Purpose::Writes(_)) {
+            term.wait_until_active().await;
+        }
         match purpose {
             Purpose::Control { node_id, url, clock_id } => {
                 let time = active.get_store_time();

@@ -4,7 +4,8 @@
 //!    `election`).
 //! 2. It claims the next epoch, probes for a successor (`probes`) and seals its predecessors
 //!    (`takeover`).
-//! 3. It uploads its first segment, and waits until its predecessors' leases have expired.
+//! 3. It uploads its first segment and the nodes' pending writes, and answers nothing until its
+//!    predecessors' leases have expired.
 //! 4. It serves nodes (`active`, `connections`) until it is fenced, fails or hands over.
 
 mod active;

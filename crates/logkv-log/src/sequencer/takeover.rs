@@ -30,15 +30,25 @@ pub(super) async fn recover_log(
     epoch: Epoch,
     known_state: Option<LogState>,
 ) -> Result<LogState, BucketError> {
-    // This lists the checkpoints after the claim, so no slot that is sealed below was deleted.
+    let find_end = |start| {
+        let reader = reader.clone();
+        async move { reader.find_verified_end(start, Epoch(epoch.0 - 1)).await }
+    };
+    let known_end = known_state.as_ref().map(|state| state.committed.head.end);
+    let listing = known_end.map(|end| bucket.get_environment().spawn_task(find_end(end)));
+    // This lists the checkpoints after the claim, so no slot that is sealed below was deleted. The
+    // newest one only advances, so a state that it does not replace was current during `listing` too.
     let mut state = reader.load_state(known_state, true).await?;
+    let mut listing = listing.filter(|_| known_end == Some(state.committed.head.end));
     // Sealing at a successor's checkpoint would fence that successor.
     if state.committed.head.end.epoch >= epoch {
         return Err(BucketError::Conflict(epoch.get_position(0).get_object_name()));
     }
     loop {
-        let durable_end =
-            reader.find_verified_end(state.committed.head.end, Epoch(epoch.0 - 1)).await?;
+        let durable_end = match listing.take() {
+            Some(listing) => listing.await?,
+            None => find_end(state.committed.head.end).await?,
+        };
         let later_epochs = (durable_end.epoch.0 + 1..epoch.0).map(Epoch);
         let (sealed_end, are_later_epochs_empty, ()) = futures::try_join!(
             seal_epoch(bucket, durable_end),

@@ -28,6 +28,9 @@ const RECENT_PAUSE_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) struct Term {
     pub epoch: Epoch,
     pub lease: watch::Sender<LeaseState>,
+    /// Set once the log is recovered. Until `active` is set too it accepts writes, but tells no process
+    /// anything about the log: a predecessor may still answer barriers with a lower txid.
+    pub recovered: watch::Sender<Option<Arc<ActiveSequencer>>>,
     /// Set once the first segment is committed and the predecessors' leases have expired.
     pub active: watch::Sender<Option<Arc<ActiveSequencer>>>,
     /// Cancelled to request a clean handoff.
@@ -63,8 +66,17 @@ impl Term {
         }
     }
 
-    pub async fn wait_until_active(&self) -> Option<Arc<ActiveSequencer>> {
-        self.active.subscribe().wait_for(Option::is_some).await.ok()?.clone()
+    pub fn is_active(&self) -> bool {
+        self.active.borrow().is_some()
+    }
+
+    pub async fn wait_until_recovered(&self) -> Option<Arc<ActiveSequencer>> {
+        self.recovered.subscribe().wait_for(Option::is_some).await.ok()?.clone()
+    }
+
+    pub async fn wait_until_active(&self) {
+        let outcome = self.active.subscribe().wait_for(Option::is_some).await.map(drop);
+        outcome.expect("the term holds the sender")
     }
 }
 
@@ -76,6 +88,7 @@ impl Drop for TermGuard<'_> {
         let Self(process, term) = self;
         term.end.cancel();
         process.term.send_replace(None);
+        term.recovered.send_replace(None);
         term.active.send_replace(None);
     }
 }
@@ -90,6 +103,7 @@ pub(super) async fn run_term(
     let term = Arc::new(Term {
         epoch: claim.epoch,
         lease: watch::Sender::default(),
+        recovered: watch::Sender::new(None),
         active: watch::Sender::new(None),
         handoff: process.shutdown.child_token(),
         end: CancellationToken::new(),
@@ -172,8 +186,16 @@ async fn serve_epoch(
         claim_object.last_modified.into(),
         *process.claim_start.lock()..claim_instant,
     );
+    let has_shards = !state.committed.control.shards.is_empty();
     let active = ActiveSequencer::start(process.clone(), term.clone(), state, clock);
-    active.wait_until_accepted_is_committed().await;
+    if !has_shards {
+        // The first segment creates them.
+        active.wait_until_accepted_is_committed().await;
+    }
+    let first_commit = active.wait_until_accepted_is_committed();
+    term.recovered.send_replace(Some(active.clone()));
+    let recovery_time = environment.get_instant() - claim_instant;
+    first_commit.await;
     environment.sleep_until(claim_instant + lease_wait).await;
     let retention = active.cluster.lock().view.settings.retention;
     if retention != process.config.retention {
@@ -183,8 +205,9 @@ async fn serve_epoch(
         );
     }
     term.active.send_replace(Some(active.clone()));
+    active.release_replies();
     metrics::counter!("logkv_sequencer_takeovers_total").increment(1);
-    tracing::info!(%claim.epoch, takeover_time = ?(environment.get_instant() - claim_instant), "active");
+    tracing::info!(%claim.epoch, ?recovery_time, takeover_time = ?(environment.get_instant() - claim_instant), "active");
     let _maintenance = environment.spawn_task(maintenance::run_maintenance(active.clone()));
     coordinator::run_coordinator(&active).await;
     Ok(())

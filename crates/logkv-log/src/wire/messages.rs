@@ -63,7 +63,9 @@ pub enum NodeMessage {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum SequencerMessage {
-    /// The first message, with the sequencer's time.
+    /// May precede the welcome. The sequencer accepts writes, and answers them once it is active.
+    Recovered(Epoch),
+    /// The first message of an active sequencer, with its time.
     Welcome(Arc<ClusterView>, Timestamp),
     /// Answers the heartbeat that was sent at `echo`.
     Heartbeat {

@@ -7,7 +7,7 @@ use logkv_log::format::Position;
 use logkv_protocol::ErrorCode;
 use logkv_storage::testing::Fault;
 
-use crate::support::{Node, Replica, Sequencer, Store, sleep_ms, wait_until};
+use crate::support::{Node, Replica, Sequencer, Store, get_txid, sleep_ms, wait_until};
 
 /// Writes for 6 s, injects a fault after 1 s, and checks the log and a replica at the end.
 async fn check_fault_under_load(inject_fault: impl AsyncFn(&Store, &Sequencer, &Sequencer, &Node)) {
@@ -283,4 +283,39 @@ async fn backlog_of_uploads_that_keeps_committing_does_not_end_the_epoch() {
     }
     sleep_ms(30_000).await;
     assert_eq!((store.get_newest_epoch().await.0, store.read_log().await.len()), (1, 40));
+}
+
+/// Starts a takeover in which `a` keeps its lease and the node `reader`, and returns the node
+/// `writer`, which reaches only `b`.
+async fn start_takeover_with_long_lease() -> (Store, Node, Node) {
+    let mut store = Store::new(1);
+    store.config.lease = Duration::from_secs(3);
+    let (active, _standby, reader) = store.start_cluster().await;
+    let writer = store.start_node("writer").await;
+    writer.put_key("old").await;
+    store.network.partition_hosts("writer", "a");
+    sleep_ms(900).await;
+    active.bucket.set_faults(|request| request.matches("GET", "epochs/").then_some(Fault::Fail));
+    store.network.partition_hosts("a", "b");
+    (store, reader, writer)
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_uploads_writes_during_the_lease_and_acknowledges_them_after_it() {
+    let (store, _reader, writer) = start_takeover_with_long_lease().await;
+    let write = tokio::spawn(writer.submit_write(&writer.create_write("acme", "new")));
+    sleep_ms(2900).await;
+    assert_eq!(store.read_log().await.last().unwrap().key, "new");
+    assert!(!write.is_finished());
+    assert_eq!(get_txid(write.await.unwrap()), store.read_log().await.last().unwrap().txid);
+}
+
+#[tokio::test(start_paused = true)]
+async fn txid_that_a_successor_has_uploaded_is_not_refused_by_its_predecessor() {
+    let (store, reader, writer) = start_takeover_with_long_lease().await;
+    let _write = writer.submit_write(&writer.create_write("acme", "new"));
+    sleep_ms(1600).await;
+    let row = store.read_log().await.pop().unwrap();
+    assert_eq!(row.key, "new");
+    reader.client.confirm_txid(row.txid).await.unwrap();
 }

@@ -61,22 +61,23 @@ async fn writes_resume_within_two_seconds_of_a_failure() {
         for seed in 0..20 {
             let store = Store::new(seed);
             let (active, standby, node) = store.start_cluster().await;
-            let (writes, ()) = futures::join!(time_writes(&node, 600), async {
+            let (writes, fault_instant) = futures::join!(time_writes(&node, 600), async {
                 sleep_ms(2000).await;
                 match fault {
                     "kill" => active.host.kill_process(),
                     "pause" => active.host.pause_process(),
                     _ => active.shutdown.cancel(),
                 }
+                Instant::now()
             });
-            let mut ends: Vec<_> = writes.into_iter().map(|(_, end)| end).collect();
-            ends.sort();
-            gaps_ms.extend(ends.windows(2).map(|pair| (pair[1] - pair[0]).as_millis()).max());
+            // An earlier write may be durable already, and then needs no upload by the successor.
+            let later_writes = writes.into_iter().filter(|(start, _)| *start > fault_instant);
+            gaps_ms.extend(later_writes.map(|(_, end)| (end - fault_instant).as_millis()).min());
             [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
         }
         gaps_ms.sort();
         println!("{fault}: median {} ms, maximum {} ms", gaps_ms[10], gaps_ms[19]);
-        assert!(gaps_ms[19] <= 2000);
+        assert!(gaps_ms[10] <= 1200 && gaps_ms[19] <= 2000);
     }
 }
 
