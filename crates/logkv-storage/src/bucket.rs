@@ -47,6 +47,18 @@ impl BucketError {
     pub fn corrupt(name: &str, cause: impl ToString) -> Self {
         Self::Corrupt { name: name.to_owned(), cause: cause.to_string() }
     }
+
+    /// Returns the message for a client. It omits what the bucket's server or the HTTP library said,
+    /// which names the endpoint, the bucket and sometimes the account.
+    pub fn get_public_message(&self) -> String {
+        match self {
+            Self::Refused(_) => {
+                "the bucket refused the request; the server's log has the cause".into()
+            }
+            Self::Transient(_) => "a bucket request failed; the server's log has the cause".into(),
+            Self::NotFound(_) | Self::Conflict(_) | Self::Corrupt { .. } => self.to_string(),
+        }
+    }
 }
 
 /// Strongly consistent object storage. Each call is one attempt, without retries or a timeout.

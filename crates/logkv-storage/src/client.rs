@@ -294,6 +294,12 @@ impl BucketClient {
             self.limiter.record_outcome(environment.get_instant(), is_failure);
             failure_count += 1;
             if !is_failure || failure_count == MAX_FAILED_ATTEMPTS {
+                if let Err(error @ (BucketError::Refused(_) | BucketError::Transient(_))) = &outcome
+                    && matches!(self.priority, Priority::Foreground | Priority::CatchUp)
+                {
+                    // Any number of reads may wait for it, and their errors omit the cause.
+                    tracing::warn!(%error, method, "a bucket request failed");
+                }
                 return outcome;
             }
             metrics::counter!("logkv_bucket_failures_total", "method" => method).increment(1);

@@ -247,7 +247,7 @@ pub async fn rebuild_index(
 ) -> Result<RebuildReport> {
     let retained_log = RetainedLog::open(context.bucket.with_priority(Priority::CatchUp))
         .await
-        .map_err(ReadError::from)?;
+        .map_err(convert_bucket_error)?;
     let (pending, finished, report) = Default::default();
     let mut rebuild = Rebuild { context, retained_log, pending, finished, report, progress };
     let (mut previous_error, mut has_time_index) = (None, false);
@@ -270,7 +270,7 @@ pub async fn rebuild_index(
                 previous_error = Some(error);
                 continue;
             }
-            Err(error) => return Err(ReadError::from(error).into()),
+            Err(error) => return Err(convert_bucket_error(error)),
         }
         if rebuild.pending.is_empty() {
             return Ok(RebuildReport {
@@ -284,4 +284,10 @@ pub async fn rebuild_index(
          reduce the writes or stop the compute nodes, and run the command again",
         rebuild.pending.len()
     )))
+}
+
+/// Keeps the whole message, since the caller is an operator with access to the bucket.
+fn convert_bucket_error(error: BucketError) -> Error {
+    let message = error.to_string();
+    Error::new(Error::from(ReadError::from(error)).get_code(), message)
 }

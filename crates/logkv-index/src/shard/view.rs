@@ -202,9 +202,9 @@ impl From<ReadError> for Error {
                 Error::history_expired(format_args!("txid {at}"), oldest_txid)
             }
             ReadError::Bucket(error @ (BucketError::NotFound(_) | BucketError::Corrupt { .. })) => {
-                Error::new(ErrorCode::DataCorrupt, error.to_string())
+                Error::new(ErrorCode::DataCorrupt, error.get_public_message())
             }
-            ReadError::Bucket(error) => Error::unavailable(error.to_string()),
+            ReadError::Bucket(error) => Error::unavailable(error.get_public_message()),
         }
     }
 }

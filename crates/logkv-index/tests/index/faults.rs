@@ -9,6 +9,7 @@ use logkv_log::state::ControlRecord;
 use logkv_protocol::v1::Mutation;
 use logkv_protocol::{ErrorCode, KeySelector, Tenant, TenantHash, Txid};
 use logkv_runtime::{Environment, Task};
+use logkv_storage::BucketError;
 
 use crate::fixture::{
     Fixture, TENANT, create_put, create_query, create_small_config, create_value, format_key,
@@ -289,5 +290,34 @@ fn verify_finds_an_index_that_is_intact_but_differs_from_the_log() {
             list_problems(&fixture).await,
             ["shard 1's delta for txids (0, 1] differs from the log"]
         );
+    });
+}
+
+#[test]
+fn error_of_a_read_does_not_name_the_bucket() {
+    run_on_virtual_time(1, async |environment| {
+        let fixture = Fixture::start(&environment, create_small_config()).await;
+        fixture.store.commit_writes(&[create_put(TENANT, "key", "value")]);
+        fixture.wait_until_indexed().await;
+        for create_error in [BucketError::Refused, BucketError::Transient] {
+            for is_manifest_loaded in [false, true] {
+                let node = fixture.start_cold_node();
+                if is_manifest_loaded {
+                    fixture.advance_time(1).await;
+                }
+                let cause = "GET https://s3.example/private-bucket/key failed";
+                *node.bucket.read_error.lock() = Some(create_error(cause.into()));
+                let (all_keys, head) = (KeySelector::Prefix(String::new()), Txid(1));
+                let scan = node.get_index(TENANT).scan(create_query(TENANT, 1), head, "", false);
+                for error in [
+                    node.get_value(TENANT, "key", head).await.unwrap_err(),
+                    scan.await.unwrap_err(),
+                    node.replay_history(TENANT, all_keys, Txid::ZERO).await.unwrap_err(),
+                ] {
+                    assert_eq!(error.get_code(), ErrorCode::Unavailable);
+                    assert!(!error.message.contains("private-bucket"), "{error}");
+                }
+            }
+        }
     });
 }

@@ -253,7 +253,7 @@ impl Subscription<'_> {
             let control = self.feed.borrow().control.clone();
             let state = control.find_shard(self.state.id);
             if state.is_some_and(|state| state.watermark == self.state.watermark) {
-                self.sender.send(&ShardMessage::Unreadable(error.to_string()));
+                self.sender.send(&ShardMessage::Unreadable(error.get_public_message()));
                 self.active.process.environment.sleep(UNREADABLE_RETRY_DELAY).await;
             }
         }

@@ -86,7 +86,10 @@ pub(super) async fn resolve_time(active: &Arc<ActiveSequencer>, time: Timestamp)
         Ok(Some(entry)) if entry.last_txid >= floor_txid() => Ok(entry.last_txid),
         Ok(None) if floor_txid() == Txid::ZERO => Ok(Txid::ZERO),
         Ok(_) => Err(Error::history_expired(format_args!("time {time}"), floor_txid())),
-        Err(error) => Err(Error::unavailable(error.to_string())),
+        Err(error) => {
+            tracing::warn!(%error, "cannot read the time index");
+            Err(Error::unavailable(error.get_public_message()))
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use logkv_log::feed::WriteOutcome;
 use logkv_log::state::SettingsChange;
 use logkv_protocol::{ErrorCode, Txid};
-use logkv_storage::testing::Fault;
+use logkv_storage::testing::{Fault, Request};
 
 use crate::support::{Replica, Store, sleep_ms, start_indexer, wait_until};
 
@@ -143,6 +143,12 @@ async fn times_resolve_alike_from_memory_and_from_archived_chunks() {
     let log = logkv_log::audit::RetainedLog::open(store.get_client()).await.unwrap();
     log.restore_time_index(&log.read_state().await.unwrap()).await.unwrap();
     active.host.kill_process();
+    node.client.request_barrier().await;
+    let is_chunk_read = |request: &Request| request.matches("GET", "checkpoints/times/");
+    standby.bucket.set_faults(move |request| is_chunk_read(request).then_some(Fault::Fail));
+    let error = node.client.resolve_time(expected[2].0).await.unwrap_err();
+    assert!(error.message.contains("bucket") && !error.message.contains("injected"), "{error}");
+    standby.bucket.set_faults(|_| None);
     check_times().await;
     let count_reads = || standby.bucket.count_requests("GET", "checkpoints/times/");
     let read_count = count_reads();

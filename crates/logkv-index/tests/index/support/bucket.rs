@@ -34,17 +34,20 @@ pub struct CountingBucket {
     pub latency: Mutex<Range<Duration>>,
     /// Added to each read of a snapshot.
     pub snapshot_delay: Mutex<Duration>,
+    /// If set, the outcome of every GET.
+    pub read_error: Mutex<Option<BucketError>>,
     counts: Mutex<RequestCounts>,
 }
 
 impl CountingBucket {
     pub fn new(environment: &Environment, objects: Arc<dyn Bucket>) -> Arc<Self> {
-        let (latency, snapshot_delay, counts) = Default::default();
+        let (latency, snapshot_delay, read_error, counts) = Default::default();
         Arc::new(Self {
             environment: environment.clone(),
             objects,
             latency,
             snapshot_delay,
+            read_error,
             counts,
         })
     }
@@ -77,6 +80,7 @@ impl Bucket for CountingBucket {
     async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
         self.counts.lock().get_count += 1;
         self.wait_for_latency().await;
+        self.read_error.lock().clone().map_or(Ok(()), Err)?;
         let delay = *self.snapshot_delay.lock();
         if name.starts_with("snapshots/") && !delay.is_zero() {
             self.environment.sleep(delay).await;
