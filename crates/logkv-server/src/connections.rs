@@ -1,9 +1,11 @@
 //! Accepts connections and runs HTTP/1 or HTTP/2 on each.
 //!
 //! A connection is released when its first request is late, when it stops answering pings, or on
-//! shutdown. A connection past the limit gets one answer, so that its client learns the cause and
-//! probes still work.
+//! shutdown. At the limit, a new connection replaces the oldest one that has shown no valid token, so
+//! clients without a token cannot keep others out. If there is none, it gets one answer, so that its
+//! client learns the cause and probes still work.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
@@ -18,6 +20,7 @@ use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
 use logkv_protocol::limits::{CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES};
 use logkv_runtime::{Environment, HyperTimer, Listener, Transport};
+use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -39,6 +42,27 @@ pub(crate) type Request = http::Request<RequestBody>;
 /// The request extension on a connection past the limit, which it holds.
 #[derive(Clone, Copy)]
 pub(crate) struct ConnectionLimitExceeded(pub usize);
+
+/// By the order of their arrival, each with the token that aborts it and one that reports its end.
+type AnonymousConnections = Mutex<BTreeMap<u64, (CancellationToken, CancellationToken)>>;
+
+/// The request extension on a connection that has shown no valid token yet.
+#[derive(Clone)]
+pub(crate) struct AnonymousConnection {
+    id: u64,
+    connections: Arc<AnonymousConnections>,
+}
+
+impl AnonymousConnection {
+    /// Keeps a new connection from replacing this one.
+    pub fn unregister_connection(&self) {
+        self.connections.lock().remove(&self.id);
+    }
+
+    fn is_registered(&self) -> bool {
+        self.connections.lock().contains_key(&self.id)
+    }
+}
 
 struct Server<H> {
     environment: Environment,
@@ -117,7 +141,8 @@ where
         abort: &CancellationToken,
     ) {
         let limit = self.config.max_connection_count;
-        loop {
+        let anonymous_connections = Arc::<AnonymousConnections>::default();
+        for id in 0.. {
             let connection = match listener.accept().await {
                 Ok(connection) => connection,
                 Err(error) => {
@@ -126,29 +151,44 @@ where
                     continue;
                 }
             };
-            let is_excess = connections.len() >= limit;
+            let is_excess = connections.len() >= limit
+                && !close_oldest_connection(&anonymous_connections).await;
             if is_excess {
                 metrics::counter!("logkv_server_refused_connections_total").increment(1);
             }
-            if connections.len() < limit.saturating_add(MAX_EXCESS_CONNECTIONS) {
-                let served = self.clone().serve_connection(connection, is_excess).boxed();
-                let aborted = poll_only_when_woken(abort.clone().cancelled_owned()).boxed();
-                let served = futures::future::select(aborted, served);
-                let gauge = metrics::gauge!("logkv_server_connections");
-                gauge.increment(1);
-                let served = served.map(move |_| gauge.decrement(1));
-                self.environment.spawn(connections.track_future(served));
+            if connections.len() >= limit.saturating_add(MAX_EXCESS_CONNECTIONS) {
+                continue;
             }
+            let (abort, end) = (abort.child_token(), CancellationToken::new());
+            if !is_excess {
+                anonymous_connections.lock().insert(id, (abort.clone(), end.clone()));
+            }
+            let anonymous = AnonymousConnection { id, connections: anonymous_connections.clone() };
+            let served = self.clone().serve_connection(connection, anonymous.clone(), is_excess);
+            let aborted = poll_only_when_woken(abort.cancelled_owned()).boxed();
+            let served = futures::future::select(aborted, served.boxed()).map(drop);
+            let (served, end_guard) = (connections.track_future(served), end.drop_guard());
+            let gauge = metrics::gauge!("logkv_server_connections");
+            gauge.increment(1);
+            self.environment.spawn(async move {
+                served.await;
+                gauge.decrement(1);
+                anonymous.unregister_connection();
+                drop(end_guard);
+            });
         }
     }
 
     async fn serve_connection(
         self: Arc<Self>,
         connection: impl Transport + 'static,
+        anonymous: AnonymousConnection,
         is_excess: bool,
     ) {
         let Self { environment, config, .. } = &*self;
         let (has_request, closing) = (AtomicBool::new(false), self.closing.child_token());
+        // Saves the lock and the extension once it is false.
+        let is_anonymous = AtomicBool::new(!is_excess);
         let service = hyper::service::service_fn(|request: http::Request<Incoming>| {
             has_request.store(true, Relaxed);
             let mut request =
@@ -157,6 +197,10 @@ where
                 let marker = ConnectionLimitExceeded(config.max_connection_count);
                 request.extensions_mut().insert(marker);
                 closing.cancel();
+            }
+            if is_anonymous.load(Relaxed) {
+                is_anonymous.store(anonymous.is_registered(), Relaxed);
+                request.extensions_mut().insert(anonymous.clone());
             }
             (self.handle_request)(request).map(Ok::<_, Infallible>)
         });
@@ -181,6 +225,14 @@ where
             log_connection_end(result);
         }
     }
+}
+
+/// Returns false if `connections` is empty, and otherwise true once the oldest is closed.
+async fn close_oldest_connection(connections: &AnonymousConnections) -> bool {
+    let Some((_, (abort, end))) = connections.lock().pop_first() else { return false };
+    abort.cancel();
+    end.cancelled().await;
+    true
 }
 
 /// Each poll of a cancellation token takes two locks, and a connection's task wakes twice per get.

@@ -7,7 +7,7 @@ use logkv_protocol::{Error, ErrorCode, Result};
 use logkv_runtime::Environment;
 use tokio_util::sync::CancellationToken;
 
-use crate::connections::ConnectionLimitExceeded;
+use crate::connections::{AnonymousConnection, ConnectionLimitExceeded};
 
 pub(crate) struct Context {
     pub node: Node,
@@ -38,7 +38,9 @@ impl Context {
             let message = "the request has no header Authorization: Bearer TOKEN";
             Error::new(ErrorCode::Unauthenticated, message)
         })?;
-        self.node.open_session(token)
+        let session = self.node.open_session(token)?;
+        extensions.get().into_iter().for_each(AnonymousConnection::unregister_connection);
+        Ok(session)
     }
 }
 

@@ -158,6 +158,29 @@ async fn connection_past_the_limit_is_told_so_and_probes_still_work() {
 }
 
 #[tokio::test]
+async fn connections_without_a_valid_token_keep_no_client_out() {
+    let config = ServerConfig { max_connection_count: 8, ..Default::default() };
+    let (cluster, admitted) = start_server(config).await;
+    let (_, mut batches) = admitted.watch(None, None).await.unwrap();
+    let invalid_get = "GET /v1/status HTTP/1.1\r\nhost: node\r\nauthorization: Bearer x\r\n\r\n";
+    for bytes in [&b""[..], &[HTTP2_PREFACE, HTTP2_REQUEST].concat(), invalid_get.as_bytes()] {
+        let mut connections = Vec::new();
+        for _ in 0..20 {
+            let mut connection = send_bytes(&admitted, bytes).await;
+            if !bytes.is_empty() {
+                limit_time(connection.read_u8()).await.unwrap();
+            }
+            connections.push(connection);
+        }
+        for interface in [Interface::Http, Interface::Unary] {
+            let api = cluster.create_api(interface, 0, ADMIN_TOKEN).with_tenant("acme");
+            let txid = api.put("key", "").await.unwrap();
+            assert_eq!(list_txids(&read_transactions(&mut batches, txid).await), [txid]);
+        }
+    }
+}
+
+#[tokio::test]
 async fn shutdown_answers_requests_in_flight_and_ends_streams_with_a_cause() {
     let (mut cluster, api) = start_server(Default::default()).await;
     let mut watches = Vec::new();
