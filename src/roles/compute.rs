@@ -30,7 +30,7 @@ const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 #[derive(Args)]
 #[command(after_help = "\
 Environment variables without a flag:
-  LOGKV_ADMIN_TOKEN  the token that may do everything; without it, only tenant tokens are accepted")]
+  LOGKV_ADMIN_TOKEN  the token that may do everything, of at least 16 bytes; without it, only tenant tokens are accepted")]
 pub struct ComputeArguments {
     #[command(flatten)]
     storage: StorageArguments,
@@ -119,6 +119,9 @@ fn create_config(arguments: &ComputeArguments, url: String) -> Result<NodeConfig
         .ok()
         .map(|token| token.trim().to_owned())
         .filter(|token| !token.is_empty());
+    if let Some(token) = &config.admin_token {
+        logkv_compute::validate_admin_token("LOGKV_ADMIN_TOKEN", token)?;
+    }
     Ok(config)
 }
 

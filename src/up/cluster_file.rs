@@ -16,7 +16,10 @@ pub const ADMIN_TOKEN_FILE_NAME: &str = "admin-token";
 pub fn load_admin_token(directory: &Path) -> Result<String> {
     let path = directory.join(ADMIN_TOKEN_FILE_NAME);
     match std::fs::read_to_string(&path) {
-        Ok(text) if !text.trim().is_empty() => Ok(text.trim().to_owned()),
+        Ok(text) if !text.trim().is_empty() => {
+            logkv_compute::validate_admin_token(&path.display().to_string(), text.trim())?;
+            Ok(text.trim().to_owned())
+        }
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
         _ => {
             let token = format!("{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>());

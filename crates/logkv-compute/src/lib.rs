@@ -20,7 +20,7 @@ mod routing;
 mod statistics;
 mod write;
 
-pub use access::Session;
+pub use access::{Session, validate_admin_token};
 pub use changes::EncodedBatch;
 pub use node::{Node, NodeConfig};
 pub use read::expand_scan_cursor;

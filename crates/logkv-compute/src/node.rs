@@ -13,7 +13,7 @@ use logkv_storage::{BucketClient, BucketError, CacheConfig, ObjectCache};
 use tokio_util::sync::CancellationToken;
 
 use crate::Session;
-use crate::access::{Admission, TokenAuthority, run_admission_controller};
+use crate::access::{Admission, TokenAuthority, run_admission_controller, validate_admin_token};
 use crate::changes::ChangeResources;
 use crate::replica::run_replica_manager;
 use crate::routing::Routing;
@@ -96,6 +96,10 @@ struct RunningNode {
 impl Node {
     /// Starts a node, once a sequencer has created the store in `bucket`.
     pub async fn start(bucket: BucketClient, mut config: NodeConfig) -> Result<Self> {
+        config
+            .admin_token
+            .iter()
+            .try_for_each(|token| validate_admin_token("admin_token", token))?;
         let environment = bucket.get_environment().clone();
         let store = wait_for_store(&bucket).await?;
         config.cache.directory.push(format!("{:032x}", store.store_id));

@@ -16,6 +16,7 @@ use logkv_storage::{BucketClient, CacheConfig, MemoryBucket};
 use prost::Message;
 use tempfile::TempDir;
 
+const ADMIN_TOKEN: &str = "admin-token-of-the-overload-test";
 const TENANT_COUNT: u64 = 20;
 const HEAVY_VALUE_BYTES: usize = 100_000;
 /// The client reads 100 heavy responses a second.
@@ -38,10 +39,10 @@ async fn start_session(environment: &Environment, cache_directory: &TempDir) -> 
         chunk_size_bytes: 64 << 10,
     };
     let mut config = NodeConfig::new("http://node:1".into(), cache);
-    config.admin_token = Some("admin".into());
+    config.admin_token = Some(ADMIN_TOKEN.into());
     let node = Node::start(bucket, config).await.unwrap();
     environment.sleep(Duration::from_secs(2)).await;
-    node.open_session("admin").unwrap()
+    node.open_session(ADMIN_TOKEN).unwrap()
 }
 
 #[derive(Debug, Default)]

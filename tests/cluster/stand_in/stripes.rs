@@ -13,7 +13,11 @@ async fn striped_store_survives_restarts_and_refuses_another_stripe_list() {
         let path = directory.path().join(index.to_string());
         let mut command =
             create_command(&["bucket", "--listen=127.0.0.1:0", "--profile=instant", "--threads=1"]);
-        command.arg("--data-dir").arg(&path).envs(&variables).env("LOGKV_ADMIN_TOKEN", "token");
+        command
+            .arg("--data-dir")
+            .arg(&path)
+            .envs(&variables)
+            .env("LOGKV_ADMIN_TOKEN", "admin-token-of-the-stripe");
         urls.push(
             buckets
                 .push_mut(Process::start(&mut command, &path.join("output")))

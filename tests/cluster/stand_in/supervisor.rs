@@ -113,6 +113,15 @@ async fn role_with_a_wrong_setting_exits_with_the_cause() {
     cluster
         .assert_failure(command.env_remove("LOGKV_ADMIN_TOKEN"), "LOGKV_ADMIN_TOKEN is not set")
         .await;
+    for role in ["bucket", "compute"] {
+        for (token, expected) in [
+            ("fifteen-letters", "LOGKV_ADMIN_TOKEN has 15 bytes; expected at least 16"),
+            ("\u{feff}0123456789abcdef", "LOGKV_ADMIN_TOKEN has a character that is not printable"),
+        ] {
+            let mut command = cluster.create_command(&[role, "--listen=127.0.0.1:0"]);
+            cluster.assert_failure(command.env("LOGKV_ADMIN_TOKEN", token), expected).await;
+        }
+    }
 }
 
 #[tokio::test]

@@ -12,6 +12,7 @@ use logkv_protocol::{Error, ErrorCode, Result, Tenant};
 
 pub(crate) use self::admission::{Admission, WatchPermit, run_admission_controller};
 pub(crate) use self::overload::OverloadDetector;
+pub use self::tokens::validate_admin_token;
 pub(crate) use self::tokens::{Claims, MAX_TOKEN_TTL, Principal, TokenAuthority};
 pub(crate) use self::usage::UsageLimit;
 use crate::Node;

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 
 /// Bounds how long a revocation must be remembered.
 pub(crate) const MAX_TOKEN_TTL: Duration = Duration::from_secs(3650 * 24 * 3600);
+/// As random hexadecimal digits, these are 64 bits, which no rate of requests can guess.
+const MIN_ADMIN_TOKEN_BYTES: usize = 16;
 /// Verifying a signature costs more than a read, and a unary call does it each time.
 const CACHED_TOKEN_COUNT: usize = 8192;
 
@@ -44,6 +46,18 @@ pub(crate) enum Principal {
     Tenant(Arc<Claims>),
 }
 
+/// Refuses an admin token that can be guessed or cannot be sent. `name` is its source in the message.
+pub fn validate_admin_token(name: &str, token: &str) -> Result<()> {
+    let problem = if token.len() < MIN_ADMIN_TOKEN_BYTES {
+        format!("has {} bytes; expected at least {MIN_ADMIN_TOKEN_BYTES}", token.len())
+    } else if !token.bytes().all(|byte| byte == b' ' || byte.is_ascii_graphic()) {
+        "has a character that is not printable ASCII".into()
+    } else {
+        return Ok(());
+    };
+    Err(Error::invalid_argument(format!("{name} {problem}. `openssl rand -hex 32` generates one")))
+}
+
 pub(crate) struct TokenAuthority {
     signing_key: [u8; 32],
     node_token: String,
@@ -56,7 +70,6 @@ pub(crate) struct TokenAuthority {
 impl TokenAuthority {
     pub fn new(store: &StoreDescriptor, admin_token: Option<&str>) -> Self {
         let node_token = Hash::from(store.derive_key("logkv node token")).to_string();
-        let admin_token = admin_token.filter(|token| !token.is_empty());
         Self {
             signing_key: store.derive_key("logkv tenant token"),
             node_token_hash: blake3::hash(node_token.as_bytes()),
