@@ -65,6 +65,12 @@ pub async fn start_tls(
     Ok(Box::new(connector.connect(server_name, connection).await?))
 }
 
+/// Returns whether [`start_tls`] failed with `error` because it could not verify the peer.
+pub fn is_certificate_refusal(error: &io::Error) -> bool {
+    let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+    matches!(cause, Some(tokio_rustls::rustls::Error::InvalidCertificate(_)))
+}
+
 fn parse_certificates(
     name: &'static str,
     pem: &[u8],

@@ -1,12 +1,16 @@
 //! Opens connections, with TLS for `https` endpoints.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use http::HeaderValue;
 use logkv_protocol::{Error, Result};
-use logkv_runtime::{Connection, Environment, TlsConnector, create_tls_connector, start_tls};
+use logkv_runtime::{
+    Connection, Environment, TlsConnector, create_tls_connector, is_certificate_refusal, start_tls,
+};
+use parking_lot::Mutex;
 
 use super::clock::ServerClock;
 use super::{Channel, Endpoint};
@@ -22,6 +26,9 @@ pub(crate) struct Connector {
     pub(super) authorization: HeaderValue,
     /// Without configured authorities, the system's are loaded for the first `https` connection.
     tls: OnceLock<TlsConnector>,
+    /// The addresses of the configured endpoints whose certificate has not been refused. `None` once
+    /// a connection has opened, which shows that the client's settings are right.
+    candidate_addresses: Mutex<Option<BTreeSet<String>>>,
 }
 
 impl Connector {
@@ -35,10 +42,14 @@ impl Connector {
                 .into(),
             None => OnceLock::new(),
         };
-        Ok(Self { clock: ServerClock::new(environment.clone()), environment, authorization, tls })
+        let addresses = config.endpoints.iter().map(|url| Ok(Endpoint::parse(url)?.address));
+        let candidate_addresses = Mutex::new(Some(addresses.collect::<Result<_>>()?));
+        let clock = ServerClock::new(environment.clone());
+        Ok(Self { clock, environment, authorization, tls, candidate_addresses })
     }
 
-    /// Connects to `endpoint`. Every failure is `unavailable`.
+    /// Connects to `endpoint`. A failure is `unavailable`, unless the client has never connected and
+    /// has refused the certificate of every configured endpoint.
     pub async fn open_channel(self: &Arc<Self>, endpoint: &Endpoint) -> Result<Channel> {
         let connect = async {
             let connection = self.open_connection(endpoint).await?;
@@ -48,9 +59,28 @@ impl Connector {
         };
         // Boxed because the TLS handshake is several kilobytes, which every caller would embed.
         let result = self.environment.timeout(CONNECT_TIMEOUT, Box::pin(connect)).await;
-        result
-            .unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
-            .map_err(|error| Error::unavailable(format!("cannot connect to {endpoint}: {error}")))
+        let result = result.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
+        result.inspect(|_| *self.candidate_addresses.lock() = None).map_err(|error| {
+            let message = format!("cannot connect to {endpoint}: {error}");
+            if self.record_failure(endpoint, &error) {
+                Error::invalid_argument(format!(
+                    "{message}; check the host name and the CA certificate"
+                ))
+            } else {
+                Error::unavailable(message)
+            }
+        })
+    }
+
+    /// Returns whether no retry can succeed.
+    fn record_failure(&self, endpoint: &Endpoint, error: &io::Error) -> bool {
+        // Only a node's network has TLS, and its peer's certificate is not its callers' fault.
+        let is_refusal = is_certificate_refusal(error) && !self.environment.get_network().has_tls();
+        is_refusal
+            && self.candidate_addresses.lock().as_mut().is_some_and(|addresses| {
+                addresses.remove(&endpoint.address);
+                addresses.is_empty()
+            })
     }
 
     async fn open_connection(&self, endpoint: &Endpoint) -> io::Result<Connection> {

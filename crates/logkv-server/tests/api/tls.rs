@@ -51,12 +51,12 @@ async fn start_cluster(identity: &Identity) -> Cluster {
     Cluster::start_with(ClusterConfig { network, sequencer_count: 2, ..Default::default() }).await
 }
 
-fn connect_client(url: String, authority: &str, timeout_s: u64) -> Client {
+fn connect_client(urls: Vec<String>, authority: &str) -> Client {
     let config = ClientConfig {
         ca_certificate_pem: Some(authority.into()),
         is_direct: true,
-        timeout: std::time::Duration::from_secs(timeout_s),
-        ..ClientConfig::new(vec![url], ADMIN_TOKEN.into())
+        timeout: std::time::Duration::from_secs(30),
+        ..ClientConfig::new(urls, ADMIN_TOKEN.into())
     };
     Client::connect(Environment::from_system(), config).unwrap()
 }
@@ -68,7 +68,7 @@ async fn clients_peers_and_the_feed_work_over_tls() {
     for node_index in 0..cluster.nodes.len() {
         // A peer that never completes its handshake delays no other.
         let _stalled = TcpNetwork.connect(&cluster.nodes[node_index].address).await.unwrap();
-        let client = connect_client(cluster.get_url(node_index), &identity.authority, 30);
+        let client = connect_client(vec![cluster.get_url(node_index)], &identity.authority);
         let mut watch =
             client.watch(v1::WatchRequest { tenant: "acme".into(), ..Default::default() });
         watch.try_next().await.unwrap();
@@ -95,10 +95,34 @@ async fn plaintext_and_unverified_connections_fail() {
     for (url, authority) in
         [(cluster.get_url(0), &other_authority), (other_name, &identity.authority)]
     {
-        let result = connect_client(url, authority, 2).put("acme", "key", "").await;
-        let error = expect_error(result, ErrorCode::Unavailable, "unverified server");
-        assert!(error.message.contains("certificate"), "{error}");
+        // A retry would end with `unavailable`.
+        let client = connect_client(vec![url], authority);
+        let mut watch =
+            client.watch(v1::WatchRequest { tenant: "acme".into(), ..Default::default() });
+        for result in [
+            client.put("acme", "key", "").await.map(drop),
+            client.get_status().await.map(drop),
+            watch.try_next().await.map(drop),
+        ] {
+            let error = expect_error(result, ErrorCode::InvalidArgument, "unverified server");
+            assert!(error.message.contains("invalid peer certificate"), "{error}");
+        }
     }
+}
+
+#[tokio::test]
+async fn refused_certificate_fails_a_request_only_if_every_endpoint_has_one() {
+    let identity = Identity::generate_for_host("127.0.0.1");
+    let cluster = start_cluster(&identity).await;
+    let get_other_url = |index| cluster.get_url(index).replace("127.0.0.1", "localhost");
+    for _ in 0..8 {
+        let client =
+            connect_client(vec![get_other_url(0), cluster.get_url(1)], &identity.authority);
+        client.put("acme", "key", "").await.unwrap();
+    }
+    let client = connect_client(vec![get_other_url(0), get_other_url(1)], &identity.authority);
+    let result = client.put("acme", "key", "").await;
+    expect_error(result, ErrorCode::InvalidArgument, "two unverified servers");
 }
 
 #[test]
