@@ -145,7 +145,7 @@ mod tests {
                 usages.decay_counters();
             }
         }
-        assert!(queued_count < 30 * capacity, "{queued_count} requests are queued");
+        assert!(queued_count < 12 * capacity, "{queued_count} requests are queued");
         served_counts
     }
 
@@ -158,12 +158,30 @@ mod tests {
         ] {
             let served_counts = simulate_queue(&offered_counts, 100);
             assert!(served_counts.iter().sum::<f64>() > 99.0, "{served_counts:?}");
-            let mut pairs = served_counts.iter().zip(expected_counts);
-            assert!(
-                pairs.all(|(served, expected)| (served / expected - 1.0).abs() < 0.15),
-                "{offered_counts:?} got {served_counts:?}; expected {expected_counts:?}"
-            );
+            for (index, expected_count) in expected_counts.into_iter().enumerate() {
+                // A tenant below its share loses nothing. The others' shares are approximate.
+                let is_below_share = expected_count == f64::from(offered_counts[index]);
+                let tolerance = if is_below_share { 1e-6 } else { 0.12 };
+                assert!(
+                    (served_counts[index] / expected_count - 1.0).abs() < tolerance,
+                    "{offered_counts:?} got {served_counts:?}; expected {expected_counts:?}"
+                );
+            }
         }
+    }
+
+    #[test]
+    fn tenant_whose_flood_has_ended_is_served_again_during_the_congestion() {
+        let (usages, former, current) = (TenantUsages::default(), TenantHash(1), TenantHash(2));
+        usages.start_tracking();
+        usages.add_usage(former, 10_000);
+        for _ in 0..100 {
+            usages.start_tracking();
+            usages.add_usage(current, 100);
+            usages.decay_counters();
+        }
+        let limit = usages.compute_limit(Duration::from_secs(1), TARGET_DELAY);
+        assert!(usages.is_over_limit(current, limit) && !usages.is_over_limit(former, limit));
     }
 
     #[test]

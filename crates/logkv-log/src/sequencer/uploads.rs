@@ -80,15 +80,16 @@ mod tests {
 
     const SEGMENT_SIZE_BYTES: usize = 1 << 20;
 
-    /// Uploads a backlog for 10 s over a link that the transfers share equally, each followed by
-    /// `latency_ms` to `2 * latency_ms` in the bucket. Returns the count and the highest latency.
-    fn upload_backlog(link_bytes_per_ms: usize, latency_ms: u64) -> (usize, u64) {
+    /// Uploads a backlog for `duration_s` over a link that the transfers share equally, each followed
+    /// by `latency_ms` to `2 * latency_ms` in the bucket. Returns the count and the highest latency of
+    /// the uploads that finish in the last 10 s.
+    fn upload_backlog(link_bytes_per_ms: usize, latency_ms: u64, duration_s: u64) -> (usize, u64) {
         let get_instant = |time_ms| Instant::from_origin(Duration::from_millis(time_ms));
         let mut queue = UploadQueue::new();
-        (0..20_000).for_each(|slot| queue.push_segment(slot, SEGMENT_SIZE_BYTES));
+        (0..2000 * duration_s).for_each(|slot| queue.push_segment(slot, SEGMENT_SIZE_BYTES));
         // The start, the bytes left to send and the time left in the bucket.
         let (mut uploads, mut latencies) = (Vec::new(), Vec::new());
-        for now_ms in 0..10_000 {
+        for now_ms in 0..1000 * duration_s {
             while let Some((slot, _)) = queue.start_upload() {
                 uploads.push((now_ms, SEGMENT_SIZE_BYTES, latency_ms + slot * 37 % latency_ms));
             }
@@ -101,7 +102,7 @@ mod tests {
             }
             for (start_ms, ..) in uploads.extract_if(.., |upload| upload.2 == 0) {
                 queue.finish_upload(SEGMENT_SIZE_BYTES, get_instant(start_ms), get_instant(now_ms));
-                latencies.push(now_ms - start_ms);
+                latencies.extend((now_ms / 1000 + 10 >= duration_s).then_some(now_ms - start_ms));
             }
         }
         (latencies.len(), latencies.into_iter().max().unwrap())
@@ -109,16 +110,20 @@ mod tests {
 
     #[test]
     fn saturated_link_stays_busy_and_every_upload_finishes_soon() {
-        let (count, max_latency_ms) = upload_backlog(50 << 10, 100);
+        let (count, max_latency_ms) = upload_backlog(50 << 10, 100, 10);
         assert!(count > 400 && max_latency_ms < 2000, "{count} uploads, {max_latency_ms} ms");
     }
 
     #[test]
     fn limit_grows_to_the_rate_of_a_fast_link_at_any_bucket_latency() {
-        // The link carries 10,000. Equal shares make uploads finish together, which is the worst case.
-        for (latency_ms, min_count) in [(100, 7500), (500, 1500)] {
-            let (count, _) = upload_backlog(1 << 20, latency_ms);
-            assert!(count > min_count, "{count} uploads at {latency_ms} ms");
+        // The link carries 10,000 in 10 s, and the throughput target is 70% of that. Equal shares make
+        // uploads finish together, which is the worst case. A bucket that is five times slower than S3
+        // takes longer for each round, and then gets about two thirds.
+        for (latency_ms, duration_s, min_count) in
+            [(100, 10, 7500), (500, 10, 2000), (500, 40, 6500)]
+        {
+            let (count, _) = upload_backlog(1 << 20, latency_ms, duration_s);
+            assert!(count > min_count, "{count} uploads at {latency_ms} ms, up to {duration_s} s");
         }
     }
 
