@@ -180,7 +180,7 @@ impl ShardIndex {
             window.runs[1..].iter().map(|run| &**run).filter(is_relevant).collect();
         let through = deltas.last().map_or(query.through, |run| run.meta.through_txid);
         let query = HistoryQuery { through: through.min(query.through), ..query };
-        match find_matches(&deltas, query, self.context.config.page_work_limit).await? {
+        match find_matches(&deltas, query, &self.context).await? {
             Some(Matches { transactions, complete_txid }) => {
                 Ok(Locations { reads: transactions.into_iter().collect(), complete_txid })
             }

@@ -1,9 +1,10 @@
-//! The dependent requests and the read-ahead of scans that wait for the bucket. Times are virtual, and
+//! The dependent requests and the read-ahead of scans and replays that wait for the bucket. Times are virtual, and
 //! `--nocapture` prints them.
 
 use std::time::Duration;
 
-use logkv_index::{IndexConfig, RangeQuery};
+use logkv_index::{HistoryQuery, IndexConfig, RangeQuery};
+use logkv_protocol::{KeySelector, Tenant, Txid};
 use logkv_runtime::Environment;
 
 use crate::fixture::{
@@ -115,5 +116,27 @@ fn read_ahead_is_bounded_and_ends_with_its_client() {
         assert!(read_mib < 8, "{read_mib} MiB while the first scan is idle");
         let read_mib = read_pages(80_000, 5).await;
         assert!((12..25).contains(&read_mib), "{read_mib} MiB after the first scan has expired");
+    });
+}
+
+#[test]
+fn page_of_a_replay_ends_in_time_although_each_entry_takes_a_request() {
+    run_on_virtual_time(4, async |environment| {
+        let config = IndexConfig { key_file_entry_count: 1, ..create_small_config() };
+        let fixture = Fixture::start(&environment, config).await;
+        fixture.write_range(0..200, |_| create_put(TENANT, "key", "value")).await;
+        fixture.wait_until_indexed().await;
+        let (tenant, through) = (Tenant::parse(TENANT).unwrap(), fixture.store.get_head_txid());
+        for selector in [KeySelector::Key("key".into()), KeySelector::Prefix("k".into())] {
+            let (node, start) = (start_node(&fixture, 0, 0).await, environment.get_instant());
+            let query = HistoryQuery { tenant, selector: &selector, after: Txid::ZERO, through };
+            let page = node.get_index(TENANT).read_history(query).await.unwrap();
+            let duration = environment.get_instant() - start;
+            assert!(
+                page.resume_txid > Txid::ZERO && duration < Duration::from_secs(4),
+                "{duration:?}"
+            );
+            assert_eq!(node.replay_history(TENANT, selector, Txid::ZERO).await.unwrap().len(), 200);
+        }
     });
 }
