@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
+use logkv_index::IndexConfig;
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::{TenantHash, v1};
 use logkv_simulator::faults::{Direction, Peers};
@@ -24,6 +25,15 @@ async fn require_writes(scenario: &Scenario) -> Result<()> {
     ensure!(world.get_time() < end_time - PARTITION_DURATION / 2, "a write waited for over 5 s");
     world.sleep_until(end_time).await;
     Ok(())
+}
+
+/// Sends 5,000 gets of the first tenant's `key` at once, which is more than the client retries.
+async fn require_gets(scenario: &Scenario, key: &str) -> Result<()> {
+    let (client, tenant) = (&scenario.workload.clients[0], &scenario.workload.tenants[0]);
+    let get = v1::GetRequest { tenant: tenant.clone(), key: key.into(), as_of: None };
+    let execute_get = |_| client.execute(Operation::Get(get.clone()));
+    let gets: FuturesUnordered<_> = (0..5000).map(execute_get).collect();
+    Ok(gets.try_for_each(async |_| Ok(())).await?)
 }
 
 #[test]
@@ -60,7 +70,6 @@ fn standby_replaces_a_sequencer_that_no_node_reaches() {
 /// The gets outnumber the tasks that the remaining node allows while it loads the shard.
 #[test]
 fn no_get_fails_when_every_replica_is_cut_off_one_way() {
-    const GET_COUNT: usize = 5000;
     run_scenario(
         |settings| {
             (settings.node_count, settings.sequencer.shard_count) = (3, 2);
@@ -82,13 +91,28 @@ fn no_get_fails_when_every_replica_is_cut_off_one_way() {
                 }
             }
             let end_time = scenario.cluster.world.get_time() + PARTITION_DURATION;
-            let get = v1::GetRequest { tenant: tenant.clone(), key: "a/0".into(), as_of: None };
-            let execute_get = |_| client.execute(Operation::Get(get.clone()));
-            let gets: FuturesUnordered<_> = (0..GET_COUNT).map(execute_get).collect();
-            gets.try_for_each(async |_| Ok(())).await?;
+            require_gets(&scenario, "a/0").await?;
             ensure!(scenario.cluster.world.get_time() < end_time, "a get waited for the partition");
             scenario.cluster.world.sleep_until(end_time).await;
             Ok(())
+        },
+    );
+}
+
+/// The gets above wait for a replica. These have one, and wait for the bucket, as on its successor.
+#[test]
+fn no_get_fails_when_more_wait_for_the_bucket_than_a_node_has_tasks() {
+    run_scenario(
+        |settings| {
+            (settings.cache_capacity_bytes, settings.cache_memory_capacity_bytes) = (0, 0);
+            (settings.bucket_latency_ms, settings.max_waiting_requests) = (10..=20, 100);
+            settings.index = IndexConfig { inline_value_bytes: 0, ..IndexConfig::default() };
+        },
+        |scenario| async move {
+            scenario.put_value(0, "unread").await?;
+            // The flush moves the value to the bucket.
+            scenario.sleep_ms(8000).await;
+            require_gets(&scenario, "unread").await
         },
     );
 }
