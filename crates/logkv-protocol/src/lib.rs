@@ -3,6 +3,7 @@
 pub mod cluster_file;
 mod codec;
 mod error;
+pub mod fields;
 mod identifiers;
 pub mod json;
 pub mod limits;

@@ -6,29 +6,30 @@
 
 use bytes::Bytes;
 use logkv_log::record::{ChangeView, TransactionView};
+use logkv_protocol::fields::{Field, Fields, Repeated};
 use logkv_protocol::{Txid, v1};
 use prost::Message;
-use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint, message, uint64};
+use prost::encoding::{message, uint64};
 
-/// A compression flag, then the message's length in big-endian order.
-pub(super) const GRPC_HEADER_BYTES: usize = 5;
 /// Below this size, a copy costs less than a second HTTP/2 frame.
 const MAX_COPIED_BYTES: usize = 16 << 10;
 
 /// The field numbers of `logkv.proto`. Each is below 16, so its key takes one byte.
 mod field {
-    pub const BATCH_TRANSACTIONS: u32 = 1;
-    pub const TXID: u32 = 1;
-    pub const COMMIT_TIME_US: u32 = 2;
-    pub const REQUEST_ID: u32 = 3;
-    pub const WRITER: u32 = 4;
-    pub const CHANGES: u32 = 5;
-    pub const KEY: u32 = 1;
-    pub const VALUE: u32 = 2;
-    pub const UPDATES: u32 = 1;
-    pub const WATCH_ID: u32 = 1;
-    pub const UPDATE_BATCH: u32 = 2;
-    pub const OTHER_WATCH_IDS: u32 = 4;
+    pub const BATCH_TRANSACTIONS: u8 = 1;
+    pub const RESUME_TXID: u8 = 2;
+    pub const THROUGH_TXID: u8 = 3;
+    pub const TXID: u8 = 1;
+    pub const COMMIT_TIME_US: u8 = 2;
+    pub const REQUEST_ID: u8 = 3;
+    pub const WRITER: u8 = 4;
+    pub const CHANGES: u8 = 5;
+    pub const KEY: u8 = 1;
+    pub const VALUE: u8 = 2;
+    pub const UPDATES: u8 = 1;
+    pub const WATCH_ID: u8 = 1;
+    pub const UPDATE_BATCH: u8 = 2;
+    pub const OTHER_WATCH_IDS: u8 = 4;
 }
 
 /// A [`v1::ChangeBatch`] whose transactions are encoded.
@@ -70,15 +71,13 @@ impl<B: AsRef<[u8]>> EncodedBatch<B> {
     /// Appends this batch to `output`, a `WatchUpdateBatch`, as one update of all of `watch_ids`.
     pub(super) fn encode_update(&self, watch_ids: &[u64], output: &mut Vec<u8>) {
         let (watch_id, other_ids) = watch_ids.split_first().expect("watch_ids must not be empty");
-        let size_bytes = uint64::encoded_len(field::WATCH_ID, watch_id)
-            + uint64::encoded_len_packed(field::OTHER_WATCH_IDS, other_ids)
-            + get_field_size(self.get_size());
-        encode_field_header(field::UPDATES, size_bytes, output);
-        uint64::encode(field::WATCH_ID, watch_id, output);
-        uint64::encode_packed(field::OTHER_WATCH_IDS, other_ids, output);
-        encode_field_header(field::UPDATE_BATCH, self.get_size(), output);
-        output.extend_from_slice(self.transactions.as_ref());
-        self.get_txid_fields().encode_raw(output);
+        let mut other_ids_field = Vec::new();
+        uint64::encode_packed(field::OTHER_WATCH_IDS.into(), other_ids, &mut other_ids_field);
+        let through_txid = self.through_txid.map(|txid| Field(field::THROUGH_TXID, txid.0));
+        let resume_txid = create_number_field(field::RESUME_TXID, self.resume_txid.0);
+        let batch = (self.transactions.as_ref(), resume_txid, Repeated(through_txid));
+        let ids = (Field(field::WATCH_ID, *watch_id), &other_ids_field[..]);
+        Field(field::UPDATES, (ids, Field(field::UPDATE_BATCH, batch))).append_to(output);
     }
 }
 
@@ -125,32 +124,24 @@ impl BatchBuilder {
         is_selected: impl Fn(&[u8]) -> bool,
     ) {
         let changes = transaction.iterate_changes().filter(|change| is_selected(change.key));
-        let changes_size_bytes: usize =
-            changes.clone().map(|change| get_field_size(get_change_size(change))).sum();
-        if changes_size_bytes == 0 {
+        if changes.clone().next().is_none() {
             return;
         }
+        let changes = changes.map(|ChangeView { key, value }| {
+            let value = Repeated(value.map(|value| Field(field::VALUE, value)));
+            Field(field::CHANGES, (Field(field::KEY, key), value))
+        });
         let (txid, request_id) = (transaction.get_txid(), transaction.get_request_id().0);
-        // Protobuf omits a field with its default value, and clients compute credit from that length.
-        let numbers =
-            [(field::TXID, txid.0), (field::COMMIT_TIME_US, transaction.get_commit_time().0)];
-        let numbers = numbers.into_iter().filter(|(_, number)| *number != 0);
-        let texts =
-            [(field::REQUEST_ID, &request_id[..]), (field::WRITER, transaction.get_writer())];
-        let texts = texts.into_iter().filter(|(_, text)| !text.is_empty());
-        let size_bytes = changes_size_bytes
-            + numbers.clone().map(|(tag, number)| uint64::encoded_len(tag, &number)).sum::<usize>()
-            + texts.clone().map(|(_, text)| get_field_size(text.len())).sum::<usize>();
-        let output = &mut self.transactions;
-        output.reserve(get_field_size(size_bytes));
-        encode_field_header(field::BATCH_TRANSACTIONS, size_bytes, output);
-        numbers.for_each(|(tag, number)| uint64::encode(tag, &number, output));
-        texts.for_each(|(tag, text)| encode_bytes(tag, text, output));
-        for change in changes {
-            encode_field_header(field::CHANGES, get_change_size(change), output);
-            encode_bytes(field::KEY, change.key, output);
-            change.value.into_iter().for_each(|value| encode_bytes(field::VALUE, value, output));
-        }
+        let time = create_number_field(field::COMMIT_TIME_US, transaction.get_commit_time().0);
+        let writer = Some(transaction.get_writer()).filter(|writer| !writer.is_empty());
+        let head = (
+            Field(field::TXID, txid.0),
+            time,
+            Field(field::REQUEST_ID, &request_id[..]),
+            Repeated(writer.map(|writer| Field(field::WRITER, writer))),
+        );
+        Field(field::BATCH_TRANSACTIONS, (head, Repeated(changes)))
+            .append_to(&mut self.transactions);
         self.transaction_count += 1;
         self.first_txid.get_or_insert(txid);
         self.resume_txid = txid;
@@ -174,7 +165,11 @@ impl BatchBuilder {
 impl From<&v1::ChangeBatch> for BatchBuilder {
     fn from(batch: &v1::ChangeBatch) -> Self {
         let mut transactions = Vec::with_capacity(batch.encoded_len());
-        message::encode_repeated(field::BATCH_TRANSACTIONS, &batch.transactions, &mut transactions);
+        message::encode_repeated(
+            field::BATCH_TRANSACTIONS.into(),
+            &batch.transactions,
+            &mut transactions,
+        );
         Self {
             transactions,
             transaction_count: batch.transactions.len(),
@@ -200,31 +195,18 @@ impl From<v1::ChangeBatch> for EncodedBatch {
 
 /// Appends `update` to `output`, a `WatchUpdateBatch`.
 pub(super) fn encode_update(update: &v1::WatchUpdate, output: &mut Vec<u8>) {
-    message::encode(field::UPDATES, update, output);
+    message::encode(field::UPDATES.into(), update, output);
 }
 
-/// A key is never empty.
-fn get_change_size(ChangeView { key, value }: ChangeView<'_>) -> usize {
-    get_field_size(key.len()) + value.map_or(0, |value| get_field_size(value.len()))
-}
-
-fn get_field_size(length: usize) -> usize {
-    1 + encoded_len_varint(length as u64) + length
-}
-
-fn encode_field_header(tag: u32, length: usize, output: &mut Vec<u8>) {
-    encode_key(tag, WireType::LengthDelimited, output);
-    encode_varint(length as u64, output);
-}
-
-fn encode_bytes(tag: u32, bytes: &[u8], output: &mut Vec<u8>) {
-    encode_field_header(tag, bytes.len(), output);
-    output.extend_from_slice(bytes);
+/// Protobuf omits a field with its default value, and clients compute credit from that length.
+fn create_number_field(number: u8, value: u64) -> impl Fields {
+    Repeated((value != 0).then_some(Field(number, value)))
 }
 
 #[cfg(test)]
 pub(super) mod tests {
     use logkv_log::record::{encode_transaction, iterate_transactions, stamp_transaction};
+    use logkv_protocol::fields::GRPC_HEADER_BYTES;
     use logkv_protocol::v1::Mutation;
     use logkv_protocol::v1::watch_update::Outcome;
     use logkv_protocol::{KeySelector, RequestId, Tenant, Timestamp};

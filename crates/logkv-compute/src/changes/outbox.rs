@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, Stream};
+use logkv_protocol::fields::GRPC_HEADER_BYTES;
 use logkv_protocol::limits::BATCH_SIZE_BYTES;
 use logkv_protocol::v1::watch_update::Outcome;
 use logkv_protocol::{Error, Result, v1};
@@ -14,7 +15,7 @@ use logkv_runtime::Instant;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::budget::BufferBudget;
-use super::encoding::{EncodedBatch, GRPC_HEADER_BYTES, encode_update};
+use super::encoding::{EncodedBatch, encode_update};
 use crate::Session;
 
 /// Publishers write up to this size, which holds the events of a large commit.

@@ -10,10 +10,9 @@ use tonic::codec::{DecodeBuf, Decoder};
 
 use super::buffer_pool::PooledBuffer;
 use super::responses::append_response;
+use crate::fields::GRPC_HEADER_BYTES;
 use crate::v1::{Response, ResponseBatch};
 
-/// A compression flag, then the message's length in big-endian order.
-const HEADER_BYTES: usize = 5;
 /// Holds the fields that [`ResponseFrame::finish_frame`] adds.
 const TRAILER_BYTES: usize = 32;
 
@@ -38,9 +37,9 @@ impl ResponseFrame {
 
     /// Reserves capacity for `size_bytes` of responses.
     pub fn reserve_bytes(&mut self, size_bytes: usize) {
-        self.bytes.reserve_bytes(HEADER_BYTES + size_bytes + TRAILER_BYTES);
+        self.bytes.reserve_bytes(GRPC_HEADER_BYTES + size_bytes + TRAILER_BYTES);
         if self.bytes.is_empty() {
-            self.bytes.resize(HEADER_BYTES, 0);
+            self.bytes.resize(GRPC_HEADER_BYTES, 0);
         }
     }
 
@@ -54,7 +53,7 @@ impl ResponseFrame {
     /// Copies the responses of `other`.
     pub fn append_frame(&mut self, other: &Self) {
         self.reserve_bytes(other.get_size());
-        self.bytes.extend_from_slice(other.bytes.get(HEADER_BYTES..).unwrap_or_default());
+        self.bytes.extend_from_slice(other.bytes.get(GRPC_HEADER_BYTES..).unwrap_or_default());
         self.response_count += other.response_count;
     }
 
@@ -63,8 +62,8 @@ impl ResponseFrame {
         self.reserve_bytes(0);
         let fields = ResponseBatch { responses: Vec::new(), topology_version, time_us };
         fields.encode_raw(&mut *self.bytes);
-        let length = (self.bytes.len() - HEADER_BYTES) as u32;
-        self.bytes[1..HEADER_BYTES].copy_from_slice(&length.to_be_bytes());
+        let length = (self.bytes.len() - GRPC_HEADER_BYTES) as u32;
+        self.bytes[1..GRPC_HEADER_BYTES].copy_from_slice(&length.to_be_bytes());
         Bytes::from_owner(self.bytes)
     }
 }

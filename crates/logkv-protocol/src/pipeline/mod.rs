@@ -6,7 +6,6 @@
 //! (journal/pipeline-encoding.md).
 
 mod buffer_pool;
-mod fields;
 mod frame;
 mod requests;
 mod responses;

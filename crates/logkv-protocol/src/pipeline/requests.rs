@@ -4,9 +4,9 @@ use bytes::Bytes;
 use prost::encoding::{WireType, encode_key, encode_varint};
 use prost::{DecodeError, Message};
 
-use super::fields::{Field, FieldReader, Fields};
 use super::{ID_FIELD, ITEMS_FIELD};
 use crate::codec::check_field_count;
+use crate::fields::{Field, FieldReader, Fields};
 use crate::v1::request::Operation;
 use crate::v1::{GetRequest, Point, PutRequest, Request, RequestBatch};
 use crate::{Error, Result};

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use prost::encoding::message;
 use prost::{DecodeError, Message};
 
-use super::fields::{Field, FieldReader, Fields, Repeated};
 use super::{ID_FIELD, ITEMS_FIELD};
+use crate::fields::{Field, FieldReader, Fields, Repeated};
 use crate::v1::response::Outcome;
 use crate::v1::{Entry, GetResponse, Response, ResponseBatch, ScanResponse, WriteResponse};
 

@@ -2,13 +2,16 @@
 
 use prost::encoding::{WireType, decode_varint, encode_varint, encoded_len_varint};
 
+/// The start of a gRPC message: a compression flag, then the message's length in big-endian order.
+pub const GRPC_HEADER_BYTES: usize = 5;
+
 const fn create_key(number: u8, wire_type: WireType) -> u8 {
     number << 3 | wire_type as u8
 }
 
 /// Reads the fields of a message in order. It stops at a field that is unexpected or malformed.
 #[derive(Clone, Copy)]
-pub(super) struct FieldReader<'a>(pub &'a [u8]);
+pub(crate) struct FieldReader<'a>(pub &'a [u8]);
 
 impl<'a> FieldReader<'a> {
     /// Returns the varint of the next field and the bytes after it, if that field has `key`.
@@ -54,14 +57,16 @@ impl<'a> FieldReader<'a> {
 }
 
 /// Fields that are encoded without owning their contents. A tuple is its members in order.
-pub(super) trait Fields {
+pub trait Fields {
+    /// Returns the encoded length.
     fn get_size(&self) -> usize;
+    /// Appends the encoding to `buffer`.
     fn append_to(&self, buffer: &mut Vec<u8>);
 }
 
 /// A field's number and its value.
 #[derive(Clone)]
-pub(super) struct Field<T>(pub u8, pub T);
+pub struct Field<T>(pub u8, pub T);
 
 impl Fields for Field<u64> {
     #[inline]
@@ -105,7 +110,7 @@ impl Fields for &[u8] {
 }
 
 /// The items of a list, or an optional field.
-pub(super) struct Repeated<I>(pub I);
+pub struct Repeated<I>(pub I);
 
 impl<I: IntoIterator<Item: Fields> + Clone> Fields for Repeated<I> {
     #[inline]
