@@ -310,7 +310,9 @@ impl Driver {
     async fn finish_run(&mut self) -> ThreadResult {
         self.streams.shutdown().await;
         let state = &mut *self.runner.thread.lock_state();
-        state.apply_acknowledgements();
+        while !state.acknowledgements.is_empty() {
+            state.apply_acknowledgements();
+        }
         let records = state.pending.iter_mut().filter_map(|(_, request)| request.record.take());
         state.recorder.history.extend(records.map(|record| *record));
         while state.pending.is_empty() && !state.verifier.is_idle() {

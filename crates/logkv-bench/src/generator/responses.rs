@@ -15,6 +15,7 @@ use crate::verifier::{Change, Observation, Version};
 
 /// The acknowledged writes whose state is prefetched together.
 const PREFETCH_WRITE_COUNT: usize = 32;
+const TICKS_PER_BURST: usize = 8;
 
 impl ThreadState {
     /// The state of a write has left the processor's cache, so [`Self::apply_acknowledgements`] does
@@ -30,9 +31,13 @@ impl ThreadState {
         }
     }
 
+    /// Applies a part of the backlog, so that the burst of one commit does not delay requests.
     pub fn apply_acknowledgements(&mut self) {
         let mut acknowledgements = std::mem::take(&mut self.acknowledgements);
-        for batch in acknowledgements.chunks(PREFETCH_WRITE_COUNT) {
+        let count = acknowledgements
+            .len()
+            .min(PREFETCH_WRITE_COUNT + acknowledgements.len() / TICKS_PER_BURST);
+        for batch in acknowledgements[..count].chunks(PREFETCH_WRITE_COUNT) {
             let requests = batch.iter().map(|(tag, ..)| &self.pending[*tag as usize]);
             requests.clone().for_each(prefetch_value);
             requests
@@ -46,7 +51,7 @@ impl ThreadState {
                 self.complete_request(tag, Ok(Outcome::Write(response)), time_us);
             }
         }
-        acknowledgements.clear();
+        acknowledgements.drain(..count);
         self.acknowledgements = acknowledgements;
     }
 

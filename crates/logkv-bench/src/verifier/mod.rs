@@ -28,9 +28,11 @@ pub use streams::Cursor;
 use crate::dataset::{Tenant, ValueId};
 use crate::generator::Recorder;
 
-/// A tick verifies half as many observations again as it added, and this many more, so that the backlog that one commit
-/// releases does not delay requests.
+/// A tick verifies half as many observations again as recent ticks added, and this many more, so that
+/// the backlog that one commit releases does not delay requests.
 const EXTRA_TICK_OBSERVATION_COUNT: usize = 128;
+/// The ticks over which the added observations are averaged.
+const AVERAGED_TICK_COUNT: usize = 64;
 
 pub enum Observation {
     /// A get or a row. The txid of an absent version is ignored.
@@ -80,6 +82,8 @@ pub struct Verifier {
     rounds: VecDeque<Round>,
     current_round: Round,
     verified_round_count: u64,
+    /// The moving average of a round's observations, times [`AVERAGED_TICK_COUNT`].
+    recent_observation_count: usize,
 }
 
 impl Verifier {
@@ -91,6 +95,7 @@ impl Verifier {
             rounds: VecDeque::new(),
             current_round: Round::default(),
             verified_round_count: 0,
+            recent_observation_count: 0,
         }
     }
 
@@ -124,7 +129,9 @@ impl Verifier {
 
     /// Closes the current round and verifies the rounds that no pending write precedes.
     pub fn verify_rounds(&mut self, recorder: &mut Recorder) {
-        let added_count = self.current_round.observations.len();
+        self.recent_observation_count += self.current_round.observations.len();
+        let added_count = self.recent_observation_count / AVERAGED_TICK_COUNT;
+        self.recent_observation_count -= added_count;
         let observations = Vec::with_capacity(added_count * 5 / 4);
         let next_round = Round { pending_write_count: 0, observations };
         self.rounds.push_back(std::mem::replace(&mut self.current_round, next_round));
