@@ -3,6 +3,8 @@
 mod backpressure;
 mod bucket_faults;
 mod copies;
+#[cfg(target_os = "linux")]
+mod cores;
 mod damaged_objects;
 mod request_counts;
 mod stripes;

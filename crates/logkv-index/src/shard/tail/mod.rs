@@ -4,6 +4,9 @@
 //! are invisible to every read, so a commit changes nothing here. Values stay in the slices. A hash
 //! table serves gets, and a sorted set per tenant serves scans.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Bound, Range};
 use std::sync::Arc;

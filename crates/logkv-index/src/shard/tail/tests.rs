@@ -1,0 +1,66 @@
+//! Indexing may happen at any time between appends, trims and discards.
+
+use logkv_log::record::{encode_transaction, stamp_transaction};
+use logkv_protocol::v1::Mutation;
+use logkv_protocol::{RequestId, Timestamp};
+use proptest::prelude::*;
+
+use super::*;
+
+const KEYS: [&str; 3] = ["a", "b", "c"];
+
+fn create_slice(tenant: Tenant<'_>, key: &str, txid: Txid) -> Bytes {
+    let mut bytes = Vec::new();
+    let mutations = [Mutation::put(key, txid.0.to_string())];
+    encode_transaction(&mut bytes, tenant, RequestId([0; 16]), "", &mutations);
+    stamp_transaction(&mut bytes, txid, Timestamp(0));
+    bytes.into()
+}
+
+/// `writes` has the key of each txid from 1 on. Those up to `watermark` may be missing.
+fn check_lookups(tail: &Tail, tenant: Tenant<'_>, writes: &[&str], watermark: Txid) {
+    for (key, at) in KEYS.iter().flat_map(|key| (0..=writes.len()).map(move |at| (key, at))) {
+        let index = writes[..at].iter().rposition(|other| other == key);
+        let expected =
+            index.map(|index| (Txid(index as u64 + 1), Some((index + 1).to_string().into())));
+        let actual = tail.find_version(&RowKey::new(0, tenant, key.as_bytes()), Txid(at as u64));
+        let is_flushed = expected.as_ref().is_none_or(|(txid, _)| *txid <= watermark);
+        assert!(
+            actual == expected || actual.is_none() && is_flushed,
+            "{key} at {at} is {actual:?}"
+        );
+    }
+    let txids = tail.iterate_transactions(tenant.name, watermark).map(|(txid, _)| txid.0);
+    assert!(txids.eq(watermark.0 + 1..=writes.len() as u64));
+}
+
+proptest! {
+    #[test]
+    fn lookups_are_right_whenever_slices_are_indexed(steps in prop::collection::vec((0..8, 0..3usize), 0..60)) {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let environment = runtime.block_on(async { Environment::from_system() });
+        let (mut tail, tenant) = (Tail::new(&environment, 0), Tenant::parse("acme").unwrap());
+        let (mut writes, mut watermark) = (Vec::new(), Txid::ZERO);
+        for (step, choice) in steps {
+            let recent_txid = watermark.max(Txid(writes.len().saturating_sub(choice) as u64));
+            match step {
+                0..=2 => {
+                    writes.push(KEYS[choice]);
+                    tail.append_slice(create_slice(tenant, KEYS[choice], Txid(writes.len() as u64)));
+                }
+                3 => watermark = recent_txid,
+                4 | 5 => drop(tail.pop_flushed_slice(watermark)),
+                6 => {
+                    tail.discard_after(recent_txid);
+                    writes.truncate(recent_txid.0 as usize);
+                }
+                _ => tail.index_slices(),
+            }
+            if tail.get_unindexed_record_count() == 0 {
+                check_lookups(&tail, tenant, &writes, watermark);
+            }
+        }
+        while tail.pop_flushed_slice(Txid::MAX).is_some() {}
+        assert!(tail.keys.is_empty() && tail.tenants.is_empty() && tail.get_unindexed_record_count() == 0);
+    }
+}
