@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use logkv_client::KeySelector;
+use logkv_protocol::TenantHash;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Distribution;
@@ -22,6 +23,8 @@ const LOAD_TRANSACTION_BYTES: u32 = 64 << 10;
 const MAX_LOAD_TRANSACTION_KEYS: u32 = 256;
 /// The replays that each thread draws in advance and then repeats.
 const REPLAY_CYCLE_LENGTH: usize = 1024;
+/// The last hash of the first of 16 equal shards.
+const FIRST_SHARD_END: TenantHash = TenantHash(u64::MAX / 16);
 
 /// The properties of all tenants, by rank, and what the threads share.
 struct Planner<'a> {
@@ -114,6 +117,11 @@ impl<'a> Planner<'a> {
             TenantChoice::LeastActiveHalf if tenant_count > 1 => {
                 f64::from(super::is_least_active(rank, tenant_count)) / (tenant_count / 2) as f64
             }
+            TenantChoice::FirstShard | TenantChoice::OtherShards => {
+                let hash = TenantHash::from_name(self.format_name(rank).as_bytes());
+                let is_selected = (hash <= FIRST_SHARD_END) == (choice == TenantChoice::FirstShard);
+                f64::from(is_selected) * self.weights[rank]
+            }
             TenantChoice::Uniform => 1.0 / tenant_count as f64,
             TenantChoice::Largest | TenantChoice::LeastActiveHalf => f64::from(rank == 0),
         };
@@ -162,10 +170,14 @@ impl<'a> Planner<'a> {
         }
     }
 
+    fn format_name(&self, rank: usize) -> String {
+ format!("t{:08x}-{rank}", self.run_id)
+}
+
     fn create_tenant(&self, rank: usize) -> Tenant {
         let salt = mix_bits(mix_bits(self.seed) ^ rank as u64);
         Tenant {
-            name: format!("t{:08x}-{rank}", self.run_id),
+            name: self.format_name(rank),
             keys: create_key_space(&self.workload.data),
             salt,
             is_least_active: super::is_least_active(rank, self.weights.len()),

@@ -106,6 +106,10 @@ pub enum TenantChoice {
     Largest,
     /// Uniformly among the smaller half.
     LeastActiveHalf,
+    /// The part of [`Self::Weighted`] traffic that goes to the first shard of a new store with 16.
+    FirstShard,
+    /// The rest of that traffic.
+    OtherShards,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
