@@ -115,7 +115,7 @@ async fn check_tenant(admin: &Session, tenant: &str, expected: &Expected) {
 
     let request = v1::HistoryRequest { tenant: tenant.into(), ..<_>::default() };
     let batches: Vec<_> = admin.history(request).await.unwrap().try_collect().await.unwrap();
-    let transactions = batches.into_iter().flat_map(|batch| batch.transactions);
+    let transactions = batches.into_iter().flat_map(|batch| batch.decode_batch().transactions);
     let history: Vec<_> = transactions.map(|each| Commit::new(tenant, each)).collect();
     assert_eq!(history.iter().collect::<Vec<_>>(), retained);
 
