@@ -171,8 +171,8 @@ impl<'a> Planner<'a> {
     }
 
     fn format_name(&self, rank: usize) -> String {
- format!("t{:08x}-{rank}", self.run_id)
-}
+        format!("t{:08x}-{rank}", self.run_id)
+    }
 
     fn create_tenant(&self, rank: usize) -> Tenant {
         let salt = mix_bits(mix_bits(self.seed) ^ rank as u64);
