@@ -14,6 +14,7 @@ use logkv_runtime::{Instant, Task, ThreadPool};
 
 use super::Replica;
 use super::catch_up::CatchUp;
+use super::loading::LoadSchedule;
 use crate::changes::{Dispatcher, SubscriptionEnd};
 use crate::node::NodeState;
 use crate::routing::{Location, RoutingTable, ShardEntry, create_topology};
@@ -38,6 +39,13 @@ struct ManagedReplica {
     _subscription: Task,
 }
 
+impl ManagedReplica {
+    fn is_warm(&self) -> bool {
+        self.catch_up == CatchUp::Complete
+            && self.replica.get_index().is_some_and(|index| index.is_warm())
+    }
+}
+
 impl Drop for ManagedReplica {
     fn drop(&mut self) {
         self.replica.close();
@@ -50,6 +58,7 @@ struct Manager {
     replicas: BTreeMap<ShardId, ManagedReplica>,
     /// The view that the routing table was built from.
     view: Arc<ClusterView>,
+    loads: LoadSchedule,
     collector: Option<Task>,
     report_instant: Instant,
     tick_count: u64,
@@ -62,6 +71,7 @@ pub(crate) async fn run_replica_manager(state: Arc<NodeState>) {
         state: state.clone(),
         replicas: BTreeMap::new(),
         view: Arc::default(),
+        loads: LoadSchedule::default(),
         collector: None,
         report_instant: environment.get_instant(),
         tick_count: 0,
@@ -89,14 +99,17 @@ impl Manager {
         let (view, now) = (self.state.log.get_view().clone(), self.state.environment.get_instant());
         let demands = std::mem::take(&mut *self.state.routing.demands.lock());
         let (mut previous, mut has_new_replica) = (std::mem::take(&mut self.replicas), false);
+        let reads_per_s = previous.values().map(|managed| managed.report.requests_per_s).sum();
+        let (node_id, mut is_loading) = (self.state.log.get_node_id(), false);
         for route in &view.shards {
-            let is_assigned = route.assigned.contains(&self.state.log.get_node_id());
+            let is_assigned = route.assigned.contains(&node_id);
+            let is_urgent = route.serving.contains(&node_id) || demands.contains_key(&route.id);
             let is_needed = is_assigned || demands.contains_key(&route.id);
             let mut managed = match previous.get(&route.id) {
                 Some(managed) if is_needed || now - managed.use_instant < DEMAND_TIMEOUT => {
                     previous.remove(&route.id).expect("the entry exists")
                 }
-                None if is_needed => {
+                None if is_urgent || is_assigned && self.loads.try_start_load(now, reads_per_s) => {
                     has_new_replica = true;
                     self.start_replica(route.id, now)
                 }
@@ -112,8 +125,10 @@ impl Manager {
                 }
                 None => managed.catch_up = CatchUp::Unassigned,
             }
+            is_loading |= is_assigned && !managed.is_warm();
             self.replicas.insert(route.id, managed);
         }
+        self.loads.update_loading(now, is_loading);
         // The replicas in `previous` close afterwards, so that their waiters find the new table.
         if has_new_replica
             || self.has_new_index()
@@ -202,14 +217,17 @@ impl Manager {
         if is_due {
             self.report_instant = now;
         }
-        for ManagedReplica { replica, catch_up, report, .. } in self.replicas.values_mut() {
+        let node_id = self.state.log.get_node_id();
+        let is_serving = self.view.shards.iter().any(|route| route.serving.contains(&node_id));
+        let takes_requests = is_serving || !self.loads.is_loading(now);
+        for managed in self.replicas.values_mut() {
+            let is_warm = takes_requests && managed.is_warm();
+            let ManagedReplica { replica, report, .. } = managed;
             if elapsed >= REPORT_INTERVAL {
                 let read_count = replica.read_count.swap(0, Relaxed);
                 self.state.statistics.read_count.fetch_add(read_count, Relaxed);
                 report.requests_per_s = (read_count as f64 / elapsed.as_secs_f64()) as u64;
             }
-            let is_warm = *catch_up == CatchUp::Complete
-                && replica.get_index().is_some_and(|index| index.is_warm());
             is_due |= std::mem::replace(&mut report.is_warm, is_warm) != is_warm;
         }
         if is_due {

@@ -1,6 +1,7 @@
 //! This node's copy of one shard, which the feed keeps current.
 
 mod catch_up;
+mod loading;
 mod manager;
 
 use std::sync::Arc;

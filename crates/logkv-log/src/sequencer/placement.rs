@@ -58,8 +58,14 @@ impl Replicas {
     }
 
     /// Moves a replica from a node with `source_load`, if that lowers the higher of the two loads.
-    fn move_replica(&mut self, loads: &mut Loads, source_load: u64) -> Option<()> {
-        let source = *self.staying.iter().find(|node| loads[node] >= source_load)?;
+    fn move_replica(
+        &mut self,
+        loads: &mut Loads,
+        source_load: u64,
+        may_move: impl Fn(NodeId) -> bool,
+    ) -> Option<()> {
+        let source =
+            *self.staying.iter().find(|node| loads[node] >= source_load && may_move(**node))?;
         let is_gain = |target: &NodeId| loads[target] + self.weight < loads[&source];
         let target = self.find_least_loaded_other(loads).filter(is_gain)?;
         self.remove_node(source, loads);
@@ -133,7 +139,9 @@ impl Placement {
                 replicas.remove_node(node, &mut loads);
             }
         }
-        self.balance_loads(&mut loads);
+        // Moving a replica that is not warm yet saves its load.
+        self.balance_loads(&mut loads, |node, shard| !is_warm(reports, node, shard));
+        self.balance_loads(&mut loads, |_, _| true);
         for (shard, Replicas { staying, leaving, .. }) in &mut self.shards {
             let is_replaced = staying.iter().all(|node| is_warm(reports, *node, *shard));
             leaving.retain(|node| !is_replaced && is_warm(reports, *node, *shard));
@@ -171,11 +179,11 @@ impl Placement {
     }
 
     /// Moves replicas from the most loaded nodes first, so that none is moved twice.
-    fn balance_loads(&mut self, loads: &mut Loads) {
+    fn balance_loads(&mut self, loads: &mut Loads, may_move: impl Fn(NodeId, ShardId) -> bool) {
         let min_load = loads.values().copied().min().unwrap_or(0);
         for source_load in (min_load + 2..=loads.values().copied().max().unwrap_or(0)).rev() {
-            for replicas in self.shards.values_mut() {
-                replicas.move_replica(loads, source_load);
+            for (shard, replicas) in &mut self.shards {
+                replicas.move_replica(loads, source_load, |node| may_move(node, *shard));
             }
         }
     }
@@ -237,6 +245,18 @@ mod tests {
         assert!(
             (0..16).all(|id| !placement.get_serving(ShardId(id), &previous).contains(&NodeId(7)))
         );
+    }
+
+    #[test]
+    fn returning_node_takes_the_replicas_that_are_not_warm_yet() {
+        let (mut placement, mut reports) = (Placement::default(), Reports::new());
+        rebalance_until_stable(&mut placement, &mut reports, 3);
+        let expected = reports.clone();
+        run_pass(&mut placement, &mut reports, 2);
+        reports = expected.clone();
+        reports.remove(&NodeId(2));
+        rebalance_until_stable(&mut placement, &mut reports, 3);
+        assert_eq!(reports, expected);
     }
 
     #[test]
