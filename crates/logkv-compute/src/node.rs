@@ -1,6 +1,7 @@
 //! The state that all requests of one node share, and its start and shutdown.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use logkv_index::{IndexConfig, IndexContext};
@@ -20,7 +21,9 @@ use crate::routing::Routing;
 use crate::statistics::Statistics;
 
 /// The time in which other nodes load this node's shards.
-const SHARD_DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+const SHARD_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// The further time in which the sequencer withdraws the replicas that have no replacement yet.
+const WITHDRAWAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time in which clients see a topology without this node.
 const DRAIN_DELAY: Duration = Duration::from_millis(300);
 
@@ -140,8 +143,15 @@ impl Node {
     /// Prepares for an exit: releases the shards, ends the watches, and lets the pipelines finish their requests.
     pub async fn prepare_exit(&self) {
         let state = self.get_state();
-        // Past the timeout, the other nodes take over the shards cold.
-        state.environment.timeout(SHARD_DRAIN_TIMEOUT, state.log.release_shards()).await.ok();
+        let release_shards =
+            |timeout| state.environment.timeout(timeout, state.log.release_shards());
+        if release_shards(SHARD_DRAIN_TIMEOUT).await.is_err() {
+            // Busy nodes load one shard at a time. Clients move to the other replicas meanwhile.
+            state.routing.is_withdrawing.store(true, Relaxed);
+            state.routing.manager_signal.notify_one();
+            // Past this timeout, the other nodes take over the remaining shards cold.
+            release_shards(WITHDRAWAL_TIMEOUT).await.ok();
+        }
         state.shutdown.cancel();
         state.environment.sleep(DRAIN_DELAY).await;
     }

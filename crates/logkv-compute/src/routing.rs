@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use arc_swap::{ArcSwap, Guard};
 use futures::TryFutureExt;
@@ -69,6 +70,8 @@ pub(crate) struct Routing {
     peer_topology_version: Mutex<Option<u64>>,
     /// When each shard that is not assigned to this node was last needed here.
     pub demands: Mutex<BTreeMap<ShardId, Instant>>,
+    /// Whether the node gives up each shard that another node serves, because it is about to exit.
+    pub is_withdrawing: AtomicBool,
     /// Wakes the replica manager.
     pub manager_signal: Arc<Notify>,
 }
@@ -89,6 +92,7 @@ impl Routing {
             peer_config,
             peer_topology_version: Mutex::default(),
             demands: Mutex::default(),
+            is_withdrawing: AtomicBool::default(),
             manager_signal: Arc::default(),
         })
     }

@@ -220,8 +220,11 @@ impl Manager {
         let node_id = self.state.log.get_node_id();
         let is_serving = self.view.shards.iter().any(|route| route.serving.contains(&node_id));
         let takes_requests = is_serving || !self.loads.is_loading(now);
-        for managed in self.replicas.values_mut() {
-            let is_warm = takes_requests && managed.is_warm();
+        let is_withdrawing = self.state.routing.is_withdrawing.load(Relaxed);
+        for route in &self.view.shards {
+            let Some(managed) = self.replicas.get_mut(&route.id) else { continue };
+            let is_withdrawn = is_withdrawing && route.serving.iter().any(|node| *node != node_id);
+            let is_warm = takes_requests && !is_withdrawn && managed.is_warm();
             let ManagedReplica { replica, report, .. } = managed;
             if elapsed >= REPORT_INTERVAL {
                 let read_count = replica.read_count.swap(0, Relaxed);

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
-use futures::StreamExt;
+use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 use logkv_check::{End, Event, Operation, Stream};
 use logkv_client::v1::{ChangeBatch, HistoryRequest, Transaction, WatchRequest};
-use logkv_client::{Client, Error, ErrorCode, KeySelector, Result};
+use logkv_client::{Client, Error, ErrorCode, KeySelector, Result, WatchSink};
 
 use super::history::Invocation;
 use super::{Snapshot, Workload, compute_digest};
@@ -167,8 +168,11 @@ impl Workload {
             selector: Some(selector.clone().into()),
             after: after.to_point(),
         };
-        let batches =
-            if random.draw_bool(0.5) { client.watch(request) } else { client.watch_once(request) };
+        let batches = match (random.draw_bool(0.5), self.world.get_time_us().is_multiple_of(2)) {
+            (true, true) => watch_with_sink(&client, request),
+            (true, false) => client.watch(request),
+            (false, _) => client.watch_once(request),
+        };
         let mut connection = Connection::new(self, (tenant, selector), after, batches);
         connection.record.subscription = Some(subscription);
         // Some connections stay open to the end, which shows whether one can stall permanently.
@@ -194,6 +198,25 @@ impl Workload {
         self.world.run_with_timeout(lifetime, receive_batches).await;
         connection.record_stream(Operation::Watch)
     }
+}
+
+struct ChannelSink(UnboundedSender<Result<ChangeBatch>>);
+
+impl WatchSink for ChannelSink {
+    fn receive_batches(&self, batches: &[(u64, &ChangeBatch)]) {
+        batches.iter().for_each(|&(_, batch)| drop(self.0.unbounded_send(Ok(batch.clone()))));
+    }
+}
+
+/// Returns what [`Client::run_watch`] passes to its sink, and then its error.
+fn watch_with_sink(
+    client: &Client,
+    request: WatchRequest,
+) -> BoxStream<'static, Result<ChangeBatch>> {
+    let (sender, batches) = unbounded();
+    let watch = client.run_watch(request, 0, Arc::new(ChannelSink(sender.clone())));
+    let watch = watch.map(move |error| sender.unbounded_send(Err(error)));
+    futures::stream::select(batches, watch.into_stream().filter_map(async |_| None)).boxed()
 }
 
 fn has_reached(position: Snapshot, final_txid: Option<u64>) -> bool {
