@@ -149,9 +149,7 @@ pub(crate) async fn run_admission_controller(state: Arc<NodeState>) {
         environment.sleep_until(deadline).await;
         let now = environment.get_instant();
         state.admission.update_limits(&mut detector, now, now - deadline);
-        if let Some(share) = environment.sample_core_wait() {
-            state.changes.replay_pacer.record_core_wait(now, share);
-        }
+        state.changes.replay_pacer.sample_thread(environment);
     }
 }
 

@@ -1,12 +1,18 @@
 //! The encoded messages of one `MultiplexWatches` call, between their writers and the connection.
+//!
+//! The connection runs on a request thread. A writer may lose its core while it holds the lock, so the
+//! connection never blocks on it: it waits for the wakeup that follows each writer's unlock.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, Stream};
+use futures::task::AtomicWaker;
 use logkv_protocol::fields::GRPC_HEADER_BYTES;
 use logkv_protocol::limits::BATCH_SIZE_BYTES;
 use logkv_protocol::v1::watch_update::Outcome;
@@ -31,7 +37,6 @@ const MIN_MESSAGE_INTERVAL: Duration = Duration::from_millis(2);
 struct OutboxState {
     /// Each is the space of gRPC's header and then a `WatchUpdateBatch`.
     messages: VecDeque<Vec<u8>>,
-    size_bytes: usize,
     /// The size of the last message that was taken, which predicts that of the next.
     last_size_bytes: usize,
     /// The transactions that publishers have written since the last message was taken.
@@ -39,8 +44,6 @@ struct OutboxState {
     accepts_shared_updates: bool,
     /// How the call ends after `messages`.
     end: Option<Result<()>>,
-    reader_waker: Option<Waker>,
-    multiplexer_waker: Option<Waker>,
 }
 
 pub(super) struct Outbox {
@@ -48,26 +51,54 @@ pub(super) struct Outbox {
     pub id: u64,
     session: Session,
     state: Mutex<OutboxState>,
+    /// The size of the messages. It changes under the lock.
+    size_bytes: AtomicUsize,
+    reader_waker: AtomicWaker,
+    multiplexer_waker: AtomicWaker,
+}
+
+struct WakeOnDrop<'a>(&'a AtomicWaker);
+
+impl Drop for WakeOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.wake();
+    }
 }
 
 /// The locked outbox. Dropping it wakes the connection.
 pub(super) struct OutboxWriter<'a> {
     outbox: &'a Outbox,
     state: MutexGuard<'a, OutboxState>,
+    /// Dropped after `state`.
+    _wakeup: WakeOnDrop<'a>,
 }
 
 impl Outbox {
     pub fn new(session: Session) -> Arc<Self> {
         let id = session.get_state().changes.create_outbox_id();
-        Arc::new(Self { id, session, state: Mutex::default() })
+        let (state, size_bytes, reader_waker, multiplexer_waker) = Default::default();
+        Arc::new(Self { id, session, state, size_bytes, reader_waker, multiplexer_waker })
     }
 
     fn get_budget(&self) -> &BufferBudget {
         &self.session.get_state().changes.buffers
     }
 
+    fn get_size(&self) -> usize {
+        self.size_bytes.load(Relaxed)
+    }
+
+    fn set_size(&self, size_bytes: usize) {
+        self.get_budget().record_resize(self.get_size(), size_bytes);
+        self.size_bytes.store(size_bytes, Relaxed);
+    }
+
     pub fn lock_writer(&self) -> OutboxWriter<'_> {
-        OutboxWriter { outbox: self, state: self.state.lock() }
+        OutboxWriter {
+            outbox: self,
+            state: self.state.lock(),
+            _wakeup: WakeOnDrop(&self.reader_waker),
+        }
     }
 
     /// Returns `None` once the token is invalid, which each watch then reports by itself.
@@ -77,67 +108,66 @@ impl Outbox {
 
     /// Is ready while the multiplexer may write.
     pub fn poll_capacity(&self, context: &Context<'_>) -> Poll<()> {
-        let mut state = self.state.lock();
-        if state.size_bytes < MAX_POLLED_BYTES {
+        if self.get_size() < MAX_POLLED_BYTES {
             return Poll::Ready(());
         }
-        state.multiplexer_waker = Some(context.waker().clone());
-        Poll::Pending
+        self.multiplexer_waker.register(context.waker());
+        if self.get_size() < MAX_POLLED_BYTES { Poll::Ready(()) } else { Poll::Pending }
     }
 
     /// Returns the messages in gRPC's framing.
     pub fn read_messages(self: Arc<Self>) -> impl Stream<Item = Result<Bytes>> {
         stream::try_unfold((self, Instant::default()), async |(outbox, send_instant)| {
             let environment = &outbox.session.get_state().environment;
-            let size_bytes = std::future::poll_fn(|context| outbox.poll_size(context)).await?;
-            if size_bytes < BATCH_SIZE_BYTES && environment.get_instant() < send_instant {
+            poll_fn(|context| outbox.poll_state(context).map(drop)).await;
+            if outbox.get_size() < BATCH_SIZE_BYTES && environment.get_instant() < send_instant {
                 environment.sleep_until(send_instant).await;
             }
-            let (message, is_empty) = outbox.take_message();
-            let delay = if is_empty { MIN_MESSAGE_INTERVAL } else { Duration::ZERO };
+            let Some((message, is_last)) = poll_fn(|context| outbox.poll_message(context)).await?
+            else {
+                return Ok(None);
+            };
+            let delay = if is_last { MIN_MESSAGE_INTERVAL } else { Duration::ZERO };
             let send_instant = environment.get_instant() + delay;
-            Ok(message.map(|message| (message, (outbox, send_instant))))
+            Ok(Some((message, (outbox, send_instant))))
         })
     }
 
-    /// Waits for a message or the end, and returns the queued bytes.
-    fn poll_size(&self, context: &Context<'_>) -> Poll<Result<usize>> {
-        let mut state = self.state.lock();
-        match &state.end {
-            _ if !state.messages.is_empty() => Poll::Ready(Ok(state.size_bytes)),
-            Some(end) => Poll::Ready(end.clone().map(|()| 0)),
-            None => {
-                state.reader_waker = Some(context.waker().clone());
-                Poll::Pending
-            }
-        }
+    /// Locks the state once it has a message or the end.
+    fn poll_state(&self, context: &Context<'_>) -> Poll<MutexGuard<'_, OutboxState>> {
+        let try_lock = || {
+            self.state.try_lock().filter(|state| !state.messages.is_empty() || state.end.is_some())
+        };
+        let state = try_lock().or_else(|| {
+            self.reader_waker.register(context.waker());
+            try_lock()
+        });
+        state.map_or(Poll::Pending, Poll::Ready)
     }
 
-    /// Also returns whether that was the last queued message.
-    fn take_message(&self) -> (Option<Bytes>, bool) {
-        let mut state = self.state.lock();
-        let Some(mut message) = state.messages.pop_front() else { return (None, true) };
-        self.get_budget().record_resize(state.size_bytes, state.size_bytes - message.len());
-        state.size_bytes -= message.len();
+    /// Takes a message, and also returns whether that was the last queued one.
+    fn poll_message(&self, context: &Context<'_>) -> Poll<Result<Option<(Bytes, bool)>>> {
+        let mut state = ready!(self.poll_state(context));
+        let Some(mut message) = state.messages.pop_front() else {
+            return Poll::Ready(state.end.clone().transpose().map(|_| None));
+        };
+        self.set_size(self.get_size() - message.len());
         state.last_size_bytes = message.len();
-        let (waker, is_empty) = (state.multiplexer_waker.take(), state.messages.is_empty());
+        let is_last = state.messages.is_empty();
         let transaction_count = std::mem::take(&mut state.transaction_count) as u64;
         drop(state);
-        waker.into_iter().for_each(Waker::wake);
-        self.session
-            .get_state()
-            .statistics
-            .delivered_transaction_count
-            .increment(transaction_count);
+        self.multiplexer_waker.wake();
+        let statistics = &self.session.get_state().statistics;
+        statistics.delivered_transaction_count.increment(transaction_count);
         let length = (message.len() - GRPC_HEADER_BYTES) as u32;
         message[1..GRPC_HEADER_BYTES].copy_from_slice(&length.to_be_bytes());
-        (Some(message.into()), is_empty)
+        Poll::Ready(Ok(Some((message.into(), is_last))))
     }
 }
 
 impl Drop for Outbox {
     fn drop(&mut self) {
-        self.get_budget().record_resize(self.state.lock().size_bytes, 0);
+        self.set_size(0);
     }
 }
 
@@ -145,7 +175,7 @@ impl OutboxWriter<'_> {
     /// Returns whether a publisher may write a batch of `size_bytes` for one more than `watch_count` watches.
     pub fn has_capacity(&self, watch_count: usize, size_bytes: usize) -> bool {
         let copy_count = if self.state.accepts_shared_updates { 0 } else { watch_count };
-        let size_bytes = self.state.size_bytes + copy_count * size_bytes;
+        let size_bytes = self.outbox.get_size() + copy_count * size_bytes;
         size_bytes < MAX_DIRECT_BYTES && !self.outbox.get_budget().is_exceeded(size_bytes)
     }
 
@@ -185,29 +215,17 @@ impl OutboxWriter<'_> {
 
     fn append_fields(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
         let state = &mut *self.state;
-        let previous_bytes = state.size_bytes;
+        let mut size_bytes = self.outbox.get_size();
         if state.messages.back().is_none_or(|message| message.len() >= BATCH_SIZE_BYTES) {
             let mut message =
                 Vec::with_capacity(state.last_size_bytes.min(BATCH_SIZE_BYTES) * 5 / 4);
             message.resize(GRPC_HEADER_BYTES, 0);
-            state.size_bytes += GRPC_HEADER_BYTES;
+            size_bytes += GRPC_HEADER_BYTES;
             state.messages.push_back(message);
         }
         let message = state.messages.back_mut().expect("a message was just added");
         let start = message.len();
         encode(message);
-        state.size_bytes += message.len() - start;
-        self.outbox.get_budget().record_resize(previous_bytes, state.size_bytes);
-    }
-}
-
-impl Drop for OutboxWriter<'_> {
-    fn drop(&mut self) {
-        if (!self.state.messages.is_empty() || self.state.end.is_some())
-            && let Some(waker) = self.state.reader_waker.take()
-        {
-            // A wakeup may take a system call, which other publishers must not wait for.
-            MutexGuard::unlocked(&mut self.state, || waker.wake());
-        }
+        self.outbox.set_size(size_bytes + message.len() - start);
     }
 }

@@ -1,4 +1,4 @@
-//! Limits each tenant's replays while the node's requests wait for cores. It does no I/O.
+//! Limits each tenant's replays while the node's threads wait for cores. It does no I/O.
 //!
 //! A replay runs as fast as its client reads. Its pages are read at a low priority, but the request
 //! threads write them to the socket, and they displace the requests' data from the processor's caches.
@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use logkv_protocol::TenantHash;
-use logkv_runtime::Instant;
+use logkv_runtime::{Environment, Instant};
 use parking_lot::Mutex;
 
-/// The rate of one tenant's replays under contention, which stays ahead of its writes at the peak load.
-const CONTENDED_BYTES_PER_S: f64 = 64e6;
-/// There is contention while a request thread waits for a core for this share of the time.
+/// The rate of one tenant's replays under contention. An audit replay should reach 200 MB/s.
+const CONTENDED_BYTES_PER_S: f64 = 220e6;
+/// There is contention while a request or stream thread waits for a core for this share of the time.
 const MAX_CORE_WAIT_SHARE: f64 = 0.005;
 /// The weight of a new sample in the mean of that share.
 const SAMPLE_WEIGHT: f64 = 0.125;
@@ -31,8 +31,15 @@ struct PacerState {
 pub(crate) struct ReplayPacer(Mutex<PacerState>);
 
 impl ReplayPacer {
-    /// Records the share of the recent time for which a request thread waited for a core.
-    pub fn record_core_wait(&self, now: Instant, share: f64) {
+    /// Records how long the calling thread has waited for a core.
+    pub fn sample_thread(&self, environment: &Environment) {
+        if let Some(share) = environment.sample_core_wait() {
+            self.record_core_wait(environment.get_instant(), share);
+        }
+    }
+
+    /// Records the share of the recent time for which such a thread waited for a core.
+    fn record_core_wait(&self, now: Instant, share: f64) {
         let mut state = self.0.lock();
         state.core_wait_share += SAMPLE_WEIGHT * (share - state.core_wait_share);
         state.end_instants.retain(|_, end| *end + TOLERANCE > now);
