@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use logkv_simulator::faults::Fault;
 use logkv_simulator::world::{Effect, Method};
 
 use crate::support::run_scenario;
@@ -24,12 +25,18 @@ fn draining_node_leaves_although_its_replacements_are_not_warm() {
             let delay = Effect::DelayResponse(2 * SHUTDOWN_DELAY);
             scenario.affect_requests(None, (Method::Get, "index/"), delay, 3000);
             let end_time = world.get_time() + SHUTDOWN_DELAY;
-            node.request_shutdown();
-            while client.get_status().await?.shards[0].replica_urls.contains(&url) {
-                ensure!(world.get_time() < end_time, "{url} is a replica after {SHUTDOWN_DELAY:?}");
-                scenario.sleep_ms(20).await;
-            }
-            Ok(())
+            let wait_for_withdrawal = async {
+                while client.get_status().await?.shards[0].replica_urls.contains(&url) {
+                    ensure!(
+                        world.get_time() < end_time,
+                        "{url} is a replica after {SHUTDOWN_DELAY:?}"
+                    );
+                    scenario.sleep_ms(20).await;
+                }
+                Ok(())
+            };
+            let restart = scenario.inject_fault(node, Fault::Shutdown, 2 * SHUTDOWN_DELAY);
+            futures::join!(restart, wait_for_withdrawal).1
         },
     );
 }
