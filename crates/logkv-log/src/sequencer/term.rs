@@ -187,7 +187,13 @@ async fn serve_epoch(
         *process.claim_start.lock()..claim_instant,
     );
     let has_shards = !state.committed.control.shards.is_empty();
+    let recent_headers = takeover::list_recent_headers(&state);
     let active = ActiveSequencer::start(process.clone(), term.clone(), state, clock);
+    for header in recent_headers {
+        let reader = active.clone();
+        // After an error, a subscription that needs the segment reads it again.
+        active.spawn(async move { drop(reader.segments.get_segment(&header).await) });
+    }
     if !has_shards {
         // The first segment creates them.
         active.wait_until_accepted_is_committed().await;

@@ -319,3 +319,20 @@ async fn txid_that_a_successor_has_uploaded_is_not_refused_by_its_predecessor() 
     assert_eq!(row.key, "new");
     reader.client.confirm_txid(row.txid).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn successor_reads_the_segments_that_replicas_need_before_it_is_active() {
+    let mut store = Store::new(1);
+    store.config.lease = Duration::from_secs(2);
+    let (active, standby, node) = store.start_cluster().await;
+    let replica = Replica::start(&node, node.client.get_view().shards[0].id);
+    let (_, read_count) = futures::join!(node.put_keys("k", 300), async {
+        sleep_ms(1000).await;
+        active.host.kill_process();
+        sleep_ms(2000).await;
+        standby.bucket.count_requests("GET", "log/")
+    });
+    sleep_ms(1000).await;
+    assert_eq!(replica.get_committed_rows(), store.read_log().await);
+    assert_eq!(standby.bucket.count_requests("GET", "log/"), read_count);
+}
