@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use futures::FutureExt;
@@ -23,6 +24,8 @@ use crate::read::Read;
 use crate::routing::RoutingTable;
 use crate::statistics::OperationKind;
 
+/// A batch that has waited this long for its barrier waits at most as long for all its replicas.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(300);
 /// A larger batch is divided among threads.
 const MAX_READS_PER_TASK: usize = 512;
 
@@ -90,6 +93,21 @@ impl LocalReads {
     }
 }
 
+/// Waits until the loaded replicas of `reads` have applied their txids. After a takeover, all replicas
+/// are briefly behind the first barrier, and a task for each batch and shard would cost several times
+/// as much as the reads.
+async fn wait_for_replicas(state: &NodeState, reads: &[LocalRead]) {
+    let table = Arc::clone(&state.routing.get_table());
+    for read in reads {
+        if let Some(shard) = table.find_shard(read.read.tenant_hash)
+            && let (Some(replica), Some(index)) = (&shard.replica, &shard.index)
+            && index.get_applied_txid() < read.txid
+        {
+            drop(replica.wait_for_txid(read.txid).await);
+        }
+    }
+}
+
 /// Yields `reads` in parts of at most [`MAX_READS_PER_TASK`].
 fn split_reads(mut reads: Vec<LocalRead>) -> impl Iterator<Item = Vec<LocalRead>> {
     std::iter::from_fn(move || match reads.len() {
@@ -152,6 +170,13 @@ impl Pipeline {
                 match timer.wait_for(barrier).await {
                     Ok(txid) => reads.iter_mut().for_each(|read| read.txid = txid),
                     Err(error) => pipeline.fail_reads(reads.drain(..).map(|read| read.id), &error),
+                }
+                if timer.get_wake_instant() - wait_start > CATCH_UP_TIMEOUT {
+                    let catch_up = wait_for_replicas(state, &reads);
+                    timer
+                        .wait_for(state.environment.timeout(CATCH_UP_TIMEOUT, catch_up))
+                        .await
+                        .ok();
                 }
                 reads.append(&mut committed);
                 schedule.ready_instant =
