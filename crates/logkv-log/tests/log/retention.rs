@@ -146,7 +146,7 @@ async fn times_resolve_alike_from_memory_and_from_archived_chunks() {
     node.client.request_barrier().await;
     let is_chunk_read = |request: &Request| request.matches("GET", "checkpoints/times/");
     standby.bucket.set_faults(move |request| is_chunk_read(request).then_some(Fault::Fail));
-    let error = node.client.resolve_time(expected[2].0).await.unwrap_err();
+    let error = node.client.resolve_time(expected[40].0).await.unwrap_err();
     assert!(error.message.contains("bucket") && !error.message.contains("injected"), "{error}");
     standby.bucket.set_faults(|_| None);
     check_times().await;
