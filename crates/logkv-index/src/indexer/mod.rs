@@ -186,9 +186,7 @@ impl<'a> Indexer<'a> {
         let (now, watermark) = (context.environment.get_instant(), self.manifest.get_watermark());
         let (mut record_count, mut size_bytes) = (0, 0);
         for partition in self.shard.partitions.iterate_partitions() {
-            for slice in
-                partition.get_unindexed().read().tail.iterate_slices(watermark, applied_txid)
-            {
+            for slice in partition.read_unindexed().tail.iterate_slices(watermark, applied_txid) {
                 record_count += slice.record_count;
                 size_bytes += slice.bytes.len() as u64;
             }
@@ -204,7 +202,7 @@ impl<'a> Indexer<'a> {
         (self.flush_instant, self.needs_snapshot) = (now, false);
         let mut slices = Vec::new();
         for partition in self.shard.partitions.iterate_partitions() {
-            let tail = &partition.get_unindexed().read().tail;
+            let tail = &partition.read_unindexed().tail;
             slices.extend(
                 tail.iterate_slices(watermark, applied_txid).map(|slice| slice.bytes.clone()),
             );

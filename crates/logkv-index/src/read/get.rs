@@ -40,10 +40,8 @@ impl ShardIndex {
         key: &RowKey<'_>,
         at: Txid,
     ) -> Result<VisibleVersion, ReadError> {
-        self.wait_for_writer(tenant).await;
-        let partition = self.partitions.get_partition(tenant.hash);
         let view = {
-            let contents = partition.read();
+            let contents = self.read_partition(tenant).await;
             if let (Some(version), next_txid) = contents.tail.find_versions_around(key, at) {
                 self.cache_version(&contents, key, &version, next_txid);
                 return Ok(version);
@@ -63,7 +61,7 @@ impl ShardIndex {
         };
         // The lock keeps the watermark from changing, and so the tail from being trimmed past it.
         if at >= watermark
-            && let Some(contents) = partition.try_read()
+            && let Some(contents) = self.partitions.get_partition(tenant.hash).try_read()
             && contents.view.as_ref().is_some_and(|view| view.manifest.get_watermark() == watermark)
         {
             let (_, next_txid) = contents.tail.find_versions_around(key, at);

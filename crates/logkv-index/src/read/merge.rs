@@ -59,7 +59,7 @@ impl ShardIndex {
         let (mut tail_rows, mut tail_end) = (VecDeque::new(), end.map(<[u8]>::to_vec));
         let key_limit = MAX_TAIL_KEYS_PER_PAGE.min(self.context.config.page_work_limit);
         let view = {
-            let contents = self.partitions.get_partition(query.tenant.hash).read();
+            let contents = self.read_partition(query.tenant).await;
             let keys = contents.tail.iterate_keys(query.tenant, query.start.max(query.prefix));
             let is_selected =
                 |key: &&[u8]| key.starts_with(query.prefix) && end.is_none_or(|end| *key < end);

@@ -147,7 +147,7 @@ impl ShardIndex {
             return Ok(page);
         }
         // Waiting for a writer is no sign of a cold scan.
-        self.wait_for_writer(query.tenant).await;
+        drop(self.read_partition(query.tenant).await);
         let mut read = pin!(self.scan(query, at, delimiter, keys_only));
         if let Some(outcome) = read.as_mut().now_or_never() {
             return outcome;

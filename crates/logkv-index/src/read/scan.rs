@@ -88,7 +88,6 @@ impl ShardIndex {
         observe_merge: &(dyn Fn(MergedPage<'_>) + Sync),
     ) -> Result<ScanPage> {
         let query = RangeQuery { start: query.start.max(query.prefix), ..query };
-        self.wait_for_writer(query.tenant).await;
         self.retry_read(|| self.scan_page(query, at, options, observe_merge)).await
     }
 
@@ -141,15 +140,15 @@ impl ShardIndex {
         at: Txid,
         guard: &mut Option<MutexGuard<'a, ()>>,
     ) -> LiveSpan {
-        let find_span = || {
-            let contents = self.partitions.get_partition(query.tenant.hash).read();
+        let find_span = || async {
+            let contents = self.read_partition(query.tenant).await;
             contents.tail.dead_ranges.find_live_span(query.tenant, query.start, at)
         };
         let is_unfinished = |span: &LiveSpan| span.skipped.iter().any(|range| range.is_unfinished);
-        let mut span = find_span();
+        let mut span = find_span().await;
         if guard.is_none() && is_unfinished(&span) {
             let lock = self.dead_range_lock.lock().await;
-            span = find_span();
+            span = find_span().await;
             *guard = is_unfinished(&span).then_some(lock);
         }
         span

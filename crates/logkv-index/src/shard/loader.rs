@@ -190,7 +190,7 @@ impl ShardIndex {
         let slices: Vec<Bytes> =
             partition.read_if_indexed().as_deref().map(list_slices).unwrap_or_default();
         self.renew_rows(partition, slices.iter().map(|slice| &slice[..]), watermark);
-        let pop_slice = || partition.get_unindexed().write().tail.pop_flushed_slice(watermark);
+        let pop_slice = || partition.write_unindexed().tail.pop_flushed_slice(watermark);
         // Each is freed after the lock is released.
         std::iter::from_fn(pop_slice).for_each(drop);
     }

@@ -17,11 +17,11 @@ use logkv_log::shard::{ShardId, ShardState};
 use logkv_protocol::{Error, HashRange, Result, Tenant, Txid};
 use logkv_runtime::Task;
 use logkv_storage::{BucketError, Priority};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLockReadGuard};
 use tokio::sync::{Notify, watch};
 
 pub(crate) use self::dead_ranges::{DeadRange, LiveSpan};
-use self::partitions::Partitions;
+use self::partitions::{Contents, Partitions};
 pub(crate) use self::tail::VisibleVersion;
 pub(crate) use self::view::{ReadError, View, Window};
 use crate::IndexContext;
@@ -125,7 +125,7 @@ impl ShardIndex {
     /// Removes the transactions above the applied txid.
     pub fn discard_uncommitted(&self) {
         for partition in self.partitions.iterate_partitions() {
-            partition.get_unindexed().write().tail.discard_after(self.get_applied_txid());
+            partition.write_unindexed().tail.discard_after(self.get_applied_txid());
         }
     }
 
@@ -134,8 +134,12 @@ impl ShardIndex {
         self.state.send_replace(state.clone());
     }
 
-    pub(crate) fn wait_for_writer(&self, tenant: Tenant<'_>) -> impl Future<Output = ()> {
-        self.partitions.get_partition(tenant.hash).wait_for_writer(&self.context.environment)
+    /// Locks the partition of `tenant` for a get or a scan.
+    pub(crate) fn read_partition(
+        &self,
+        tenant: Tenant<'_>,
+    ) -> impl Future<Output = RwLockReadGuard<'_, Contents>> {
+        self.partitions.get_partition(tenant.hash).wait_for_read(&self.context.environment)
     }
 
     pub(crate) fn create_row_key<'a>(&self, tenant: Tenant<'a>, key: &'a [u8]) -> RowKey<'a> {

@@ -21,11 +21,9 @@ use super::{ReadError, View};
 const PARTITION_COUNT: u64 = 16;
 /// Keeps the lock about as briefly as a reader spins before it sleeps.
 const MAX_RECORDS_PER_LOCK: usize = 16;
-/// About 20 µs, in which a running writer ends.
+/// About 30 µs, in which a holder that has a core releases the lock.
 const MAX_SPIN_COUNT: usize = 1000;
-const WRITER_WAIT: Duration = Duration::from_micros(100);
-/// Afterwards a reader queues for the lock, so that writers cannot starve it.
-const MAX_WRITER_WAITS: usize = 8;
+const READ_RETRY_DELAY: Duration = Duration::from_micros(100);
 /// A read makes a partition index this many of the following slices when they arrive.
 const EAGER_SLICES_PER_READ: u32 = 256;
 const MAX_EAGER_SLICES: u32 = 4096;
@@ -49,6 +47,15 @@ impl Contents {
     }
 }
 
+fn spin_for_lock<T>(try_lock: impl Fn() -> Option<T>) -> Option<T> {
+    (0..MAX_SPIN_COUNT).find_map(|_| {
+        try_lock().or_else(|| {
+            std::hint::spin_loop();
+            None
+        })
+    })
+}
+
 #[repr(align(64))]
 pub(crate) struct Partition {
     contents: RwLock<Contents>,
@@ -59,26 +66,35 @@ pub(crate) struct Partition {
 impl Partition {
     /// Locks the partition with every slice indexed.
     pub fn read(&self) -> RwLockReadGuard<'_, Contents> {
-        if self.eager_slice_count.load(Relaxed) + EAGER_SLICES_PER_READ <= MAX_EAGER_SLICES {
-            self.eager_slice_count.fetch_add(EAGER_SLICES_PER_READ, Relaxed);
-        }
+        self.record_read();
         self.read_if_indexed().unwrap_or_else(|| RwLockWriteGuard::downgrade(self.write()))
     }
 
-    /// Waits, without blocking the thread, while a writer holds the lock for long. That writer has lost
-    /// its core, and a blocked thread would delay the reads of all other partitions too.
-    pub async fn wait_for_writer(&self, environment: &Environment) {
-        let is_locked = || {
-            (0..MAX_SPIN_COUNT).all(|_| {
-                std::hint::spin_loop();
-                self.contents.is_locked_exclusive()
-            })
-        };
-        for _ in 0..MAX_WRITER_WAITS {
-            if !is_locked() {
-                return;
+    /// Like [`Self::read`], without blocking the thread. A holder may have lost its core for
+    /// milliseconds, and a blocked thread would delay the reads of all other partitions too.
+    pub async fn wait_for_read(&self, environment: &Environment) -> RwLockReadGuard<'_, Contents> {
+        self.record_read();
+        let try_lock = || {
+            if let contents = self.contents.try_read()?
+                && contents.is_indexed()
+            {
+                return Some(contents);
             }
-            environment.sleep(WRITER_WAIT).await;
+            let mut contents = self.contents.try_write()?;
+            contents.tail.index_slices();
+            Some(RwLockWriteGuard::downgrade(contents))
+        };
+        loop {
+            if let Some(contents) = spin_for_lock(try_lock) {
+                return contents;
+            }
+            environment.sleep(READ_RETRY_DELAY).await;
+        }
+    }
+
+    fn record_read(&self) {
+        if self.eager_slice_count.load(Relaxed) + EAGER_SLICES_PER_READ <= MAX_EAGER_SLICES {
+            self.eager_slice_count.fetch_add(EAGER_SLICES_PER_READ, Relaxed);
         }
     }
 
@@ -94,14 +110,20 @@ impl Partition {
 
     /// Like [`Self::read`], for a change.
     pub fn write(&self) -> RwLockWriteGuard<'_, Contents> {
-        let mut contents = self.contents.write();
+        let mut contents = self.write_unindexed();
         contents.tail.index_slices();
         contents
     }
 
-    /// Returns the lock, for callers that look up no key and no tenant in the tail.
-    pub fn get_unindexed(&self) -> &RwLock<Contents> {
-        &self.contents
+    /// For a change that looks up no key and no tenant in the tail. A writer that sleeps for the lock
+    /// excludes readers until it has a core again, so it spins first.
+    pub fn write_unindexed(&self) -> RwLockWriteGuard<'_, Contents> {
+        spin_for_lock(|| self.contents.try_write()).unwrap_or_else(|| self.contents.write())
+    }
+
+    /// For a read that looks up no key and no tenant in the tail.
+    pub fn read_unindexed(&self) -> RwLockReadGuard<'_, Contents> {
+        self.contents.read()
     }
 
     fn append_slice(&self, slice: Bytes) {
@@ -109,7 +131,7 @@ impl Partition {
             .eager_slice_count
             .try_update(Relaxed, Relaxed, |count| count.checked_sub(1))
             .is_ok();
-        let tail = &mut self.contents.write().tail;
+        let tail = &mut self.write_unindexed().tail;
         tail.append_slice(slice);
         if is_eager || tail.get_unindexed_record_count() > MAX_UNINDEXED_RECORDS {
             tail.index_slices();
@@ -160,7 +182,7 @@ impl Partitions {
     pub fn set_view(&self, view: &Arc<View>) {
         self.partitions
             .iter()
-            .for_each(|partition| partition.contents.write().view = Some(view.clone()));
+            .for_each(|partition| partition.write_unindexed().view = Some(view.clone()));
     }
 
     /// Appends the parts of `slice`, which is in hash order, to their partitions.

@@ -9,7 +9,6 @@ use std::time::Duration;
 use logkv_runtime::Environment;
 
 use super::ShardIndex;
-use super::partitions::Partition;
 use crate::RangeQuery;
 use crate::layer::{SortKey, parse_sort_key};
 
@@ -30,9 +29,9 @@ pub(super) async fn run_sweeper(index: Weak<ShardIndex>, environment: Environmen
 /// Takes the samples whose deletes are readable.
 fn take_starts(shard: &ShardIndex) -> Vec<SortKey> {
     let (mut starts, applied_txid) = (Vec::new(), shard.get_applied_txid());
-    for partition in shard.partitions.iterate_partitions().map(Partition::get_unindexed) {
-        while partition.read().tail.dead_ranges.has_sample(applied_txid) {
-            starts.extend(partition.write().tail.dead_ranges.take_sweep_starts());
+    for partition in shard.partitions.iterate_partitions() {
+        while partition.read_unindexed().tail.dead_ranges.has_sample(applied_txid) {
+            starts.extend(partition.write_unindexed().tail.dead_ranges.take_sweep_starts());
         }
     }
     starts
