@@ -2,12 +2,12 @@
 //!
 //! While caches fill, the heap grows by hundreds of megabytes a second, and each fault on a huge page
 //! would stop a worker thread and every request behind it. Cached layers can outrun that prefaulting, so
-//! pinned request threads have an arena of their own, which grows far more slowly.
+//! each pinned request thread has an arena of its own, which grows far more slowly and has its own locks.
 
 use std::ffi::c_uint;
-use std::sync::OnceLock;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustix::mm::{Advice, madvise};
 use tikv_jemalloc_ctl::raw;
 
@@ -19,45 +19,59 @@ const INTERVAL: Duration = Duration::from_millis(100);
 /// For a process without a reserve, of which a machine may run hundreds.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Starts prefaulting the main arena, and the request threads' arena once one of them is pinned.
+static REQUEST_ARENAS: Mutex<Vec<c_uint>> = Mutex::new(Vec::new());
+
+/// Starts prefaulting the main arena, and the request threads' arenas once one of them is pinned.
 pub fn start_prefaulting() -> std::io::Result<()> {
     // Huge pages would triple the memory of a small process.
     rustix::thread::disable_transparent_huge_pages(true).ok();
-    logkv_runtime::set_request_thread_hook(join_request_arena);
-    spawn_prefaulting(|| {})
+    logkv_runtime::set_request_thread_hook(create_request_arena);
+    spawn_prefaulting(|| prefault_reserve(1))
 }
 
-fn spawn_prefaulting(select_arena: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
-    let run = move || {
-        select_arena();
-        loop {
-            // After a failure, pages are faulted in when they are used.
-            std::thread::sleep(prefault_reserve().map_or(IDLE_INTERVAL, |()| INTERVAL));
-        }
+fn spawn_prefaulting(prefault: fn() -> Option<()>) -> std::io::Result<()> {
+    // After a failure, pages are faulted in when they are used.
+    let run = move || loop {
+        std::thread::sleep(prefault().map_or(IDLE_INTERVAL, |()| INTERVAL));
     };
     std::thread::Builder::new().name("prefault".into()).spawn(run).map(drop)
 }
 
 /// After a failure, the calling thread keeps the main arena.
-#[allow(unsafe_code, reason = "jemalloc's arena controls have no safe form")]
-fn join_request_arena() {
-    static ARENA: OnceLock<Option<c_uint>> = OnceLock::new();
+fn create_request_arena() {
+    #[allow(unsafe_code, reason = "jemalloc's arena controls have no safe form")]
     // SAFETY: the value of this control is an unsigned int.
-    let join = |arena: c_uint| _ = unsafe { raw::write(b"thread.arena\0", arena) };
-    let create = || {
-        // SAFETY: as above.
-        let arena = unsafe { raw::read::<c_uint>(b"arenas.create\0") }.ok()?;
-        spawn_prefaulting(move || join(arena)).ok().map(|()| arena)
-    };
-    ARENA.get_or_init(create).iter().copied().for_each(join);
+    let Ok(arena) = (unsafe { raw::read::<c_uint>(b"arenas.create\0") }) else { return };
+    select_arena(arena);
+    let mut arenas = REQUEST_ARENAS.lock();
+    arenas.push(arena);
+    if arenas.len() == 1 {
+        spawn_prefaulting(prefault_request_arenas).ok();
+    }
 }
 
-fn prefault_reserve() -> Option<()> {
+fn prefault_request_arenas() -> Option<()> {
+    let arenas = REQUEST_ARENAS.lock().clone();
+    arenas.iter().try_for_each(|arena| {
+        select_arena(*arena);
+        prefault_reserve(arenas.len())
+    })
+}
+
+fn select_arena(arena: c_uint) {
+    #[allow(unsafe_code, reason = "jemalloc's arena controls have no safe form")]
+    // SAFETY: the value of this control is an unsigned int.
+    unsafe { raw::write(b"thread.arena\0", arena) }.ok();
+}
+
+/// Touches the next pages of the calling thread's arena, one of `arena_count` that share a reserve.
+fn prefault_reserve(arena_count: usize) -> Option<()> {
     let statistics = std::fs::read_to_string("/proc/self/statm").ok()?;
     let page_count: usize = statistics.split_whitespace().nth(1)?.parse().ok()?;
     let size_bytes = page_count * rustix::param::page_size() / RESIDENT_BYTES_PER_RESERVED_BYTE;
     let size_bytes = Some(size_bytes.min(*RESERVE_BYTES.end()))
-        .filter(|size_bytes| RESERVE_BYTES.contains(size_bytes))?;
+        .filter(|size_bytes| RESERVE_BYTES.contains(size_bytes))?
+        / arena_count;
     rustix::thread::disable_transparent_huge_pages(false).ok();
     // Allocating finds or creates a free extent. It is freed at once, to stay available.
     let reserve = std::hint::black_box(Vec::<u8>::with_capacity(size_bytes));

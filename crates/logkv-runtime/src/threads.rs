@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 
 use tokio::runtime::{Builder, Runtime};
 
-use crate::cores::{claim_request_core, leave_request_core};
+use crate::cores::{claim_request_core, leave_request_core, remove_current_thread};
 
 /// The name of the threads of a process's main runtime, which take its request cores.
 pub const WORKER_THREAD_NAME: &str = "worker";
@@ -56,6 +56,7 @@ impl ThreadPool {
             leave_request_core();
             self.schedule_current_thread();
         });
+        builder.on_thread_stop(remove_current_thread);
         if self == Self::Request && name == WORKER_THREAD_NAME {
             // Threads for blocking calls never park.
             builder.on_thread_park(claim_request_core);
@@ -73,6 +74,8 @@ impl ThreadPool {
         let (policy, sched_runtime, nice_increment) = match self {
             Self::Request => (libc::SCHED_OTHER, REQUEST_SLICE_NS, 0),
             Self::Stream => (libc::SCHED_BATCH, 0, 5),
+            // Every other thread preempts an idle one at once.
+            Self::Background if crate::cores::use_all_cores() => (libc::SCHED_IDLE, 0, 15),
             Self::Background => (libc::SCHED_BATCH, 0, 15),
         };
         let process_id = Some(rustix::process::getpid());

@@ -5,7 +5,7 @@ use std::io;
 
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
 
-use super::CoreTimes;
+use super::lender::CoreTimes;
 
 /// Returns the cores on which the calling thread may run.
 pub(super) fn list_allowed_cores() -> io::Result<Vec<usize>> {
@@ -29,20 +29,21 @@ pub(super) fn list_threads() -> io::Result<Vec<i32>> {
     Ok(entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect())
 }
 
-/// Sums the lines `cpuN user nice system idle iowait irq softirq` of `cores`.
-pub(super) fn read_core_times(cores: &BTreeSet<usize>) -> io::Result<CoreTimes> {
-    let mut times = CoreTimes::default();
+/// Sums the lines `cpuN user nice system idle iowait irq softirq` of each set of cores.
+pub(super) fn read_core_times(core_sets: &[BTreeSet<usize>; 2]) -> io::Result<[CoreTimes; 2]> {
+    let mut sums = [CoreTimes::default(); 2];
     for line in std::fs::read_to_string("/proc/stat")?.lines() {
         let fields = line.strip_prefix("cpu").unwrap_or_default().split(' ');
         let fields: Vec<u64> = fields.map_while(|field| field.parse().ok()).collect();
         if let [core, user, nice, system, idle, io_wait, irq, soft_irq, ..] = fields[..]
-            && cores.contains(&(core as usize))
+            && let Some(index) = core_sets.iter().position(|cores| cores.contains(&(core as usize)))
         {
+            let times = &mut sums[index];
             times.normal += user as f64;
             times.nice += nice as f64;
             times.kernel += (system + irq + soft_irq) as f64;
             times.idle += (idle + io_wait) as f64;
         }
     }
-    Ok(times)
+    Ok(sums)
 }

@@ -3,6 +3,7 @@
 //! Linux often wakes a thread on a busy core while others are idle, and it may then wait for a whole
 //! scheduler tick. A request needs about eight wakeups (journal/core-placement.md).
 
+mod lender;
 mod plan;
 #[cfg_attr(target_os = "linux", path = "linux.rs")]
 #[cfg_attr(not(target_os = "linux"), path = "unsupported.rs")]
@@ -16,16 +17,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
+use self::lender::Lender;
 pub use self::plan::{ClusterCores, GeneratorCores};
 use self::system::{
     get_thread_id, list_allowed_cores, list_threads, read_core_times, set_affinity,
 };
 
-const MONITOR_INTERVAL: Duration = Duration::from_millis(500);
-/// The other threads get the reserved cores too when theirs would be this busy, and this many times
-/// busier than those. The second value of each pair ends that.
-const SHARED_UTILIZATIONS: [f64; 2] = [0.75, 0.6];
-const UTILIZATION_RATIOS: [f64; 2] = [3.0, 2.5];
+const MONITOR_INTERVAL: Duration = Duration::from_millis(250);
 
 static PLACEMENT: OnceLock<Mutex<Placement>> = OnceLock::new();
 static REQUEST_THREAD_HOOK: OnceLock<fn()> = OnceLock::new();
@@ -37,20 +35,11 @@ thread_local! {
 struct Placement {
     /// This process's request cores that have no thread yet.
     free_cores: Vec<usize>,
-    pinned_thread_ids: BTreeSet<i32>,
+    /// The pinned threads, and those that run on all cores.
+    fixed_thread_ids: BTreeSet<i32>,
+    all_cores: BTreeSet<usize>,
     /// Where the other threads run now.
     other_cores: BTreeSet<usize>,
-}
-
-/// Scheduler ticks on some cores.
-#[derive(Clone, Copy, Default)]
-struct CoreTimes {
-    /// In user mode at the normal priority, which request threads have.
-    normal: f64,
-    /// In user mode at a lower priority.
-    nice: f64,
-    kernel: f64,
-    idle: f64,
 }
 
 /// Starts the placement of this process's threads. `request_cores` are for [`claim_request_core`].
@@ -67,7 +56,12 @@ pub fn start_core_placement(request_cores: &[usize], reserved_cores: &[usize]) -
     }
     let placement = PLACEMENT.get_or_init(|| {
         let (free_cores, other_cores) = (request_cores.to_vec(), shared.clone());
-        Mutex::new(Placement { free_cores, pinned_thread_ids: BTreeSet::new(), other_cores })
+        Mutex::new(Placement {
+            free_cores,
+            fixed_thread_ids: BTreeSet::new(),
+            all_cores: all_cores.clone(),
+            other_cores,
+        })
     });
     placement.lock().move_other_threads()?;
     let monitor = move || {
@@ -90,7 +84,7 @@ pub fn claim_request_core() {
     {
         REQUEST_THREAD_HOOK.get().inspect(|hook| hook());
         let thread_id = get_thread_id();
-        placement.pinned_thread_ids.insert(thread_id);
+        placement.fixed_thread_ids.insert(thread_id);
         set_affinity(thread_id, &[core].into());
     }
 }
@@ -102,9 +96,25 @@ pub(crate) fn leave_request_core() {
     }
 }
 
+/// Lets the calling thread use the idle time of every core, and returns whether cores are reserved.
+#[cfg(target_os = "linux")]
+pub(crate) fn use_all_cores() -> bool {
+    let Some(mut placement) = PLACEMENT.get().map(Mutex::lock) else { return false };
+    placement.fixed_thread_ids.insert(get_thread_id());
+    set_affinity(get_thread_id(), &placement.all_cores);
+    true
+}
+
+/// Forgets a thread that ends, since another may get its ID.
+pub(crate) fn remove_current_thread() {
+    if let Some(placement) = PLACEMENT.get() {
+        placement.lock().fixed_thread_ids.remove(&get_thread_id());
+    }
+}
+
 impl Placement {
     fn move_other_threads(&self) -> io::Result<()> {
-        let ids = list_threads()?.into_iter().filter(|id| !self.pinned_thread_ids.contains(id));
+        let ids = list_threads()?.into_iter().filter(|id| !self.fixed_thread_ids.contains(id));
         ids.for_each(|id| set_affinity(id, &self.other_cores));
         Ok(())
     }
@@ -116,58 +126,17 @@ fn monitor_cores(
     shared_cores: &BTreeSet<usize>,
     all_cores: &BTreeSet<usize>,
 ) -> io::Result<std::convert::Infallible> {
-    let shared_fraction = shared_cores.len() as f64 / all_cores.len() as f64;
-    let (mut previous, mut is_lent) = (read_core_times(all_cores)?, false);
+    let core_sets = [shared_cores.clone(), all_cores - shared_cores];
+    let (mut previous, mut lender) = (read_core_times(&core_sets)?, Lender::default());
     loop {
         std::thread::sleep(MONITOR_INTERVAL);
-        let times = read_core_times(all_cores)?;
-        is_lent = times.subtract(previous).needs_reserved_cores(shared_fraction, is_lent);
+        let times = read_core_times(&core_sets)?;
+        let [shared, reserved] = [0, 1].map(|index| times[index].subtract(previous[index]));
+        let is_lent = lender.should_lend(shared, reserved);
         previous = times;
         let mut placement = placement.lock();
         placement.other_cores.clone_from(if is_lent { all_cores } else { shared_cores });
         // This also moves the threads that libraries have started since.
         placement.move_other_threads()?;
-    }
-}
-
-impl CoreTimes {
-    fn subtract(self, earlier: Self) -> Self {
-        Self {
-            normal: self.normal - earlier.normal,
-            nice: self.nice - earlier.nice,
-            kernel: self.kernel - earlier.kernel,
-            idle: self.idle - earlier.idle,
-        }
-    }
-
-    /// Returns whether the reservation wastes cores that the other threads need, as under a load of
-    /// only writes. The estimate divides the kernel's time like the user time, so it does not depend on
-    /// where threads run now.
-    fn needs_reserved_cores(self, shared_fraction: f64, is_lent: bool) -> bool {
-        let user = (self.normal + self.nice).max(1.0);
-        let utilization = (user + self.kernel) / (user + self.kernel + self.idle);
-        let shared = utilization * self.nice / user / shared_fraction;
-        let reserved = utilization * self.normal / user / (1.0 - shared_fraction);
-        let index = usize::from(is_lent);
-        shared > SHARED_UTILIZATIONS[index] && shared > reserved * UTILIZATION_RATIOS[index]
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn reserved_cores_are_lent_only_while_they_are_much_less_busy() {
-        let is_needed = |[normal, nice, idle]: [f64; 3], is_lent| {
-            CoreTimes { normal, nice, kernel: 0.0, idle }.needs_reserved_cores(1.0 / 3.0, is_lent)
-        };
-        let (idle, mixed, writes) = ([1.0, 9.0, 290.0], [140.0, 100.0, 60.0], [40.0, 100.0, 160.0]);
-        assert_eq!(
-            [idle, mixed, writes].map(|times| is_needed(times, false)),
-            [false, false, true]
-        );
-        let fewer_writes = [30.0, 70.0, 200.0];
-        assert_eq!([false, true].map(|is_lent| is_needed(fewer_writes, is_lent)), [false, true]);
     }
 }

@@ -18,7 +18,7 @@ fn list_reservable_cores() -> Vec<usize> {
     list_allowed_cores().ok().filter(is_reservable).unwrap_or_default()
 }
 
-/// The request cores of a cluster on one machine: half of them for the nodes, and one for the sequencers.
+/// The request cores of a cluster on one machine: five eighths for the nodes, and one for the sequencers.
 #[derive(Debug, PartialEq)]
 pub struct ClusterCores {
     /// By node.
@@ -34,7 +34,7 @@ impl ClusterCores {
     }
 
     fn divide_cores(cores: &[usize], node_count: usize) -> Option<Self> {
-        let count = (cores.len() / 2).checked_div(node_count)?;
+        let count = (cores.len() * 5 / 8).checked_div(node_count)?;
         let (&sequencer, rest) = cores.split_last().filter(|_| count >= MIN_CORES_PER_NODE)?;
         let nodes = rest.rchunks(count).take(node_count).map(Vec::from).collect();
         Some(Self { nodes, sequencer })
@@ -85,12 +85,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn nodes_get_half_of_the_cores_unless_each_would_have_one() {
+    fn nodes_get_five_eighths_of_the_cores_unless_each_would_have_one() {
         let cores: Vec<usize> = (8..24).collect();
-        let expected =
-            ClusterCores { nodes: vec![vec![21, 22], vec![19, 20], vec![17, 18]], sequencer: 23 };
+        let expected = ClusterCores {
+            nodes: vec![vec![20, 21, 22], vec![17, 18, 19], vec![14, 15, 16]],
+            sequencer: 23,
+        };
         assert_eq!(ClusterCores::divide_cores(&cores, 3), Some(expected));
-        assert_eq!(ClusterCores::divide_cores(&cores, 5), None);
+        assert_eq!(ClusterCores::divide_cores(&cores, 6), None);
         assert_eq!(ClusterCores::divide_cores(&cores, 0), None);
         assert_eq!(ClusterCores::divide_cores(&[], 1), None);
     }

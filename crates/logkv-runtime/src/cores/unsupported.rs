@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use super::CoreTimes;
+use super::lender::CoreTimes;
 
 /// Fails, so that placement never starts.
 pub(super) fn list_allowed_cores() -> io::Result<Vec<usize>> {
@@ -20,6 +20,6 @@ pub(super) fn list_threads() -> io::Result<Vec<i32>> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
-pub(super) fn read_core_times(_: &BTreeSet<usize>) -> io::Result<CoreTimes> {
+pub(super) fn read_core_times(_: &[BTreeSet<usize>; 2]) -> io::Result<[CoreTimes; 2]> {
     Err(io::ErrorKind::Unsupported.into())
 }
