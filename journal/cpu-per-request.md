@@ -37,3 +37,32 @@ On the idle machine, the changes other than the inline keys and the images toget
 
 The expectation was twice that. Most of what remains is spread over work that a batch cannot overlap: 24,000 batches a second of about 30 requests
 each, every one of which wakes threads with cold caches in three processes.
+
+## Second round
+
+Cores at multiple 1 in two profiles of one shared machine. The second also has [pinned threads](core-placement.md), whose caches stay warmer: functions that did not change took
+10-25% less, which is part of every gain below.
+
+| Change | Before | After | In |
+|---|---|---|---|
+| [Direct decoding](pipeline-encoding.md#direct-encoding-of-the-common-messages) of requests | 0.54 | 0.11 | Nodes |
+| Direct encoding of responses, into pooled buffers | 0.47 | 0.17 | Nodes |
+| The same two in the client | 0.88 | 0.35 | Generator |
+| A block is searched eight ways instead of being loaded whole, and is reached without the cache's lookup | 1.97 | 1.49 | Scans, and gets from layers |
+| A tail partition is indexed only while it is read | 0.91 | 0.55 | Appending and trimming |
+| Tenants are drawn 32 at a time; acknowledgements are applied in prefetched batches | 0.44 | 0.16 | Generator |
+| All processes, with the [new watch delivery](watches.md) | 24.2 | 17.5 | |
+
+Lazy indexing works because clients read each half of a shard from one replica. A partition that nobody reads keeps up to 4,096 records unindexed, so the first read after
+a failover pays a few milliseconds (estimated).
+
+| Did not help | |
+|---|---|
+| Fat link-time optimization with one code generation unit | Nodes 13.2 cores against 12.9, generator 6.6 against 6.2, at multiple 1.5; the build takes three times as long |
+| The shortcut to a block | Its two dependent loads cost about as much as the cache's lookup did (0.21 cores against 0.22, which then excluded the footer's 0.08) |
+
+| Considered | Why not yet |
+|---|---|
+| Serving a latest read without a barrier, when no slice in flight has its key | The value would be right, but `read_txid` could be below an acknowledged txid |
+| Interleaving a batch's layer lookups as coroutines | An estimated 6-9% of the request threads, for a second kind of `Pending` in every read path |
+| Scans and as-of gets on idle-priority threads | Their responses would need a wakeup and a socket write of their own, which costs a quarter of the gain (estimated) |

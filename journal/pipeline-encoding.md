@@ -14,3 +14,16 @@ The same change starts one task per batch instead of two, and takes a shard's in
 
 The gain was less than expected. Nodes used 11.45 cores before and 11.41 after, in single runs on a shared machine that were both limited by
 the tail's lock ([tail-locks.md](tail-locks.md)), so they do not show it. Afterwards, encoding responses took 0.5 cores in the profile.
+
+## Direct encoding of the common messages
+
+With that, the generated code still took 1.9 cores at multiple 1, on both ends together. It allocates two strings for each get, grows the list of a batch by doubling, reads
+through a generic buffer, computes each nested length once per level, and clones each value's handle, which is two atomic operations on a line that other threads share.
+
+| Option | Notes |
+|---|---|
+| Another protobuf library with borrowed views | Not built. The public Rust types are the generated ones, so there would be two sets |
+| A private wire format for the Rust client | Not built. Other languages' clients would keep the cost |
+| **A direct path for gets, puts and scans in the usual field order** | Chosen: 0.6 cores. Anything else, errors included, falls back to the generated code |
+
+The cost is a second copy of a few field numbers. A property test compares both paths on valid, changed and truncated batches, so a change of the `.proto` file that the direct path misses fails it.

@@ -55,6 +55,8 @@ Single runs at multiple 0.6 on a shared machine:
 Binding a connection to a thread was expected to save a quarter of the CPU through warm caches. It saved nothing, because a virtual core that has
 slept starts with cold caches anyway ([cpu-per-request.md](cpu-per-request.md)).
 
+[core-placement.md](core-placement.md) found the cause of the tail later.
+
 ## Not tried
 
 - Serving a read from a barrier that is a few milliseconds old, with acknowledgements delayed as long. It removes the round trip, but a node whose clock

@@ -23,7 +23,7 @@ pub struct ProcessArguments {
     threads: Option<NonZeroUsize>,
 
     /// Run one request thread on each of these cores, such as 0,1,2, and the other threads elsewhere
-    // It halves the tail latency of reads (journal/core-placement.md). It is off by default, since only
+    // It lowers the tail latency of reads (journal/core-placement.md). It is off by default, since only
     // the operator knows which cores no other process needs. `logkv up` sets it.
     #[arg(long, env = "LOGKV_REQUEST_CORES", value_name = "LIST", value_delimiter = ',')]
     request_cores: Vec<usize>,
