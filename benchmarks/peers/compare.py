@@ -46,17 +46,17 @@ CASES = {
     "mix_latest": Case("peers/latest", {"slatedb": [36, 108, 180, 252, 360]}),
     "writes": Case(
         "writes",
-        {"logkv": [250, 375, 500, 625], "etcd": [20, 30, 40, 50], "slatedb": [40, 60, 80, 120]},
+        {"logkv": [250, 500], "etcd": [20, 30, 40, 50], "slatedb": [40, 60, 80, 120]},
     ),
     "acknowledgement": Case("writes", {"logkv": [20, 120], "etcd": [20], "slatedb": [20]}),
     "gets": Case("reads", {"logkv": [2000], "etcd": [50], "slatedb": [200]}),
-    "hot_key": Case("shapes/hot_key_updates", {"logkv": [1.2], "etcd": [1.2, 6, 30]}),
+    "hot_key": Case("shapes/hot_key_updates", {"logkv": [1.2], "etcd": [1.2, 6]}),
     "ycsb_a": create_ycsb_case("a", logkv=1200, etcd=100, slatedb=200),
-    "ycsb_b": create_ycsb_case("b", logkv=3200, etcd=140, slatedb=800),
-    "ycsb_c": create_ycsb_case("c", logkv=4000, etcd=160, slatedb=1200),
-    "ycsb_d": create_ycsb_case("d", logkv=3200, etcd=140, slatedb=800),
-    "ycsb_e": create_ycsb_case("e", logkv=160, etcd=16, slatedb=80),
-    "ycsb_f": create_ycsb_case("f", logkv=1000, etcd=100, slatedb=200),
+    "ycsb_b": create_ycsb_case("b", logkv=3200, etcd=100, slatedb=800),
+    "ycsb_c": create_ycsb_case("c", logkv=4000, etcd=120, slatedb=1200),
+    "ycsb_d": create_ycsb_case("d", logkv=3200, etcd=100, slatedb=800),
+    "ycsb_e": create_ycsb_case("e", logkv=160, etcd=16, slatedb=320),
+    "ycsb_f": create_ycsb_case("f", logkv=1000, etcd=60, slatedb=200),
 }
 
 
@@ -86,7 +86,7 @@ def run_store(
 ) -> Any:
     """Returns the report of one run. Exits if an answer was wrong."""
     command = [arguments.logkv, "bench"] if store == "logkv" else [arguments.peers, store]
-    command += ["--workload", workload_path, "--json", "--settle-time=1s"]
+    command += ["--workload", workload_path, "--json", f"--settle-time={arguments.settle_time}"]
     command += [f"--threads={arguments.threads}", f"--multiple={arguments.multiple}"]
     command += [f"--keys={arguments.keys}"] if is_sized else []
     if store == "slatedb":
@@ -118,7 +118,7 @@ def compute_server_cpu_us(report: Any) -> float:
         return float(sum(roles[name]["cpu_us_per_request"] for name in roles if name != "bucket"))
     usage = report["generator"]["processes"][0]
     embedded_time_s = usage["cpu_time_s"] - sum(usage["thread_cpu_times_s"])
-    time_s = usage["external_cpu_time_s"] or embedded_time_s
+    time_s = usage.get("external_cpu_time_s", embedded_time_s)
     return float(time_s * 1e6 / report["duration_s"] / report["total_rate_per_s"])
 
 
@@ -152,6 +152,7 @@ def main() -> None:
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
     parser.add_argument("--stores", nargs="+", choices=STORES, default=STORES)
     parser.add_argument("--seconds", type=int, default=60, help="of each run, for all its steps")
+    parser.add_argument("--settle-time", default="10s", help="between the load and the run")
     parser.add_argument("--keys", type=int, default=1_000_000)
     parser.add_argument("--multiple", type=float, default=1.0, help="of every rate")
     parser.add_argument("--threads", type=int, default=8, help="of the generator")
