@@ -22,10 +22,12 @@ use logkv_runtime::{Backoff, Instant};
 
 use super::in_flight::InFlightRequests;
 use super::stream::{PipelineStream, start_unary_call};
+use super::streams::{BatchSenders, StreamEvent, split_stream};
 use super::throttle::Throttle;
 use super::{PendingRequest, RECONNECT_TICK_COUNT, TICK_INTERVAL};
 use crate::retry;
 use crate::routing::{Node, Router};
+use crate::transport::Channel;
 
 /// The silence after which a request moves to another node. It doubles with each move, so that a
 /// large request on a slow link, which delays the probes behind it, is not moved forever.
@@ -113,12 +115,13 @@ impl Driver {
         self.serve_stream(stream).await
     }
 
-    async fn serve_stream(&mut self, mut stream: PipelineStream) -> Result<()> {
+    async fn serve_stream(&mut self, stream: PipelineStream) -> Result<()> {
+        let (mut senders, mut receivers) = split_stream(stream);
         let mut tick = Fuse::terminated();
         let mut response_count = 0;
         loop {
             self.drain_queue();
-            self.send_backlog(&stream);
+            self.send_backlog(&mut senders);
             if self.try_stop() {
                 return Ok(());
             }
@@ -129,20 +132,29 @@ impl Driver {
                 response_count = 0;
                 tokio::task::yield_now().await;
             }
-            let is_blocked =
-                (self.is_probe_due || !self.backlog.is_empty()) && !stream.batches.is_closed();
+            let is_blocked = self.is_probe_due || !self.backlog.is_empty();
             tokio::select! {
                 biased;
-                () = &mut tick => self.handle_tick()?,
-                result = stream.responses.message() => {
-                    let batch = decode_responses(&self.node.require_message(result)?).map_err(|error| {
-                        Error::unavailable(format!("{} sent a malformed batch: {error}", self.node.endpoint))
-                    })?;
-                    response_count += batch.responses.len();
-                    self.handle_batch(batch);
+                () = &mut tick => {
+                    if senders.record_tick(!self.backlog.is_empty() && self.silent_tick_count == 0) {
+                        let open = PipelineStream::open(self.router.connector.clone(), self.node.clone());
+                        receivers.opening.get_or_insert(open.boxed());
+                    }
+                    self.handle_tick()?;
                 }
+                event = receivers.receive_event() => match event {
+                    StreamEvent::Received(result) => {
+                        let batch = decode_responses(&self.node.require_message(result)?).map_err(|error| {
+                            Error::unavailable(format!("{} sent a malformed batch: {error}", self.node.endpoint))
+                        })?;
+                        response_count += batch.responses.len();
+                        self.handle_batch(batch);
+                    }
+                    StreamEvent::Opened(Some(stream)) => senders.add_stream(&mut receivers, *stream),
+                    StreamEvent::Opened(None) => {}
+                },
                 Some(response) = self.unary_calls.next() => self.handle_response(response),
-                _ = stream.batches.reserve(), if is_blocked => {}
+                () = senders.wait_for_capacity(), if is_blocked => {}
                 () = self.node.queue.wait_for_change() => {}
             }
         }
@@ -184,13 +196,13 @@ impl Driver {
             && self.node.queue.try_release_driver()
     }
 
-    fn send_backlog(&mut self, stream: &PipelineStream) {
+    fn send_backlog(&mut self, senders: &mut BatchSenders) {
         while (self.is_probe_due || !self.backlog.is_empty())
-            && let Ok(permit) = stream.batches.try_reserve()
+            && let Some((permit, channel)) = senders.try_reserve_batch()
         {
             let mut batch = Vec::new();
             if !mem::take(&mut self.is_probe_due) {
-                self.fill_batch(&mut batch, stream);
+                self.fill_batch(&mut batch, channel);
                 if batch.is_empty() {
                     return;
                 }
@@ -200,7 +212,7 @@ impl Driver {
     }
 
     /// Moves requests from the backlog to `batch`, or with `use_unary` to calls of their own.
-    fn fill_batch(&mut self, batch: &mut Vec<u8>, stream: &PipelineStream) {
+    fn fill_batch(&mut self, batch: &mut Vec<u8>, channel: &Channel) {
         if self.throttle.is_active() {
             self.throttle.advance_time(self.router.environment.get_instant());
         }
@@ -222,7 +234,7 @@ impl Driver {
             let (id, request) = self.in_flight.insert_request(request);
             if self.router.config.use_unary {
                 let (node, operation) = (self.node.clone(), request.operation.clone());
-                self.unary_calls.push(start_unary_call(&stream.channel, node, *id, operation));
+                self.unary_calls.push(start_unary_call(channel, node, *id, operation));
             } else {
                 append_request(batch, *id, &request.operation);
             }

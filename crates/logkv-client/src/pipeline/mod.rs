@@ -11,6 +11,7 @@ mod in_flight;
 mod queue;
 mod request;
 mod stream;
+mod streams;
 mod throttle;
 
 use std::collections::BTreeMap;

@@ -7,6 +7,7 @@ mod handoff;
 mod index;
 mod leases;
 mod partitions;
+mod pipelines;
 mod retention;
 mod seeds;
 mod support;
