@@ -23,7 +23,7 @@ const CACHE_CHUNK_SIZE_BYTES: u64 = 256 << 10;
 /// Rows, blocks and filters save more per byte than whole layers, so they get their memory first.
 const MIN_INDEX_MEMORY_BYTES: u64 = 1 << 30;
 /// A node that starts sooner needs no check, which halves the requests of hundreds that start together.
-const ACCESS_CHECK_DELAY: Duration = Duration::from_secs(1);
+const ACCESS_CHECK_DELAY: Duration = Duration::from_secs(3);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The arguments of `logkv compute`.

@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use logkv_storage::envelope::{Preamble, Stored};
 use logkv_storage::{BucketClient, BucketError};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore};
 
 use crate::format::{
     BOUNDARY_PREFIX, CHECKPOINT_PREFIX, Epoch, LOG_PREFIX, Position, SEAL, Segment, SegmentHeader,
@@ -26,12 +27,18 @@ const CONCURRENT_HEADER_READS: usize = 512;
 pub struct LogReader {
     bucket: BucketClient,
     store_id: u128,
+    header_permits: Option<Arc<Semaphore>>,
 }
 
 impl LogReader {
     /// Creates a reader that refuses segments of any store but `store_id`.
     pub fn new(bucket: BucketClient, store_id: u128) -> Self {
-        Self { bucket, store_id }
+        Self { bucket, store_id, header_permits: None }
+    }
+
+    /// Returns a reader whose bulk reads of headers each take one of `permits`, until those are closed.
+    pub(crate) fn with_header_permits(&self, permits: Arc<Semaphore>) -> Self {
+        Self { header_permits: Some(permits), ..self.clone() }
     }
 
     /// Reads the header of the segment at `position`.
@@ -106,7 +113,11 @@ impl LogReader {
         let reader = self.clone();
         let read = move |position| {
             let reader = reader.clone();
-            async move { reader.read_header(position).await }
+            async move {
+                let permits = reader.header_permits.as_deref();
+                let _permit = OptionFuture::from(permits.map(Semaphore::acquire)).await;
+                reader.read_header(position).await
+            }
         };
         stream::iter(positions).map(read).buffered(CONCURRENT_HEADER_READS)
     }

@@ -17,6 +17,10 @@ const MAX_HEDGED_OPERATIONS: usize = 8;
 const DEFAULT_REQUESTS_PER_S: f64 = 4000.0;
 /// The lowest share of the budget that failures leave.
 const MIN_BUDGET_SHARE: f64 = 0.05;
+/// Each success restores this share of the budget, and at least this rate. A node of a large cluster has
+/// so few requests that it would otherwise need a minute.
+const INCREASE_SHARE: f64 = 0.01;
+const MIN_INCREASE_PER_S: f64 = 0.5;
 /// Failures within this time of a decrease belong to the same congestion event.
 const DECREASE_INTERVAL: Duration = Duration::from_millis(500);
 /// Lets a cold read fetch from all its layers at once, however small the budget.
@@ -179,7 +183,8 @@ impl Limiter {
     pub fn record_outcome(&self, now: Instant, is_failure: bool) {
         let mut pace = self.pace.lock();
         if !is_failure {
-            pace.budget_share = (pace.budget_share + 0.01).min(1.0);
+            let step = (MIN_INCREASE_PER_S / pace.budget_per_s).max(INCREASE_SHARE);
+            pace.budget_share = (pace.budget_share + step).min(1.0);
             pace.duplicate_token_count =
                 (pace.duplicate_token_count + DUPLICATES_PER_SUCCESS).min(MAX_DUPLICATE_TOKENS);
         } else if now - pace.decrease_time > DECREASE_INTERVAL {

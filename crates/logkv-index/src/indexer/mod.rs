@@ -174,10 +174,14 @@ impl<'a> Indexer<'a> {
             edit.add_flush(slices, through_txid).await;
         }
         if edit.manifest == self.manifest {
-            environment.sleep(POLL_INTERVAL).await;
+            environment.sleep(self.scale_interval(POLL_INTERVAL)).await;
             return Ok(());
         }
         self.commit_edit(edit, deletions).await
+    }
+
+    fn scale_interval(&self, interval: Duration) -> Duration {
+        interval * planner::get_flush_factor(self.shard.range)
     }
 
     /// Returns the committed tail and its end, if it should be flushed now.
@@ -194,7 +198,7 @@ impl<'a> Indexer<'a> {
         if record_count == 0 && !self.needs_snapshot {
             self.flush_instant = now;
         }
-        let is_due = now - self.flush_instant >= context.config.flush_interval
+        let is_due = now - self.flush_instant >= self.scale_interval(context.config.flush_interval)
             || planner::is_tail_full(record_count, size_bytes, self.shard.range, &context.config);
         if !is_due || applied_txid <= watermark {
             return None;

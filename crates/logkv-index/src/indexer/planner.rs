@@ -18,6 +18,7 @@ const DELTA_BYTES_PER_IMAGE_BYTE: u64 = 3;
 const SNAPSHOT_INTERVAL_SHARE: f64 = 0.07;
 /// A shard with many siblings still flushes at least this share of the store-wide thresholds.
 const MIN_FLUSH_SHARE: f64 = 1.0 / 1024.0;
+const MAX_WIDE_SHARD_COUNT: u64 = 64;
 /// Sources are rewritten from this many groups on, if they fit in this many files. The first rule
 /// joins small files. The second makes a small tenant's history contiguous over gigabytes of log.
 const REWRITE_RULES: [(usize, u64); 2] = [(16, 2), (64, 128)];
@@ -44,6 +45,12 @@ pub struct MergePlan {
     pub rewrites_sources: bool,
 }
 
+/// Returns the multiple of the flush thresholds that applies to a shard. A flush costs the same requests
+/// however small it is, so each of over [`MAX_WIDE_SHARD_COUNT`] shards flushes half as often.
+pub(crate) fn get_flush_factor(range: HashRange) -> u32 {
+    if range.last.0 - range.first.0 < u64::MAX / MAX_WIDE_SHARD_COUNT { 2 } else { 1 }
+}
+
 /// Returns whether a shard's committed tail has reached its share of the flush thresholds.
 pub fn is_tail_full(
     record_count: u64,
@@ -52,6 +59,7 @@ pub fn is_tail_full(
     config: &IndexConfig,
 ) -> bool {
     let share = ((range.last.0 - range.first.0) as f64 / u64::MAX as f64).max(MIN_FLUSH_SHARE);
+    let share = share * f64::from(get_flush_factor(range));
     record_count > 0
         && (record_count as f64 >= config.flush_record_count as f64 * share
             || size_bytes as f64 >= config.flush_size_bytes as f64 * share)

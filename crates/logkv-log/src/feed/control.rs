@@ -84,10 +84,8 @@ async fn find_sequencer(shared: &Shared, mut addresses: Vec<String>) -> Connecti
         .iter()
         .map(|address| wait_for_sequencer(shared, address.clone(), view.epoch))
         .collect();
-    let mut backoff = Backoff::new(
-        Duration::from_millis(200),
-        Duration::from_secs(1) + Duration::from_millis(4) * view.nodes.len() as u32,
-    );
+    let max_delay = Duration::from_secs(1) + Duration::from_millis(4) * view.nodes.len() as u32;
+    let mut backoff = Backoff::new(Duration::from_millis(200), max_delay);
     let mut delay = if addresses.is_empty() { Duration::ZERO } else { Duration::from_secs(1) };
     let mut claimed_epoch = view.epoch;
     loop {
@@ -102,6 +100,8 @@ async fn find_sequencer(shared: &Shared, mut addresses: Vec<String>) -> Connecti
             claim = lookup => match claim {
                 Ok(Some(claim)) => {
                     claimed_epoch = claim.epoch;
+                    // Its holder or a standby will probably answer, after a recovery that needs the bucket.
+                    backoff = Backoff::new(max_delay, max_delay);
                     if !addresses.contains(&claim.address) {
                         addresses.push(claim.address.clone());
                         attempts.push(wait_for_sequencer(shared, claim.address, view.epoch));

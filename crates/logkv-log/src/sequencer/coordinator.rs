@@ -8,6 +8,7 @@ use logkv_protocol::{TenantHash, Timestamp};
 
 use super::SequencerConfig;
 use super::active::ActiveSequencer;
+use super::feed::prefetch_tails;
 use crate::shard::{NodeId, ShardId, ShardState};
 use crate::state::ControlRecord;
 use crate::wire::ClusterView;
@@ -29,7 +30,16 @@ pub(super) async fn run_coordinator(active: &Arc<ActiveSequencer>) {
         while active.cluster.lock().reports.is_empty() {
             environment.sleep(PLACEMENT_INTERVAL / 4).await;
         }
-        environment.sleep(RECONNECT_GRACE).await;
+        // Nodes that hold no shard have restarted too, and will need every tail.
+        if active.cluster.lock().reports.values().all(|report| report.shards.is_empty()) {
+            active.spawn(prefetch_tails(active.clone()));
+        }
+        // The wait for a wave of restarts runs during the grace period, not after it.
+        let end = environment.get_instant() + RECONNECT_GRACE;
+        while environment.get_instant() < end {
+            active.cluster.lock().should_wait_for_nodes(environment.get_instant());
+            environment.sleep(PLACEMENT_INTERVAL).await;
+        }
     }
     let mut indexers = IndexerPlanner::default();
     loop {

@@ -4,13 +4,13 @@
 //! appender. The sequencer never waits for one: a node that falls behind its shard's watermark is reset
 //! to the manifest.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, Either, Shared, ready};
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use logkv_protocol::Txid;
 use logkv_runtime::Instant;
 use logkv_storage::BucketError;
@@ -163,6 +163,24 @@ fn read_segment(
     }
     let (environment, active) = (&active.process.environment, active.clone());
     Either::Right(environment.spawn_task(async move { active.segments.get_segment(&header).await }))
+}
+
+/// Reads the segments of every tail, oldest first, up to half of the cache.
+pub(super) async fn prefetch_tails(active: Arc<ActiveSequencer>) {
+    let headers: BTreeMap<_, _> = {
+        let tails = &active.appender.lock().state.tails;
+        let headers = tails.iter().flat_map(|tail| tail.iterate_headers(Txid::ZERO));
+        let is_old = |header: &&Arc<SegmentHeader>| header.position.epoch < active.term.epoch;
+        headers.filter(is_old).map(|header| (header.position, header.clone())).collect()
+    };
+    let (mut reads, mut size_bytes) = (Vec::new(), 0);
+    for header in headers.into_values() {
+        size_bytes += header.get_segment_size();
+        reads.extend((size_bytes <= active.process.config.cache_size_bytes / 2).then_some(header));
+    }
+    // A subscription that needs a segment reports its failure.
+    let read = |header| read_segment(&active, header).map(drop);
+    stream::iter(reads).for_each_concurrent(CONCURRENT_SEGMENT_READS, read).await;
 }
 
 impl Subscription<'_> {

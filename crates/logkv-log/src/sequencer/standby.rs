@@ -6,15 +6,19 @@ use std::time::Duration;
 
 use logkv_runtime::Task;
 use logkv_storage::BucketError;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
 use super::Process;
 use super::heartbeats::receive_heartbeats;
 use crate::format::{EpochClaim, SegmentHeader};
+use crate::reader::LogReader;
 use crate::state::LogState;
 use crate::wire::{Purpose, open_connection};
 
 const MAX_QUEUED_HEADERS: usize = 4096;
+/// The concurrent reads of a standby whose holder may be recovering. Two full loads at once would exceed
+/// the bucket's request rate.
+const INITIAL_HEADER_READS: usize = 64;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// How long a holder that does not answer keeps its epoch.
@@ -31,6 +35,8 @@ pub(super) struct TakeoverTimeouts {
 
 pub(super) struct Standby {
     headers: mpsc::Sender<Arc<SegmentHeader>>,
+    /// Closed, which lifts their limit, once the holder is active or this process takes over.
+    read_permits: Arc<Semaphore>,
     state: Task<Option<LogState>>,
 }
 
@@ -38,13 +44,17 @@ impl Standby {
     /// Starts loading the state.
     pub fn start(process: &Arc<Process>) -> Self {
         let (headers, receiver) = mpsc::channel(MAX_QUEUED_HEADERS);
-        let state = process.environment.spawn_task(apply_headers(process.clone(), receiver));
-        Self { headers, state }
+        let read_permits = Arc::new(Semaphore::new(INITIAL_HEADER_READS));
+        let reader = process.reader.with_header_permits(read_permits.clone());
+        let state =
+            process.environment.spawn_task(apply_headers(process.clone(), reader, receiver));
+        Self { headers, read_permits, state }
     }
 
     /// Returns a prefix of the log. A load that is in progress finishes first, so that it is not lost.
     pub async fn take_state(self) -> Option<LogState> {
         drop(self.headers);
+        self.read_permits.close();
         self.state.await
     }
 
@@ -61,6 +71,7 @@ impl Standby {
             process.clone(),
             claim.clone(),
             self.headers.clone(),
+            self.read_permits.clone(),
         ));
         loop {
             let purpose = Purpose::Heartbeats(claim.epoch);
@@ -102,6 +113,7 @@ async fn receive_headers(
     process: Arc<Process>,
     claim: EpochClaim,
     headers: mpsc::Sender<Arc<SegmentHeader>>,
+    read_permits: Arc<Semaphore>,
 ) {
     let environment = &process.environment;
     loop {
@@ -114,6 +126,7 @@ async fn receive_headers(
             open_connection::<()>(environment, &process.credentials, &claim.address, purpose);
         if let Ok((_, mut receiver)) = connection.await {
             while let Ok((_, payload)) = receiver.receive::<u8>().await {
+                read_permits.close();
                 // A header that does not fit in the queue is read from the bucket later.
                 drop(
                     SegmentHeader::parse("feed", &payload)
@@ -128,13 +141,14 @@ async fn receive_headers(
 /// Applies committed headers until their channel closes, and returns the state.
 async fn apply_headers(
     process: Arc<Process>,
+    reader: LogReader,
     mut headers: mpsc::Receiver<Arc<SegmentHeader>>,
 ) -> Option<LogState> {
     loop {
         let follow = async {
-            let mut state = process.reader.load_state(None, true).await?;
+            let mut state = reader.load_state(None, true).await?;
             while let Some(header) = headers.recv().await {
-                process.reader.advance_state(&mut state, header.previous.end).await?;
+                reader.advance_state(&mut state, header.previous.end).await?;
                 if header.position >= state.committed.head.end {
                     state.apply_segment(&header)?;
                 }

@@ -96,3 +96,23 @@ async fn restart_of_everything_reads_only_the_recent_headers() {
     println!("{read_count} GETs of {segment_count} segments in {:?}", start.elapsed());
     assert!(read_count < segment_count * 7 / 10 && start.elapsed() < Duration::from_secs(6));
 }
+
+#[tokio::test(start_paused = true)]
+async fn standby_leaves_the_bucket_to_a_sequencer_that_recovers() {
+    let store = Store::new(1);
+    let (active, standby, node) = store.start_cluster().await;
+    time_writes(&node, 6000).await;
+    [active.host, standby.host].iter().for_each(|host| host.kill_process());
+    let restarted = ["a", "b"].map(|name| store.start_sequencer(name));
+    let count_reads = || {
+        let mut counts =
+            restarted.each_ref().map(|process| process.bucket.count_requests("GET", "log/"));
+        counts.sort();
+        counts
+    };
+    node.put_key("k").await;
+    let [standby_count, active_count] = count_reads();
+    assert!(standby_count < active_count * 2 / 3, "{standby_count} and {active_count} GETs");
+    time_writes(&node, 400).await;
+    assert!(count_reads()[0] >= active_count * 9 / 10);
+}

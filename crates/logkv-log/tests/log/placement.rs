@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use logkv_log::feed::{ClusterView, NodeReport, ShardReport};
 use logkv_log::shard::NodeId;
+use logkv_runtime::testing::TestHost;
 
 use crate::support::{Node, Store, sleep_ms, wait_until};
 
@@ -243,4 +245,64 @@ async fn status_has_the_url_of_a_node_that_is_not_placed_yet() {
         assert!(nodes.iter().all(|node| !node.url.is_empty()), "{nodes:?}");
         sleep_ms(1).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_of_a_large_cluster_tolerates_a_longer_silence() {
+    for (node_count, expected) in [(4, false), (148, true)] {
+        let store = create_store();
+        let active = store.start_sequencer("a");
+        let nodes = start_nodes(&store, node_count, &Arc::default()).await;
+        wait_until(20, || nodes[0].client.get_view().nodes.len() == node_count).await;
+        store.network.partition_hosts("a", "node0");
+        sleep_ms(1000).await;
+        assert_eq!(nodes[0].client.is_connected(), expected, "{node_count} nodes");
+        nodes.iter().map(|node| &node.host).chain([&active.host]).for_each(TestHost::kill_process);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn barriers_are_spaced_only_while_heartbeats_are_delayed() {
+    let store = create_store();
+    let active = store.start_sequencer("a");
+    let nodes = start_nodes(&store, 100, &Arc::default()).await;
+    let measure_barriers_ms = async || {
+        let start = tokio::time::Instant::now();
+        for _ in 0..10 {
+            nodes[0].client.request_barrier().await;
+        }
+        start.elapsed().as_millis()
+    };
+    sleep_ms(3000).await;
+    assert!(measure_barriers_ms().await < 50);
+    for _ in 0..50 {
+        active.host.pause_process();
+        sleep_ms(40).await;
+        active.host.resume_process(Duration::ZERO);
+        sleep_ms(7).await;
+    }
+    assert!(measure_barriers_ms().await > 150);
+    sleep_ms(30_000).await;
+    assert!(measure_barriers_ms().await < 50);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_sequencer_prefetches_the_tail_only_for_nodes_without_shards() {
+    let mut read_counts = Vec::new();
+    for restarts_node in [false, true] {
+        let store = create_store();
+        let active = store.start_sequencer("a");
+        let mut node = start_node(&store, 0, Arc::default()).await;
+        node.put_keys("k", 300).await;
+        active.host.kill_process();
+        if restarts_node {
+            node.host.kill_process();
+            node = start_node(&store, 1, Arc::default()).await;
+        }
+        let restarted = store.start_sequencer("a");
+        sleep_ms(5000).await;
+        read_counts.push(restarted.bucket.count_requests("GET", "log/"));
+        [restarted.host, node.host].iter().for_each(TestHost::kill_process);
+    }
+    assert!(read_counts[1] > read_counts[0] + 200, "{read_counts:?}");
 }

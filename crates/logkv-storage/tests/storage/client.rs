@@ -129,3 +129,25 @@ async fn new_process_with_a_small_budget_has_almost_no_burst() {
     sleep(Duration::from_secs(1)).await;
     assert!((9..=10).contains(&bucket.count_requests("HEAD", "")));
 }
+
+#[tokio::test(start_paused = true)]
+async fn saturated_bucket_gets_duplicates_of_only_a_few_requests() {
+    let (client, bucket) = create_client(false);
+    bucket.set_faults(|_| Some(Fault::Delay(Duration::from_secs(2))));
+    join_all((0..100).map(|_| client.head("name"))).await;
+    let request_count = bucket.count_requests("HEAD", "");
+    assert!((101..=140).contains(&request_count), "{request_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_budget_is_restored_within_seconds_of_a_failure() {
+    let (client, bucket) = create_client(false);
+    client.set_request_budget(8.0);
+    let client = client.with_priority(Priority::Foreground);
+    sleep(Duration::from_secs(1)).await;
+    script_faults(&bucket, &[Fault::Fail]);
+    tokio::spawn(async move { join_all((0..100).map(|_| client.head("name"))).await });
+    sleep(Duration::from_secs(5)).await;
+    let request_count = bucket.count_requests("HEAD", "");
+    assert!(request_count >= 36, "{request_count}");
+}
