@@ -43,6 +43,10 @@ pub struct ProcessArguments {
     /// Exit when the parent, which holds the other end of stdin, exits
     #[arg(long, hide = true)]
     exit_with_parent: bool,
+
+    /// Handle the events of this many microseconds together, on a core that many processes share
+    #[arg(long, hide = true)]
+    wake_interval_us: Option<u64>,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -69,6 +73,9 @@ impl ProcessArguments {
         self.initialize_logging()?;
         abort_on_panic();
         machine::raise_open_file_limit();
+        if let Some(interval_us) = self.wake_interval_us {
+            logkv_runtime::share_cores(std::time::Duration::from_micros(interval_us))?;
+        }
         #[cfg(target_os = "linux")]
         crate::allocator::start_prefaulting()?;
         let thread_count = self.get_thread_count();

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use logkv_log::feed::MAX_SMALL_CLUSTER_NODES;
 use logkv_runtime::{ClusterCores, bind_socket};
 use tokio::net::TcpSocket;
 
@@ -22,6 +23,12 @@ const PER_PROCESS_VARIABLES: [&str; 5] = [
     "LOGKV_TLS",
 ];
 const MAX_SEQUENCER_MEMORY_BYTES: u64 = 2 << 30;
+
+const MAX_CACHE_OVERCOMMIT: u64 = 8;
+/// With more compute nodes for each core, they wake at intervals that bound their wakes on each core.
+const MAX_INDEPENDENT_NODES_PER_CORE: u64 = 2;
+const WAKE_INTERVAL_US_PER_NODE: u64 = 500;
+const MAX_WAKE_INTERVAL_US: u64 = 20_000;
 
 /// In the order in which processes are stopped.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -132,7 +139,9 @@ impl ClusterPlan {
         let node_count = u64::from(arguments.compute_nodes.max(1));
         let cache_size_bytes = match arguments.cache_size {
             Some(size) => size.0,
-            None => machine::get_default_cache_size(&self.cache_directory)? / node_count,
+            None => {
+                divide_cache(machine::get_default_cache_size(&self.cache_directory)?, node_count)
+            }
         };
         let memory_size_bytes = arguments
             .memory_size
@@ -143,11 +152,12 @@ impl ClusterPlan {
             let port = port.with_context(|| {
                 format!("--port {} leaves too few ports for {node_count} nodes", arguments.port)
             })?;
-            let options = vec![
+            let mut options = vec![
                 format!("--bucket-url={}", self.bucket_url),
                 format!("--cache-size={cache_size_bytes}"),
                 format!("--memory-size={memory_size_bytes}"),
             ];
+            options.extend(format_wake_interval(node_count, machine::get_core_count() as u64));
             let cache_directory = self.cache_directory.clone();
             let process =
                 self.add_process(Role::Compute, port, core_count / node_count as usize, options);
@@ -232,5 +242,40 @@ impl ClusterPlan {
             .cloned()
             .chain([("LOGKV_ADMIN_TOKEN", self.admin_token.clone())]);
         inherited.chain(own.map(|(name, value)| (name.into(), value.into()))).collect()
+    }
+}
+
+/// Returns one node's part of `size_bytes`. In a large cluster each node holds one shard, and that of a
+/// large tenant is many times the mean. So the parts add up to more, which most nodes leave unused.
+fn divide_cache(size_bytes: u64, node_count: u64) -> u64 {
+    let factor = (node_count / MAX_SMALL_CLUSTER_NODES as u64).clamp(1, MAX_CACHE_OVERCOMMIT);
+    size_bytes / node_count * factor
+}
+
+fn format_wake_interval(node_count: u64, core_count: u64) -> Option<String> {
+    let interval_us =
+        (WAKE_INTERVAL_US_PER_NODE * node_count / core_count).min(MAX_WAKE_INTERVAL_US);
+    (node_count > (MAX_INDEPENDENT_NODES_PER_CORE * core_count).max(MAX_SMALL_CLUSTER_NODES as u64))
+        .then(|| format!("--wake-interval-us={interval_us}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cache_is_overcommitted_only_in_a_large_cluster() {
+        assert_eq!([3, 50, 500].map(|node_count| divide_cache(3000, node_count)), [1000, 60, 48]);
+    }
+
+    #[test]
+    fn only_a_large_cluster_on_few_cores_has_a_wake_interval() {
+        assert_eq!(
+            [(3, 1), (64, 32)]
+                .map(|(node_count, core_count)| format_wake_interval(node_count, core_count)),
+            [None, None]
+        );
+        assert_eq!(format_wake_interval(512, 32).unwrap(), "--wake-interval-us=8000");
+        assert_eq!(format_wake_interval(512, 2).unwrap(), "--wake-interval-us=20000");
     }
 }

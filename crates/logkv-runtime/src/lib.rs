@@ -14,6 +14,7 @@ mod hyper_support;
 mod network;
 mod prefetch;
 mod rate_limit;
+mod shared_cores;
 mod system;
 mod task;
 #[cfg(feature = "testing")]
@@ -33,6 +34,7 @@ pub use hyper_support::HyperTimer;
 pub use network::{Connection, Listener, Network, Transport, is_loopback_address};
 pub use prefetch::{prefetch_memory, prefetch_value, search_cold_items};
 pub use rate_limit::RateLimiter;
+pub use shared_cores::{get_wake_interval, share_cores};
 pub use system::{LISTEN_BACKLOG, SystemPlatform, TcpNetwork, bind_socket};
 pub use task::Task;
 pub use threads::{ThreadPool, WORKER_THREAD_NAME};

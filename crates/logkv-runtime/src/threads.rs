@@ -9,6 +9,7 @@ use std::sync::OnceLock;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::cores::{claim_request_core, leave_request_core, remove_current_thread};
+use crate::shared_cores::{are_cores_shared, coalesce_wakes};
 
 /// The name of the threads of a process's main runtime, which take its request cores.
 pub const WORKER_THREAD_NAME: &str = "worker";
@@ -39,6 +40,7 @@ impl ThreadPool {
         static BACKGROUND: OnceLock<Runtime> = OnceLock::new();
         let (runtime, name) = match self {
             Self::Request => return None,
+            Self::Stream if are_cores_shared() => return None,
             Self::Stream => (&STREAM, "stream"),
             Self::Background => (&BACKGROUND, "background"),
         };
@@ -60,6 +62,7 @@ impl ThreadPool {
         if self == Self::Request && name == WORKER_THREAD_NAME {
             // Threads for blocking calls never park.
             builder.on_thread_park(claim_request_core);
+            coalesce_wakes(&mut builder);
         }
         builder.build()
     }
@@ -72,6 +75,7 @@ impl ThreadPool {
 
         // A batch thread that wakes preempts no other.
         let (policy, sched_runtime, nice_increment) = match self {
+            Self::Request if are_cores_shared() => (libc::SCHED_BATCH, 0, 0),
             Self::Request => (libc::SCHED_OTHER, REQUEST_SLICE_NS, 0),
             Self::Stream => (libc::SCHED_BATCH, 0, 5),
             // Every other thread preempts an idle one at once.

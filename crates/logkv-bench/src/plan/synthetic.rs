@@ -139,7 +139,9 @@ impl<'a> Planner<'a> {
             };
             group.rate_per_s * cost
         });
-        costs.sum::<f64>() * self.multiple
+        // A request to a random node has a message of its own.
+        let message_factor = if self.workload.uses_random_nodes { 4.0 } else { 1.0 };
+        costs.sum::<f64>() * self.multiple * message_factor
     }
 
     fn plan_thread(&mut self, ranks: &[usize]) -> ThreadPlan {

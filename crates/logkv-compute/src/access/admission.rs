@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use logkv_protocol::{Error, Result, Tenant, TenantHash};
-use logkv_runtime::{Instant, RateLimiter};
+use logkv_runtime::{Instant, RateLimiter, get_wake_interval};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -148,7 +148,8 @@ pub(crate) async fn run_admission_controller(state: Arc<NodeState>) {
         let deadline = environment.get_instant() + DECAY_INTERVAL;
         environment.sleep_until(deadline).await;
         let now = environment.get_instant();
-        state.admission.update_limits(&mut detector, now, now - deadline);
+        let delay = (now - deadline).saturating_sub(get_wake_interval());
+        state.admission.update_limits(&mut detector, now, delay);
         state.changes.replay_pacer.sample_thread(environment);
     }
 }
