@@ -25,6 +25,9 @@ pub struct ClientConfig {
     pub ca_certificate_pem: Option<Vec<u8>>,
     /// The limit on the memory of incomplete requests. A request beyond it fails with `throttled`.
     pub max_pending_bytes: usize,
+    /// What a node may send to a watch beyond the initial 256 KiB before the subscriber has read it. A
+    /// watch receives at most the sum in each round trip, and an unread one holds that much memory.
+    pub extra_watch_credit_bytes: u64,
 }
 
 impl ClientConfig {
@@ -41,6 +44,7 @@ impl ClientConfig {
             ca_certificate_pem: None,
             // About two seconds of 500,000 writes/s of 1 KiB.
             max_pending_bytes: 1 << 30,
+            extra_watch_credit_bytes: 0,
         }
     }
 }
@@ -56,6 +60,7 @@ impl fmt::Debug for ClientConfig {
             .field("use_unary", &self.use_unary)
             .field("retry_throttled", &self.retry_throttled)
             .field("max_pending_bytes", &self.max_pending_bytes)
+            .field("extra_watch_credit_bytes", &self.extra_watch_credit_bytes)
             .finish_non_exhaustive()
     }
 }

@@ -12,6 +12,7 @@
 mod access;
 mod admin;
 mod changes;
+mod gateway;
 mod node;
 mod pipeline;
 mod read;

@@ -109,7 +109,7 @@ impl Node {
         let cache = ObjectCache::open(bucket.clone(), config.cache.clone());
         let tokens = TokenAuthority::new(&store, config.admin_token.as_deref());
         let state = Arc::new(NodeState {
-            routing: Routing::new(&environment, &config, tokens.get_node_token())?,
+            routing: Routing::new(&environment, &config, &tokens)?,
             log: Arc::new(LogClient::start(bucket.clone(), &store, config.url)),
             index_context: IndexContext::new(bucket, cache.clone(), config.index),
             admission: Admission::new(config.max_waiting_requests),

@@ -25,6 +25,8 @@ use logkv_runtime::{Environment, Instant};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
+use crate::access::TokenAuthority;
+use crate::gateway::Gateway;
 use crate::node::NodeState;
 use crate::replica::Replica;
 use crate::{NodeConfig, Session};
@@ -66,6 +68,7 @@ pub(crate) struct Routing {
     table_changes: watch::Sender<()>,
     pub peer_config: ClientConfig,
     pub peers: Client,
+    pub gateway: Gateway,
     /// The version of the topology that `peers` has.
     peer_topology_version: Mutex<Option<u64>>,
     /// When each shard that is not assigned to this node was last needed here.
@@ -77,18 +80,25 @@ pub(crate) struct Routing {
 }
 
 impl Routing {
-    pub fn new(environment: &Environment, config: &NodeConfig, node_token: &str) -> Result<Self> {
+    pub fn new(
+        environment: &Environment,
+        config: &NodeConfig,
+        tokens: &TokenAuthority,
+    ) -> Result<Self> {
         let peer_config = ClientConfig {
             timeout: AVAILABILITY_TIMEOUT,
             is_direct: true,
             retry_throttled: false,
             max_pending_bytes: 64 << 20,
-            ..ClientConfig::new(vec![config.url.clone()], node_token.to_owned())
+            // Between busy nodes a round trip can take 200 ms, in which a large tenant writes megabytes.
+            extra_watch_credit_bytes: 4 << 20,
+            ..ClientConfig::new(vec![config.url.clone()], tokens.get_node_token().to_owned())
         };
         Ok(Self {
             table: ArcSwap::default(),
             table_changes: watch::Sender::default(),
             peers: Client::connect(environment.clone(), peer_config.clone())?,
+            gateway: Gateway::new(environment, &peer_config, tokens.get_gateway_token())?,
             peer_config,
             peer_topology_version: Mutex::default(),
             demands: Mutex::default(),
@@ -107,6 +117,7 @@ impl Routing {
         // One replica of each shard halves the connections between the nodes.
         let offset = NonZeroUsize::MIN.saturating_add(node_id.0 as u16 as usize);
         self.peers.restrict_to_replicas((is_large && has_sequencer).then_some(offset));
+        self.gateway.client.restrict_to_replicas(has_sequencer.then_some(NonZeroUsize::MIN));
     }
 
     pub fn publish_table(&self, table: RoutingTable) {
@@ -120,6 +131,7 @@ impl Routing {
             && version.replace(topology.version) != Some(topology.version)
         {
             self.peers.set_topology(topology.clone());
+            self.gateway.update_topology(topology);
         }
         self.table.store(Arc::new(table));
         self.table_changes.send_replace(());

@@ -70,6 +70,9 @@ impl Multiplexer {
             subscription.expect("a new multiplexer is open")
         });
         subscription.send_command(Action::Open(request));
+        if router.config.extra_watch_credit_bytes > 0 {
+            subscription.send_command(Action::CreditBytes(router.config.extra_watch_credit_bytes));
+        }
         Ok(subscription)
     }
 

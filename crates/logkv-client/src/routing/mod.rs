@@ -116,3 +116,23 @@ impl Router {
         node.is_retired() || self.is_closed.load(Ordering::SeqCst)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use logkv_protocol::v1;
+    use logkv_runtime::testing::TestNetwork;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn tick_interval_grows_with_the_node_count_up_to_a_second() {
+        let environment = TestNetwork::new(1).create_host("client").get_environment();
+        let config = ClientConfig::new(vec!["http://node:1".into()], String::new());
+        let router = Router::new(environment, config).unwrap();
+        for (node_count, expected_ms) in [(48, 100), (200, 400), (1000, 1000)] {
+            let node_urls = (1..=node_count).map(|port| format!("http://node:{port}")).collect();
+            router.set_topology(v1::Topology { node_urls, ..Default::default() });
+            assert_eq!(router.get_tick_interval().as_millis(), expected_ms);
+        }
+    }
+}

@@ -43,7 +43,13 @@ impl Session {
         self.node.get_state()
     }
 
-    /// Returns whether the caller is a node, whose requests are never forwarded again.
+    /// Returns whether the caller is another node.
+    pub(crate) fn is_node(&self) -> bool {
+        matches!(self.principal, Principal::Node | Principal::GatewayClient)
+    }
+
+    /// Returns whether the caller is a node that chose this one as a replica. Its requests are never
+    /// forwarded again.
     pub(crate) fn is_forwarded(&self) -> bool {
         matches!(self.principal, Principal::Node)
     }
@@ -51,7 +57,7 @@ impl Session {
     pub(crate) fn get_writer(&self) -> &str {
         match &self.principal {
             Principal::Tenant(claims) => &claims.token_id,
-            Principal::Admin | Principal::Node => ADMIN_WRITER,
+            Principal::Admin | Principal::Node | Principal::GatewayClient => ADMIN_WRITER,
         }
     }
 
@@ -101,7 +107,7 @@ impl Session {
             Principal::Tenant(claims) => {
                 Err(create_denial(format!("token {} is not the admin token", claims.token_id)))
             }
-            Principal::Admin | Principal::Node => Ok(()),
+            Principal::Admin | Principal::Node | Principal::GatewayClient => Ok(()),
         }
     }
 }

@@ -43,6 +43,8 @@ pub(crate) enum Principal {
     Admin,
     /// A node that forwards requests, which it has authorized.
     Node,
+    /// Like [`Self::Node`], but this node is its gateway and forwards the requests once more.
+    GatewayClient,
     Tenant(Arc<Claims>),
 }
 
@@ -61,8 +63,10 @@ pub fn validate_admin_token(name: &str, token: &str) -> Result<()> {
 pub(crate) struct TokenAuthority {
     signing_key: [u8; 32],
     node_token: String,
+    gateway_token: String,
     /// Tokens are compared by their hashes, whose equality takes constant time.
     node_token_hash: Hash,
+    gateway_token_hash: Hash,
     admin_token_hash: Option<Hash>,
     verified_claims: Cache<Hash, Arc<Claims>>,
 }
@@ -70,17 +74,24 @@ pub(crate) struct TokenAuthority {
 impl TokenAuthority {
     pub fn new(store: &StoreDescriptor, admin_token: Option<&str>) -> Self {
         let node_token = Hash::from(store.derive_key("logkv node token")).to_string();
+        let gateway_token = Hash::from(store.derive_key("logkv gateway token")).to_string();
         Self {
             signing_key: store.derive_key("logkv tenant token"),
             node_token_hash: blake3::hash(node_token.as_bytes()),
+            gateway_token_hash: blake3::hash(gateway_token.as_bytes()),
             admin_token_hash: admin_token.map(|token| blake3::hash(token.as_bytes())),
             verified_claims: Cache::new(CACHED_TOKEN_COUNT),
             node_token,
+            gateway_token,
         }
     }
 
     pub fn get_node_token(&self) -> &str {
         &self.node_token
+    }
+
+    pub fn get_gateway_token(&self) -> &str {
+        &self.gateway_token
     }
 
     pub fn sign_claims(&self, claims: &Claims) -> String {
@@ -97,6 +108,9 @@ impl TokenAuthority {
         }
         if hash == self.node_token_hash {
             return Ok(Principal::Node);
+        }
+        if hash == self.gateway_token_hash {
+            return Ok(Principal::GatewayClient);
         }
         let claims = self.verified_claims.get_or_insert_with(&hash, || self.decode_claims(token));
         claims.map(Principal::Tenant)

@@ -39,8 +39,6 @@ use crate::Session;
 /// The pages that all replays of a node read at once, and that they may read ahead.
 const MAX_PAGE_READS: usize = 256;
 const MAX_READ_AHEAD_PAGES: usize = 64;
-/// The watches that catch up from other nodes at once. Each takes a connection.
-const MAX_REMOTE_REPLAYS: usize = 64;
 
 /// The transactions that a watch or a replay follows.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,7 +60,6 @@ pub(crate) struct ChangeResources {
     relays: Relays,
     page_reads: Semaphore,
     read_ahead_pages: Arc<Semaphore>,
-    remote_replays: Arc<Semaphore>,
     pub replay_pacer: ReplayPacer,
     outbox_count: AtomicU64,
 }
@@ -74,7 +71,6 @@ impl ChangeResources {
             relays: Relays::default(),
             page_reads: Semaphore::new(MAX_PAGE_READS),
             read_ahead_pages: Arc::new(Semaphore::new(MAX_READ_AHEAD_PAGES)),
-            remote_replays: Arc::new(Semaphore::new(MAX_REMOTE_REPLAYS)),
             replay_pacer: ReplayPacer::default(),
             outbox_count: 0.into(),
         }

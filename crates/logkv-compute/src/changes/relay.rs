@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use futures::StreamExt;
+use logkv_client::Client;
 use logkv_protocol::{Error, ErrorCode, Txid, v1};
 use logkv_runtime::Task;
 use parking_lot::Mutex;
@@ -13,6 +14,7 @@ use super::Topic;
 use super::encoding::BatchBuilder;
 use super::mailbox::{Mailbox, SubscriptionEnd};
 use super::subscribers::Subscribers;
+use crate::Session;
 use crate::node::NodeState;
 use crate::routing::Location;
 
@@ -45,13 +47,13 @@ pub(super) struct Relay {
 
 impl Relays {
     /// Returns the relay of `topic`, once its upstream watch has started.
-    pub async fn acquire_relay(&self, state: &Arc<NodeState>, topic: &Arc<Topic>) -> Arc<Relay> {
-        let relay = self.find_or_start_relay(state, topic);
+    pub async fn acquire_relay(&self, session: &Session, topic: &Arc<Topic>) -> Arc<Relay> {
+        let relay = self.find_or_start_relay(session, topic);
         relay.fanout.start.cancelled().await;
         relay
     }
 
-    fn find_or_start_relay(&self, state: &Arc<NodeState>, topic: &Arc<Topic>) -> Arc<Relay> {
+    fn find_or_start_relay(&self, session: &Session, topic: &Arc<Topic>) -> Arc<Relay> {
         // A relay takes the lock when it is dropped, so `previous` outlives the guard.
         let previous;
         let mut relays = self.0.lock();
@@ -62,7 +64,8 @@ impl Relays {
             return relay.clone();
         }
         let fanout = Arc::<Fanout>::default();
-        let upstream = run_upstream(state.clone(), topic.clone(), fanout.clone());
+        let (state, client) = (session.get_state(), session.select_watch_client().clone());
+        let upstream = run_upstream(state.clone(), client, topic.clone(), fanout.clone());
         let _upstream = state.environment.spawn_task(upstream);
         let relay =
             Arc::new(Relay { topic: topic.clone(), relays: self.clone(), fanout, _upstream });
@@ -104,10 +107,15 @@ impl Fanout {
     }
 }
 
-async fn run_upstream(state: Arc<NodeState>, topic: Arc<Topic>, fanout: Arc<Fanout>) {
+async fn run_upstream(
+    state: Arc<NodeState>,
+    client: Client,
+    topic: Arc<Topic>,
+    fanout: Arc<Fanout>,
+) {
     let selector = Some(topic.selector.clone().into());
     let request = v1::WatchRequest { tenant: topic.tenant.to_string(), selector, after: None };
-    let mut batches = state.routing.peers.watch_once(request);
+    let mut batches = client.watch_once(request);
     let mut has_started = false;
     let end = loop {
         let next = state.shutdown.run_until_cancelled(batches.next()).await.flatten();

@@ -13,7 +13,6 @@ use logkv_runtime::ThreadPool;
 use super::Topic;
 use super::encoding::{BatchBuilder, EncodedBatch};
 use super::read_ahead::{Page, PageSource, ReadAhead, TxidRange};
-use super::remote_replay::replay_in_chunks;
 use crate::Session;
 use crate::node::NodeState;
 use crate::read::get_point_kind;
@@ -129,33 +128,13 @@ pub(super) fn replay_locally(
     pages.try_flatten().inspect_ok(add_usage).boxed()
 }
 
-/// Like [`replay_locally`], but from another node's replica.
-pub(super) fn replay_remotely(
-    state: &NodeState,
-    topic: &Arc<Topic>,
-    txids: TxidRange,
-) -> BatchStream {
-    let (peers, topic) = (state.routing.peers.clone(), topic.clone());
-    let open_stream = move |after: Txid| {
-        let batches = peers.history(v1::HistoryRequest {
-            tenant: topic.tenant.to_string(),
-            selector: Some(topic.selector.clone().into()),
-            after: Some(after.into()),
-            through: Some(txids.1.into()),
-        });
-        batches.map_ok(EncodedBatch::from).boxed()
-    };
-    let permits = state.changes.remote_replays.clone();
-    replay_in_chunks(state.environment.clone(), permits, txids, open_stream)
-}
-
 impl Session {
     /// Replays the transactions of a txid range. The first batch has none, and names the range.
     pub async fn history(&self, request: v1::HistoryRequest) -> Result<BatchStream> {
         let topic = self.authorize_topic(&request.tenant, request.selector.clone())?;
         let (state, hash) = (self.get_state(), topic.tenant_hash);
         let batches = state.limit_wait(self.start_history(topic, request)).await?;
-        // Another node forwards a watch's catch-up, or a replay that it paces itself.
+        // A node that forwards a replay paces it itself.
         let batches =
             if self.is_forwarded() { batches } else { pace_batches(state.clone(), hash, batches) };
         let (session, mut resume_txid) = (self.clone(), None);

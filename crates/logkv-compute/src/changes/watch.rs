@@ -10,7 +10,8 @@ use logkv_runtime::{Backoff, ThreadPool};
 use super::encoding::EncodedBatch;
 use super::mailbox::{Mailbox, SubscriptionEnd};
 use super::relay::Relay;
-use super::replay::{BatchStream, replay_locally, replay_remotely};
+use super::remote_replay::replay_remotely;
+use super::replay::{BatchStream, replay_locally};
 use super::{Dispatcher, Topic};
 use crate::Session;
 use crate::access::WatchPermit;
@@ -66,7 +67,7 @@ impl Session {
     ) -> Result<BatchStream> {
         let (state, topic) =
             (self.get_state(), self.authorize_topic(&request.tenant, request.selector)?);
-        let _permit = state.admit_watch(topic.get_tenant(), self.is_forwarded())?;
+        let _permit = state.admit_watch(topic.get_tenant(), self.is_node())?;
         // A watch needs a sequencer, so resuming one must not make the node read the log itself.
         if !state.log.is_connected() {
             state.request_barrier().await?;
@@ -165,7 +166,7 @@ impl WatchCursor {
         self.catch_up = (self.position < start_txid).then(|| match subscription.source {
             // The catch-up is usually one small page, so that page has the normal priority.
             Source::Local(..) => replay_locally(&state, &self.topic, txids, ThreadPool::Request),
-            Source::Remote(_) => replay_remotely(&state, &self.topic, txids),
+            Source::Remote(_) => replay_remotely(&self.session, &self.topic, txids),
         });
         self.subscription = Some(subscription);
         Ok(())
@@ -185,7 +186,7 @@ async fn open_subscription(
         }
         mailbox.clear_subscription();
         let (start_txid, source) = if session.should_forward(topic.tenant_hash).await {
-            let relay = state.changes.relays.acquire_relay(state, topic).await;
+            let relay = state.changes.relays.acquire_relay(session, topic).await;
             (relay.add_subscriber(mailbox.clone()), Source::Remote(relay))
         } else {
             // A replica that is loading would send the mailbox its whole tail.

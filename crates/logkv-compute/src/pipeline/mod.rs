@@ -145,9 +145,8 @@ impl Pipeline {
         }
         self.start_local_reads(sorted.local_reads, start, ready_instant);
         if !sorted.forwarded_reads.is_empty() {
-            state
-                .routing
-                .peers
+            self.session
+                .select_read_client(sorted.forwarded_reads.len())
                 .submit_requests(sorted.forwarded_reads, &(self.clone() as Arc<dyn ResponseSink>));
         }
         self.start_waiting_reads(sorted.unrouted_reads);

@@ -140,7 +140,7 @@ impl Session {
         let route = async {
             state.prepare_routes(read.get_point()).await?;
             if self.should_forward(read.tenant_hash).await {
-                return state.routing.peers.execute(read.into_operation()).await;
+                return self.select_read_client(1).execute(read.into_operation()).await;
             }
             state.admit_read(read.get_tenant())?;
             let snapshots = read.resolve_snapshots(state).await?;

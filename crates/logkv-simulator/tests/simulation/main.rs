@@ -5,6 +5,7 @@ mod at_most_once;
 mod drain;
 mod handoff;
 mod index;
+mod large_cluster;
 mod leases;
 mod partitions;
 mod pipelines;
