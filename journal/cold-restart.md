@@ -59,3 +59,42 @@ the single generator thread was 4 s late. A node gets only about 120 requests/s,
 A run with 50 nodes reached the same limit 12 s after its restart: 19 GiB in the nodes, 7.4 GiB in the bucket's process and 8.7 GiB of
 files. Gets had resumed after 1.0 s, with 4,358 bucket reads and none throttled, but only 19% of the watches had caught up when it was
 stopped. The machine's load average was 36. No cold restart has run to its end on one machine.
+
+## Second round: one machine, with the defaults
+
+The profile of 500 nodes on 32 cores was flat. A process that wakes finds the caches and the TLB cold, and one wake cost about 90 µs
+whatever it did: 23 cores for 260,000 context switches a second. An idle cluster took 6 to 8 cores. Threads, arenas and barriers were
+wrong guesses; what counts is the number of wakes and of connections.
+
+| Code, one run each | Connections | Before the restart | After it |
+|---|---|---|---|
+| Before | 125,000, then 210,000 | 28-30 cores; p99 of 2 s | No get succeeded for 24 s. The bucket stopped answering, and two epochs were lost |
+| Adaptive message rate, gateways, one thread, nice 5 | 13,000, then 25,000 | 29 cores; 260,000 switches/s; get p50 100-145 ms | All watches opened, p99 caught up in 11.1 s; 7% of the writes refused |
+| And wakes coalesced to 8 ms, nice 10 | 14,000, then 28,000 | 24 cores; 122,000 switches/s; get p50 46 ms | 8.8 s; 2 scans failed |
+
+The changes of one row were not measured separately.
+
+| Change | Why |
+|---|---|
+| Gateways (`gateway.rs`): 22 nodes forward for the other 478 | Every pair of nodes had up to three HTTP/2 connections, each with heartbeats, for a request every 4 s. A gateway uses 0.15-0.3 cores. The first round rejected a second hop on paper, because it doubles the messages; the connections cost more |
+| A node with over two watches or forwarded reads a second for each shard goes directly | It bounds a gateway's load, whatever the traffic behind a load balancer |
+| The catch-up from another node is a second multiplexed watch | Each history stream took a connection |
+| Watches between nodes have 4 MiB of credit | With 256 KiB and round trips of 100-200 ms, the largest tenant's watch was 25 s late for a minute |
+| `up` coalesces wakes, runs the stream pool on the request thread and sets nice 10 (`shared_cores.rs`) | Fewer and cheaper wakes. The bucket and the sequencer get their cores first |
+| Shards narrower than 1/64 flush at twice the thresholds | Half the PUTs, and half the reads of the second replica. The price is twice the tail, which a restart sends through the sequencer's link |
+| A standby reads 64 headers at once until the holder is active; nodes list the claims once a second | With both sequencers restarted, 1,320 requests (3.5%) were throttled; then none |
+| A success restores at least 0.5 requests/s of the budget | At 8 requests/s, steps of 1% took a minute after a throttled request |
+| `up` overcommits the disk cache up to 8 times above 96 nodes | The largest tenant's shard outgrew an equal part, 125 MB, after 55 s. Its misses then waited for 8 requests/s, and 1.4% of all scans timed out |
+| A restarted sequencer prefetches the tails if the first nodes hold no shard, and the two waits of the placement overlap | The download no longer follows the placement |
+
+What lost: a flag for each cache line of the admission counters, so that their decay reads only the used ones. It still took 0.7-0.9 cores,
+against 0.3-0.6, since each line is a TLB miss. Coalescing made every timer late, which kept the counters in use; that lateness is now subtracted.
+
+A node's 8 bucket requests a second remain a limit: a node of a large cluster whose shard does not fit in its cache cannot serve it,
+however idle the bucket is.
+
+## The slow commits at 50 nodes
+
+The samples of that run explain the 493 commits over 2.5 s. The nodes prefetch with 80 requests/s each, and five stripes sent their
+part in 3 s, at up to 540 MB/s. The sixth ran on a slow machine, which was saturated for 8 s (3.2 of 4 cores, and 0.5 of steal). A sixth of the segments
+waited for it, and commits are in order. The sequencer's link carried only 60-160 MB/s meanwhile. It is a limit of that stand-in's machine.

@@ -131,3 +131,11 @@ With skewed tenants, the largest one's 5% of the reads would stay on one replica
 
 `logkv verify` read each layer one chunk after another, and gave no verdict in 70 s on a striped store after 30 s at multiple 1. It now
 downloads each run's files in parallel, and took 56 s for a store of the same workload (11.4 GB), on another machine. It reads everything through one link.
+
+## Third round
+
+**The largest tenant's pipeline.** Its goodput had not fallen to 0: the progress lines count by scheduled time, and its requests were
+7.5 s late. With the 20 ms target delay in place, multiple 3 on 24 machines with 4 cores still had 91.7% success, and that tenant 32%. Its generator was 30%
+busy and received 43-70 MB/s on one connection, while its backlog stood at half the timeout. A client now opens up to four pipelines to a node,
+one more after every three ticks at which it was blocked although the node answered. At multiple 4 on 14 machines with 8 cores, that tenant's 114,000 gets/s then all succeeded. The
+machines and the tick (5 ms) changed too, so this is not the change's own gain. Sending the excess to the other replica was rejected, since its row cache is cold for that tenant.

@@ -57,7 +57,33 @@ With 8 to 24 nodes and a standby, no run had a takeover, up to 675 MB/s out. Bef
   [thread-pools.md](thread-pools.md) before it was committed.
 - **Credits for the connections that carry writes** were not built, since receiving does little harm.
 
+## An adaptive message rate
+
+`--max-message-rate 5000` was needed on separate machines, and would have added 100 ms to every read of a fast network. It is gone.
+Each heartbeat now reports by how much the previous round trip exceeded the connection's shortest. The sequencer averages that over
+250 ms, and returns a message interval of 8 times the excess over 2 ms (`message_rate.rs`). The interval rises at once, falls by 5% in
+each window, and is at most 0.2 ms for each node, which is the old setting. Below 1 ms it is 0, so up to 4 nodes are never paced.
+
+| Cluster on separate machines | Interval | Sequencer's packets/s in, out |
+|---|---|---|
+| 500 nodes under the cold restart's load | 50-100 ms | 36,000-42,000, 30,000-38,000 |
+| 500 idle nodes | 29-100 ms | 9,000, 6,000 |
+| 24 nodes at multiple 3 | 4.8 ms, the bound | 11,000, 13,000 |
+| 14 nodes at multiple 4 | 2.8 ms, the bound | 11,000, 13,000 |
+
+The idle row is a fault: the mean follows single stalls of a machine or its tunnel. It delays only a message that follows another of its
+kind within the interval. The minimum of several windows would ignore such stalls, and react a second later; it was not tried.
+
+Each node pacing itself by its own round trip was rejected on paper: a node has 1 to 5 samples a second, and cannot pace the feed.
+
+## A deadlock in the feed
+
+After an overloaded 500-node run lost its sequencer, the feed never advanced again, and about 180 indexers repeated a flush that "does
+not match the log" every 6 s. That looked like a wrong tail, but the indexers only had an old manifest, since their feed had stopped.
+Subscriptions share the read of a missing segment, and each polled its reads inside a `buffered` stream. One that waited for the budget
+stopped polling, while the holders of the budget waited for its read. Each miss now has a task. The cause was found by reading the
+code; that run's logs were not kept.
+
 ## Left
 
-The message rate is a setting because the sequencer does not measure its link. A node with one connection for barriers, writes and
-the feed would need about a third of the packets (estimated), and the round trip of barriers could set the pace.
+A node with one connection for barriers, writes and the feed would need about a third of the packets (estimated).
