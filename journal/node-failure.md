@@ -37,6 +37,29 @@ These were made together, and were not timed separately or at multiple 1.
 After them, at multiple 0.25 with 256 B values, no request failed in a rolling restart or when 3 of 9 nodes were killed and then paused. Get p99 was
 raised for 1 s after the kill and 3 s after the pause, and not at all when the nodes resumed. That load is too different to give the changes' gain.
 
+## Loading replicas at peak
+
+At multiple 1 a kill then cost one second. But 2-3 s after a pause, when the two other nodes each loaded five shards, gets waited over a second. The cores were not
+saturated. In a profile, all eight request threads of a node stopped together for 300 ms, while its transfer threads spent up to 3 cores on first touches of
+new memory ([memory-tier.md](memory-tier.md)). The lock that they waited for was not identified.
+
+| Version | Get p99 in each second from a pause of 10 s, ms | From its end | Failed |
+|---|---|---|---|
+| Before | 492, 5, 1,049, 1,556, 1,245, 399, 7 | 92, 165, 193, 74, 64, 9 | 39,309 gets |
+| Before, again | 500, 5, 9, 459, 1,245, 1,044, 737, 11 | 504, 77, 50, 188, 721, 442 | 0 |
+| A busy node loads one shard at a time, 1 s apart; a returning node serves once all its shards are warm; cold replicas move first | 573, 24, 7, 39, 15, 8, 5 | 27, 79, 14, 21, 6 | 0 |
+| The same, with pinned request threads | 573, 2, 4, 2, 3, 416, 96, 365, 48, 3 | 53, 92, 17, 19, 5 | 0 |
+
+The price is that a shard has one replica for up to about 10 s longer. The second peak of the last row was not profiled.
+
+A drain then outlasts its timeout, and the node ended its pipelines while clients still routed to it: 307 and 422 ms. After 2 s it now reports the
+replicas that have a peer as not warm, so it leaves the topology first. A busy cluster therefore no longer keeps two serving replicas throughout a drain.
+
+## A node that reaches clients but no sequencer
+
+Its requests moved after 2 s, when it left the topology, but its watches waited 8 s, because it still sent heartbeats. Ending them on the node after 2 s would
+also end every watch in a slow handoff. So the client moves them when the node leaves the topology, and asks another node for that after 2.5 s without an update.
+
 ## A shard that loses every replica
 
 With 2 replicas, 3 of 9 nodes hold both of a given shard with probability 1/12. A one-way cut of a third of the nodes had failed 3.2 million gets

@@ -77,7 +77,9 @@ the client's memory limit refused them all, and get p99 was 10 s. That tenant no
 share its thread, its memory limit and its connections.
 
 With that, at multiple 0.25, the least active half had no failure and a get p99 of 5.9 ms. The flood of writes, 250,000 keys/s, was never throttled, because the
-cluster could take it; the tenant's own generator thread was the limit. Throttling of a write flood is therefore shown only in virtual time ([backpressure.md](backpressure.md)).
+cluster could take it; the tenant's own generator thread was the limit. A flood of 1 million keys/s with 100 B values, at multiple 0.5, was not throttled either. It ran at full rate for 2 s with a tail of up to 900,000, and then its generator thread
+fell seconds behind. The least active half had no failure and a write p99 of 299 ms, above its limit. So `write_flood.toml` scales the tail's bound down with the load,
+as the index stall does. At a tenth of both, 72% of the flood was throttled, and the least active half had no failure and a write p99 of 213 ms.
 
 ## The bucket under overload
 

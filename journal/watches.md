@@ -1,6 +1,6 @@
 # Watches
 
-These options were compared by reasoning about their costs; only the chosen ones were built.
+The options of the first three sections were compared by reasoning about their costs; only the chosen ones were built.
 
 ## Live delivery
 
@@ -18,8 +18,7 @@ Replaying until the cursor is near the head and subscribing then needs a definit
 is simpler: the subscription returns the txid above which it is complete, and the replay ends there. If the mailbox overflows meanwhile, the watch
 subscribes again instead of being cut off, so a catch-up is paced by its reader. A moved, split or reloaded shard is the same case.
 
-A progress mark must not pass an event. The watch reads its source's txid before it empties the mailbox, and a source ends its subscriptions
-before its txid jumps.
+A progress mark must not pass an event. Its source publishes both under one lock, and ends its subscriptions before its txid jumps.
 
 ## Nodes that do not hold the shard
 
@@ -27,19 +26,53 @@ Loading the shard for one watch would make every node follow the whole log. Forw
 keeps one upstream watch per topic, and only catch-up is forwarded per watch. That catch-up first opened one connection each, and ran a node out
 of file descriptors when thousands resumed at once; it is now limited.
 
-## Measured
+## The cost of an event
 
-At multiple 1, 50,000 watches received 126,000 events/s, at most 14 ms after the writer's acknowledgement for 99% of them. Matching, queueing and
-encoding cost about 1.5 of the nodes' cores in a profile, which is the largest part after reads and sockets. A transaction is shared in memory but
-encoded once per watch.
+In the first version an event was copied into a message, queued in a mailbox, polled through four nested streams and encoded again. The client sent it through
+a channel to a task per watch. Each step was a dependent cache miss on a thread that had slept. Delivery after the acknowledgement had a p99 of 21-32 ms at
+multiple 1, against a limit of 20. And 20,000 watches of one prefix, 2 million events/s, had 379 ms on 8 cores.
 
-## Fan-out
+| Option | |
+|---|---|
+| Match and encode when a slice arrives, 180 ms before its commit | Not built. A watch that opens in between needs a second match, credit is known only at the commit, and the bytes are cold again by then. Only the slice's list of tenants is made early |
+| The multiplexer owns every watch's state, and gets lists of matches | Not built. It must run while its connection is blocked, and single watches would need a task each |
+| **A waiting watch leaves its position and credit in its mailbox, and the dispatcher writes to the stream's outbox** | Chosen. Catch-up, overflow and errors keep the cursor's path, and one queued batch switches back to it |
 
-20,000 watches of one prefix at 100 changes/s are 2 million events/s. On one client they fell 10 s behind in 6 s, since one thread decoded and checked them all.
-On eight clients they keep up, but arrive up to 379 ms after the acknowledgement (p99), against a limit of 20. The nodes then use 3.2 cores and the generator 4.8,
-which is 1.6 and 2.4 µs per event; commits come in groups, so a burst of ten changes is 200,000 events. This was not profiled. All the watches go to one
-replica, and the generator checks under one lock. An update that names many watches would encode and decode a transaction once per connection; it was not built.
+Five changes came with it, and were measured together:
+
+- Transactions are encoded from the log's records, once per topic and commit, without the generated messages. Replays use the same encoder.
+- One update names all the watches of a topic on a stream, if the client accepts that.
+- A stream's small messages are 2 ms apart, since each shard commits separately. Waiting for all of a node's shards would let one slow shard delay the rest.
+- A transaction replaces the next progress mark. The marks had been a fifth of all updates (computed).
+- `Client::run_watch` passes a message's batches to one callback, and the generator checks them under one lock. It times an event at that call.
+
+| One run each | Before | After |
+|---|---|---|
+| Nodes' cores for matching and encoding, multiple 1, by profile | 0.69 | 0.14 |
+| Generator's cores for receiving and checking events | 0.48 | 0.19 |
+| p99 after the acknowledgement: `fan_out` | 379 ms, on 3.2 + 4.8 cores | 4.0 ms, on 0.2 + 0.4 cores |
+| `resume_all` | 330 ms at a quarter of the load; all resumed in 717 ms | 5.3 ms; 281 ms |
+
+The "after" profile is from a run that other programs disturbed, in which 6% fewer events were delivered.
+
+The connection first took the outbox's lock, and a stream thread that lost its core while holding it blocked a request thread for milliseconds. The connection
+now only tries the lock, and each writer wakes it after unlocking.
+
+## Replays
+
+The one audit replay of the peak mix ran at 400-580 MB/s, three times the bytes of all watches. It took 0.82 cores of the nodes' background threads, 0.33 of the
+generator's, and socket writes on request threads. It is a closed loop, so a lower cost per byte alone would only raise its rate. Each tenant's replays are therefore paced while
+the node's threads wait for cores, by `/proc/thread-self/schedstat`.
+
+| Version | Replay rate at multiple 1 | |
+|---|---|---|
+| The wait of request threads, 64 MB/s | 48-57 MB/s | Far below the target of 200 MB/s. Once request threads had cores of their own they never waited, and the rate was 380-540 MB/s again |
+| **The wait of request and stream threads, 220 MB/s** | 157-166 MB/s | The mean includes small tenants, whose replays are bound by latency |
+
+A limit per node was rejected, since one tenant's thousand replays would starve another's one. Other systems than Linux do not pace.
 
 ## Idle watches
 
 440,000 idle watches with distinct prefixes, over 40,000 tenants, left three nodes with 630 MB of resident memory in all: at most 1.4 KB each.
+
+That figure predates the outbox, and was not measured again.

@@ -27,6 +27,9 @@ const MAX_REQUEST_BYTES: usize = 16 << 10;
 const MAX_UPDATES_PER_TURN: usize = 256;
 /// The silence after which the node is probed. Its heartbeats are too rare to detect a pause.
 const PROBE_TICK_COUNT: u32 = 2;
+/// The time without updates after which the topology is fetched from another node. A node that reaches
+/// no sequencer has left it by then, but still sends heartbeats. Progress marks come more often.
+const STALL_TICK_COUNT: u32 = 25;
 /// The time without watches after which the connection closes.
 const IDLE_TICK_COUNT: u32 = 20;
 
@@ -38,6 +41,8 @@ pub(crate) struct Multiplexer {
     error: OnceLock<Error>,
     next_watch_id: AtomicU64,
     silent_tick_count: AtomicU32,
+    /// The ticks since the last message that was not a heartbeat.
+    stalled_tick_count: AtomicU32,
 }
 
 /// One watch on one node. Dropping it closes the watch.
@@ -84,6 +89,7 @@ impl Multiplexer {
             error: OnceLock::new(),
             next_watch_id: AtomicU64::new(0),
             silent_tick_count: AtomicU32::new(0),
+            stalled_tick_count: AtomicU32::new(0),
         };
         (Arc::new(multiplexer), receiver)
     }
@@ -132,6 +138,7 @@ impl Multiplexer {
             self.silent_tick_count.store(0, Ordering::Relaxed);
             let mut updates = &mut batch.updates[..];
             while !updates.is_empty() {
+                self.stalled_tick_count.store(0, Ordering::Relaxed);
                 let turn_length = updates.len().min(MAX_UPDATES_PER_TURN);
                 let update_count = self.subscribers.lock().deliver_updates(
                     &mut updates[..turn_length],
@@ -147,7 +154,7 @@ impl Multiplexer {
 
     /// Returns when the node has failed or the call has no watches.
     async fn monitor_call(&self, router: &Arc<Router>, node: &Arc<Node>) -> Error {
-        let mut idle_tick_count = 0;
+        let (mut idle_tick_count, mut was_listed) = (0, node.is_listed());
         loop {
             router.environment.sleep(router.get_tick_interval()).await;
             let silent_tick_count = self.silent_tick_count.fetch_add(1, Ordering::Relaxed) + 1;
@@ -156,6 +163,14 @@ impl Multiplexer {
                     return node.create_silence_error();
                 }
                 router.request_probe(node);
+            }
+            if self.stalled_tick_count.fetch_add(1, Ordering::Relaxed) == STALL_TICK_COUNT {
+                router.refresh_from_other_node(node);
+            }
+            was_listed |= node.is_listed();
+            let has_successor = || router.table.load().nodes.iter().any(|other| other.is_listed());
+            if was_listed && !node.is_listed() && has_successor() {
+                return Error::unavailable(format!("{} has left the topology", node.endpoint));
             }
             let mut subscribers = self.subscribers.lock();
             idle_tick_count = if subscribers.is_empty() { idle_tick_count + 1 } else { 0 };

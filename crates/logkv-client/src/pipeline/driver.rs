@@ -17,7 +17,7 @@ use futures::stream::FuturesUnordered;
 use logkv_protocol::limits::BATCH_SIZE_BYTES;
 use logkv_protocol::pipeline::{append_request, decode_responses};
 use logkv_protocol::v1::response::Outcome;
-use logkv_protocol::{Error, ErrorCode, Result, TenantHash, Timestamp, v1};
+use logkv_protocol::{Error, ErrorCode, Result, Timestamp, v1};
 use logkv_runtime::{Backoff, Instant};
 
 use super::in_flight::InFlightRequests;
@@ -294,9 +294,7 @@ impl Driver {
         let slow_deadline = now + self.router.config.timeout.saturating_sub(SLOW_REQUEST_INTERVAL);
         if now >= self.next_refresh_instant && self.in_flight.has_deadline_until(slow_deadline) {
             self.next_refresh_instant = now + SLOW_REQUEST_INTERVAL;
-            let hash = TenantHash(self.router.environment.get_random_u64());
-            let source = self.router.select_node(Some(hash), Some(&self.node));
-            self.router.topology.request_refresh(Some(source));
+            self.router.refresh_from_other_node(&self.node);
         }
     }
 

@@ -68,6 +68,10 @@ impl Node {
         self.queue.wake_driver();
     }
 
+    pub fn is_listed(&self) -> bool {
+        self.is_listed.load(Ordering::Relaxed)
+    }
+
     /// Records whether the newest topology lists the node.
     pub fn set_listed(&self, is_listed: bool) {
         if self.is_listed.swap(is_listed, Ordering::Relaxed) != is_listed {

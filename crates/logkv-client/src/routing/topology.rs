@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use logkv_protocol::v1;
+use logkv_protocol::{TenantHash, v1};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -38,6 +38,12 @@ impl Router {
         let table = Arc::new(self.table.load().apply_topology(topology));
         // The table is published first, so that resent requests follow the new routes.
         table.update_listed_nodes(&self.table.swap(table.clone()));
+    }
+
+    /// Fetches the topology from a node other than `node`, which may not know that it has left it.
+    pub fn refresh_from_other_node(&self, node: &Node) {
+        let hash = TenantHash(self.environment.get_random_u64());
+        self.topology.request_refresh(Some(self.select_node(Some(hash), Some(node))));
     }
 
     /// Waits briefly for the first topology, since a stream stays on the node where it starts.

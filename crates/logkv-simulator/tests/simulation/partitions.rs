@@ -54,6 +54,32 @@ fn requests_leave_a_node_that_reaches_no_sequencer() {
 }
 
 #[test]
+fn watch_leaves_a_node_that_reaches_no_sequencer() {
+    run_scenario(
+        |_| {},
+        |scenario| async move {
+            let (cluster, tenant) = (&scenario.cluster, &scenario.workload.tenants[0]);
+            for node in cluster.get_nodes() {
+                // This client sends no request, from which it would learn the topology.
+                let request = v1::WatchRequest { tenant: tenant.clone(), ..Default::default() };
+                let mut batches = cluster.create_client(None)?.watch(request);
+                batches.try_next().await?;
+                let sequencers = cluster.get_sequencers().iter();
+                let peers = Peers::Hosts(sequencers.map(|server| server.host).collect());
+                scenario.block_links(node.host, peers, Direction::Both, PARTITION_DURATION);
+                let end_time = cluster.world.get_time() + PARTITION_DURATION;
+                let txid = scenario.put_value(0, "a/0").await?;
+                while batches.try_next().await?.context("the watch ended")?.resume_txid < txid {}
+                let is_prompt = cluster.world.get_time() < end_time - PARTITION_DURATION / 2;
+                ensure!(is_prompt, "the watch waited for over 5 s");
+                cluster.world.sleep_until(end_time + PARTITION_DURATION / 2).await;
+            }
+            Ok(())
+        },
+    );
+}
+
+#[test]
 fn standby_replaces_a_sequencer_that_no_node_reaches() {
     run_scenario(
         |_| {},
