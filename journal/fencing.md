@@ -59,6 +59,46 @@ lease wait do not depend on it.
 A restart of every sequencer after 100 s at 143 segments/s took 4.4 s and 9,433 GETs, nearly all for request IDs
 ([deduplication.md](deduplication.md)).
 
+## Uploading during the lease wait
+
+On real processes at multiple 1, writes resumed 0.96-1.23 s after a kill and 1.30-1.56 s after a pause. The test above hid
+that: its longest gap ended at the acknowledgement of a write that was already durable. It now waits for a write that started
+after the fault, and then agreed with the processes. A pause cost 380 ms of silence, 150 ms for the claim, 578 ms for the lease, and
+one more upload, because nodes sent their writes only to an active sequencer.
+
+| Option | Verdict |
+|---|---|
+| A shorter silence timeout or lease | Not built. One causes false takeovers at load, and the other reads that wait for a probe |
+| List and read the log before the claim | Not built. Recovery takes 250-380 ms, and is already inside the lease wait |
+| **Accept writes once the log is recovered, and hold every reply until the lease has expired** | Chosen |
+| **List the checkpoints and the log concurrently** | Chosen. It leaves more of the wait for those uploads |
+
+| Virtual time, 20 seeds: median and maximum, ms | Kill | Pause |
+|---|---|---|
+| Neither | 924, 1,019 | 1,317, 1,433 |
+| Concurrent listings alone | 924, 1,116 | 1,310, 1,375 |
+| Early uploads alone | 731, 848 | 1,164, 1,245 |
+| Both | 759, 934 | 1,131, 1,175 |
+
+The listings' gain is within the differences between seeds. What remains of a pause is the silence, the claim and the lease.
+
+A segment of the successor is now durable while the predecessor's lease runs. A node without a sequencer may serve its txid, so the
+predecessor must not refuse that as `future_txid`: such a refusal now waits for a probe. Sending the replies early gives `stale_read` in
+`successor_waits_for_the_lease_of_its_predecessor`. The first version also panicked on a new store, whose shards exist only after the first commit.
+
+The first run on processes met the target for writes, but latest reads resumed 190-440 ms after them, and 1.7% of the gets were throttled.
+Two causes were inferred from the code. The successor fetched the predecessor's last segments only when the replicas asked. And the first barrier woke 1.4 s
+of reads before any replica had caught up, so each batch started a task for each shard. The successor now fetches the last 400 ms of segments
+during its wait, and a batch that has waited for a takeover waits for its replicas as one task. They were not measured separately, and the second has no test of its own.
+
+| `failover.toml`, multiple 1 | Writes resume, s | Latest gets resume, s | Gets throttled |
+|---|---|---|---|
+| Early uploads, 8 faults | Kill 0.82-0.91, pause 1.11-1.17 | 1.05-1.10, 1.40-1.55 | 1.7%, after 5 of the faults |
+| With both changes, 10 faults | 0.85-1.29, 1.11-1.50 | 0.92-1.11, 1.23-1.44 | 0.43%, all around the first pause |
+| The same, 10 more | 0.77-0.92, 1.12-1.25 | 0.85-1.13, 1.21-1.33 | None |
+
+The two faults in a run's first 10 s were the slowest in both of the last runs. The cause was not found. No run had a takeover without a fault.
+
 ## A standby that is cut off
 
 The first rule lengthened a process's timeout only after a term in which it served no node. When two sequencers cannot reach each

@@ -47,8 +47,7 @@ uses the same reader. MB/s on the `reference` bucket with a 16 MB cache, three r
 With 16 rows, all 64 large values were in ranges before the first response. With 1 row, the first key happened to have a small
 value, and the next range took the rest of the tenant. The first run of a row is often the slowest, since it follows the load.
 
-The node itself does not read ahead for a scan, so a cold scan through a library or HTTP still runs at 9 MB/s. The node would
-have to fetch the next values of an image when a page had to wait.
+A cold scan through a library or HTTP still ran at 9 MB/s, until the node itself read ahead ([cold-scans.md](cold-scans.md)).
 
 ## JSON
 

@@ -48,3 +48,15 @@ the one scenario that aims at it, and against random seeds 0 to 39.
 Five of the 22 are caught by no seed of the 40. Random schedules find what nobody thought of, but they do
 not replace a script for each known rule. Two scripts that looked right tested nothing until a broken
 rule showed it.
+
+## A review of three changed tests
+
+Each had been replaced or given a lower threshold while its mechanism was written. The mechanism was broken in several ways, with these results.
+
+| Test | Caught | Survived | Change |
+|---|---|---|---|
+| `no_get_fails_when_every_replica_is_cut_off_one_way`, now 5,000 gets against 100 tasks instead of 70,000 against 65,536 | Refusing unrouted reads | Refusing uncached reads, which is the bug that it was written for | A second scenario, in which the gets wait for the bucket |
+| The upload limit on a fast link, 7,500 of 10,000 uploads instead of 8,000 | A fixed limit, none, and five wrong horizons | A limit capped at 192 or 384 MiB | 7,500 stays: the code reaches 7,929, and the target is 70%. The slow bucket needs 2,000 instead of 1,500, and 6,500 from 30 to 40 s (it reaches 6,742) |
+| Fair shares within 15% instead of 10% | Seven of ten. Two of them took 15.3% from a tenant below its share, and so barely failed | A limit that never halves; usage that never decays, or decays four times as fast | A tenant below its share loses nothing, the others are within 12% (the worst is 11%), the queue is below 12 ms, and a new test covers the decay |
+
+All of these breakages now fail a test.

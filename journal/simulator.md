@@ -65,7 +65,7 @@ Seeds 2000 to 11999 ran four times, in a release build that unwinds on panic. 1,
 | 95adfb6 | 6 | The first three rows below |
 | 0717281 | 1 | The last row |
 | 2a62603 | 0 | |
-| 2d313d8 | 2 | Not fixed: 2325 and 8579. After a restart, a read does not finish within the client's 2 s. Both have 4 KiB of disk cache and 8 KiB of index memory. In 2325 the node fetches the footers and blocks of a shard's runs one after another, again for each key. The likely fix is to move a merge's cursors concurrently |
+| 2d313d8 | 2 | 2325 and 8579. After a restart with 4 KiB of disk cache, a read did not finish within the client's 2 s. A merge now moves its cursors concurrently ([cold-scans.md](cold-scans.md)) |
 
 | Bug | Seeds | Fix |
 |---|---|---|
