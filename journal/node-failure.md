@@ -60,6 +60,9 @@ replicas that have a peer as not warm, so it leaves the topology first. A busy c
 Its requests moved after 2 s, when it left the topology, but its watches waited 8 s, because it still sent heartbeats. Ending them on the node after 2 s would
 also end every watch in a slow handoff. So the client moves them when the node leaves the topology, and asks another node for that after 2.5 s without an update.
 
+At multiple 1, gets also waited 1 s again and again during that partition. The cause is inferred from the code: a refresh without a named source asked the first seed,
+which was the cut node, and adopted its old topology. Such a refresh now prefers a seed that the topology lists.
+
 ## A shard that loses every replica
 
 With 2 replicas, 3 of 9 nodes hold both of a given shard with probability 1/12. A one-way cut of a third of the nodes had failed 3.2 million gets

@@ -78,6 +78,13 @@ impl RoutingTable {
             .min_by_key(get_rank)
     }
 
+    /// Returns the first available seed that the topology lists.
+    pub fn find_listed_seed(&self) -> Option<&Arc<Node>> {
+        let mut seeds =
+            self.listed_indexes.range(..self.seed_count).map(|&index| &self.nodes[index]);
+        seeds.find(|seed| seed.is_available())
+    }
+
     /// Returns the replicas of `hash`, and the position of its own among them. Each replica takes a
     /// contiguous part of the shard, so it reads, and keeps cached, only some of the shard's files.
     fn get_replicas(&self, hash: TenantHash) -> (&[usize], usize) {
@@ -176,6 +183,15 @@ mod tests {
             assert_eq!(node.endpoint.address, expected);
             node.set_available(false);
         }
+    }
+
+    #[test]
+    fn seed_that_has_left_the_topology_is_not_asked_for_it() {
+        let seeds = ["http://a:1", "http://b:1"].map(|url| Endpoint::parse(url).unwrap());
+        let node_urls = vec!["http://other:1".into(), "http://b:1".into()];
+        let topology = v1::Topology { node_urls, ..Default::default() };
+        let table = RoutingTable::new(seeds.into()).apply_topology(topology);
+        assert_eq!(table.find_listed_seed().unwrap().endpoint.address, "b:1");
     }
 
     #[test]

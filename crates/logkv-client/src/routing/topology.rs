@@ -64,7 +64,9 @@ pub(crate) async fn refresh_topology(router: Arc<Router>) {
     };
     refresh_requested.notified().await;
     loop {
-        let source = source.lock().take();
+        // A seed that reaches no sequencer would return the topology from before it left.
+        let source =
+            source.lock().take().or_else(|| router.table.load().find_listed_seed().cloned());
         match router.call_unary(Effect::None, source, get_topology).await {
             Ok(topology) => router.set_topology(topology),
             Err(error) => tracing::debug!(%error, "cannot fetch the topology"),
