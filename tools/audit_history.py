@@ -83,17 +83,26 @@ class TenantLog:
 
 
 class Timeline:
-    """The highest txid that any client, of any tenant, knew to be committed at each time."""
+    """The bounds on the committed txid at each time, from the records of all tenants."""
 
     def __init__(self, records: list[Record]) -> None:
         observations = sorted(pair for record in records for pair in list_observations(record))
         self.times_us = [time_us for time_us, _ in observations]
         self.txids = list(accumulate((txid for _, txid in observations), max))
+        writes = [r for r in records if r["op"] in WRITE_OPERATIONS and r["outcome"] == "ok"]
+        invocations = sorted((write["invoke_us"], write["txid"]) for write in writes)
+        self.invocations_us = [time_us for time_us, _ in invocations]
+        self.later_txids = list(accumulate((txid for _, txid in reversed(invocations)), min))[::-1]
 
     def get_known_txid(self, time_us: int) -> int:
         """Return the highest txid that was observed strictly before `time_us`."""
         index = bisect_left(self.times_us, time_us)
         return self.txids[index - 1] if index else 0
+
+    def get_uncommitted_txid(self, time_us: int) -> int:
+        """Return the lowest txid of the writes that began strictly after `time_us`."""
+        index = bisect_right(self.invocations_us, time_us)
+        return self.later_txids[index] if index < len(self.later_txids) else sys.maxsize
 
 
 def list_observations(record: Record) -> list[tuple[int, int]]:
@@ -172,6 +181,24 @@ def check_unacknowledged_transactions(
             yield Violation("unexplained_write", message)
         elif not any(log.satisfies_conditions(write, txid) for write in earlier):
             yield Violation("condition_ignored", f"a condition was false at txid {txid}")
+
+
+def check_failed_condition(
+    log: TenantLog, write: Record, timeline: Timeline
+) -> Iterator[Violation]:
+    """Check that a condition of the refused `write` was false at some txid during the call."""
+    first_txid = timeline.get_known_txid(write["invoke_us"])
+    last_txid = timeline.get_uncommitted_txid(write["complete_us"]) - 1
+    if not log.satisfies_conditions(write, first_txid + 1):
+        return
+    for condition in write["conditions"]:
+        versions = log.versions.get(condition["key"], [])
+        start, end = (
+            bisect_right(versions, t, key=lambda c: c.txid) for t in (first_txid, last_txid)
+        )
+        if start < end:
+            return
+    yield Violation("condition_wrongly_failed", f"the conditions held through {last_txid}: {write}")
 
 
 def check_read(log: TenantLog, read: Record, timeline: Timeline) -> Iterator[Violation]:
@@ -267,6 +294,8 @@ def check_history(records: list[Record], retention_us: int = 0) -> Iterator[Viol
                 yield from check_stream(log, record, timeline)
             elif record["op"] in READ_OPERATIONS and record["outcome"] == "ok":
                 yield from check_read(log, record, timeline)
+            elif record.get("reason") == "condition_failed":
+                yield from check_failed_condition(log, record, timeline)
     yield from check_expiry(records, retention_us)
 
 

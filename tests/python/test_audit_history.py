@@ -20,6 +20,13 @@ RECORDS = {
     "put": {"op": "put", "key": "a", "value_hash": "a1", "txid": 1},
     "txn": {"op": "txn", "conditions": [{"key": "a", "txid": 1}], "mutations": ROWS, "txid": 2},
     "get": {"op": "get", "key": "a", "value_hash": "a2", "read_txid": 2},
+    "conflict": {
+        "op": "txn",
+        "conditions": [{"key": "a", "txid": 1}],
+        "mutations": [{"key": "a", "value_hash": "a3"}],
+        "outcome": "refused",
+        "reason": "condition_failed",
+    },
     "delete": {"op": "delete", "key": "a", "value_hash": None, "txid": 4},
     "unknown": {"op": "put", "key": "c", "value_hash": "c5", "outcome": "unknown"},
     "scan": {"op": "scan", "as_of_txid": 3, "read_txid": 3, "rows": ROWS, "has_more": False},
@@ -48,6 +55,11 @@ def test_accepts_valid_history():
     assert find_broken_rules() == set()
 
 
+def test_accepts_failed_condition_on_concurrent_write():
+    fields = {"conditions": [{"key": "a", "txid": 2}], "complete_us": 42}
+    assert find_broken_rules("conflict", fields) == set()
+
+
 @pytest.mark.parametrize(
     ("name", "fields", "expected_rule"),
     [
@@ -62,6 +74,7 @@ def test_accepts_valid_history():
         ("unknown", {"outcome": "refused"}, "unexplained_write"),
         ("unknown", {"conditions": [{"key": "b", "txid": 0}]}, "condition_ignored"),
         ("txn", {"conditions": [{"key": "a", "txid": 0}]}, "condition_ignored"),
+        ("conflict", {"conditions": [{"key": "a", "txid": 2}]}, "condition_wrongly_failed"),
         ("put", {"invoke_us": 16, "complete_us": 17}, "txid_order"),
         ("get", {"value_hash": "a1"}, "wrong_value"),
         ("get", {"value_hash": "a1", "read_txid": 1}, "stale_read"),
