@@ -15,12 +15,12 @@ use logkv_simulator::faults::{Direction, Fault, Peers};
 
 use crate::support::{Scenario, run_scenario};
 
-const NODE_COUNT: usize = 52;
-const GATEWAY_COUNT: usize = NODE_COUNT.isqrt();
+const LARGE_CLUSTER_SIZE: usize = 52;
+const GATEWAY_COUNT: usize = LARGE_CLUSTER_SIZE.isqrt();
 const FAULT_DURATION: Duration = Duration::from_secs(4);
 
 fn use_large_cluster(settings: &mut Settings) {
-    (settings.node_count, settings.sequencer.shard_count) = (NODE_COUNT, 32);
+    (settings.node_count, settings.sequencer.shard_count) = (LARGE_CLUSTER_SIZE, 32);
     (settings.tenant_count, settings.watch_count) = (6, 12);
     settings.index = IndexConfig { memory_size_bytes: 1 << 20, ..IndexConfig::default() };
 }
@@ -35,7 +35,7 @@ fn find_node(scenario: &Scenario, url: &str) -> Result<Arc<Server>> {
 /// Returns the gateways, then the other nodes.
 async fn list_nodes(scenario: &Scenario) -> Result<Vec<Arc<Server>>> {
     let nodes = scenario.workload.clients[0].get_status().await?.nodes;
-    ensure!(nodes.len() == NODE_COUNT, "{} nodes have reported", nodes.len());
+    ensure!(nodes.len() == LARGE_CLUSTER_SIZE, "{} nodes have reported", nodes.len());
     nodes.iter().map(|node| find_node(scenario, &node.url)).collect()
 }
 
