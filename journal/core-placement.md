@@ -41,10 +41,10 @@ Crowding the other threads on fewer cores makes it likelier that one is deschedu
 | A write lane, held while acknowledgements arrive | 7 | 0 | The lanes run on request threads |
 | The allocator's extents | 8 | 1 | None yet; the difference is noise. Each pinned thread later got its own arena |
 
-The first fix only checked the lock before it took it, and gave up after eight waits. At multiple 1.5 that still left 26 to 380 blocks a second, partly because a writer that sleeps
+The first fix only checked the lock before it took it, and gave up after eight waits. At multiple 1.5 that still left 22 to 380 blocks a second, partly because a writer that sleeps
 for the lock already excludes new readers. Gets and scans now never block, and writers spin before they sleep.
 
-With the placement, these fixes and [the cheaper requests](cpu-per-request.md), the get p90 at multiple 1 went from 7.5 to 1.8 ms and the p99 of a typical second from 15 to 4.5 ms
+With the placement, these fixes and [the cheaper requests](cpu-per-request.md), the get p90 at multiple 1 went from 7.5 to 1.8 ms and the p99 of a typical second from about 15 to 5 ms
 (one run each on a shared machine). The placement's own share of that was not isolated again.
 
 ## Dividing the cores

@@ -51,7 +51,7 @@ Cores at multiple 1 in two profiles of one shared machine. The second also has [
 | A block is searched eight ways instead of being loaded whole, and is reached without the cache's lookup | 1.97 | 1.49 | Scans, and gets from layers |
 | A tail partition is indexed only while it is read | 0.91 | 0.55 | Appending and trimming |
 | Tenants are drawn 32 at a time; acknowledgements are applied in prefetched batches | 0.44 | 0.16 | Generator |
-| All processes, with the [new watch delivery](watches.md) | 24.2 | 17.5 | |
+| All processes, with the [new watch delivery](watches.md) | 24.2 | 17.3 | |
 
 Lazy indexing works because clients read each half of a shard from one replica. A partition that nobody reads keeps up to 4,096 records unindexed, so the first read after
 a failover pays a few milliseconds (estimated).
@@ -59,7 +59,7 @@ a failover pays a few milliseconds (estimated).
 | Did not help | |
 |---|---|
 | Fat link-time optimization with one code generation unit | Nodes 13.2 cores against 12.9, generator 6.6 against 6.2, at multiple 1.5; the build takes three times as long |
-| The shortcut to a block | Its two dependent loads cost about as much as the cache's lookup did (0.21 cores against 0.22, which then excluded the footer's 0.08) |
+| The shortcut to a block, by itself | Finding footers and blocks went from 0.30 to 0.21 cores, little more than unchanged code gained. Its two dependent loads remain |
 
 | Considered | Why not yet |
 |---|---|
