@@ -25,4 +25,29 @@ triple the load, so each success earns only 0.05 doubled attempts.
 The third is `--eager-hedging`. It nearly removes the effect of a degraded bucket, but doubles the log's request bill and the upload's
 share of the sequencer's link, which is the scarcest resource of a cluster.
 
-The real cluster was not measured again after this change.
+## On a real cluster
+
+The peak mix at multiple 1 on the `degraded` profile, 70 s each on an idle 32-core machine:
+
+| Policy | Write p50 / p99 / p99.9, ms | PUTs/s | Requests per month |
+|---|---|---|---|
+| Delayed (default) | 208 / 469 / 553 | 196 | $2,670 |
+| Eager | 193 / 297 / 418 | 334 | $4,540 |
+
+The default misses the limit of 450 ms by 4% here, and is 76 ms above the simulation. It stays: eager hedging costs 70% more on every bucket, and takes a third more of the
+sequencer's link (computed), for a gain that a healthy bucket does not show. Switching to it automatically while PUTs are slow was not built, because an overloaded bucket looks the same.
+
+## Cut policies
+
+120,000 writes/s of 1 KiB on the `reference` profile, 15 s each on the same machine. A segment is cut at the interval or the size, whichever comes first.
+
+| Interval, size | Write p50 / p99 / p99.9, ms | Log PUTs/s | Requests per month | Bytes uploaded per byte of log |
+|---|---|---|---|---|
+| 2 ms, 256 KiB | 195 / 210 / 224 | 571 | $8,070 | 1 |
+| **7 ms, 1 MiB** | 196 / 223 / 237 | 142 | $2,420 | 1 |
+| The same, with eager hedging | 190 / 222 / 225 | 283 | $4,330 | 2 |
+| 20 ms, 4 MiB | 213 / 258 / 274 | 49 | $1,200 | 1 |
+| 50 ms, 8 MiB | 272 / 334 / 342 | 19 | $820 | 1 |
+
+The second is the cheapest within the limit of 250 ms. Smaller segments gain little in the median, since a commit waits for the slowest of more uploads. Larger ones lose twice,
+in the wait for the cut and in the transfer.

@@ -98,7 +98,7 @@ impl ClusterPlan {
         plan.add_compute_nodes(arguments, core_count * 3 / 4)?;
         plan.add_sequencers(arguments, core_count / 6)?;
         if arguments.bucket_url.is_none() {
-            plan.add_bucket(arguments, core_count / 6)?;
+            plan.add_bucket(arguments, core_count / 3)?;
         }
         if arguments.threads.is_none()
             && let Some(cores) = ClusterCores::plan(arguments.compute_nodes.into())
