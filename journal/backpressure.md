@@ -36,8 +36,11 @@ On real processes at multiple 1, writes were delayed from 4 s into the stall and
 full rate was back 2 s after the end. Get p99 fell during the stall, and was 270-390 ms in three seconds of the recovery, when every shard flushes at once.
 
 The isolation of one stalled shard has a limit. At multiple 0.1 with a tenth of the bound, no write was delayed for 39 s and none failed for 98 s. The delays
-then rose and fell with the other shards' flushes, every 5 s, because the stalled tail is measured against the capacity that they leave. The report cannot
-separate the shards, so that the other shards' writes were prompt is shown only by the median, 180-203 ms, and by the test above.
+then rose and fell with the other shards' flushes, every 5 s, because the stalled tail is measured against the capacity that they leave.
+
+With the shards reported separately, and 100 B values, the others had no failure for 80 s. Then 16,683 of their writes were throttled, in the second or two around each flush.
+At this rate they flush by time, and together hold half of the bound just before they do. So near the bound a stalled shard does affect its neighbors. This is not fixed, and
+was not measured at multiple 1, where the healthy tails are a quarter of the bound.
 
 ## Which tenant is slowed
 

@@ -61,7 +61,7 @@ Its requests moved after 2 s, when it left the topology, but its watches waited 
 also end every watch in a slow handoff. So the client moves them when the node leaves the topology, and asks another node for that after 2.5 s without an update.
 
 At multiple 1, gets also waited 1 s again and again during that partition. The cause is inferred from the code: a refresh without a named source asked the first seed,
-which was the cut node, and adopted its old topology. Such a refresh now prefers a seed that the topology lists.
+which was the cut node, and adopted its old topology. Such a refresh now prefers a seed that the topology lists. Neither change has been measured on real processes.
 
 ## A shard that loses every replica
 
@@ -72,3 +72,6 @@ the node answered `throttled`, and the client retries only 1,024 of those at a t
 Reads beyond the limit now wait for it in batches. The first test, with 70,000 gets, passed while one of the two paths was unfixed: reads that are forwarded to a node
 that is not yet a replica. It also sat at the simulator's limit on polls per second. Its replacement lowers the node's limit to 100 and sends 5,000 gets, and found
 that path at once. The cut has not been repeated on separate machines, so this cause is inferred from the code.
+
+At multiple 1, killing 3 of 9 nodes then failed no request. Pausing 3 failed 762,000 with `throttled`, and the run was stopped after 8 s because the machine's memory ran low.
+That run was not profiled.
