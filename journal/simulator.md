@@ -58,7 +58,7 @@ failed once passed after the next unrelated commit, because any change moves the
 
 ## 10,000 seeds
 
-Seeds 2000 to 11999 ran four times, in a release build that unwinds on panic. 1,000 seeds take about a minute on 16 cores.
+Seeds 2000 to 11999 ran on these commits, in a release build that unwinds on panic. 1,000 seeds take about a minute on 16 cores.
 
 | Commit | Failed seeds | Causes |
 |---|---|---|
@@ -66,6 +66,7 @@ Seeds 2000 to 11999 ran four times, in a release build that unwinds on panic. 1,
 | 0717281 | 1 | The last row |
 | 2a62603 | 0 | |
 | 2d313d8 | 2 | 2325 and 8579. After a restart with 4 KiB of disk cache, a read did not finish within the client's 2 s. A merge now moves its cursors concurrently ([cold-scans.md](cold-scans.md)) |
+| a64d32c | 0 of 7,600 | Seeds 2000 to 9599; the run was stopped there |
 
 | Bug | Seeds | Fix |
 |---|---|---|
