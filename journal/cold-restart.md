@@ -98,3 +98,23 @@ however idle the bucket is.
 The samples of that run explain the 493 commits over 2.5 s. The nodes prefetch with 80 requests/s each, and five stripes sent their
 part in 3 s, at up to 540 MB/s. The sixth ran on a slow machine, which was saturated for 8 s (3.2 of 4 cores, and 0.5 of steal). A sixth of the segments
 waited for it, and commits are in order. The sequencer's link carried only 60-160 MB/s meanwhile. It is a limit of that stand-in's machine.
+
+## Results of the second round
+
+One run of 80 s each, with the default message rate. Times count from the kill. No run had a violation.
+
+| Run | Gets resume | Watches caught up: p99, all | Bucket reads | Failed requests |
+|---|---|---|---|---|
+| One machine | 1.8 s | 9.9, 11.2 s | 14,593 | 526 writes |
+| One machine, with the sequencers | 4.8 s | 11.6, 11.8 s | 21,610 | None |
+| The same, before the prefetch and the larger cache | 5.7 s | 10.6, 16.7 s | 22,436 | 741 reads |
+| Separate machines, 50 nodes | 0.7 s | 8.1, 11.8 s | 13,466 | None |
+| 200 nodes | 1.4 s | 6.7, 9.0 s | 7,934 | None |
+| 500 nodes | 1.2 s | 7.1, 7.6 s | 15,141 | None |
+| 500 nodes, with the sequencers | 6.5 s | 13.0, 15.2 s | 26,832 | 1,649 reads |
+
+- The prefetch made gets resume sooner, but not the watches, which wait for cores.
+- At 50 nodes no commit took over 0.5 s this time. Another run at that size missed its start time in the load phase; the cause was not examined.
+- Two runs on one machine shared it with compilers or tests. In the worse one the nodes got 12 cores, a third of the watches did not open, and 7% of the gets failed.
+- Two further runs at 500 nodes on separate machines lost their generators' reports. They had 15,976 and 26,156 reads. In the second, a sequencer's machine lost
+  2.4 cores to steal, one lease probe failed, and 842 of 6,273 commits took over 2.5 s.

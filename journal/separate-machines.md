@@ -139,3 +139,11 @@ downloads each run's files in parallel, and took 56 s for a store of the same wo
 busy and received 43-70 MB/s on one connection, while its backlog stood at half the timeout. A client now opens up to four pipelines to a node,
 one more after every three ticks at which it was blocked although the node answered. At multiple 4 on 14 machines with 8 cores, that tenant's 114,000 gets/s then all succeeded. The
 machines and the tick (5 ms) changed too, so this is not the change's own gain. Sending the excess to the other replica was rejected, since its row cache is cold for that tenant.
+
+With the default message rate, multiples 1, 2 and 3 have 100% success on those machines, with get p99s of 133, 198 and 328 ms. At 4, two runs had 86% and 75% of
+their writes accepted: the sequencer sent 563 and 511 MB/s, commits took about a second, and the tail reached its bound. In the first, a fifth of the uploads were hedged.
+
+**Read scaling.** The earlier 50% was not reproduced: 32 nodes now serve 16.0 million gets/s with 100% success, and 19.2 million with 98.9%. The nodes' read path became
+cheaper meanwhile, so the steps differ. 4, 8 and 16 nodes pass the last step, 700,000 gets/s each. Over equal steps, a node's process took 0.5-0.6 cores among 4 nodes,
+0.4-0.9 among 16 and 0.4-1.1 among 32, and received 1,600, 6,300 and 9,400 packets/s. The busiest of the 32 saturates its one thread while the least busy is at 40%. Generators
+used at most 3.0 of 4 cores. The placement does not weigh a node's speed.
