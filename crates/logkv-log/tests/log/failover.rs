@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use logkv_log::feed::{NodeReport, ShardReport};
 use logkv_log::format::Position;
 use logkv_protocol::ErrorCode;
 use logkv_storage::testing::Fault;
@@ -325,7 +326,11 @@ async fn successor_reads_the_segments_that_replicas_need_before_it_is_active() {
     let mut store = Store::new(1);
     store.config.lease = Duration::from_secs(2);
     let (active, standby, node) = store.start_cluster().await;
-    let replica = Replica::start(&node, node.client.get_view().shards[0].id);
+    let shard_id = node.client.get_view().shards[0].id;
+    let replica = Replica::start(&node, shard_id);
+    // A successor whose nodes report no shard would also read every tail.
+    let shards = [(shard_id, ShardReport { is_warm: true, requests_per_s: 0 })].into();
+    node.client.report_status(NodeReport { shards, watch_count: 0 });
     let (_, read_count) = futures::join!(node.put_keys("k", 300), async {
         sleep_ms(1000).await;
         active.host.kill_process();

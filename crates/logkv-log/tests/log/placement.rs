@@ -294,6 +294,9 @@ async fn restarted_sequencer_prefetches_the_tail_only_for_nodes_without_shards()
         let active = store.start_sequencer("a");
         let mut node = start_node(&store, 0, Arc::default()).await;
         node.put_keys("k", 300).await;
+        // Every successor reads the last segments, so the others must be older than those.
+        sleep_ms(1000).await;
+        node.put_keys("last", 1).await;
         active.host.kill_process();
         if restarts_node {
             node.host.kill_process();
