@@ -5,6 +5,7 @@
 //!
 //! - Its tail, of [`FREE_CAPACITY_MULTIPLE`] times the capacity that is still free in the store-wide bound. One
 //!   shard can use most of the bound, the largest tails are refused first, and the sum stays below it.
+//!   A stalled shard also leaves the capacity that the others recently needed before their flushes.
 //! - If its indexer lags: the bound that would be used if no other tail were larger than its own. This
 //!   rises gradually both when one shard stalls and when all do, and hardly counts a stalled neighbor.
 //! - Its segments and unmerged deltas, of their limits.
@@ -27,6 +28,8 @@ const FREE_CAPACITY_MULTIPLE: f64 = 4.0;
 const LAGGING_AGE: Duration = Duration::from_secs(2);
 /// A tail this old has no working indexer, so refusing only heavy tenants cannot bound it.
 const STALLED_AGE: Duration = Duration::from_secs(10);
+/// Longer than the time between two flushes of a healthy shard.
+const PEAK_PERIOD: Duration = Duration::from_secs(10);
 const STALLED_MIN_WEIGHT: f64 = 0.85;
 /// Bounds the headers that a stalled shard keeps in memory, and the GETs to load its tail.
 const MAX_SEGMENTS_PER_TAIL: usize = 16_384;
@@ -48,6 +51,12 @@ struct ShardLoad {
     count_share: f64,
 }
 
+impl ShardLoad {
+    fn is_stalled(&self) -> bool {
+        self.age > STALLED_AGE || self.count_share > SOFT_PRESSURE
+    }
+}
+
 #[derive(Clone, Copy)]
 struct ShardPressure {
     pressure: f64,
@@ -63,12 +72,16 @@ pub(super) struct Admission {
     /// Parallel to the committed shards.
     shards: Vec<ShardPressure>,
     weights: TenantWeights,
+    /// The highest share of the tails that are not stalled, in this [`PEAK_PERIOD`] and in the last.
+    healthy_peak_shares: [f64; 2],
+    peak_period_end: Timestamp,
 }
 
 impl Admission {
     pub fn new(max_tail_size: TailSize) -> Self {
-        let (total_size, shards, weights) = Default::default();
-        Self { max_tail_size, total_size, shards, weights }
+        let (total_size, shards, weights, healthy_peak_shares, peak_period_end) =
+            Default::default();
+        Self { max_tail_size, total_size, shards, weights, healthy_peak_shares, peak_period_end }
     }
 
     /// Recomputes the pressures. `upload_share` is the used share of the upload window.
@@ -79,6 +92,10 @@ impl Admission {
         upload_share: f64,
         now: Timestamp,
     ) {
+        if now >= self.peak_period_end {
+            self.healthy_peak_shares = [0.0, self.healthy_peak_shares[0]];
+            self.peak_period_end = now + PEAK_PERIOD;
+        }
         let loads = state.iterate_shards().map(|(shard, tail)| ShardLoad {
             tail: tail.get_size(),
             age: now - tail.get_oldest_time().unwrap_or(now),
@@ -95,19 +112,24 @@ impl Admission {
         loads.iter().for_each(|load| self.total_size.add(load.tail));
         let total_share = self.total_size.get_share(self.max_tail_size);
         let shares = || loads.iter().map(|load| load.tail.get_share(self.max_tail_size));
+        let healthy = loads.iter().zip(shares()).filter(|(load, _)| !load.is_stalled());
+        let healthy_share: f64 = healthy.map(|(_, share)| share).sum();
+        let [peak_share, last_peak_share] = &mut self.healthy_peak_shares;
+        *peak_share = peak_share.max(healthy_share);
+        let reserved_share = peak_share.max(*last_peak_share) - healthy_share;
         let compute_pressure = |(load, share): (&ShardLoad, f64)| {
-            let capacity_pressure = compute_capacity_pressure(share, total_share);
+            let used_share = total_share + if load.is_stalled() { reserved_share } else { 0.0 };
+            let capacity_pressure = compute_capacity_pressure(share, used_share);
             let mut pressure = capacity_pressure.max(load.count_share).max(upload_share);
             // The sum is quadratic in the shards, so it is skipped where it cannot matter.
             if load.age > LAGGING_AGE && total_share + share / 2.0 > SOFT_PRESSURE {
                 let level_share: f64 = shares().map(|other| other.min(share)).sum();
                 pressure = pressure.max(level_share + share / 2.0);
             }
-            let is_stalled = load.age > STALLED_AGE || load.count_share > SOFT_PRESSURE;
             ShardPressure {
                 pressure,
                 share,
-                min_weight: if is_stalled { STALLED_MIN_WEIGHT } else { 0.0 },
+                min_weight: if load.is_stalled() { STALLED_MIN_WEIGHT } else { 0.0 },
             }
         };
         self.shards = loads.iter().zip(shares()).map(compute_pressure).collect();
@@ -187,6 +209,27 @@ mod tests {
         assert!([40, 50, 60].map(get_delay).is_sorted());
         assert!(get_delay(60) < MAX_BACKPRESSURE_DELAY);
         assert_eq!(judge_tail(50, 50, 50, 1), Verdict::Admit);
+    }
+
+    #[test]
+    fn stalled_shard_leaves_the_capacity_that_the_others_need_before_a_flush() {
+        let create_size = |record_count| TailSize { record_count, size_bytes: 0 };
+        let create_load = |record_count, age_s| ShardLoad {
+            tail: create_size(record_count),
+            age: Duration::from_secs(age_s),
+            count_share: 0.0,
+        };
+        let mut admission = Admission::new(TailSize { record_count: 1000, size_bytes: 1 << 30 });
+        let mut judge_stalled_shard = |healthy_records| {
+            admission.compute_pressures(
+                &[create_load(450, 60), create_load(healthy_records, 1)],
+                create_size(0),
+                0.0,
+            );
+            admission.judge_write(TenantHash(1), create_size(1), 0)
+        };
+        assert_ne!(judge_stalled_shard(0), Verdict::Refuse);
+        assert_eq!([500, 0].map(judge_stalled_shard), [Verdict::Refuse, Verdict::Refuse]);
     }
 
     #[test]
