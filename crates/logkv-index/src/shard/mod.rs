@@ -129,9 +129,12 @@ impl ShardIndex {
         }
     }
 
-    /// Starts switching to the manifest of `state`.
+    /// Starts switching to the manifest of `state`, unless its watermark is lower. A deposed sequencer
+    /// may send such a state, and the tail does not reach back to it.
     pub fn update_state(&self, state: &ShardState) {
-        self.state.send_replace(state.clone());
+        if state.watermark >= self.state.borrow().watermark {
+            self.state.send_replace(state.clone());
+        }
     }
 
     /// Locks the partition of `tenant` for a get or a scan.
