@@ -45,16 +45,13 @@ async fn corrupt_object(fixture: &Fixture, name: &String) {
 fn state_from_a_deposed_sequencer_hides_no_write() {
     run_on_virtual_time(1, async |environment| {
         let fixture = Fixture::start(&environment, create_small_config()).await;
-        let mut states = Vec::new();
-        for value in ["old", "new"] {
-            fixture.store.commit_writes(&[create_put(TENANT, "key", value)]);
-            fixture.wait_until_indexed().await;
-            states.push(fixture.store.get_control().shards[0].clone());
-        }
-        fixture.indexer.get_index(TENANT).update_state(&states[0]);
-        fixture.advance_time(5).await;
+        let old_state = fixture.store.get_control().shards[0].clone();
+        fixture.store.commit_writes(&[create_put(TENANT, "key", "new")]);
+        fixture.wait_until_indexed().await;
+        fixture.indexer.get_index(TENANT).update_state(&old_state);
+        environment.sleep(Duration::from_secs(1)).await;
         let value = fixture.indexer.get_value(TENANT, "key", fixture.store.get_head_txid()).await;
-        assert_eq!(value.unwrap().unwrap(), "new");
+        assert_eq!(value.unwrap(), Some("new".into()));
     });
 }
 
