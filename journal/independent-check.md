@@ -17,19 +17,19 @@ guarantees. They had also run mostly on one machine, where nothing is partitione
 | Txids are unique across tenants, and increase in commit order | `txid_reused`, `txid_order`, `log_order` |
 | A read at T returns exactly the log up to T, and transactions are atomic in it | `wrong_value`, `wrong_rows`, `wrong_snapshot` |
 | A latest read is no older than any earlier acknowledgement, latest read or watch event, of any tenant | `stale_read` |
-| Conditions hold immediately before the txid | `condition_ignored` |
+| Conditions hold immediately before the txid, and a refused one was false during the call | `condition_ignored`, `condition_wrongly_failed` |
 | A watch or replay has every matching change once and in order; no progress mark or resume txid passes one | `stream_gap`, `stream_extra`, `stream_order` |
 | History within the retention is not refused, even after a clock jump | `early_expiry` |
 | The index equals the log | `logkv verify` |
 | A fault costs only time; one sequencer and one node that reach each other and the bucket make progress | The outages below |
 
 A history cannot show these, so they were not checked here: token scopes, starvation, the resolution of
-times, diffs, and whether a `condition_failed` was justified. The reference log is a replay through the
+times, and diffs. The reference log is a replay through the
 public API, so an error that every interface shares is left to `lost_write` and `logkv verify`.
 
 ## Can the checker fail?
 
-`tests/python/test_audit_history.py` corrupts a small history in 22 ways, and expects the right rule each
+`tests/python/test_audit_history.py` corrupts a small history in 23 ways, and expects the right rule each
 time. A recorded history of 33,793 records also got 40 single corruptions, five of each kind: a lost log
 event, a dropped or repeated watch event, a wrong or stale get, a missing row, an applied write marked
 refused, and a false condition. Both checkers rejected all 40 and accepted the original.
@@ -124,7 +124,81 @@ shard, and which shards they held differed between the trials; that may explain 
 `logkv verify` now accepts the striped store, but was stopped after 110 s without a verdict. Only the
 power loss run has a complete verification. The power loss of every server was not repeated.
 
-## After the thread pools and the row table
+## Thirty minutes at 7003d9a
 
-`workloads/faults/mixed.toml` ran for 90 s on one machine at 2d313d8. Neither checker found a violation in 1.7 million records with 13 million events.
-The faults on separate machines were not repeated. Without the step that ends a key's row, `reads_equal_a_replay_of_the_log` fails, as it should.
+**No history had a violation, but one simulator seed gave a wrong answer, and nine faults failed requests.**
+
+| Role | Machines × cores |
+|---|---|
+| Sequencers; bucket stripes on tmpfs | 2 × 6; 4 × 3 |
+| Compute nodes, with 24 GiB | 9 × 6 |
+| The peak mix at multiple 1 with 256 B values, `--tick 5ms` | 4 × 5 |
+| The requests of `mixed.toml` at multiple 0.5, and at 0.1 with `uses_random_nodes` | 1 × 5 |
+
+Every setting was the default, except for a retention of 60 s. There were 33 faults, mostly 40 s apart. Partitions and
+pauses lasted 10 s, and a stopped process was restarted after 1 s.
+
+| Check | Extent | Outcome |
+|---|---|---|
+| Both history checkers | 8.9 million records of 104 tenants | No violation, and no incomplete log. At most 17 s and 92 s for a history |
+| The generators' own checks | 2.4 billion values and versions | No violation |
+| `logkv verify`, 49 s | 5,707 segments, 45 images, 85 deltas | No problem. No delta was within the retained log, so none was compared with it |
+| Power loss: the bucket 3 times, every server twice | 200 s at 7,200 requests/s, one bucket on a disk, 1.5 million records of all 200 tenants | No violation, and `logkv verify` passed. No failed put or read; the worst second was 3.6-9.4 s |
+| Simulator | Seeds 2000 to 11999 | Seed 2229 failed |
+| `workloads/faults/endurance.toml` on one machine | One minute at multiple 0.01, on an earlier commit | **The 30-minute run is still to do** |
+
+The times are the highest p99.9 of any second and generator until the next fault, retries included. They cover only the successes, and the
+client's timeout is 15 s. A failure is `throttled`, `unavailable` or `outcome_unknown`. Over the whole run, 98.1% of the peak mix's writes and gets succeeded.
+Each figure is one trial, and the machines' speeds differ.
+
+| Fault | Write, s | Get, s | Watch, s | Failed writes / gets |
+|---|---|---|---|---|
+| None | 0.5 | 0.3 | 0.5 | 0 / 0 |
+| Active sequencer cut from the bucket, two-way and one-way | 4.3, 3.3 | 4.9, 3.6 | 4.5, 4.2 | 0 / 0 |
+| Active sequencer cut from its standby, two-way | 15 | 14 | 15 | **121,000 / 910,000** |
+| The same, one-way | 1.6 | 2.1 | 1.8 | 0 / 0 |
+| Active sequencer cut from the nodes, two-way | 2.8 | 5.8 | 4.1 | **6,400 / 50,000** |
+| The same, one-way | 2.8 | 4.5 | 3.9 | 0 / 0 |
+| Active sequencer cut from everything | 1.7 | 1.7 | 1.9 | 0 / 0 |
+| Active sequencer and 3 nodes cut from the other sequencer and nodes, twice | 15, 15 | 16, 15 | 39, 44 | **1.8 / 7.6 million; 1.2 / 4.8 million** |
+| The same, and from the bucket | 11 | 13 | 16 | **14,000 / 90,000** |
+| One node cut from everything, two-way and one-way | 0.9, 1.2 | 0.8, 2.1 | 1.1, 1.7 | 0 / 0 |
+| One node cut from the sequencers; from the bucket | 2.4; 0.6 | 2.1; 0.5 | 9.1; 0.6 | 0 / 0 |
+| A third of the nodes cut off, two-way | 11 | 12 | 16 | **387,000 / 2.2 million** |
+| The same, with other nodes | 0.9 | 1.6 | 1.4 | 0 / 0 |
+| A third of the nodes cannot send | 1.4 | 9.1 | 9.6 | 0 / 0 |
+| A third of the nodes cannot receive | 3.8 | 5.6 | 3.8 | **11,000 / 36,000** |
+| A third of the nodes paused | 9.7 | 15 | 24 | **372,000 / 2.6 million** |
+| A third of the nodes killed | 1.2 | 9.9 | 9.7 | 0 / 0 |
+| Active sequencer paused; killed, twice | 1.4; 1.3, 1.1 | 2.1; 1.7, 2.1 | 2.0; 2.0, 2.1 | 0 / 0 |
+| Standby paused | 0.6 | 0.3 | 0.6 | 0 / 0 |
+| Both sequencers killed | 9.5 | 10 | 10 | **14,000 / 177,000** |
+| One node paused; killed | 0.8; 1.2 | 0.6; 1.0 | 0.8; 1.2 | 0 / 0 |
+| Rolling restart of the sequencers; of the nodes, 7 s apart | 0.7; 1.6 | 1.0; 3.6 | 1.0; 1.5 | 0 / 0 |
+| Active sequencer's machine destroyed | 1.5 | 1.9 | 1.9 | 0 / 0 |
+| A node's machine destroyed | 0.7 | 0.8 | 1.0 | 0 / 0 |
+| Active sequencer's clock +10 minutes; a node's -10 minutes | 0.5; 0.4 | 0.3; 0.3 | 0.5; 0.5 | 0 / 0 |
+
+The table leaves out the generator with `uses_random_nodes`, which binds each read and watch to one node and so waits for that node. It
+is there to read through nodes that are cut off. 108 of its watches ended as `history_expired`; the sampled error's txid is from when a machine was destroyed for a minute.
+
+### What it found
+
+1. **A wrong answer, in seed 2229.** A latest scan omitted a live key. The first guess, a stale dead range, was wrong: a deposed
+   sequencer had sent a replica a shard state with a lower watermark. "Ignore a shard state whose watermark is lower" fixes it; see
+   [simulator.md](simulator.md). The runs above are from before that fix.
+
+The others are open. The cluster recovered by itself from each.
+
+2. **Two sequencers that cannot reach each other depose each other.** In three trials there were 3, 4 and 4 claims within 9 s. A claim
+   was deposed after 2.3-3.7 s, mostly before it became active, and the last one needed 4.2-5.1 s to recover, against 0.4 s for a single takeover. So the
+   backoff is shorter than the recovery, and writes and latest reads stop for up to 15 s. This breaks the promise of progress, since both
+   sequencers reached nodes and the bucket. The cut from the standby had one takeover and no failure in the previous section.
+3. **A node ran out of memory with the default settings.** Its resident size was 12.9 GB before the first of those outages with nodes on both sides, and 15.8 GB
+   after 20 s of the backlog. It then reached 24.2 GB within 6 s, and the kernel killed it. That time failed another 38,000 writes and 152,000
+   gets. What allocated the memory is not known. Other nodes peaked at 15-18 GB, with a `--memory-size` of 12 GiB and a whole index of 8-10 GiB.
+4. **Losing a third of the nodes can overload the rest.** Three of six trials failed requests, and in two of those the p99 stayed above 1 s for 24-28 s after
+   a fault of 10 s. The likely cause is still a shard that loses both replicas; which shards the nodes held was not recorded.
+5. **Recovery without a warm standby is slow.** After both sequencers were killed, the new one needed 5.6 s from its claim.
+
+The bucket stayed at 4.2-5.0 GB for each stripe, and a sequencer at 2.5 GB. The nodes' disk caches grew throughout, to 8-9 GB each, although the index did not.
