@@ -39,8 +39,8 @@ The isolation of one stalled shard has a limit. At multiple 0.1 with a tenth of 
 then rose and fell with the other shards' flushes, every 5 s, because the stalled tail is measured against the capacity that they leave.
 
 With the shards reported separately, and 100 B values, the others had no failure for 80 s. Then 16,683 of their writes were throttled, in the second or two around each flush.
-At this rate they flush by time, and together hold half of the bound just before they do. So near the bound a stalled shard does affect its neighbors. This is not fixed, and
-was not measured at multiple 1, where the healthy tails are a quarter of the bound.
+At this rate they flush by time, and together hold half of the bound just before they do. So near the bound a stalled shard does affect its neighbors. A stalled shard now leaves free what the
+healthy tails held at their peak in the last 10 to 20 s, and in one more run no write of theirs failed. It was not measured at multiple 1, where the healthy tails are a quarter of the bound.
 
 ## Which tenant is slowed
 

@@ -64,6 +64,9 @@ a second, and lets its other threads onto the reserved cores while the shared on
 user time at each priority, so that it would not depend on the placement. It did not lend in time, probably because the bucket's and the sequencer's time is mostly in the kernel. That estimate now only ends
 the lending. With it the p99 is 228-240 ms once memory has stopped growing.
 
+That rate is still not dependable. With 8 generator threads and 200,000 keys it fell 1 to 2 s behind within 20 s, with no thread saturated and six prefaulting threads at 0.5-0.65 cores each.
+The cause was not found.
+
 ## Fresh memory
 
 On a newly started virtual machine, the first run's first 20-30 s had a get p99 of up to 2 s, and 0.4% of the requests were refused. The caches grew faster than one thread could

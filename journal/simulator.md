@@ -67,6 +67,8 @@ Seeds 2000 to 11999 ran on these commits, in a release build that unwinds on pan
 | 2a62603 | 0 | |
 | 2d313d8 | 2 | 2325 and 8579. After a restart with 4 KiB of disk cache, a read did not finish within the client's 2 s. A merge now moves its cursors concurrently ([cold-scans.md](cold-scans.md)) |
 | a64d32c | 0 of 7,600 | Seeds 2000 to 9599; the run was stopped there |
+| 7003d9a | 1 | 2229: the wrong scan below |
+| 09e1b37 | 0 | |
 
 | Bug | Seeds | Fix |
 |---|---|---|
@@ -75,7 +77,13 @@ Seeds 2000 to 11999 ran on these commits, in a release build that unwinds on pan
 | History expired 5 s early. A pause during a reading of the bucket's clock held commit times back | 6611 | The clock keeps the reading's uncertainty, and commit times may use all of it |
 | A replay after such a durable txid was refused as `invalid_argument` | 7148 | It is `unavailable` until the txid is committed |
 
-The second and third have regression tests in `logkv-log`. The first and the last have none beyond the seeds.
+**A wrong scan (seed 2229).** A node without a sequencer opened a replica from the bucket, at watermark 285. A paused, deposed sequencer then resumed, accepted its
+subscription, and sent its own state, with watermark 169. The replica switched to that manifest for 1.4 s, although its tail began at 285, so every read above 169 could miss
+the writes in between. The one that showed was 5 s later: a scan had recorded a dead range meanwhile, over a key that was put at 257. The first guess was therefore the dead
+ranges, and the second the lazily indexed tail. A replica now ignores a state with a lower watermark, with a regression test in `logkv-index`. Its first two forms passed without the
+fix, probably because a later state or the old manifest's deletion hid the effect. The fault was older than the changes of that day; they only moved the schedule.
+
+The second and third rows have regression tests in `logkv-log`. The first and the last have none beyond the seeds.
 
 ## Wrong guesses, and changes to the simulator itself
 
