@@ -135,10 +135,6 @@ impl Cluster {
         &self.members[&id].url
     }
 
-    pub fn has_members(&self) -> bool {
-        !self.members.is_empty()
-    }
-
     /// Removes a node whose connection closed or, with `is_silent`, timed out.
     pub fn remove_node(&mut self, id: NodeId, connection_id: u64, is_silent: bool) {
         if self.has_connection(id, connection_id) {

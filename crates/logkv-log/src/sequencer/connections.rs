@@ -61,6 +61,8 @@ async fn serve_purpose(
     sender: Sender<()>,
     mut receiver: Receiver,
 ) -> io::Result<()> {
+    let is_node = matches!(purpose, Purpose::Control { .. });
+    let _node_connection = is_node.then(|| process.node_connections.clone());
     let term = match purpose {
         Purpose::Control { .. } => wait_for_term(&process, &mut receiver).await,
         Purpose::Standby { epoch, .. }
@@ -74,7 +76,7 @@ async fn serve_purpose(
             return send_heartbeats(&process, &term, sender.cast_message_type(), receiver).await;
         }
         let Some(active) = term.wait_until_recovered().await else { return Ok(()) };
-        if matches!(purpose, Purpose::Control { .. }) && !term.is_active() {
+        if is_node && !term.is_active() {
             sender.cast_message_type().send(&SequencerMessage::Recovered(term.epoch));
         }
         if !matches!(purpose, Purpose::Writes(_)) {

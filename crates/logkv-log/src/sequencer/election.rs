@@ -1,8 +1,9 @@
 //! When a process claims the next epoch.
 //!
 //! A standby that was connected to the holder claims as soon as that fails. One that cannot reach the
-//! holder at all may be the one that is cut off, so it waits: briefly if nodes are waiting for it
-//! or the holder's port is closed, and otherwise longer after each term that it lost.
+//! holder at all may be the one that is cut off, so it claims only once the holder has left a
+//! challenge unanswered: briefly if nodes are waiting for it or the holder's port is closed, and
+//! otherwise for longer after each term that it lost.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,13 +13,14 @@ use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketError, CreateOutcome};
 
 use super::Process;
+use super::challenges::ANSWER_TIMEOUT;
 use super::standby::{Standby, TakeoverTimeouts};
 use super::term::TermEnd;
 use crate::format::{Epoch, EpochClaim};
 
 const INITIAL_TIMEOUTS: TakeoverTimeouts = TakeoverTimeouts {
     vacant: Duration::ZERO,
-    unreachable: Duration::from_millis(500),
+    unreachable: ANSWER_TIMEOUT,
     is_silence_extended: false,
 };
 /// After its term a process lets a standby claim first.

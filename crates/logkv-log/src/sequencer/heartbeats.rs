@@ -28,6 +28,9 @@ const MIN_EXTENDED_SILENCE: Duration = Duration::from_secs(1);
 const MAX_EXTENDED_SILENCE: Duration = Duration::from_secs(4);
 const WAITING_NODE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// The standby's end of the connection.
+pub(super) type HeartbeatConnection = (Sender<u64>, Receiver);
+
 /// Serves a standby until the term is handed over.
 pub(super) async fn send_heartbeats(
     process: &Process,
@@ -46,32 +49,33 @@ pub(super) async fn send_heartbeats(
         // The standby claims while the uploads in flight finish.
         () = term.handoff.cancelled() => Ok(()),
         () = send => Ok(()),
-        outcome = receive_waiting_node_reports(term, receiver) => outcome,
+        outcome = receive_waiting_node_reports(process, term, receiver) => outcome,
     }
 }
 
-/// Hands over if nodes wait at the standby while no node is connected to this process.
-async fn receive_waiting_node_reports(term: &Term, mut receiver: Receiver) -> io::Result<()> {
+/// Hands over if more nodes wait at the standby than are connected to this process.
+async fn receive_waiting_node_reports(
+    process: &Process,
+    term: &Term,
+    mut receiver: Receiver,
+) -> io::Result<()> {
     loop {
-        receiver.receive::<u8>().await?;
-        let active = term.active.borrow().clone();
-        if active.is_some_and(|active| !active.cluster.lock().has_members()) {
-            tracing::warn!(%term.epoch, "nodes reach only the standby");
+        let (node_count, _) = receiver.receive::<u64>().await?;
+        if term.is_active() && !process.should_keep_epoch(node_count) {
+            tracing::warn!(%term.epoch, node_count, "more nodes reach only the standby");
             term.handoff.cancel();
         }
     }
 }
 
-/// Receives heartbeats and reports waiting nodes. Returns whether any heartbeat arrived, and how the
-/// connection ended.
+/// Receives heartbeats and reports waiting nodes. Returns how the connection ended.
 pub(super) async fn receive_heartbeats(
     process: Arc<Process>,
-    sender: Sender<u8>,
-    mut receiver: Receiver,
+    (sender, mut receiver): HeartbeatConnection,
     is_silence_extended: bool,
-) -> (bool, ErrorKind) {
-    let (mut last_instant, mut longest_delay) = (None, (Duration::ZERO, Instant::default()));
+) -> ErrorKind {
     let mut wait_start = process.environment.get_instant();
+    let (mut last_instant, mut longest_delay) = (wait_start, (Duration::ZERO, Instant::default()));
     loop {
         let adaptive_timeout = (longest_delay.0 * DELAY_FACTOR).min(MAX_ADAPTIVE_TIMEOUT);
         receiver.set_silence_timeout(match is_silence_extended {
@@ -86,10 +90,10 @@ pub(super) async fn receive_heartbeats(
             }
         };
         if let Err(error) = message {
-            return (last_instant.is_some(), error.kind());
+            return error.kind();
         }
         let now = process.environment.get_instant();
-        let gap = now - last_instant.replace(now).unwrap_or(now);
+        let gap = now - std::mem::replace(&mut last_instant, now);
         metrics::histogram!("logkv_sequencer_heartbeat_gap_seconds").record(gap);
         let delay = gap.saturating_sub(HEARTBEAT_INTERVAL);
         if delay > longest_delay.0 || now - longest_delay.1 > DELAY_RETENTION {
@@ -98,7 +102,7 @@ pub(super) async fn receive_heartbeats(
         if !process.has_waiting_nodes() {
             wait_start = now;
         } else if now - wait_start >= NODE_WAIT_THRESHOLD {
-            sender.send(&0);
+            sender.send(&process.count_nodes());
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The sequencer process, which alternates between standing by and serving an epoch.
 //!
 //! 1. A standby follows the newest claim's holder until that fails (`standby`, `heartbeats`,
-//!    `election`).
+//!    `challenges`, `election`).
 //! 2. It claims the next epoch, probes for a successor (`probes`) and seals its predecessors
 //!    (`takeover`).
 //! 3. It uploads its first segment and the nodes' pending writes, and answers nothing until its
@@ -12,6 +12,7 @@ mod active;
 mod admission;
 mod appender;
 mod calls;
+mod challenges;
 mod churn;
 mod clock;
 mod cluster;
@@ -79,6 +80,8 @@ struct Process {
     claim_start: Mutex<Instant>,
     /// When a node was last seen waiting for this process to become active.
     waiting_node_instant: Mutex<Option<Instant>>,
+    /// Cloned by each node's control connection, whether it waits or is served.
+    node_connections: Arc<()>,
     shutdown: CancellationToken,
 }
 
@@ -86,6 +89,16 @@ impl Process {
     fn has_waiting_nodes(&self) -> bool {
         let now = self.environment.get_instant();
         self.waiting_node_instant.lock().is_some_and(|instant| now - instant < WAITING_NODE_TIMEOUT)
+    }
+
+    fn count_nodes(&self) -> u64 {
+        Arc::strong_count(&self.node_connections) as u64 - 1
+    }
+
+    /// Returns whether this process serves at least as many nodes as wait at a standby. Without any node
+    /// it does not: the nodes may know only its address, and reach only the standby.
+    fn should_keep_epoch(&self, standby_node_count: u64) -> bool {
+        self.count_nodes() >= standby_node_count.max(1)
     }
 }
 
@@ -111,6 +124,7 @@ pub async fn run_sequencer(
         pending_claim: watch::Sender::new(None),
         claim_start: Mutex::default(),
         waiting_node_instant: Mutex::default(),
+        node_connections: Arc::default(),
         shutdown,
     });
     let _server = process

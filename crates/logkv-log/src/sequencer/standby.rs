@@ -1,15 +1,17 @@
 //! A sequencer that is not active: it keeps its state warm, and notices when the holder has failed.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use logkv_runtime::Task;
 use logkv_storage::BucketError;
 use tokio::sync::{Semaphore, mpsc};
 
 use super::Process;
-use super::heartbeats::receive_heartbeats;
+use super::challenges::{ANSWER_TIMEOUT, Challenger};
+use super::heartbeats::{HeartbeatConnection, receive_heartbeats};
 use crate::format::{EpochClaim, SegmentHeader};
 use crate::reader::LogReader;
 use crate::state::LogState;
@@ -19,14 +21,15 @@ const MAX_QUEUED_HEADERS: usize = 4096;
 /// The concurrent reads of a standby whose holder may be recovering. Two full loads at once would exceed
 /// the bucket's request rate.
 const INITIAL_HEADER_READS: usize = 64;
+const FIRST_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
-/// How long a holder that does not answer keeps its epoch.
+/// How long a holder that was never reached may leave a challenge unanswered.
 #[derive(Clone, Copy)]
 pub(super) struct TakeoverTimeouts {
-    /// If it was never reached, and its port is closed or nodes are waiting here for a sequencer.
+    /// If its port is closed or nodes are waiting here for a sequencer.
     pub vacant: Duration,
-    /// If it was never reached, otherwise.
+    /// Otherwise.
     pub unreachable: Duration,
     /// Set after this process was deposed while it was running. The cause may be a congested link,
     /// which would then depose the successor too, so a holder may be silent for longer.
@@ -65,46 +68,72 @@ impl Standby {
         claim: &EpochClaim,
         timeouts: TakeoverTimeouts,
     ) -> bool {
-        let environment = &process.request_environment;
-        let (start, mut was_reached) = (environment.get_instant(), false);
         let _headers = process.environment.spawn_task(receive_headers(
             process.clone(),
             claim.clone(),
             self.headers.clone(),
             self.read_permits.clone(),
         ));
+        let challenger = Challenger::start(process, claim.epoch);
         loop {
-            let purpose = Purpose::Heartbeats(claim.epoch);
-            let connection =
-                open_connection::<u8>(environment, &process.credentials, &claim.address, purpose);
-            let is_vacant = match connection.await {
-                Ok((sender, receiver)) => {
-                    let heartbeats = receive_heartbeats(
-                        process.clone(),
-                        sender,
-                        receiver,
-                        timeouts.is_silence_extended,
-                    );
-                    match environment.spawn_task(heartbeats).await {
-                        (true, ErrorKind::TimedOut) => return true,
-                        // A live sequencer may close a connection, so it gets one more.
-                        (true, _) => {
-                            was_reached = true;
-                            continue;
-                        }
-                        (false, _) => true,
+            let mut unanswered_time = challenger.unanswered_time.clone();
+            let is_overdue = |time: &Duration| match process.has_waiting_nodes() {
+                true => *time >= timeouts.vacant.max(ANSWER_TIMEOUT),
+                false => *time >= timeouts.unreachable,
+            };
+            let connection = tokio::select! {
+                biased;
+                connection = open_heartbeats(process, claim) => connection,
+                _ = unanswered_time.wait_for(is_overdue).map(drop) => return false,
+            };
+            match connection {
+                Ok(connection) => {
+                    drop(challenger);
+                    follow_heartbeats(process, claim, connection, timeouts).await;
+                    return true;
+                }
+                Err(error) if error.kind() == ErrorKind::ConnectionRefused => {
+                    if *unanswered_time.borrow() >= timeouts.vacant {
+                        return false;
                     }
                 }
-                Err(error) => {
-                    error.kind() == ErrorKind::ConnectionRefused || process.has_waiting_nodes()
-                }
-            };
-            let timeout = if is_vacant { timeouts.vacant } else { timeouts.unreachable };
-            if was_reached || environment.get_instant() - start >= timeout {
-                return was_reached;
+                Err(_) => {}
             }
-            environment.sleep(RETRY_DELAY).await;
+            process.request_environment.sleep(RETRY_DELAY).await;
         }
+    }
+}
+
+/// Connects to the holder of `claim`, and receives its first heartbeat. A process that no longer holds
+/// the epoch counts as one that refuses the connection.
+async fn open_heartbeats(process: &Process, claim: &EpochClaim) -> io::Result<HeartbeatConnection> {
+    let (environment, purpose) = (&process.request_environment, Purpose::Heartbeats(claim.epoch));
+    let (sender, mut receiver) =
+        open_connection(environment, &process.credentials, &claim.address, purpose).await?;
+    receiver.set_silence_timeout(FIRST_HEARTBEAT_TIMEOUT);
+    match receiver.receive::<u8>().await {
+        Ok(_) => Ok((sender, receiver)),
+        Err(error) if error.kind() == ErrorKind::TimedOut => Err(error),
+        Err(_) => Err(ErrorKind::ConnectionRefused.into()),
+    }
+}
+
+/// Returns when the holder of `claim` is silent, or has closed `connection` and accepts no other.
+async fn follow_heartbeats(
+    process: &Arc<Process>,
+    claim: &EpochClaim,
+    mut connection: HeartbeatConnection,
+    timeouts: TakeoverTimeouts,
+) {
+    loop {
+        let heartbeats =
+            receive_heartbeats(process.clone(), connection, timeouts.is_silence_extended);
+        if process.request_environment.spawn_task(heartbeats).await == ErrorKind::TimedOut {
+            return;
+        }
+        // A live sequencer may close a connection, so it gets one more.
+        let Ok(next) = open_heartbeats(process, claim).await else { return };
+        connection = next;
     }
 }
 

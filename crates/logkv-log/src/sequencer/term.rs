@@ -13,7 +13,7 @@ use super::active::ActiveSequencer;
 use super::clock::CommitClock;
 use super::lease::LeaseState;
 use super::standby::Standby;
-use super::{Process, coordinator, maintenance, probes, takeover};
+use super::{Process, challenges, coordinator, maintenance, probes, takeover};
 use crate::format::{Epoch, EpochClaim};
 
 /// Allows for monotonic clocks whose rates differ.
@@ -113,6 +113,9 @@ pub(super) async fn run_term(
     let _guard = TermGuard(process, &term);
     let _probes =
         process.request_environment.spawn_task(probes::run_probes(process.clone(), term.clone()));
+    let _answers = process
+        .request_environment
+        .spawn_task(challenges::answer_challenges(process.clone(), claim.epoch));
     let (mut pause_instant, mut is_log_damaged) = (None, false);
     let reason = tokio::select! {
         biased;

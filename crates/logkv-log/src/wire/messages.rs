@@ -26,7 +26,7 @@ pub enum Purpose {
     Shard { epoch: Epoch, shard_id: ShardId, applied_txid: Option<Txid> },
     /// `u8` down, each with a committed segment's header as its payload.
     Standby { epoch: Epoch, address: String, clock_id: String },
-    /// `u8` heartbeats down, and a `u8` up while nodes wait at the standby.
+    /// `u8` heartbeats down, and a `u64` up with the number of nodes while they wait at the standby.
     Heartbeats(Epoch),
 }
 

@@ -78,7 +78,7 @@ fn predecessor_deletes_no_segment_that_successor_needs() {
         scenario.affect_requests(
             Some(&active),
             checkpoints,
-            Effect::DelayRequest(Duration::from_millis(1800)),
+            Effect::DelayRequest(Duration::from_millis(2700)),
             28_000,
         );
         // A restarted standby has no state in memory that is newer than the checkpoint.
@@ -98,8 +98,10 @@ fn predecessor_deletes_no_segment_that_successor_needs() {
             Duration::from_secs(5),
         );
         scenario.cluster.start_server(&standby, DiskState::Kept);
-        // The standby claims when its attempt to connect times out, after 1 s.
-        scenario.sleep_ms(800).await;
+        // The standby claims when its challenge is unanswered, after about 1.9 s.
+        let challenges = (Method::Get, "checkpoints/probes/");
+        scenario.affect_requests(Some(&active), challenges, Effect::Fail, 5000);
+        scenario.wait_for_request(Method::Create, "epochs/").await?;
         scenario.affect_requests(Some(&active), (Method::Get, "epochs/"), Effect::Fail, 3000);
         scenario.sleep_ms(8000).await;
         Ok(())

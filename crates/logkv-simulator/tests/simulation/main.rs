@@ -11,4 +11,5 @@ mod partitions;
 mod pipelines;
 mod retention;
 mod seeds;
+mod sequencer_partitions;
 mod support;

@@ -1,0 +1,116 @@
+//! Two sequencers that cannot reach each other, and both reach the bucket, settle on one holder.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use logkv_simulator::Settings;
+use logkv_simulator::cluster::DiskState;
+use logkv_simulator::faults::{Direction, Fault, Peers};
+use logkv_simulator::world::{Effect, Method};
+
+use crate::support::{Scenario, run_scenario};
+
+const PARTITION_MS: u64 = 30_000;
+const PARTITION_DURATION: Duration = Duration::from_millis(PARTITION_MS);
+
+fn use_five_nodes(settings: &mut Settings) {
+    (settings.node_count, settings.requests_per_s) = (5, 10);
+}
+
+/// Cuts the standby and the first `node_count` nodes off from the other servers.
+async fn split_servers(scenario: &Scenario, node_count: usize) -> Result<()> {
+    let (active, standby) = scenario.get_sequencers().await?;
+    let (standby_nodes, active_nodes) = scenario.cluster.get_nodes().split_at(node_count);
+    let hosts: Vec<_> = active_nodes.iter().chain([&active]).map(|server| server.host).collect();
+    for server in standby_nodes.iter().chain([&standby]) {
+        let peers = Peers::Hosts(hosts.clone());
+        scenario.block_links(server.host, peers, Direction::Both, PARTITION_DURATION);
+    }
+    Ok(())
+}
+
+async fn separate_sequencers(scenario: &Scenario) -> Result<()> {
+    let (active, standby) = scenario.get_sequencers().await?;
+    let peers = Peers::Hosts(vec![active.host]);
+    scenario.block_links(standby.host, peers, Direction::Both, PARTITION_DURATION);
+    Ok(())
+}
+
+/// Writes to every tenant until the partition ends. Fails if that takes over `max_outage_ms` once, or if
+/// there are over `max_claim_count` claims.
+async fn require_progress(
+    scenario: &Scenario,
+    max_claim_count: u64,
+    max_outage_ms: u128,
+) -> Result<()> {
+    let (workload, world) = (&scenario.workload, &scenario.cluster.world);
+    let (epoch, end_time) = (scenario.get_epoch().await?, world.get_time() + PARTITION_DURATION);
+    while world.get_time() < end_time - Duration::from_secs(1) {
+        let (start_time, client) = (world.get_time(), &workload.clients[0]);
+        try_join_all(workload.tenants.iter().map(|name| workload.put_value(client, name, "a/0")))
+            .await?;
+        let outage_ms = (world.get_time() - start_time).as_millis();
+        ensure!(outage_ms <= max_outage_ms, "a write took {outage_ms} ms");
+        scenario.sleep_ms(100).await;
+    }
+    let claim_count = scenario.get_epoch().await? - epoch;
+    ensure!(claim_count <= max_claim_count, "there were {claim_count} claims");
+    world.sleep_until(end_time).await;
+    Ok(())
+}
+
+#[test]
+fn successor_with_more_nodes_keeps_its_epoch() {
+    run_scenario(use_five_nodes, |scenario| async move {
+        split_servers(&scenario, 3).await?;
+        require_progress(&scenario, 1, 4000).await
+    });
+}
+
+#[test]
+fn successor_with_fewer_nodes_is_replaced_once() {
+    run_scenario(use_five_nodes, |scenario| async move {
+        let (active, _) = scenario.get_sequencers().await?;
+        split_servers(&scenario, 1).await?;
+        require_progress(&scenario, 2, 5000).await?;
+        let (holder, _) = scenario.get_sequencers().await?;
+        ensure!(holder.name == active.name, "the side with 1 of 5 nodes holds the epoch");
+        Ok(())
+    });
+}
+
+#[test]
+fn successor_is_not_replaced_during_a_slow_recovery() {
+    run_scenario(use_five_nodes, |scenario| async move {
+        let delay = Effect::DelayRequest(Duration::from_secs(4));
+        for sequencer in scenario.cluster.get_sequencers() {
+            scenario.affect_requests(Some(sequencer), (Method::List, "log/"), delay, PARTITION_MS);
+        }
+        separate_sequencers(&scenario).await?;
+        require_progress(&scenario, 1, 6000).await
+    });
+}
+
+#[test]
+fn restarted_standby_does_not_replace_a_holder_that_it_cannot_reach() {
+    run_scenario(use_five_nodes, |scenario| async move {
+        let (_, standby) = scenario.get_sequencers().await?;
+        separate_sequencers(&scenario).await?;
+        scenario.cluster.start_server(&standby, DiskState::Kept);
+        require_progress(&scenario, 0, 1000).await
+    });
+}
+
+#[test]
+fn successor_that_fails_during_the_partition_is_replaced() {
+    run_scenario(use_five_nodes, |scenario| async move {
+        let (_, standby) = scenario.get_sequencers().await?;
+        separate_sequencers(&scenario).await?;
+        let pause = async {
+            scenario.sleep_ms(10_000).await;
+            scenario.inject_fault(&standby, Fault::Pause, Duration::from_secs(10)).await;
+        };
+        futures::join!(require_progress(&scenario, 2, 3500), pause).0
+    });
+}
