@@ -8,7 +8,8 @@ use http::{HeaderValue, Uri};
 /// The settings of [`serve_node`](crate::serve_node).
 #[derive(Clone, Debug)]
 pub struct ServerConfig {
-    /// A further connection replaces one without a valid token, or else is refused as `unavailable`.
+    /// A further connection replaces one without a valid token, or one of a tenant that has more
+    /// than its own. Otherwise its requests are refused as `unavailable`.
     pub max_connection_count: usize,
     /// The time for a connection's first request, for each HTTP/1 request head (which also closes
     /// an idle HTTP/1 connection), and for each request body other than a bidirectional stream.

@@ -1,5 +1,7 @@
 //! What the handlers of both interfaces share.
 
+use std::sync::Arc;
+
 use http::header::AUTHORIZATION;
 use http::{Extensions, HeaderMap};
 use logkv_compute::{Node, Session};
@@ -7,7 +9,7 @@ use logkv_protocol::{Error, ErrorCode, Result};
 use logkv_runtime::Environment;
 use tokio_util::sync::CancellationToken;
 
-use crate::connections::{AnonymousConnection, ConnectionLimitExceeded};
+use crate::connections::ConnectionSlot;
 
 pub(crate) struct Context {
     pub node: Node,
@@ -27,19 +29,16 @@ impl Context {
         self.node.is_ready() && !self.shutdown.is_cancelled()
     }
 
-    /// Admits and authenticates a request, before any of its body is read.
+    /// Authenticates and admits a request, before any of its body is read.
     pub fn open_session(&self, headers: &HeaderMap, extensions: &Extensions) -> Result<Session> {
-        if let Some(ConnectionLimitExceeded(limit)) = extensions.get() {
-            return Err(Error::unavailable(format!(
-                "the node has reached its limit of {limit} connections; use another node"
-            )));
-        }
         let token = find_bearer_token(headers).ok_or_else(|| {
             let message = "the request has no header Authorization: Bearer TOKEN";
             Error::new(ErrorCode::Unauthenticated, message)
         })?;
         let session = self.node.open_session(token)?;
-        extensions.get().into_iter().for_each(AnonymousConnection::unregister_connection);
+        if let Some(slot) = extensions.get::<Arc<ConnectionSlot>>() {
+            slot.assign_owner(session.get_token_tenant())?;
+        }
         Ok(session)
     }
 }

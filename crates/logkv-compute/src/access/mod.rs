@@ -54,6 +54,12 @@ impl Session {
         matches!(self.principal, Principal::Node)
     }
 
+    /// Returns the tenant to which the token is confined, or `None` for the admin and for nodes.
+    pub fn get_token_tenant(&self) -> Option<&str> {
+        let Principal::Tenant(claims) = &self.principal else { return None };
+        Some(&claims.tenant)
+    }
+
     pub(crate) fn get_writer(&self) -> &str {
         match &self.principal {
             Principal::Tenant(claims) => &claims.token_id,

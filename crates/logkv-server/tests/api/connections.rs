@@ -180,6 +180,56 @@ async fn connections_without_a_valid_token_keep_no_client_out() {
     }
 }
 
+/// Opens watches of `tenant`, each on its own connection, until the node refuses one.
+async fn open_watches_until_refused(cluster: &Cluster, tenant: &str) -> Vec<Batches> {
+    let scope = v1::Scope::Read.into();
+    let request = v1::CreateTokenRequest { tenant: tenant.into(), scope, ..Default::default() };
+    let mut watches = Vec::new();
+    loop {
+        // The share belongs to the tenant, however many tokens it has.
+        let token = cluster.admin.create_token(request.clone()).await.unwrap().token;
+        match cluster
+            .create_api(Interface::Http, 0, &token)
+            .with_tenant(tenant)
+            .watch(None, None)
+            .await
+        {
+            Ok((_, batches)) => watches.push(batches),
+            Err(error) if error.message.contains("connections; use another node") => {
+                return watches;
+            }
+            Err(error) => panic!("{error}"),
+        }
+        assert!(watches.len() < 100);
+    }
+}
+
+#[tokio::test]
+async fn tenant_with_every_connection_yields_half_to_another() {
+    let config = ServerConfig { max_connection_count: 16, ..Default::default() };
+    let (cluster, admin) = start_server(config).await;
+    let first_watches = open_watches_until_refused(&cluster, "first").await;
+    assert!(first_watches.len() >= 12, "{}", first_watches.len());
+    // More than the node keeps open past its limit.
+    let mut silent_connections = Vec::new();
+    for _ in 0..300 {
+        silent_connections.push(send_bytes(&admin, b"").await);
+    }
+
+    let second_watches = open_watches_until_refused(&cluster, "second").await;
+
+    assert_eq!(second_watches.len(), first_watches.len() / 2);
+    assert!(open_watches_until_refused(&cluster, "first").await.is_empty());
+    // The admin's new connection replaces one more. The oldest ones stay, past the excess timeout.
+    tokio::time::sleep(3 * SHORT_TIMEOUT).await;
+    for (tenant, watches) in [("first", first_watches), ("second", second_watches)] {
+        let txid = admin.with_tenant(tenant).put("key", "").await.unwrap();
+        for mut batches in watches.into_iter().take(5) {
+            assert_eq!(list_txids(&read_transactions(&mut batches, txid).await), [txid]);
+        }
+    }
+}
+
 #[tokio::test]
 async fn shutdown_answers_requests_in_flight_and_ends_streams_with_a_cause() {
     let (mut cluster, api) = start_server(Default::default()).await;
