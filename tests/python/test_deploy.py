@@ -138,9 +138,10 @@ def fetch_text(deployment, role, path):
         return response.read().decode()
 
 
-def create_client(deployment, tenant, **options):
+def create_client(deployment, tenant, hosts=("localhost",), **options):
     options = {"ca_certificate": deployment.ca_certificate, **options}
-    return logkv.Client(deployment.urls["compute"], ADMIN_TOKEN, tenant=tenant, **options)
+    urls = [deployment.urls["compute"].replace("localhost", host) for host in hosts]
+    return logkv.Client(urls, ADMIN_TOKEN, tenant=tenant, **options)
 
 
 @pytest.mark.parametrize("role", ["sequencer", "compute"])
@@ -152,15 +153,27 @@ def test_manifest_has_only_known_settings_and_probes(deployment, role):
     assert {fetch_text(deployment, role, probe["path"]) for probe in probes} == {"ok\n"}
 
 
-def test_python_client_uses_tls_and_verifies_the_certificate(deployment, tenant):
+def test_python_client_uses_tls(deployment, tenant):
     with create_client(deployment, tenant) as client, client.watch() as watch:
         commit = client.put("key", "value")
         assert client.get("key").txid == read_items(watch, 1)[0].txid == commit.txid
-    with (
-        create_client(deployment, tenant, ca_certificate=None, timeout=2) as client,
-        pytest.raises(logkv.UnavailableError, match="CERTIFICATE_VERIFY_FAILED"),
-    ):
-        client.get("key")
+
+
+@pytest.mark.parametrize("cause", ["authority", "host_name"])
+def test_python_client_reports_a_refused_certificate_without_retrying(deployment, tenant, cause):
+    options = {"ca_certificate": None} if cause == "authority" else {"hosts": ["127.0.0.1"]}
+    with create_client(deployment, tenant, **options) as client:
+        for call in (lambda: client.put("key", ""), client.watch):
+            # Retries would end with `UnavailableError`.
+            with pytest.raises(logkv.InvalidArgumentError, match="check the host name and the CA"):
+                call()
+
+
+def test_python_client_skips_one_endpoint_with_a_refused_certificate(deployment):
+    # The tenant selects the first endpoint to try.
+    for tenant in (f"certificate-{index}" for index in range(8)):
+        with create_client(deployment, tenant, hosts=["127.0.0.1", "localhost"]) as client:
+            client.put("key", "")
 
 
 def test_processes_export_every_metric_of_the_rules_and_the_dashboard(deployment, tenant):

@@ -1,5 +1,6 @@
 """One exception class for each error code."""
 
+import re
 from collections.abc import Mapping
 from typing import ClassVar
 from uuid import UUID
@@ -131,6 +132,14 @@ _CLASSES_BY_STATUS: dict[grpc.StatusCode, type[LogkvError]] = {
     grpc.StatusCode.UNAUTHENTICATED: UnauthenticatedError,
     grpc.StatusCode.PERMISSION_DENIED: PermissionDeniedError,
 }
+_CERTIFICATE_REFUSAL = re.compile(
+    "CERTIFICATE_VERIFY_FAILED|Hostname Verification Check failed|is not in peer certificate"
+)
+"""gRPC reports an unknown authority or a wrong host name only in the text of a status."""
+
+
+def is_certificate_refusal(error: UnavailableError) -> bool:
+    return _CERTIFICATE_REFUSAL.search(str(error)) is not None
 
 
 def decode_error(message: v1.Error) -> LogkvError:

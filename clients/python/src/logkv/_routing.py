@@ -16,10 +16,12 @@ from logkv._config import Config, parse_endpoint
 from logkv._connection import Connection
 from logkv._errors import (
     ClientClosedError,
+    InvalidArgumentError,
     LogkvError,
     ThrottledError,
     UnauthenticatedError,
     UnavailableError,
+    is_certificate_refusal,
 )
 from logkv.v1 import logkv_pb2 as v1
 
@@ -85,6 +87,9 @@ class Router:
         self._connections: dict[str, Connection] = {}
         self._unavailable_urls: set[str] = set()
         """Invariant: each has a task that probes it, and removes it at the first response."""
+        self._candidate_urls: set[str] | None = set(config.endpoints)
+        """The endpoints whose certificate has not been refused. `None` once a node has responded,
+        which shows that the client's settings are right."""
         self._topology_version: int | None = None
         self._is_fetching_topology = False
         self._tasks: set[asyncio.Task[None]] = set()
@@ -108,6 +113,12 @@ class Router:
                     raise
                 # From the client's network, an advertised URL may lead to another server.
                 raise UnavailableError(f"{url} refused the token: {error}") from None
+            except UnavailableError as error:
+                if self._record_failure(url, error):
+                    message = f"{error}; check the host name and the CA certificate"
+                    raise InvalidArgumentError(message) from None
+                raise
+        self._candidate_urls = None
         return connection
 
     async def close(self) -> None:
@@ -121,6 +132,13 @@ class Router:
         for connection in self._connections.values():
             connection.close_with(ClientClosedError("the client is closed"))
         await asyncio.gather(*tasks, return_exceptions=True)
+
+    def _record_failure(self, url: str, error: UnavailableError) -> bool:
+        """Returns whether no retry can succeed."""
+        if self._candidate_urls is None or not is_certificate_refusal(error):
+            return False
+        self._candidate_urls.discard(url)
+        return not self._candidate_urls
 
     def _check_usable(self) -> None:
         if self._is_closed:
