@@ -8,11 +8,10 @@ use anyhow::{Context, Result, bail, ensure};
 use logkv_protocol::cluster_file::{CLUSTER_FILE_NAME, DEFAULT_NODE_COUNT};
 use logkv_runtime::GeneratorCores;
 use rustix::process::{Pid, Signal, kill_process};
-use tempfile::TempDir;
 
+use super::directory::TemporaryDirectory;
 use crate::workload::ClusterSettings;
 
-const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
 const START_TIMEOUT: Duration = Duration::from_secs(300);
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 
@@ -23,7 +22,7 @@ pub struct LocalCluster {
     _stdin: Option<ChildStdin>,
     pub directory: PathBuf,
     pub file_path: PathBuf,
-    _temporary_directory: Option<TempDir>,
+    _temporary_directory: Option<TemporaryDirectory>,
 }
 
 impl LocalCluster {
@@ -34,7 +33,7 @@ impl LocalCluster {
     ) -> Result<Self> {
         let (directory, temporary_directory) = match directory {
             Some(directory) => (directory.to_owned(), None),
-            None => create_temporary_directory().map(|new| (new.path().into(), Some(new)))?,
+            None => TemporaryDirectory::create().map(|new| (new.get_path().into(), Some(new)))?,
         };
         let file_path = directory.join(CLUSTER_FILE_NAME);
         let old_content = std::fs::read(&file_path).ok();
@@ -85,13 +84,6 @@ fn plan_cores(settings: &ClusterSettings, generator_thread_count: usize) -> Opti
         settings.compute_nodes.map_or(DEFAULT_NODE_COUNT.into(), |count| count as usize);
     GeneratorCores::plan(generator_thread_count, node_count)
         .filter(|_| !settings.up_options.iter().any(changes_plan))
-}
-
-fn create_temporary_directory() -> Result<TempDir> {
-    let parent = Some(PathBuf::from(SHARED_MEMORY_DIRECTORY)).filter(|path| path.is_dir());
-    let parent = parent.unwrap_or_else(std::env::temp_dir);
-    let directory = tempfile::Builder::new().prefix("logkv-bench-").tempdir_in(&parent);
-    directory.with_context(|| format!("cannot create a directory in {}", parent.display()))
 }
 
 fn list_options(settings: &ClusterSettings) -> impl Iterator<Item = String> {

@@ -1,6 +1,7 @@
 //! The cluster under test: its description, its samples and its faults.
 
 mod bucket;
+mod directory;
 mod faults;
 mod launcher;
 mod monitor;
