@@ -138,11 +138,24 @@ impl KeyFile {
         if let Some(index) = self.find_index() {
             return Ok(index);
         }
-        let decode = |bytes: Bytes| KeyFileIndex::parse(self.object.get_name(), &bytes);
-        let range = self.footer_offset..self.object.get_size();
-        let index = Arc::new(self.object.read(range, priority, decode).await?);
-        self.context.parts.insert_footer(self.id, Part::Index(index.clone()));
-        Ok(index)
+        Box::pin(self.read_index(priority)).await
+    }
+
+    /// Foreground reads share one copy: tens of thousands may wait for a cold file, and each holds the
+    /// index while it waits for its block. They do not wait for a read of a lower priority.
+    async fn read_index(&self, priority: Priority) -> Result<Arc<KeyFileIndex>, BucketError> {
+        let (name, parts) = (self.object.get_name(), &self.context.parts);
+        let decode =
+            |bytes: Bytes| KeyFileIndex::parse(name, &bytes).map(Arc::new).map(Part::Index);
+        let read = self.object.read(self.footer_offset..self.object.get_size(), priority, decode);
+        let footer = match priority {
+            Priority::Foreground => parts.load_footer(self.id, read).await?,
+            _ => read.await.inspect(|footer| parts.insert_footer(self.id, footer.clone()))?,
+        };
+        match footer {
+            Part::Index(index) => Ok(index),
+            _ => Err(BucketError::corrupt(name, "the manifest also lists it as a source file")),
+        }
     }
 
     /// Loads a block. Only one that a foreground read needs is kept in memory.
@@ -161,9 +174,12 @@ impl KeyFile {
         let meta = index.blocks.get(block_index).ok_or_else(|| {
             BucketError::corrupt(self.object.get_name(), "its index does not match the manifest")
         })?;
-        let decode =
-            |bytes: Bytes| (xxh3_64(&bytes) == meta.checksum).then(|| Block::decode(&bytes))?;
-        let block = Arc::new(self.object.read(meta.extent.get_range(), priority, decode).await?);
+        // Of the reads that waited for the bucket, only the first decodes the block.
+        let decode = |bytes: Bytes| {
+            let is_valid = || xxh3_64(&bytes) == meta.checksum;
+            look_up().or_else(|| is_valid().then(|| Block::decode(&bytes))?.map(Arc::new))
+        };
+        let block = self.object.read(meta.extent.get_range(), priority, decode).await?;
         if priority == Priority::Foreground {
             self.context.parts.insert_block(self.id, block_index, block.clone());
         }

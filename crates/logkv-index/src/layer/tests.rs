@@ -100,6 +100,15 @@ async fn read_run(run: Run) -> Option<usize> {
 
 /// Stores a manifest and its files, and reads its delta.
 fn read_manifest(manifest: Vec<u8>, files: Vec<NewFile>) -> Option<usize> {
+    open_delta(manifest, files, read_run)
+}
+
+/// Stores a manifest and its files, and calls `read` with its delta, of which nothing is cached.
+fn open_delta<T>(
+    manifest: Vec<u8>,
+    files: Vec<NewFile>,
+    read: impl AsyncFnOnce(Run) -> Option<T>,
+) -> Option<T> {
     let directory = tempfile::tempdir().unwrap();
     tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap().block_on(async {
         let environment = Environment::from_system();
@@ -122,7 +131,7 @@ fn read_manifest(manifest: Vec<u8>, files: Vec<NewFile>) -> Option<usize> {
             IndexConfig::default(),
         );
         let manifest = Manifest::read(&bucket, Some("manifest"), None).await.ok()?;
-        read_run(Run::open(&context, manifest.open_window.deltas.first()?)).await
+        read(Run::open(&context, manifest.open_window.deltas.first()?)).await
     })
 }
 
@@ -135,6 +144,21 @@ fn encode_manifest(run: RunMeta) -> Vec<u8> {
 fn intact_delta_is_read_completely() {
     let (run, files) = build_sample_delta();
     assert_eq!(read_manifest(encode_manifest(run), files), Some(40));
+}
+
+#[test]
+fn concurrent_cold_reads_share_one_index_and_one_block() {
+    let (run, files) = build_sample_delta();
+    let parts = open_delta(encode_manifest(run), files, async |run| {
+        let load_parts = async |_| {
+            let index = run.key_files[0].load_index(Priority::Foreground).await?;
+            let block = run.key_files[0].load_block(&index, 0, Priority::Foreground).await?;
+            Ok::<_, logkv_storage::BucketError>((index, block))
+        };
+        futures::future::try_join_all((0..2).map(load_parts)).await.ok()
+    });
+    let parts = parts.unwrap();
+    assert!(Arc::ptr_eq(&parts[0].0, &parts[1].0) && Arc::ptr_eq(&parts[0].1, &parts[1].1));
 }
 
 proptest! {
