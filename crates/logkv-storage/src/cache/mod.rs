@@ -11,6 +11,7 @@
 //! The cache does not trust its disk and has no checksums of its own: every read passes a verifier,
 //! and bytes that fail it are fetched again. A disk error only turns hits into misses.
 
+mod downloads;
 mod file;
 mod object;
 
@@ -23,6 +24,7 @@ use std::time::Duration;
 use logkv_runtime::Instant;
 use parking_lot::Mutex;
 
+use self::downloads::DownloadLimits;
 pub use self::object::CachedObject;
 use crate::BucketClient;
 
@@ -70,6 +72,11 @@ pub struct ObjectCache {
     file_count: AtomicUsize,
     miss_count: AtomicU64,
     memory_size_bytes: AtomicU64,
+    /// Invariant: at most `config.memory_capacity_bytes`.
+    memory_limit_bytes: AtomicU64,
+    /// In milliseconds. See [`Self::set_idle_timeout`].
+    idle_timeout_ms: AtomicU64,
+    downloads: DownloadLimits,
     /// When the copies to disk so far would end at their rate.
     write_schedule: Mutex<Instant>,
     /// Concurrent passes would each evict the same excess.
@@ -82,6 +89,9 @@ impl ObjectCache {
         let (objects, size_bytes, memory_size_bytes, file_count, miss_count) = Default::default();
         let (write_schedule, eviction_lock) = Default::default();
         let cache = Arc::new(Self {
+            memory_limit_bytes: config.memory_capacity_bytes.into(),
+            idle_timeout_ms: u64::MAX.into(),
+            downloads: DownloadLimits::new(),
             config,
             bucket,
             objects,
@@ -140,6 +150,20 @@ impl ObjectCache {
                 <= self.config.capacity_bytes.max(self.config.memory_capacity_bytes) / 10 * 8
     }
 
+    /// Limits the memory tier to `limit_bytes` or its capacity, whichever is lower. Blocks.
+    pub fn set_memory_limit(&self, limit_bytes: u64) {
+        self.memory_limit_bytes.store(limit_bytes.min(self.config.memory_capacity_bytes), Relaxed);
+        if self.is_over_limit() {
+            self.evict_objects();
+        }
+    }
+
+    /// Makes eviction discard the objects that have no handle and were not read for `timeout`. Nothing
+    /// else tells the cache that the layers of a shard that has moved to another node were deleted.
+    pub fn set_idle_timeout(&self, timeout: Duration) {
+        self.idle_timeout_ms.store(timeout.as_millis() as u64, Relaxed);
+    }
+
     /// Forgets unused objects, and discards files until the cache is within its limits. Blocks.
     pub fn evict_objects(&self) {
         self.evict_down_to(self.config.capacity_bytes, false);
@@ -149,7 +173,7 @@ impl ObjectCache {
     fn is_over_limit(&self) -> bool {
         let is_over = |size: &AtomicU64, limit: u64| size.load(Relaxed) > limit + limit / 50;
         is_over(&self.size_bytes, self.config.capacity_bytes)
-            || is_over(&self.memory_size_bytes, self.config.memory_capacity_bytes)
+            || is_over(&self.memory_size_bytes, self.memory_limit_bytes.load(Relaxed))
             || self.file_count.load(Relaxed) > MAX_CACHED_OBJECTS + MAX_CACHED_OBJECTS / 50
     }
 
@@ -162,10 +186,10 @@ impl ObjectCache {
     fn evict_down_to(&self, limit_bytes: u64, keeps_resident: bool) {
         let _guard = self.eviction_lock.lock();
         let now_ms = self.get_instant().since_origin().as_millis() as u64;
-        let mut candidates = self.remove_unused_objects();
+        let mut candidates = self.remove_unused_objects(now_ms);
         candidates.sort_by_cached_key(|object| std::cmp::Reverse(object.get_eviction_rank(now_ms)));
         for object in candidates.iter().rev() {
-            if self.memory_size_bytes.load(Relaxed) <= self.config.memory_capacity_bytes {
+            if self.memory_size_bytes.load(Relaxed) <= self.memory_limit_bytes.load(Relaxed) {
                 break;
             }
             let (is_resident, last_use_ms) = object.get_eviction_rank(now_ms);
@@ -181,13 +205,16 @@ impl ObjectCache {
         }
     }
 
-    /// Discards the obsolete objects that have no handle, and returns the other cached ones.
-    fn remove_unused_objects(&self) -> Vec<Arc<CachedObject>> {
+    /// Discards the obsolete and the idle objects that have no handle, and returns the other cached ones.
+    fn remove_unused_objects(&self, now_ms: u64) -> Vec<Arc<CachedObject>> {
+        let is_idle = |object: &CachedObject| {
+            now_ms - object.get_eviction_rank(now_ms).1 > self.idle_timeout_ms.load(Relaxed)
+        };
         let (mut cached, mut unused) = (Vec::new(), Vec::new());
         self.objects.lock().retain(|_, object| {
             let is_held = Arc::strong_count(object) > 1;
             let is_cached = object.has_file() || object.is_in_memory();
-            if is_cached && !is_held && object.is_obsolete() {
+            if is_cached && !is_held && (object.is_obsolete() || is_idle(object)) {
                 unused.push(object.clone());
             } else if is_cached {
                 cached.push(object.clone());

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, WeakShared, try_join_all};
 use logkv_runtime::{ThreadPool, prefetch_memory};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use super::ObjectCache;
 use super::file::CacheFile;
@@ -31,8 +31,10 @@ const MAX_SEPARATE_CHUNKS: usize = 2;
 /// More than one tenant's replay causes in one object.
 const MAX_RANGE_MISSES: u64 = 8;
 
+type FetchResult = Result<Option<Bytes>, BucketError>;
+
 /// A fetch and its priority. Weak, because a fetch holds its object. Its task keeps it alive.
-type Fetch = (WeakShared<BoxFuture<'static, Result<Bytes, BucketError>>>, watch::Sender<Priority>);
+type Fetch = (WeakShared<BoxFuture<'static, FetchResult>>, watch::Sender<Priority>);
 
 /// The handle of an immutable object, which stays valid when its bytes are evicted.
 pub struct CachedObject {
@@ -47,13 +49,15 @@ pub struct CachedObject {
     write_lock: Mutex<()>,
     /// The fetches in flight, by their first and end chunk.
     fetches: Mutex<BTreeMap<(usize, usize), Fetch>>,
+    /// Cancels the other fetches when one has completed the object.
+    completion: Notify,
     is_resident: AtomicBool,
     is_obsolete: AtomicBool,
     /// Set by a read, and moved into `last_use_ms` by an eviction pass.
     is_used: AtomicBool,
     /// In milliseconds of the monotonic clock.
     last_use_ms: AtomicU64,
-    /// The misses of [`Self::read_once`].
+    /// The misses that might have started a prefetch.
     range_miss_count: AtomicU64,
 }
 
@@ -68,6 +72,7 @@ impl CachedObject {
             file: ArcSwapOption::empty(),
             write_lock: Mutex::default(),
             fetches: Mutex::default(),
+            completion: Notify::new(),
             is_resident: false.into(),
             is_obsolete: false.into(),
             is_used: true.into(),
@@ -155,7 +160,9 @@ impl CachedObject {
         let ranges =
             (0..chunk_count).step_by(step).map(|first| first..chunk_count.min(first + step));
         let missing = ranges.filter(|chunks| self.find_file(chunks.clone()).is_none());
-        try_join_all(missing.map(|chunks| self.fetch_chunks(chunks, priority))).await.map(drop)
+        try_join_all(missing.map(|chunks| self.fetch_chunks(chunks, priority, true)))
+            .await
+            .map(drop)
     }
 
     /// Caches an object that this process is uploading. Blocks.
@@ -197,38 +204,70 @@ impl CachedObject {
         priority: Priority,
         decode: impl Fn(Bytes) -> Option<T>,
     ) -> Result<T, BucketError> {
-        if range.end > self.size_bytes {
+        if range.end > self.size_bytes || self.size_bytes == 0 {
             return Err(self.describe_corruption(&range));
         }
-        let (cache, chunks) = (self.get_cache()?, self.get_chunks(&range));
-        if let Some(bytes) = self.read_memory(&range) {
-            if let Some(value) = decode(bytes) {
-                return Ok(value);
+        let cache = self.get_cache()?;
+        loop {
+            if let Some(bytes) = self.read_memory(&range) {
+                if let Some(value) = decode(bytes) {
+                    return Ok(value);
+                }
+                self.discard_memory();
             }
-            self.discard_memory();
-        }
-        if let Some(file) = self.find_file(chunks.clone()) {
-            let file_range = range.clone();
-            let read = cache.bucket.get_environment().run_blocking(move || file.read(file_range));
-            if let Some(value) = read.await.ok().and_then(&decode) {
-                return Ok(value);
+            if let Some(file) = self.find_file(self.get_chunks(&range)) {
+                let (environment, file_range) = (cache.bucket.get_environment(), range.clone());
+                let read = environment.run_blocking(move || file.read(file_range));
+                if let Some(value) = read.await.ok().and_then(&decode) {
+                    return Ok(value);
+                }
+                tracing::warn!(self.name, "discarding a corrupt cache file");
+                self.discard_file();
             }
-            tracing::warn!(self.name, "discarding a corrupt cache file");
-            self.discard_file();
+            if let Some(bytes) = self.fetch_range(&cache, &range, priority).await? {
+                return decode(bytes).ok_or_else(|| self.describe_corruption(&range));
+            }
         }
-        let is_fetched_whole = self.is_fetched_whole(&cache);
-        let chunks = if is_fetched_whole { self.get_chunks(&(0..self.size_bytes)) } else { chunks };
+    }
+
+    /// Returns `range` from the bucket, or `None` if other fetches have completed the object first.
+    async fn fetch_range(
+        self: &Arc<Self>,
+        cache: &ObjectCache,
+        range: &Range<u64>,
+        priority: Priority,
+    ) -> Result<Option<Bytes>, BucketError> {
+        let is_whole = self.is_fetched_whole(cache) || self.should_join_prefetch(cache);
+        let chunks = self.get_chunks(&if is_whole { 0..self.size_bytes } else { range.clone() });
         let offset = chunks.start as u64 * self.chunk_size_bytes;
-        let bytes = if !is_fetched_whole && (2..=MAX_SEPARATE_CHUNKS).contains(&chunks.len()) {
-            let fetches = chunks.map(|chunk| self.fetch_chunks(chunk..chunk + 1, priority));
-            try_join_all(fetches).await?.concat().into()
+        let bytes = if !is_whole && (2..=MAX_SEPARATE_CHUNKS).contains(&chunks.len()) {
+            let fetches = chunks.map(|chunk| self.fetch_chunks(chunk..chunk + 1, priority, false));
+            let parts: Option<Vec<_>> = try_join_all(fetches).await?.into_iter().collect();
+            parts.map(|parts| parts.concat().into())
         } else {
-            self.fetch_chunks(chunks, priority).await?
+            self.fetch_chunks(chunks, priority, is_whole).await?
         };
         cache.miss_count.fetch_add(1, Relaxed);
         // A copy, so that a small value does not keep its chunks in memory.
-        let bytes = &bytes[(range.start - offset) as usize..(range.end - offset) as usize];
-        decode(Bytes::copy_from_slice(bytes)).ok_or_else(|| self.describe_corruption(&range))
+        let range = (range.start - offset) as usize..(range.end - offset) as usize;
+        Ok(bytes.map(|bytes| Bytes::copy_from_slice(&bytes[range])))
+    }
+
+    /// Returns whether a miss joins or starts the object's prefetch because of the other misses. A cold
+    /// replica under load would otherwise spend its request budget on every chunk of its shard.
+    fn should_join_prefetch(&self, cache: &ObjectCache) -> bool {
+        let key = (0, self.get_chunks(&(0..self.size_bytes)).end);
+        // `has_capacity` visits every object, so only some misses call it.
+        let should_start = || {
+            self.range_miss_count.fetch_add(1, Relaxed) % MAX_RANGE_MISSES == 1
+                && cache.downloads.has_prefetch_capacity(self.size_bytes)
+                && cache.has_capacity(self.size_bytes)
+        };
+        let is_prefetching = || self.fetches.lock().contains_key(&key);
+        cache.downloads.are_misses_congested()
+            && self.is_resident()
+            && cache.fits_in_memory(self.size_bytes)
+            && (is_prefetching() || should_start())
     }
 
     /// Returns whether a miss shares the request of the object's prefetch. A node of a large cluster has
@@ -242,31 +281,23 @@ impl CachedObject {
             && cache.has_capacity(self.size_bytes)
     }
 
-    /// Joins or starts the fetch of `chunks`, which completes even if every waiter is cancelled.
+    /// Joins or starts the fetch of `chunks`, which completes even if every waiter is cancelled. Returns
+    /// `None` if other fetches complete the object first.
     async fn fetch_chunks(
         self: &Arc<Self>,
         chunks: Range<usize>,
         priority: Priority,
-    ) -> Result<Bytes, BucketError> {
-        let bucket = self.get_cache()?.bucket.clone();
-        let key = (chunks.start, chunks.end);
+        is_prefetch: bool,
+    ) -> FetchResult {
+        let (cache, key) = (self.get_cache()?, (chunks.start, chunks.end));
         let start = chunks.start as u64 * self.chunk_size_bytes;
         let end = self.size_bytes.min(chunks.end as u64 * self.chunk_size_bytes);
         let start_fetch = |priorities| {
-            let (object, environment) =
-                (self.clone(), bucket.get_environment().with_pool(ThreadPool::Stream));
+            let environment = cache.bucket.get_environment().with_pool(ThreadPool::Stream);
+            let object = self.clone();
             let fetch = async move {
-                let mut outcome =
-                    bucket.get_shared_range(&object.name, start..end, priorities).await;
-                match outcome.clone() {
-                    Ok(bytes) if bytes.len() as u64 == end - start => {
-                        let object = object.clone();
-                        let store = move || object.store_chunks(start, &bytes);
-                        bucket.get_environment().run_blocking(store).await;
-                    }
-                    Ok(_) => outcome = Err(BucketError::corrupt(&object.name, "it is truncated")),
-                    Err(_) => {}
-                }
+                let outcome =
+                    object.download_range(&cache, start..end, priorities, is_prefetch).await;
                 object.fetches.lock().remove(&key);
                 outcome
             };
@@ -291,6 +322,39 @@ impl CachedObject {
             })
         };
         fetch.await
+    }
+
+    async fn download_range(
+        self: &Arc<Self>,
+        cache: &ObjectCache,
+        range: Range<u64>,
+        priorities: watch::Receiver<Priority>,
+        is_prefetch: bool,
+    ) -> FetchResult {
+        let (offset, size_bytes) = (range.start, range.end - range.start);
+        let download = async {
+            let permit = cache.downloads.acquire_permit(size_bytes, is_prefetch).await;
+            (cache.bucket.get_shared_range(&self.name, range, priorities).await, permit)
+        };
+        let completion = self.completion.notified();
+        if self.is_complete() {
+            return Ok(None);
+        }
+        let (bytes, _permit) = tokio::select! {
+            biased;
+            () = completion => return Ok(None),
+            (bytes, permit) = download => (bytes?, permit),
+        };
+        if bytes.len() as u64 != size_bytes {
+            return Err(BucketError::corrupt(&self.name, "it is truncated"));
+        }
+        let (object, payload) = (self.clone(), bytes.clone());
+        let store = move || object.store_chunks(offset, &payload);
+        cache.bucket.get_environment().run_blocking(store).await;
+        if self.is_complete() {
+            self.completion.notify_waiters();
+        }
+        Ok(Some(bytes))
     }
 
     fn store_chunks(&self, offset: u64, bytes: &Bytes) {

@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use logkv_storage::testing::TestBucket;
-use logkv_storage::{BucketClient, BucketError, CacheConfig, ObjectCache, Priority};
+use logkv_storage::testing::{Fault, TestBucket};
+use logkv_storage::{BucketClient, BucketError, CacheConfig, CachedObject, ObjectCache, Priority};
 use tempfile::TempDir;
 
 use crate::create_client;
 
 const OBJECT_BYTES: u64 = 4000;
+const CHUNK_BYTES: u64 = 256 << 10;
 
 fn create_contents(name: &str) -> Vec<u8> {
     name.bytes().chain(0..=250).cycle().take(OBJECT_BYTES as usize).collect()
@@ -225,4 +226,96 @@ async fn small_budget_fetches_a_resident_object_once_for_its_prefetch_and_all_mi
         futures::join!(object.prefetch_object(Priority::Background), join_all(reads));
     assert_eq!((prefetch, reads), (Ok(()), vec![Ok(()); 3]));
     assert_eq!(fixture.bucket.count_requests("GET", "index/"), 1);
+}
+
+/// Returns a cache with a memory tier and chunks of 256 KiB, and `object_count` objects in its bucket.
+async fn create_large_objects(
+    object_count: usize,
+    size_bytes: u64,
+) -> (Fixture, Vec<Arc<CachedObject>>) {
+    let ((client, bucket), directory) = (create_client(true), TempDir::new().unwrap());
+    let config = CacheConfig {
+        directory: directory.path().into(),
+        capacity_bytes: 8 << 30,
+        memory_capacity_bytes: 8 << 30,
+        chunk_size_bytes: CHUNK_BYTES,
+    };
+    let cache = ObjectCache::open(client.clone(), config);
+    let (payload, mut objects) = (bytes::Bytes::from(vec![7; size_bytes as usize]), Vec::new());
+    for name in (0..object_count).map(|index| format!("index/{index}")) {
+        client.create(&name, payload.clone()).await.unwrap();
+        objects.push(cache.get_object(&name, size_bytes));
+    }
+    (Fixture { client, bucket, directory, cache }, objects)
+}
+
+async fn read_every_chunk(object: &Arc<CachedObject>) {
+    let offsets = (0..object.get_size()).step_by(CHUNK_BYTES as usize);
+    let reads = offsets.map(|offset| object.read(offset..offset + 1, Priority::Foreground, Some));
+    join_all(reads).await.into_iter().for_each(|bytes| assert_eq!(bytes.unwrap(), [7][..]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_misses_in_the_current_state_fetch_whole_objects() {
+    let (fixture, objects) = create_large_objects(4, 32 << 20).await;
+    objects.iter().for_each(|object| object.set_resident(true));
+    for offset in (0..32 << 20).step_by(CHUNK_BYTES as usize) {
+        for object in &objects {
+            object.read(offset..offset + 1, Priority::Foreground, Some).now_or_never();
+        }
+        tokio::task::yield_now().await;
+    }
+    join_all(objects.iter().map(read_every_chunk)).await;
+    let request_count = fixture.bucket.count_requests("GET", "");
+    assert!(request_count < 64, "{request_count} requests for 512 chunks");
+}
+
+#[tokio::test(start_paused = true)]
+async fn queued_misses_are_cancelled_when_a_prefetch_completes_their_object() {
+    let (fixture, objects) = create_large_objects(1, 32 << 20).await;
+    fixture.client.set_request_budget(20.0);
+    let prefetch = objects[0].prefetch_object(Priority::Background);
+    futures::join!(prefetch, read_every_chunk(&objects[0])).0.unwrap();
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    let request_count = fixture.bucket.count_requests("GET", "");
+    assert!(request_count < 64, "{request_count} requests for 128 chunks");
+}
+
+#[tokio::test(start_paused = true)]
+async fn prefetches_in_flight_are_limited_in_bytes_and_delay_no_miss() {
+    let (fixture, objects) = create_large_objects(21, 32 << 20).await;
+    fixture.bucket.set_faults(|request| {
+        (request.name != "index/20").then_some(Fault::Delay(Duration::from_secs(1)))
+    });
+    for object in &objects[..20] {
+        object.prefetch_object(Priority::Background).now_or_never();
+    }
+    objects[20].read(0..1, Priority::Foreground, Some).await.unwrap();
+    assert_eq!(fixture.bucket.count_requests("GET", ""), 16 + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lower_memory_limit_moves_the_current_state_to_the_disk() {
+    let (fixture, objects) = create_large_objects(4, 2 << 20).await;
+    for object in &objects {
+        object.set_resident(true);
+        object.prefetch_object(Priority::Background).await.unwrap();
+    }
+    fixture.cache.set_memory_limit(3 << 20);
+    assert_eq!(fixture.cache.get_statistics().memory_size_bytes, 2 << 20);
+    assert!(objects.iter().all(|object| object.is_complete()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_object_without_a_handle_is_discarded() {
+    let fixture = Fixture::new().await;
+    fixture.cache.set_idle_timeout(Duration::from_secs(60));
+    let _handle = fixture.cache.get_object("index/a", OBJECT_BYTES);
+    for names in [&["a", "b", "c"][..], &["c"], &["c"]] {
+        join_all(names.iter().map(|name| fixture.read_object(name))).await;
+        fixture.cache.evict_objects();
+        tokio::time::sleep(Duration::from_secs(40)).await;
+    }
+    let is_cached = |name| fixture.get_path(&format!("index+{name}.object")).exists();
+    assert_eq!(["a", "b", "c"].map(is_cached), [true, false, true]);
 }
