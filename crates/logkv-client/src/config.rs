@@ -28,6 +28,9 @@ pub struct ClientConfig {
     /// What a node may send to a watch beyond the initial 256 KiB before the subscriber has read it. A
     /// watch receives at most the sum in each round trip, and an unread one holds that much memory.
     pub extra_watch_credit_bytes: u64,
+    /// How long a request waits for the topology to replace its replicas once all have failed, before it
+    /// goes to any node. A node that forwards sets it, because its only other choice is to load the shard.
+    pub replica_replacement_timeout: Duration,
 }
 
 impl ClientConfig {
@@ -45,6 +48,7 @@ impl ClientConfig {
             // About two seconds of 500,000 writes/s of 1 KiB.
             max_pending_bytes: 1 << 30,
             extra_watch_credit_bytes: 0,
+            replica_replacement_timeout: Duration::ZERO,
         }
     }
 }
@@ -61,6 +65,7 @@ impl fmt::Debug for ClientConfig {
             .field("retry_throttled", &self.retry_throttled)
             .field("max_pending_bytes", &self.max_pending_bytes)
             .field("extra_watch_credit_bytes", &self.extra_watch_credit_bytes)
+            .field("replica_replacement_timeout", &self.replica_replacement_timeout)
             .finish_non_exhaustive()
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A request for a shard that other nodes serve goes through a client whose topology is the
 //! sequencer's view. That client's only seed is this node, and a forwarded request is always served
-//! where it arrives, so a node loads the shard itself once every replica has failed.
+//! where it arrives, so a node loads the shard itself once every replica has failed and
+//! the sequencer has not replaced them.
 //!
 //! In a large cluster, hundreds of nodes would do that at once and take the bucket and the sequencer's
 //! link from everyone. There a request waits for the sequencer to replace the replicas, unless the node
@@ -12,6 +13,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
 use futures::TryFutureExt;
@@ -30,6 +32,10 @@ use crate::gateway::Gateway;
 use crate::node::NodeState;
 use crate::replica::Replica;
 use crate::{NodeConfig, Session};
+
+/// The sequencer replaces silent replicas about 1.4 s after a peer has noticed the silence. Until then,
+/// every node would otherwise start to load their shard.
+const REPLICA_REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Where a shard's reads go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,6 +98,7 @@ impl Routing {
             max_pending_bytes: 64 << 20,
             // Between busy nodes a round trip can take 200 ms, in which a large tenant writes megabytes.
             extra_watch_credit_bytes: 4 << 20,
+            replica_replacement_timeout: REPLICA_REPLACEMENT_TIMEOUT,
             ..ClientConfig::new(vec![config.url.clone()], tokens.get_node_token().to_owned())
         };
         Ok(Self {

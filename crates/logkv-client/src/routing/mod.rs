@@ -81,7 +81,18 @@ impl Router {
         let replica = hash
             .filter(|_| offset > 0)
             .and_then(|hash| table.select_replica(hash, offset, avoided));
+        let replica = replica.or_else(|| self.find_failed_replica(table, hash?));
         replica.unwrap_or_else(|| table.select_index(hash, avoided))
+    }
+
+    /// Returns a replica that queues the request, if all have failed and may be replaced soon.
+    fn find_failed_replica(&self, table: &RoutingTable, hash: TenantHash) -> Option<usize> {
+        let timeout =
+            Some(self.config.replica_replacement_timeout).filter(|time| !time.is_zero())?;
+        table.select_replica(hash, 0, None).filter(|index| {
+            let node = &table.nodes[*index];
+            !node.is_available() && node.measure_outage(self.environment.get_instant()) < timeout
+        })
     }
 
     /// Returns the period of probes and timeout checks.
@@ -123,6 +134,27 @@ mod tests {
     use logkv_runtime::testing::TestNetwork;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn request_waits_for_the_replacement_of_failed_replicas_until_the_timeout() {
+        let environment = TestNetwork::new(1).create_host("client").get_environment();
+        let mut config = ClientConfig::new(vec!["http://seed:1".into()], String::new());
+        config.replica_replacement_timeout = Duration::from_secs(2);
+        let router = Router::new(environment.clone(), config).unwrap();
+        router.set_topology(v1::Topology {
+            version: 1,
+            node_urls: vec!["http://a:1".into(), "http://b:1".into()],
+            routes: vec![v1::Route { first_hash: 0, node_indexes: vec![0, 1] }],
+        });
+        for expected in ["a:1", "b:1", "a:1", "seed:1"] {
+            let node = router.select_node(Some(TenantHash(1)), None);
+            assert_eq!(node.endpoint.address, expected);
+            if node.is_available() {
+                node.set_available(false);
+            }
+            environment.sleep(Duration::from_secs(2)).await;
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn tick_interval_grows_with_the_node_count_up_to_a_second() {

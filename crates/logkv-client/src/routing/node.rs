@@ -26,6 +26,8 @@ pub(crate) struct Node {
     /// True until the node fails. Invariant: while it is false and the node is in use, the
     /// pipeline driver probes the node, and sets it at the first response.
     is_available: AtomicBool,
+    /// When a request first found the node unavailable, since it was last available.
+    outage_instant: Mutex<Option<Instant>>,
     /// Set when the topology no longer lists the node.
     is_retired: AtomicBool,
     /// Whether the topology lists the node. A seed stays in the table without that.
@@ -44,6 +46,7 @@ impl Node {
             queue: RequestQueue::default(),
             multiplexer: Mutex::default(),
             is_available: AtomicBool::new(true),
+            outage_instant: Mutex::default(),
             is_retired: AtomicBool::new(false),
             is_listed: AtomicBool::new(false),
             is_resend_due: AtomicBool::new(false),
@@ -56,7 +59,13 @@ impl Node {
     }
 
     pub fn set_available(&self, is_available: bool) {
+        *self.outage_instant.lock() = None;
         self.is_available.store(is_available, Ordering::Relaxed);
+    }
+
+    /// Returns the time since the first call in the current outage.
+    pub fn measure_outage(&self, now: Instant) -> Duration {
+        now - *self.outage_instant.lock().get_or_insert(now)
     }
 
     pub fn is_retired(&self) -> bool {
