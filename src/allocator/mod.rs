@@ -1,8 +1,10 @@
 //! The memory allocator (journal/memory-tier.md).
 
+mod heap;
 #[cfg(target_os = "linux")]
 mod prefault;
 
+pub use self::heap::{get_heap_size, purge_dirty_pages};
 #[cfg(target_os = "linux")]
 pub use self::prefault::start_prefaulting;
 

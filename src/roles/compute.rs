@@ -8,12 +8,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::Args;
-use logkv_compute::{Node, NodeConfig};
+use logkv_compute::{MemoryLimits, Node, NodeConfig};
 use logkv_runtime::ThreadPool;
 use logkv_server::{AllowedOrigin, ServerConfig};
 use logkv_storage::CacheConfig;
 
 use super::machine;
+use super::memory::start_memory_monitor;
 use super::network::{Endpoint, NetworkArguments};
 use super::process::{ProcessArguments, announce_readiness};
 use super::storage::StorageArguments;
@@ -69,6 +70,7 @@ pub fn run_compute(arguments: ComputeArguments) -> Result<ExitCode> {
         let Endpoint { environment, listener, address } = arguments.network.open_endpoint().await?;
         let url = format!("{}://{address}", arguments.network.get_scheme());
         let config = create_config(&arguments, url.clone())?;
+        let limits = MemoryLimits::new(config.index.memory_size_bytes + config.cache.memory_capacity_bytes);
         let bucket = arguments.storage.open_bucket(environment, arguments.process.get_thread_count())?;
         // `Node::start` would retry an unreachable bucket forever.
         let check = async {
@@ -81,6 +83,7 @@ pub fn run_compute(arguments: ComputeArguments) -> Result<ExitCode> {
             result = check => return result,
             () = shutdown.cancelled() => return Ok(()),
         };
+        start_memory_monitor(node.clone(), limits)?;
         tokio::spawn(announce_when_ready(node.clone(), url));
         let server = logkv_server::serve_node(node, listener, create_server_config(&arguments), shutdown);
         Ok(tokio::spawn(server).await?)

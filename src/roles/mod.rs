@@ -3,6 +3,7 @@
 pub mod bucket;
 pub mod compute;
 pub mod machine;
+mod memory;
 pub mod network;
 pub mod process;
 pub mod sequencer;

@@ -13,6 +13,7 @@ mod access;
 mod admin;
 mod changes;
 mod gateway;
+mod memory;
 mod node;
 mod pipeline;
 mod read;
@@ -23,5 +24,6 @@ mod write;
 
 pub use access::{Session, validate_admin_token};
 pub use changes::EncodedBatch;
+pub use memory::MemoryLimits;
 pub use node::{Node, NodeConfig};
 pub use read::expand_scan_cursor;

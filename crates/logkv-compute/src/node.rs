@@ -41,6 +41,7 @@ pub struct NodeConfig {
     /// A live watch whose undelivered transactions exceed this size is cut off.
     pub watch_buffer_bytes: usize,
     /// The pipelined requests that may have a task of their own, to wait for the bucket or the sequencer.
+    /// A scan counts as up to 64, which is therefore the minimum.
     pub max_waiting_requests: usize,
 }
 

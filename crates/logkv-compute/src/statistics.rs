@@ -89,6 +89,7 @@ impl NodeState {
             ("logkv_node_retention_floor_txid", self.log.get_floor_txid().0),
             ("logkv_node_replicas", self.routing.count_replicas() as u64),
             ("logkv_node_overloaded", self.admission.is_overloaded().into()),
+            ("logkv_replay_undelivered_bytes", self.changes.get_undelivered_size() as u64),
             ("logkv_watches", self.admission.get_watch_count()),
         ] {
             gauge!(name).set(value as f64);

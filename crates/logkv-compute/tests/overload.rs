@@ -1,11 +1,11 @@
-//! A pipeline whose responses are read more slowly than one tenant requests them, in virtual time.
+//! Clients that read responses more slowly than they request them, in virtual time.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::channel::mpsc;
-use logkv_compute::{Node, NodeConfig, Session};
+use logkv_compute::{MemoryLimits, Node, NodeConfig, Session};
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
@@ -26,7 +26,7 @@ const BATCH_COUNT: u64 = 2000;
 const HEAVY_REQUESTS_PER_BATCH: u64 = 20;
 const FRAME_HEADER_BYTES: usize = 5;
 
-async fn start_session(environment: &Environment, cache_directory: &TempDir) -> Session {
+async fn start_node(environment: &Environment, cache_directory: &TempDir) -> (Node, Session) {
     let bucket = Arc::new(MemoryBucket::new(environment.clone()));
     let bucket = BucketClient::new(environment.clone(), bucket);
     let listener = environment.get_network().listen("host").await.unwrap();
@@ -40,9 +40,16 @@ async fn start_session(environment: &Environment, cache_directory: &TempDir) -> 
     };
     let mut config = NodeConfig::new("http://node:1".into(), cache);
     config.admin_token = Some(ADMIN_TOKEN.into());
+    config.watch_buffer_bytes = 64 << 10;
     let node = Node::start(bucket, config).await.unwrap();
     environment.sleep(Duration::from_secs(2)).await;
-    node.open_session(ADMIN_TOKEN).unwrap()
+    (node.clone(), node.open_session(ADMIN_TOKEN).unwrap())
+}
+
+async fn put_heavy_value(session: &Session) -> u64 {
+    let mutations = vec![v1::Mutation::put("key", vec![0; HEAVY_VALUE_BYTES])];
+    let write = v1::TransactRequest { tenant: "heavy".into(), mutations, ..Default::default() };
+    session.transact(write).await.unwrap().txid
 }
 
 #[derive(Debug, Default)]
@@ -57,10 +64,8 @@ struct Totals {
 async fn run_flood(heavy_operation: Operation, first_batch_index: u64) -> [Totals; 2] {
     let environment = TestNetwork::new(1).create_host("host").get_environment();
     let cache_directory = TempDir::new().unwrap();
-    let session = start_session(&environment, &cache_directory).await;
-    let mutations = vec![v1::Mutation::put("key", vec![0; HEAVY_VALUE_BYTES])];
-    let write = v1::TransactRequest { tenant: "heavy".into(), mutations, ..Default::default() };
-    session.transact(write).await.unwrap();
+    let (_, session) = start_node(&environment, &cache_directory).await;
+    put_heavy_value(&session).await;
 
     let (sender, requests) = mpsc::unbounded();
     let mut frames = session.run_pipeline(requests.boxed());
@@ -121,4 +126,49 @@ async fn flood_of_large_scans_does_not_delay_gets_even_at_its_start() {
     assert!(heavy.served_count >= 1800 && heavy.throttled_count > 0, "{heavy:?}");
     assert_eq!(light.served_count, BATCH_COUNT, "{light:?}");
     assert!(light.max_latency < Duration::from_millis(200), "{light:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn replay_whose_stalled_page_was_discarded_continues_without_a_gap() {
+    let environment = TestNetwork::new(1).create_host("host").get_environment();
+    let cache_directory = TempDir::new().unwrap();
+    let (_, session) = start_node(&environment, &cache_directory).await;
+    let mut expected = Vec::new();
+    for _ in 0..30 {
+        expected.push(put_heavy_value(&session).await);
+    }
+    // Each replay stops after its first transactions, with the rest of a page of 3 MB.
+    let (start, mut replays) = (environment.get_instant(), Vec::new());
+    for _ in 0..5 {
+        let request = v1::HistoryRequest { tenant: "heavy".into(), ..Default::default() };
+        let mut batches = session.history(request).await.unwrap().skip(1);
+        replays.push(futures::stream::iter(batches.next().await).chain(batches));
+    }
+    assert!(environment.get_instant() - start >= Duration::from_secs(2), "no read waited");
+    for batches in replays {
+        let batches: Vec<_> = batches.map(|batch| batch.unwrap().decode_batch()).collect().await;
+        let transactions = batches.iter().flat_map(|batch| &batch.transactions);
+        assert_eq!(Vec::from_iter(transactions.map(|transaction| transaction.txid)), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_throttles_deep_pipelines_only_above_its_hard_memory_limit() {
+    let environment = TestNetwork::new(1).create_host("host").get_environment();
+    let cache_directory = TempDir::new().unwrap();
+    let (node, session) = start_node(&environment, &cache_directory).await;
+    let limits = MemoryLimits::new(12 << 30);
+    for (allocated_bytes, expected_count) in [(19 << 30, 5000), (18 << 30, 0)] {
+        node.enforce_memory_limits(limits, allocated_bytes);
+        let request = v1::Request { id: 0, operation: Some(create_get("light")) };
+        let batch = v1::RequestBatch { requests: vec![request; 5000] }.encode_to_vec();
+        let requests = futures::stream::iter([Ok(batch.clone().into()), Ok(batch.into())]);
+        let frames: Vec<_> = session.run_pipeline(requests.boxed()).collect().await;
+        let decode =
+            |frame: &[u8]| v1::ResponseBatch::decode(&frame[FRAME_HEADER_BYTES..]).unwrap();
+        let responses = frames.into_iter().flat_map(|frame| decode(&frame.unwrap()).responses);
+        let errors =
+            responses.filter(|response| matches!(response.outcome, Some(Outcome::Error(_))));
+        assert_eq!(errors.count(), expected_count);
+    }
 }

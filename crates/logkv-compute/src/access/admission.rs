@@ -36,8 +36,10 @@ pub(crate) struct Admission {
     /// For the tenants with a `reads_per_s`.
     read_limiters: Mutex<BTreeMap<TenantHash, RateLimiter>>,
     watch_counts: Arc<Mutex<WatchCounts>>,
-    /// One permit for each pipelined request that has a task of its own.
+    /// One permit for each pipelined request that has a task of its own, and more for a scan.
     pub waiting_requests: Arc<Semaphore>,
+    /// Whether the process has allocated more than its hard limit.
+    pub is_memory_exhausted: AtomicBool,
 }
 
 #[derive(Default)]
@@ -70,6 +72,7 @@ impl Admission {
             read_limiters: Mutex::default(),
             watch_counts: Arc::default(),
             waiting_requests: Arc::new(Semaphore::new(max_waiting_requests)),
+            is_memory_exhausted: false.into(),
         }
     }
 

@@ -12,6 +12,7 @@ mod mailbox;
 mod multiplexer;
 mod outbox;
 mod pacing;
+mod page_store;
 mod read_ahead;
 mod relay;
 mod remote_replay;
@@ -33,12 +34,15 @@ pub(crate) use self::dispatcher::Dispatcher;
 pub use self::encoding::EncodedBatch;
 pub(crate) use self::mailbox::SubscriptionEnd;
 use self::pacing::ReplayPacer;
+use self::page_store::PageStore;
 use self::relay::Relays;
 use crate::Session;
 
 /// The pages that all replays of a node read at once, and that they may read ahead.
 const MAX_PAGE_READS: usize = 256;
 const MAX_READ_AHEAD_PAGES: usize = 64;
+/// The limit on undelivered pages, as a multiple of one watch's buffer.
+const PAGE_BUFFER_MULTIPLE: usize = 32;
 
 /// The transactions that a watch or a replay follows.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,6 +63,7 @@ pub(crate) struct ChangeResources {
     buffers: Arc<BufferBudget>,
     relays: Relays,
     page_reads: Semaphore,
+    pages: Arc<PageStore>,
     read_ahead_pages: Arc<Semaphore>,
     pub replay_pacer: ReplayPacer,
     outbox_count: AtomicU64,
@@ -70,10 +75,16 @@ impl ChangeResources {
             buffers: Arc::new(BufferBudget::new(watch_buffer_bytes)),
             relays: Relays::default(),
             page_reads: Semaphore::new(MAX_PAGE_READS),
+            pages: PageStore::new(PAGE_BUFFER_MULTIPLE * watch_buffer_bytes),
             read_ahead_pages: Arc::new(Semaphore::new(MAX_READ_AHEAD_PAGES)),
             replay_pacer: ReplayPacer::default(),
             outbox_count: 0.into(),
         }
+    }
+
+    /// Returns the bytes of the pages that were read and are not delivered yet.
+    pub fn get_undelivered_size(&self) -> usize {
+        self.pages.get_size()
     }
 
     fn create_outbox_id(&self) -> u64 {

@@ -15,7 +15,7 @@ use logkv_protocol::{Result, Txid};
 use logkv_runtime::{Environment, Task};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use super::encoding::EncodedBatch;
+use super::page_store::StoredBatches;
 
 /// The most pages that one replay reads at once.
 const MAX_READS: usize = 32;
@@ -27,7 +27,7 @@ pub(super) type TxidRange = (Txid, Txid);
 
 /// Consecutive batches of a replay.
 pub(super) struct Page {
-    pub batches: Vec<EncodedBatch>,
+    pub batches: StoredBatches,
     /// That of the last batch.
     pub resume_txid: Txid,
 }
@@ -171,6 +171,7 @@ mod tests {
     use logkv_runtime::testing::TestNetwork;
 
     use super::*;
+    use crate::changes::page_store::PageStore;
 
     const ROUND_TRIP: Duration = Duration::from_millis(100);
     const PAGE_LENGTH: usize = 4;
@@ -200,8 +201,9 @@ mod tests {
             self.read_count.fetch_add(page.len(), Relaxed);
             let create_transaction = |txid: &u64| Transaction { txid: *txid, ..<_>::default() };
             let transactions = page.iter().map(create_transaction).collect();
+            let batches = vec![ChangeBatch { transactions, ..<_>::default() }.into()];
             Ok(Page {
-                batches: vec![ChangeBatch { transactions, ..<_>::default() }.into()],
+                batches: PageStore::new(0).insert_page(<_>::default(), batches),
                 resume_txid: txids.get(PAGE_LENGTH).map_or(range.1, |next| Txid(next - 1)),
             })
         }
@@ -226,8 +228,9 @@ mod tests {
         let range = (Txid::ZERO, Txid(LAST_TXID));
         let mut reader = ReadAhead::new(environment.clone(), index.clone(), permits, range);
         let mut actual = Vec::new();
-        while let Some(page) = reader.read_page().await.unwrap() {
-            let batches = page.batches.into_iter().map(EncodedBatch::decode_batch);
+        while let Some(mut page) = reader.read_page().await.unwrap() {
+            let batches =
+                page.batches.take_batch(start).into_iter().map(|batch| batch.decode_batch());
             actual.extend(
                 batches.flat_map(|batch| batch.transactions).map(|transaction| transaction.txid),
             );

@@ -61,6 +61,11 @@ impl LocalSource {
         HistoryQuery { tenant, selector, after, through }
     }
 
+    fn start_reading(&self, txids: TxidRange, pool: ThreadPool) -> ReadAhead<Self> {
+        let permits = self.state.changes.read_ahead_pages.clone();
+        ReadAhead::new(self.state.environment.with_pool(pool), self.clone(), permits, txids)
+    }
+
     async fn acquire_index(&self, txid: Txid) -> Result<Arc<ShardIndex>> {
         self.state.acquire_index(self.topic.tenant_hash, txid).await
     }
@@ -74,23 +79,25 @@ impl PageSource for LocalSource {
             state.environment.sleep(delay).await;
         }
         let _permit = state.changes.page_reads.acquire().await;
-        let (mut page, mut read_size_bytes) = (Page { batches: Vec::new(), resume_txid: after }, 0);
+        state.changes.pages.wait_for_capacity(&state.environment).await;
+        let (mut batches, mut resume_txid, mut read_size_bytes) = (Vec::new(), after, 0);
         for _ in 0..MAX_JOINED_PAGES {
-            let query = self.create_query((page.resume_txid, through));
+            let query = self.create_query((resume_txid, through));
             let read = async {
                 let index = self.acquire_index(through).await?;
                 let records = index.read_history_records(query);
                 records.or_else(|error| state.confirm_corruption(&index, error)).await
             };
             let records = state.limit_wait(read).await?;
-            encode_records(&records, query, &mut page.batches);
-            page.resume_txid = records.resume_txid;
+            encode_records(&records, query, &mut batches);
+            resume_txid = records.resume_txid;
             read_size_bytes += records.get_size();
-            if page.resume_txid == through || read_size_bytes >= MAX_JOINED_BYTES {
+            if resume_txid == through || read_size_bytes >= MAX_JOINED_BYTES {
                 break;
             }
         }
-        Ok(page)
+        let batches = state.changes.pages.insert_page(state.environment.get_instant(), batches);
+        Ok(Page { batches, resume_txid })
     }
 
     async fn list_window_ends(self, (after, through): TxidRange) -> Vec<Txid> {
@@ -114,18 +121,46 @@ pub(super) fn replay_locally(
     txids: TxidRange,
     pool: ThreadPool,
 ) -> BatchStream {
-    let (state, hash) = (state.clone(), topic.tenant_hash);
     let source = LocalSource { state: state.clone(), topic: topic.clone() };
-    let permits = state.changes.read_ahead_pages.clone();
-    let pages = ReadAhead::new(state.environment.with_pool(pool), source, permits, txids);
-    let pages = stream::try_unfold(pages, async |mut pages| {
-        let page = pages.read_page().await?;
-        Ok::<_, Error>(page.map(|page| (stream::iter(page.batches).map(Ok), pages)))
+    let pages = source.start_reading(txids, pool);
+    let replay = LocalReplay { source, pages, page: None, remaining: txids };
+    let batches = stream::try_unfold(replay, async |mut replay| {
+        Ok(replay.read_batch().await?.map(|batch| (batch, replay)))
     });
-    let add_usage = move |batch: &EncodedBatch| {
-        state.admission.add_usage(hash, 1 + batch.transactions.len() / BYTES_PER_USAGE_UNIT);
-    };
-    pages.try_flatten().inspect_ok(add_usage).boxed()
+    batches.boxed()
+}
+
+struct LocalReplay {
+    source: LocalSource,
+    pages: ReadAhead<LocalSource>,
+    /// The page that is being delivered.
+    page: Option<Page>,
+    /// The txids that have not been returned.
+    remaining: TxidRange,
+}
+
+impl LocalReplay {
+    async fn read_batch(&mut self) -> Result<Option<EncodedBatch>> {
+        let LocalSource { state, topic } = &self.source;
+        loop {
+            if let Some(page) = &mut self.page {
+                if let Some(batch) = page.batches.take_batch(state.environment.get_instant()) {
+                    let usage = 1 + batch.transactions.len() / BYTES_PER_USAGE_UNIT;
+                    state.admission.add_usage(topic.tenant_hash, usage);
+                    self.remaining.0 = batch.resume_txid;
+                    return Ok(Some(batch));
+                }
+                if self.remaining.0 < page.resume_txid {
+                    // The store has discarded the page.
+                    self.pages = self.source.start_reading(self.remaining, ThreadPool::Background);
+                }
+            }
+            self.page = self.pages.read_page().await?;
+            if self.page.is_none() {
+                return Ok(None);
+            }
+        }
+    }
 }
 
 impl Session {

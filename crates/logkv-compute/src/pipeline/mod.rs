@@ -14,6 +14,7 @@ mod waiting_reads;
 mod wake_timer;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -43,6 +44,8 @@ use crate::write::{Write, convert_outcome};
 
 /// A second of writes at the sequencer's limit would fit in two streams.
 const MAX_IN_FLIGHT_REQUESTS: usize = 512 << 10;
+/// The same, while the node is above its hard memory limit.
+const MAX_IN_FLIGHT_REQUESTS_WITHOUT_MEMORY: usize = 4 << 10;
 /// Two threads produce more than one connection carries.
 const MAX_LARGE_READ_TASKS: usize = 2;
 const WRITE_RESPONSE_BYTES: usize = 32;
@@ -126,8 +129,12 @@ impl Pipeline {
     ) {
         let state = self.session.get_state();
         let start = state.environment.get_instant();
-        let admission = if self.outbox.begin_requests(requests.len()) >= MAX_IN_FLIGHT_REQUESTS {
-            let message = format!("the stream has {MAX_IN_FLIGHT_REQUESTS} requests in flight");
+        let max_count = match state.admission.is_memory_exhausted.load(Relaxed) {
+            true => MAX_IN_FLIGHT_REQUESTS_WITHOUT_MEMORY,
+            false => MAX_IN_FLIGHT_REQUESTS,
+        };
+        let admission = if self.outbox.begin_requests(requests.len()) >= max_count {
+            let message = format!("the stream has {max_count} requests in flight");
             Err(Error::throttled(message, RETRY_DELAY))
         } else {
             self.session.check_token()

@@ -4,21 +4,24 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-use logkv_protocol::Result;
 use logkv_protocol::limits::BATCH_SIZE_BYTES;
 use logkv_protocol::pipeline::ResponseFrame;
 use logkv_protocol::v1::Response;
 use logkv_protocol::v1::response::Outcome;
+use logkv_protocol::{Error, Result};
 use parking_lot::Mutex;
 
 use tokio::sync::Notify;
 
+use super::RETRY_DELAY;
 use crate::statistics::record_error;
 
 /// No request is read or started while more than this waits for the client.
 pub(super) const MAX_QUEUED_BYTES: usize = 8 << 20;
 /// No large read starts while more than this waits, so that other responses do not queue behind many.
 pub(super) const MAX_QUEUED_BYTES_FOR_LARGE_READS: usize = BATCH_SIZE_BYTES;
+/// A read that completes while more than this waits is refused. Any number may have started before.
+const MAX_QUEUED_BYTES_FOR_LATE_READS: usize = 128 << 20;
 
 /// Copying fewer bytes than this into the previous message costs less than another write.
 const MAX_MERGED_BYTES: usize = 32 << 10;
@@ -85,7 +88,15 @@ impl Outbox {
         }
     }
 
-    pub fn send_response(&self, id: u64, result: Result<Outcome>) {
+    /// Queues the response of a request that was forwarded or had to wait.
+    pub fn send_response(&self, id: u64, mut result: Result<Outcome>) {
+        if matches!(result, Ok(Outcome::Get(_) | Outcome::Scan(_) | Outcome::Diff(_)))
+            && self.state.lock().size_bytes > MAX_QUEUED_BYTES_FOR_LATE_READS
+        {
+            let message =
+                format!("over {MAX_QUEUED_BYTES_FOR_LATE_READS} bytes wait for the client");
+            result = Err(Error::throttled(message, RETRY_DELAY));
+        }
         let mut responses = Responses::default();
         responses.push(id, result);
         self.queue_batch(responses);
@@ -167,5 +178,21 @@ impl Drop for OutboxReceiver {
             state.batches.clear();
         });
         self.0.capacity.notify_waiters();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use logkv_protocol::v1;
+
+    use super::*;
+
+    #[test]
+    fn late_reads_do_not_grow_a_full_outbox() {
+        let (outbox, value) = (Outbox::default(), Some(vec![0; 1 << 20].into()));
+        let response = v1::GetResponse { value, ..Default::default() };
+        outbox.begin_requests(200);
+        (0..200).for_each(|id| outbox.send_response(id, Ok(Outcome::Get(response.clone()))));
+        assert!(outbox.state.lock().size_bytes < MAX_QUEUED_BYTES_FOR_LATE_READS + (2 << 20));
     }
 }

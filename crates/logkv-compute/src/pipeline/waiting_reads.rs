@@ -11,6 +11,10 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::Pipeline;
 use crate::read::Read;
 
+const ROWS_PER_PERMIT: usize = 4;
+/// A permit then stands for 16 KiB of a full page.
+const MAX_PERMITS_PER_READ: usize = 64;
+
 pub(super) struct WaitingRead {
     pub id: u64,
     pub read: Read,
@@ -18,11 +22,19 @@ pub(super) struct WaitingRead {
     pub txid: Option<Txid>,
 }
 
+impl WaitingRead {
+    /// A scan holds the values that it has read while it waits for the others.
+    fn count_permits(&self) -> u32 {
+        self.read.get_max_row_count().div_ceil(ROWS_PER_PERMIT).min(MAX_PERMITS_PER_READ) as u32
+    }
+}
+
 impl Pipeline {
     pub(super) fn start_waiting_reads(self: &Arc<Self>, mut reads: Vec<WaitingRead>) {
         let state = self.session.get_state();
-        while !reads.is_empty()
-            && let Ok(permit) = state.admission.waiting_requests.clone().try_acquire_owned()
+        let permits = &state.admission.waiting_requests;
+        while let Some(permit_count) = reads.last().map(WaitingRead::count_permits)
+            && let Ok(permit) = permits.clone().try_acquire_many_owned(permit_count)
         {
             self.spawn_last_read(&mut reads, permit);
         }
@@ -34,8 +46,9 @@ impl Pipeline {
     async fn wait_for_permits(self: Arc<Self>, mut reads: Vec<WaitingRead>) {
         let state = self.session.get_state();
         let spawn_reads = async {
-            while !reads.is_empty() {
-                let permit = state.admission.waiting_requests.clone().acquire_owned().await;
+            while let Some(permit_count) = reads.last().map(WaitingRead::count_permits) {
+                let permits = state.admission.waiting_requests.clone();
+                let permit = permits.acquire_many_owned(permit_count).await;
                 self.spawn_last_read(&mut reads, permit.expect("the semaphore is never closed"));
             }
             Ok(())

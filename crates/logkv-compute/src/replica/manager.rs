@@ -23,6 +23,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a replica that is not assigned stays after its last use.
 const DEMAND_TIMEOUT: Duration = Duration::from_secs(5);
+/// The output of a compaction has no handle until its commit.
+const MIN_CACHE_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The ticks between two progress marks of an idle watch, unless the retention is very short. The
 /// first mark after a transaction takes up to twice as long.
 const PROGRESS_TICK_COUNT: u64 = 20;
@@ -140,6 +142,7 @@ impl Manager {
             self.state
                 .routing
                 .publish_table(RoutingTable { shards, topology: create_topology(&view) });
+            self.state.cache.set_idle_timeout(view.settings.retention.max(MIN_CACHE_IDLE_TIMEOUT));
             self.view = view;
         }
     }

@@ -1,0 +1,54 @@
+//! The size of the heap, and returning its free pages to the kernel.
+
+use tikv_jemalloc_ctl::{epoch, raw};
+
+/// The heap's pages, in bytes.
+pub struct HeapSize {
+    pub allocated_bytes: u64,
+    /// Freed, and not returned to the kernel yet.
+    pub dirty_bytes: u64,
+}
+
+/// Returns the sums over all arenas, which jemalloc names by the index 4096.
+pub fn get_heap_size() -> Option<HeapSize> {
+    epoch::advance().ok()?;
+    let read_size = |name: &[u8]| {
+        #[allow(unsafe_code, reason = "jemalloc's arena controls have no safe form")]
+        // SAFETY: the values of both controls are of type size_t.
+        let page_count = unsafe { raw::read::<usize>(name) }.ok()?;
+        Some((page_count * rustix::param::page_size()) as u64)
+    };
+    Some(HeapSize {
+        allocated_bytes: read_size(b"stats.arenas.4096.pactive\0")?,
+        dirty_bytes: read_size(b"stats.arenas.4096.pdirty\0")?,
+    })
+}
+
+/// Returns the dirty pages of all arenas to the kernel.
+pub fn purge_dirty_pages() {
+    #[allow(unsafe_code, reason = "jemalloc's arena controls have no safe form")]
+    // SAFETY: this control reads and writes no value, so every pointer is null.
+    unsafe {
+        use std::ptr::null_mut;
+        let name = c"arena.4096.purge".as_ptr();
+        tikv_jemalloc_sys::mallctl(name, null_mut(), null_mut(), null_mut(), 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn freed_block_is_dirty_until_it_is_purged() {
+        const SIZE_BYTES: u64 = 1 << 30;
+        // Its pages are never touched.
+        let block = std::hint::black_box(Vec::<u8>::with_capacity(SIZE_BYTES as usize));
+        assert!(get_heap_size().unwrap().allocated_bytes >= SIZE_BYTES);
+        drop(block);
+        assert!(get_heap_size().unwrap().dirty_bytes > SIZE_BYTES / 2);
+        purge_dirty_pages();
+        let size = get_heap_size().unwrap();
+        assert!(size.allocated_bytes + size.dirty_bytes < SIZE_BYTES / 2);
+    }
+}
