@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use logkv_protocol::{json, v1};
 use serde::Deserialize;
 use tokio::io::AsyncWriteExt;
@@ -54,7 +54,8 @@ impl Cli {
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
-            .spawn()?;
+            .spawn()
+            .with_context(|| format!("cannot run --binary {}", self.binary.display()))?;
         child.stdin.take().expect("stdin is piped").write_all(&self.input).await?;
         let output = child.wait_with_output().await?;
         let message = String::from_utf8_lossy(&output.stderr);
