@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use futures::future::OptionFuture;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use logkv_protocol::Timestamp;
 use logkv_storage::envelope::{Preamble, Stored};
 use logkv_storage::{BucketClient, BucketError};
 use parking_lot::Mutex;
@@ -106,7 +107,8 @@ impl LogReader {
         Ok(positions.flat_map(|(epoch, slots)| slots.map(move |slot| epoch.get_position(slot))))
     }
 
-    fn read_in_order<I: IntoIterator<Item = Position>>(
+    /// Returns the headers at `positions`, which are known to be in the log.
+    pub(crate) fn read_in_order<I: IntoIterator<Item = Position>>(
         &self,
         positions: I,
     ) -> impl Stream<Item = Result<Arc<SegmentHeader>, BucketError>> + use<I> {
@@ -138,7 +140,8 @@ impl LogReader {
     }
 
     /// Returns `known_state` if it is at least as new as the newest checkpoint, and otherwise the
-    /// state at that checkpoint. No segment above the result was deleted before this call.
+    /// state at that checkpoint. No segment above the result was deleted before this call. With
+    /// `includes_requests` it holds the recent request IDs.
     pub async fn load_state(
         &self,
         known_state: Option<LogState>,
@@ -165,9 +168,13 @@ impl LogReader {
         checkpoint: Checkpoint,
         includes_requests: bool,
     ) -> Result<LogState, BucketError> {
-        let positions = checkpoint.list_required_segments(includes_requests);
+        let request_time = match includes_requests {
+            true => checkpoint.get_recent_request_time(),
+            false => Timestamp(u64::MAX),
+        };
+        let positions = checkpoint.list_required_segments(request_time);
         let mut headers = self.read_in_order(positions);
-        let mut state = LogState::from_checkpoint(checkpoint);
+        let mut state = LogState::from_checkpoint(checkpoint, request_time);
         while let Some(header) = headers.try_next().await? {
             state.restore_segment(&header);
         }

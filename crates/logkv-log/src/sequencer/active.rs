@@ -23,6 +23,7 @@ use super::cluster::Cluster;
 use super::feed::{FeedState, SharedSegment};
 use super::message_rate::MessageRate;
 use super::pacing::FeedBudget;
+use super::request_loader::run_request_loader;
 use super::term::Term;
 use super::times::ChunkCache;
 use super::uploads::UploadQueue;
@@ -118,6 +119,7 @@ impl ActiveSequencer {
             term,
         });
         active.spawn(active.clone().run_appender(queue));
+        active.spawn(run_request_loader(active.clone()));
         active
     }
 

@@ -35,6 +35,8 @@ const MAX_BATCH_BYTES: u64 = 16 << 20;
 const MAX_UPLOAD_BYTES: usize = 512 << 20;
 const MAX_DELAYED_BYTES: usize = 256 << 20;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How often a request ID is looked up again while the IDs of its age are being loaded.
+pub(super) const REQUEST_LOOKUP_INTERVAL: Duration = Duration::from_millis(100);
 
 /// One reading of both clocks.
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +52,15 @@ pub(super) struct Write<R> {
     pub waiter: R,
 }
 
+/// What the log holds of a valid request ID.
+pub(super) enum RequestLookup {
+    Absent,
+    /// An earlier attempt got this txid.
+    Found(Txid),
+    /// The IDs of its age are not loaded yet.
+    Unknown,
+}
+
 pub(super) struct Upload {
     pub header: Arc<SegmentHeader>,
     pub header_bytes: Bytes,
@@ -63,6 +74,8 @@ pub(super) struct Appender<R> {
     pub replies: Vec<(R, WriteOutcome)>,
     /// Set when a request ID is refused as being from the future.
     pub is_clock_suspect: bool,
+    /// The oldest creation time of the [`RequestLookup::Unknown`] IDs, until the driver takes it.
+    pub required_request_time: Option<Timestamp>,
     config: SequencerConfig,
     store_id: u128,
     next_position: Position,
@@ -83,8 +96,8 @@ pub(super) struct Appender<R> {
     waiters: VecDeque<(Txid, R)>,
     /// Writes that are answered with a conflict once the txid is committed, so that they do not spin.
     conflict_waiters: BTreeMap<Txid, Vec<R>>,
-    /// By release time and arrival.
-    delayed_writes: BTreeMap<(Instant, u64), Write<R>>,
+    /// By release time and arrival, each with whether the admission control may delay it again.
+    delayed_writes: BTreeMap<(Instant, u64), (Write<R>, bool)>,
     delayed_write_count: u64,
     delayed_size_bytes: usize,
     admission: Admission,
@@ -99,6 +112,7 @@ impl<R> Appender<R> {
             proposed_control: state.committed.control.clone(),
             replies: Vec::new(),
             is_clock_suspect: false,
+            required_request_time: None,
             store_id,
             next_position: epoch.get_position(0),
             cut_head: state.committed.head,
@@ -158,12 +172,12 @@ impl<R> Appender<R> {
         self.advance_time(time);
     }
 
-    /// Returns the txid that an earlier attempt got, or an error if the ID must not be applied.
+    /// Looks for an earlier attempt. Returns an error if the ID must not be applied.
     pub fn find_request(
         &mut self,
         request: &RequestIdentity,
         now: Now,
-    ) -> Result<Option<Txid>, Error> {
+    ) -> Result<RequestLookup, Error> {
         let commit_time = self.advance_time(now.time);
         let (horizon, creation_time) =
             (self.state.get_request_horizon(commit_time), request.creation_time);
@@ -174,7 +188,7 @@ impl<R> Appender<R> {
             return Err(Error::new(ErrorCode::RequestIdExpired, message));
         }
         match self.state.requests.find_request(request) {
-            RequestMatch::Same(txid) => Ok(Some(txid)),
+            RequestMatch::Same(txid) => Ok(RequestLookup::Found(txid)),
             RequestMatch::Different => {
                 Err(Error::invalid_argument("request_id was already used for a different write"))
             }
@@ -184,7 +198,12 @@ impl<R> Appender<R> {
                     "request_id was created at {creation_time}, over {MAX_REQUEST_ID_LEAD:?} after {commit_time}"
                 )))
             }
-            RequestMatch::Absent => Ok(None),
+            RequestMatch::Absent if creation_time < self.state.loaded_request_time => {
+                let required_time = self.required_request_time.get_or_insert(creation_time);
+                *required_time = creation_time.min(*required_time);
+                Ok(RequestLookup::Unknown)
+            }
+            RequestMatch::Absent => Ok(RequestLookup::Absent),
         }
     }
 
@@ -205,8 +224,15 @@ impl<R> Appender<R> {
     fn judge_write(&mut self, write: Write<R>, now: Now, may_delay: bool) {
         let SummarizedTransaction { tenant_hash, request, change_count, .. } = write.transaction;
         match self.find_request(&request, now) {
-            Ok(None) => {}
-            Ok(Some(txid)) => return self.wait_for_commit(txid, write.waiter),
+            Ok(RequestLookup::Absent) => {}
+            Ok(RequestLookup::Found(txid)) => return self.wait_for_commit(txid, write.waiter),
+            Ok(RequestLookup::Unknown) if self.delayed_size_bytes < MAX_DELAYED_BYTES => {
+                return self.delay_write(write, now.instant + REQUEST_LOOKUP_INTERVAL, may_delay);
+            }
+            Ok(RequestLookup::Unknown) => {
+                let error = Error::throttled("earlier request IDs are being loaded", RETRY_DELAY);
+                return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
+            }
             Err(error) => return self.replies.push((write.waiter, WriteOutcome::Failed(error))),
         }
         let size = TailSize {
@@ -225,7 +251,7 @@ impl<R> Appender<R> {
         }
         match self.judge_load(tenant_hash, size) {
             Verdict::Delay(delay) if may_delay && self.delayed_size_bytes < MAX_DELAYED_BYTES => {
-                return self.delay_write(write, now.instant + delay);
+                return self.delay_write(write, now.instant + delay, false);
             }
             Verdict::Delay(_) if !may_delay => {}
             Verdict::Admit => {}
@@ -273,20 +299,20 @@ impl<R> Appender<R> {
         }
     }
 
-    fn delay_write(&mut self, mut write: Write<R>, release_instant: Instant) {
+    fn delay_write(&mut self, mut write: Write<R>, release_instant: Instant, may_delay: bool) {
         // A copy, so that the write does not keep its whole frame in memory.
         write.transaction.record = Bytes::copy_from_slice(&write.transaction.record);
         self.delayed_write_count += 1;
         self.delayed_size_bytes += write.transaction.record.len();
-        self.delayed_writes.insert((release_instant, self.delayed_write_count), write);
+        self.delayed_writes.insert((release_instant, self.delayed_write_count), (write, may_delay));
     }
 
     /// Judges one delayed write whose time has come. Returns whether there was one.
     pub fn release_delayed_write(&mut self, now: Now) -> bool {
         let entry = self.delayed_writes.first_entry().filter(|entry| entry.key().0 <= now.instant);
-        let Some(write) = entry.map(|entry| entry.remove()) else { return false };
+        let Some((write, may_delay)) = entry.map(|entry| entry.remove()) else { return false };
         self.delayed_size_bytes -= write.transaction.record.len();
-        self.judge_write(write, now, false);
+        self.judge_write(write, now, may_delay);
         true
     }
 

@@ -7,6 +7,7 @@ use logkv_protocol::v1::{NodeStatus, ShardStatus, Status};
 use logkv_protocol::{Error, Result};
 
 use super::active::ActiveSequencer;
+use super::appender::{REQUEST_LOOKUP_INTERVAL, RequestLookup};
 use super::times::resolve_time;
 use crate::format::RequestIdentity;
 use crate::shard::{ManifestCommit, NodeId};
@@ -68,9 +69,16 @@ async fn commit_manifest(active: &Arc<ActiveSequencer>, commit: ManifestCommit) 
 }
 
 async fn find_request(active: &ActiveSequencer, request: &RequestIdentity) -> Result<Reply> {
-    let now = active.get_now();
-    let Some(txid) = active.appender.lock().find_request(request, now)? else {
-        return Ok(Reply::Request(None));
+    let txid = loop {
+        let now = active.get_now();
+        let lookup = active.appender.lock().find_request(request, now)?;
+        match lookup {
+            RequestLookup::Absent => return Ok(Reply::Request(None)),
+            RequestLookup::Found(txid) => break txid,
+            RequestLookup::Unknown => {
+                active.process.environment.sleep(REQUEST_LOOKUP_INTERVAL).await
+            }
+        }
     };
     drop(active.head.subscribe().wait_for(|head| head.head.committed_txid >= txid).await);
     Ok(Reply::Request(active.appender.lock().find_commit(txid)))

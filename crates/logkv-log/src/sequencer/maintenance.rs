@@ -176,7 +176,8 @@ impl Maintenance {
         bytes: Bytes,
     ) -> Result<bool, BucketError> {
         let Some(boundary) = checkpoint.control.get_deletion_boundary() else { return Ok(true) };
-        let required = checkpoint.list_required_segments(true).first().copied();
+        let required =
+            checkpoint.list_required_segments(checkpoint.request_horizon).first().copied();
         let end = boundary.position.get_next().min(required.unwrap_or(checkpoint.head.end));
         if end <= self.deleted_position.get_next() {
             return Ok(true);

@@ -33,6 +33,7 @@ mod pacing;
 mod placement;
 mod probes;
 mod quotas;
+mod request_loader;
 mod standby;
 mod takeover;
 mod term;

@@ -210,7 +210,7 @@ async fn serve_epoch(
     if retention != process.config.retention {
         tracing::warn!(
             ?retention,
-            "keeping the store's retention; `logkv retention set` changes it"
+            "keeping the store's retention; `logkv retention DURATION` changes it"
         );
     }
     term.active.send_replace(Some(active.clone()));

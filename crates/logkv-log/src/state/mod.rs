@@ -10,6 +10,7 @@ mod times;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use logkv_protocol::limits::{MAX_REQUEST_ID_AGE, MAX_REQUEST_ID_LEAD};
 use logkv_protocol::{HashRange, Timestamp, Txid};
@@ -25,6 +26,10 @@ use crate::format::{Position, SegmentHeader, SegmentLink};
 use crate::shard::{ShardId, ShardState};
 use crate::wire::Head;
 
+/// A restored state holds the request IDs that were created up to this long before its last commit.
+/// Those of the writes that were pending at a failure are among them.
+const RESTORED_REQUEST_AGE: Duration = Duration::from_secs(2);
+
 /// The part of a [`LogState`] that is stored. The rest is rebuilt from the headers that it names.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Checkpoint {
@@ -34,7 +39,8 @@ pub struct Checkpoint {
     pub control: ControlState,
     /// The entries of the time index that are not archived.
     pub times: TimeChunk,
-    /// Invariant: every committed request ID that was created from this time on is in the table.
+    /// Invariant: every committed request ID that was created from this time on is in the table, or
+    /// in a segment that [`LogState::list_unloaded_segments`] returns.
     /// It never decreases, so a longer retention cannot revive an ID that was forgotten.
     pub request_horizon: Timestamp,
     /// The segments that hold a slice above its shard's watermark, when the checkpoint was taken.
@@ -51,15 +57,26 @@ impl Checkpoint {
         self.request_horizon - MAX_REQUEST_ID_LEAD
     }
 
-    /// Returns the segments whose headers [`LogState::restore_segment`] needs, in log order.
-    pub fn list_required_segments(&self, includes_requests: bool) -> BTreeSet<Position> {
-        let horizon = self.get_request_commit_horizon();
-        let has_requests = |entry: &&TimeEntry| {
-            includes_requests
-                && entry.commit_time >= horizon
-                && entry.position != Position::default()
-        };
-        let recent = self.times.entries.iter().filter(has_requests).map(|entry| entry.position);
+    /// Returns the creation time from which a restored state holds the request IDs at first.
+    pub fn get_recent_request_time(&self) -> Timestamp {
+        self.head.commit_time - RESTORED_REQUEST_AGE
+    }
+
+    /// Returns the segments that may hold a valid request ID that was created from `time` on.
+    fn iterate_request_segments(
+        &self,
+        time: Timestamp,
+    ) -> impl DoubleEndedIterator<Item = &TimeEntry> {
+        let commit_time = time.max(self.request_horizon) - MAX_REQUEST_ID_LEAD;
+        let entries =
+            self.times.entries.iter().filter(|entry| entry.position != Position::default());
+        entries.filter(move |entry| entry.commit_time >= commit_time)
+    }
+
+    /// Returns the segments whose headers [`LogState::restore_segment`] needs, for the tails and for the
+    /// request IDs that were created from `request_time` on.
+    pub fn list_required_segments(&self, request_time: Timestamp) -> BTreeSet<Position> {
+        let recent = self.iterate_request_segments(request_time).map(|entry| entry.position);
         recent.chain(self.tail_positions.iter().copied()).collect()
     }
 }
@@ -73,13 +90,17 @@ pub struct LogState {
     pub tails: Vec<ShardTail>,
     /// On the active sequencer it includes uncommitted writes.
     pub requests: RequestTable,
+    /// Invariant: `requests` lacks no valid ID that was created from this time on. The absence of an
+    /// older one proves nothing.
+    pub loaded_request_time: Timestamp,
 }
 
 impl LogState {
-    /// Starts from a checkpoint. The state is complete once its required segments are restored.
-    pub fn from_checkpoint(committed: Checkpoint) -> Self {
+    /// Starts from a checkpoint. The state is valid once the segments that are required for
+    /// `loaded_request_time` are restored.
+    pub fn from_checkpoint(committed: Checkpoint, loaded_request_time: Timestamp) -> Self {
         let tails = vec![ShardTail::default(); committed.control.shards.len()];
-        Self { committed, tails, requests: RequestTable::default() }
+        Self { committed, tails, requests: RequestTable::default(), loaded_request_time }
     }
 
     /// Returns the committed state.
@@ -122,13 +143,27 @@ impl LogState {
         self.committed.request_horizon.max(now - max_age)
     }
 
-    /// Adds the request IDs and the slices of a segment.
-    pub fn restore_segment(&mut self, header: &Arc<SegmentHeader>) {
+    /// Returns the segments whose request IDs must be restored to lower `loaded_request_time` to `time`,
+    /// newest first.
+    pub fn list_unloaded_segments(&self, time: Timestamp) -> Vec<Position> {
+        let loaded_commit_time = self.loaded_request_time - MAX_REQUEST_ID_LEAD;
+        let entries = self.committed.iterate_request_segments(time).rev();
+        let entries = entries.filter(|entry| entry.commit_time < loaded_commit_time);
+        entries.map(|entry| entry.position).collect()
+    }
+
+    /// Adds the request IDs of a segment.
+    pub fn restore_requests(&mut self, header: &SegmentHeader) {
         for entry in header.iterate_entries(HashRange::ALL) {
             if entry.request.creation_time >= self.committed.request_horizon {
                 self.requests.insert_request(&entry.request, header.get_txid(&entry));
             }
         }
+    }
+
+    /// Adds the request IDs and the slices of a segment.
+    pub fn restore_segment(&mut self, header: &Arc<SegmentHeader>) {
+        self.restore_requests(header);
         self.append_segment(header);
     }
 

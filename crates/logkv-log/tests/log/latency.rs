@@ -81,7 +81,7 @@ async fn writes_resume_within_two_seconds_of_a_failure() {
     }
 }
 
-/// The sequencer reads a header for each segment that may hold a request ID that is still valid.
+/// The sequencer reads a header for each segment that may hold the request ID of a pending write.
 #[tokio::test(start_paused = true)]
 async fn restart_of_everything_reads_only_the_recent_headers() {
     let store = Store::new(1);
@@ -94,7 +94,7 @@ async fn restart_of_everything_reads_only_the_recent_headers() {
     let read_count = restarted.bucket.count_requests("GET", "log/");
     let segment_count = store.list_names("log/").await.len();
     println!("{read_count} GETs of {segment_count} segments in {:?}", start.elapsed());
-    assert!(read_count < segment_count * 7 / 10 && start.elapsed() < Duration::from_secs(6));
+    assert!(read_count < segment_count * 2 / 10 && start.elapsed() < Duration::from_secs(2));
 }
 
 #[tokio::test(start_paused = true)]

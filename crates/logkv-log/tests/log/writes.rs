@@ -7,7 +7,7 @@ use logkv_log::feed::{ReadSet, WriteOutcome};
 use logkv_protocol::{ErrorCode, RequestId, Txid};
 use logkv_storage::testing::Fault;
 
-use crate::support::{Store, Write, get_error_code, get_txid, sleep_ms};
+use crate::support::{Node, Sequencer, Store, Write, get_error_code, get_txid, sleep_ms};
 
 #[tokio::test(start_paused = true)]
 async fn acknowledged_writes_are_in_the_log_and_below_the_next_barrier() {
@@ -132,4 +132,52 @@ async fn write_without_a_sequencer_is_unknown_only_if_it_was_sent() {
     let _restarted = store.start_sequencer("a");
     node.put_key("later").await;
     assert!(store.read_log().await.iter().all(|row| row.key != "unsent"));
+}
+
+/// Returns a store that only a restarted sequencer serves, after 20 s of indexed writes. Two earlier
+/// writes precede those: one with an ID of its own time, and one with an ID that is 4.9 s ahead.
+async fn restart_after_old_writes() -> (Store, Sequencer, Node, [(Write, WriteOutcome); 2]) {
+    let store = Store::new(8);
+    let (active, standby, node) = store.start_cluster().await;
+    let _indexer = crate::support::start_indexer(&node, node.client.get_view().shards[0].id);
+    let submit_write = async |lead_ms, key| {
+        let request_id = RequestId::new(node.get_time() + Duration::from_millis(lead_ms), 1);
+        let write = Write { request_id, ..node.create_write("acme", key) };
+        let outcome = node.submit_write(&write).await;
+        get_txid(outcome.clone());
+        (write, outcome)
+    };
+    let old = submit_write(0, "old").await;
+    node.put_keys("k", 500).await;
+    let early = submit_write(4900, "early").await;
+    node.put_keys("k", 2000).await;
+    [active.host, standby.host].iter().for_each(|host| host.kill_process());
+    let restarted = store.start_sequencer("a");
+    node.put_key("first").await;
+    (store, restarted, node, [early, old])
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_sequencer_loads_older_request_ids_on_demand() {
+    let (_store, restarted, node, writes) = restart_after_old_writes().await;
+    for (write, original) in writes {
+        let read_count = restarted.bucket.count_requests("GET", "log/");
+        assert_eq!(node.submit_write(&write).await, original);
+        assert!(restarted.bucket.count_requests("GET", "log/") > read_count);
+        sleep_ms(2000).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_request_id_waits_for_unreadable_headers_and_delays_no_other_write() {
+    let (store, restarted, node, [(write, original), _]) = restart_after_old_writes().await;
+    let request_id = RequestId::new(write.request_id.get_creation_time(), 2);
+    let unused = Write { request_id, ..node.create_write("acme", "unused") };
+    restarted.bucket.set_faults(|request| request.matches("GET", "log/").then_some(Fault::Fail));
+    let [retry, unused] = [write, unused].map(|write| tokio::spawn(node.submit_write(&write)));
+    node.put_keys("later", 300).await;
+    assert!(!retry.is_finished() && !unused.is_finished());
+    restarted.bucket.set_faults(|_| None);
+    assert_eq!(retry.await.unwrap(), original);
+    assert_eq!(get_txid(unused.await.unwrap()), store.read_log().await.last().unwrap().txid);
 }

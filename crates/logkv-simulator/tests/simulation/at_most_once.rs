@@ -59,8 +59,8 @@ fn retry_after_restart_of_everything_gets_original_txid() {
                 let (write, clients) =
                     (create_write(&scenario, is_conditional), &scenario.workload.clients);
                 let first = write.send(&clients[1]).await?;
-                // The write is then indexed, and below the newest checkpoint.
-                scenario.sleep_ms(9000).await;
+                // The write is then indexed, and older than the request IDs that a restart restores.
+                scenario.sleep_ms(15_000).await;
                 scenario.restart_servers(DiskState::Empty, Duration::from_secs(1)).await;
                 ensure!(first == write.send(&clients[2]).await?);
             }
