@@ -25,6 +25,11 @@ const NODE_RETURN_GRACE: Duration = Duration::from_secs(2);
 /// A killed node is usually restarted within this time. Loading its shards meanwhile would slow the
 /// other nodes just when they have taken over its requests.
 const REPLACEMENT_DELAY: Duration = Duration::from_secs(5);
+/// The same for a node that times out, as in a pause or a partition, while the cluster is busy. If it
+/// returns, its shards would otherwise be loaded twice.
+const SILENT_REPLACEMENT_DELAY: Duration = Duration::from_secs(15);
+/// Nodes that serve fewer reads on average can load shards without delaying them.
+const BUSY_READS_PER_S: u64 = 10_000;
 
 struct Member {
     /// Empty for an observer.
@@ -58,8 +63,10 @@ pub(super) struct Cluster {
     /// Until when `silent_nodes` keep their assignment.
     grace_deadline: Option<Instant>,
     churn: Churn,
-    /// The nodes whose connection closed without a drain, less those that have joined since.
+    /// The nodes whose replacement is delayed, less those that have joined since.
     absent_node_count: usize,
+    /// The delay for the node that was lost last.
+    replacement_delay: Duration,
     /// When `absent_node_count` returns to 0. It is `None` until the first rebalance after a loss.
     replacement_deadline: Option<Instant>,
     connection_count: u64,
@@ -85,6 +92,7 @@ impl Cluster {
             grace_deadline: None,
             churn: Churn::default(),
             absent_node_count: 0,
+            replacement_delay: REPLACEMENT_DELAY,
             replacement_deadline: None,
             connection_count: 0,
         };
@@ -139,14 +147,23 @@ impl Cluster {
     pub fn remove_node(&mut self, id: NodeId, connection_id: u64, is_silent: bool) {
         if self.has_connection(id, connection_id) {
             self.members.remove(&id);
+            let is_busy = self.is_busy();
             let has_reported = self.reports.remove(&id).is_some();
             if has_reported && is_silent {
                 self.silent_nodes.insert(id);
             }
-            if !self.draining.remove(&id) && has_reported && !is_silent {
+            if !self.draining.remove(&id) && has_reported && (is_busy || !is_silent) {
                 self.absent_node_count += 1;
+                self.replacement_delay =
+                    if is_silent { SILENT_REPLACEMENT_DELAY } else { REPLACEMENT_DELAY };
             }
         }
+    }
+
+    fn is_busy(&self) -> bool {
+        let shards = self.reports.values().flat_map(|report| report.shards.values());
+        let reads_per_s: u64 = shards.map(|shard| shard.requests_per_s).sum();
+        reads_per_s >= BUSY_READS_PER_S * self.reports.len() as u64
     }
 
     pub fn drain_node(&mut self, id: NodeId) {
@@ -219,7 +236,7 @@ impl Cluster {
 
     /// Adjusts the placement to the nodes that have reported, and publishes it.
     pub fn rebalance_shards(&mut self, now: Instant) {
-        let deadline = *self.replacement_deadline.get_or_insert(now + REPLACEMENT_DELAY);
+        let deadline = *self.replacement_deadline.get_or_insert(now + self.replacement_delay);
         if self.absent_node_count == 0 || now >= deadline {
             (self.absent_node_count, self.replacement_deadline) = (0, None);
         }

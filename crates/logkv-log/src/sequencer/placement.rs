@@ -3,7 +3,7 @@
 //! Each pass changes as little as it can: it drops lost nodes, gives every shard its replicas from
 //! the least loaded nodes, and evens out the load. A warm replica that is moved keeps serving until all
 //! that stay are warm. While lost nodes may return, a shard that still has a replica gets no other
-//! on a node that already has its share.
+//! on a node that already has its share, unless its reads need one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,6 +23,8 @@ type Loads = BTreeMap<NodeId, u64>;
 struct Replicas {
     staying: Vec<NodeId>,
     leaving: Vec<NodeId>,
+    /// The nodes that were lost and are not replaced yet. One that returns has most layers cached.
+    lost: Vec<NodeId>,
     /// The load of each replica: 1, or more if it serves a multiple of the mean rate.
     weight: u64,
 }
@@ -46,6 +48,7 @@ impl Replicas {
     }
 
     fn add_node(&mut self, node: NodeId, loads: &mut Loads) {
+        self.lost.retain(|other| *other != node);
         self.leaving.retain(|other| *other != node);
         self.staying.push(node);
         loads.entry(node).and_modify(|load| *load += self.weight);
@@ -122,15 +125,25 @@ impl Placement {
         let get_count =
             |rate: u64| base_count.max(rate.div_ceil(config.replica_requests_per_s) as usize);
         let node_share = shards.len() * base_count / (loads.len() + absent_node_count).max(1);
+        for replicas in self.shards.values_mut() {
+            while let Some(index) = replicas.lost.iter().position(|node| loads.contains_key(node)) {
+                let node = replicas.lost.remove(index);
+                replicas.add_node(node, &mut loads);
+            }
+        }
         for (shard, replicas) in &mut self.shards {
+            let needed_count = rates[shard].div_ceil(config.replica_requests_per_s).max(1) as usize;
             while replicas.staying.len() < get_count(rates[shard])
                 && let Some(node) = replicas.find_least_loaded_other(&loads)
             {
-                let can_wait = (1..base_count).contains(&replicas.staying.len());
+                let can_wait = (needed_count..base_count).contains(&replicas.staying.len());
                 if absent_node_count > 0 && can_wait && loads[&node] >= node_share as u64 {
                     break;
                 }
                 replicas.add_node(node, &mut loads);
+            }
+            if replicas.staying.len() >= base_count {
+                replicas.lost.clear();
             }
             // Doubling the rate keeps a shard near the threshold from oscillating.
             while replicas.staying.len() > get_count(2 * rates[shard]) {
@@ -168,6 +181,8 @@ impl Placement {
                 Replicas { staying: holders.map(|(node, _)| *node).collect(), ..<_>::default() }
             });
             let departed = replicas.staying.extract_if(.., |node| !loads.contains_key(node));
+            let departed: Vec<_> = departed.collect();
+            replicas.lost.extend(departed.iter().filter(|node| !draining.contains(node)));
             replicas.leaving.extend(departed);
             let replica_rate = rate / replicas.staying.len().max(1) as u64;
             replicas.weight = (replica_rate / mean_rate.max(MIN_MEAN_REQUESTS_PER_S)).max(1);

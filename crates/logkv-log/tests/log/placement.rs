@@ -209,6 +209,31 @@ async fn shards_of_a_silent_node_move_to_the_others() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn busy_cluster_keeps_the_shards_of_silent_nodes_for_them_until_a_timeout() {
+    let store = create_store();
+    let _active = store.start_sequencer("a");
+    let nodes = start_nodes(&store, 6, &Arc::new(AtomicU64::new(100_000))).await;
+    let get_view = || nodes[0].client.get_view();
+    sleep_ms(10_000).await;
+    let list_shards = |node: &Node| -> Vec<_> {
+        let is_held = |route: &&logkv_log::feed::ShardRoute| {
+            route.assigned.contains(&node.client.get_node_id())
+        };
+        get_view().shards.iter().filter(is_held).map(|route| route.id).collect()
+    };
+    let expected: Vec<_> = nodes.iter().map(list_shards).collect();
+    store.network.partition_hosts("a", "node5");
+    sleep_ms(10_000).await;
+    assert_eq!(Vec::from_iter(nodes[..5].iter().map(list_shards)), expected[..5]);
+    assert!(get_view().shards.iter().all(|route| !route.serving.is_empty()));
+    store.network.heal_partitions();
+    wait_until(5, || Vec::from_iter(nodes.iter().map(list_shards)) == expected).await;
+    store.network.partition_hosts("a", "node5");
+    sleep_ms(20_000).await;
+    assert!(get_view().shards.iter().all(|route| route.serving.len() == 2));
+}
+
+#[tokio::test(start_paused = true)]
 async fn nodes_that_restart_in_a_wave_get_their_previous_shards_and_no_others() {
     const CLUSTER_SIZE: usize = 120;
     let store = create_store();
