@@ -295,7 +295,7 @@ impl BucketClient {
             failure_count += 1;
             if !is_failure || failure_count == MAX_FAILED_ATTEMPTS {
                 if let Err(error @ (BucketError::Refused(_) | BucketError::Transient(_))) = &outcome
-                    && matches!(self.priority, Priority::Foreground | Priority::CatchUp)
+                    && !matches!(self.priority, Priority::Control | Priority::Background)
                 {
                     // Any number of reads may wait for it, and their errors omit the cause.
                     tracing::warn!(%error, method, "a bucket request failed");

@@ -34,6 +34,8 @@ const MAX_DUPLICATE_TOKENS: f64 = 16.0;
 /// A lower priority waits for at most this many tokens of others. Otherwise reads that use the whole
 /// budget stop the compaction that would make them cheaper, and its backlog then stops all writes.
 const MAX_YIELDED_TOKENS: f64 = 10.0;
+/// Any share above 0 lets a waiting flush take the next token first.
+const FOREGROUND_RESERVED_SHARE: f64 = 0.01;
 const MAX_TOKEN_WAIT: Duration = Duration::from_millis(250);
 
 /// Who waits for a request. The most urgent sorts first.
@@ -41,7 +43,9 @@ const MAX_TOKEN_WAIT: Duration = Duration::from_millis(250);
 pub enum Priority {
     /// Log uploads, recovery and leases. Never queued.
     Control,
-    /// Flushes and reads.
+    /// Flushes and manifests, which keep the tail short. They do not queue behind reads.
+    Flush,
+    /// Reads.
     Foreground,
     /// Watch catch-up and replay.
     CatchUp,
@@ -51,8 +55,8 @@ pub enum Priority {
 
 pub(crate) struct Limiter {
     pace: Mutex<Pace>,
-    /// For `Foreground`, `CatchUp` and `Background`.
-    queues: [Queue; 3],
+    /// For `Flush`, `Foreground`, `CatchUp` and `Background`.
+    queues: [Queue; 4],
     /// One permit for each operation that has several attempts in flight.
     hedges: Semaphore,
 }
@@ -115,13 +119,13 @@ impl Limiter {
                 decrease_time: now,
             }),
             hedges: Semaphore::new(MAX_HEDGED_OPERATIONS),
-            queues: [(512, 0.0), (128, 0.25), (64, 0.5)].map(|(permit_count, reserved_share)| {
-                Queue {
+            queues: [(512, 0.0), (512, FOREGROUND_RESERVED_SHARE), (128, 0.25), (64, 0.5)].map(
+                |(permit_count, reserved_share)| Queue {
                     permits: Semaphore::new(permit_count),
                     head: Default::default(),
                     reserved_share,
-                }
-            }),
+                },
+            ),
         }
     }
 
@@ -146,9 +150,10 @@ impl Limiter {
     ) -> Option<SemaphorePermit<'_>> {
         let queue = match priority {
             Priority::Control => return None,
-            Priority::Foreground => &self.queues[0],
-            Priority::CatchUp => &self.queues[1],
-            Priority::Background => &self.queues[2],
+            Priority::Flush => &self.queues[0],
+            Priority::Foreground => &self.queues[1],
+            Priority::CatchUp => &self.queues[2],
+            Priority::Background => &self.queues[3],
         };
         let permit = queue.permits.acquire().await.ok();
         let _head = queue.head.lock().await;

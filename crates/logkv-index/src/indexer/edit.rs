@@ -87,7 +87,7 @@ impl<'a> ManifestEdit<'a> {
     /// oldest list by its entries if the floor has entered it. Changes nothing on failure.
     pub async fn drop_expired_window(&mut self, floor_txid: Txid) -> Result<(), BucketError> {
         let Some(oldest) = self.manifest.closed_windows.first().cloned() else { return Ok(()) };
-        let bucket = self.writer.context.bucket.with_priority(Priority::Foreground);
+        let bucket = self.writer.context.bucket.with_priority(Priority::Flush);
         if oldest.level > 0 && oldest.image_txid < floor_txid {
             let entries = oldest.read_list(&bucket).await?;
             self.manifest.closed_windows.splice(..1, entries);
@@ -130,7 +130,7 @@ impl<'a> ManifestEdit<'a> {
 
     /// Uploads the objects that have been added.
     pub async fn upload_objects(&mut self) {
-        let (writer, priority) = (self.writer, Priority::Foreground);
+        let (writer, priority) = (self.writer, Priority::Flush);
         let files: Vec<_> =
             self.files.drain(..).map(|file| writer.clone().upload_file(file, priority)).collect();
         let descriptions: Vec<_> = self

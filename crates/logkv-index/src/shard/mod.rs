@@ -211,7 +211,7 @@ impl ShardIndex {
             (Some((_, manifest)), _) => Ok(manifest),
             (_, Some(view)) if view.name.as_deref() == name => Ok(view.manifest.clone()),
             (_, view) => {
-                let bucket = self.context.bucket.with_priority(Priority::Foreground);
+                let bucket = self.context.bucket.with_priority(Priority::Flush);
                 Manifest::read(&bucket, name, view.as_ref().map(|view| &view.manifest)).await
             }
         }

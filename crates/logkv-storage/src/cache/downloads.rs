@@ -40,6 +40,10 @@ impl DownloadLimits {
         MAX_MISS_BYTES - self.miss_bytes.available_permits() > CONGESTED_MISS_BYTES
     }
 
+    pub fn are_misses_queued(&self) -> bool {
+        self.miss_bytes.available_permits() == 0
+    }
+
     /// Returns whether a prefetch of `size_bytes` would start at once.
     pub fn has_prefetch_capacity(&self, size_bytes: u64) -> bool {
         self.prefetch_bytes.available_permits() as u64 >= size_bytes

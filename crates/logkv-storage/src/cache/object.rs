@@ -254,20 +254,26 @@ impl CachedObject {
     }
 
     /// Returns whether a miss joins or starts the object's prefetch because of the other misses. A cold
-    /// replica under load would otherwise spend its request budget on every chunk of its shard.
+    /// replica under load would otherwise spend its request budget on every chunk of its shard, and of
+    /// the recent history.
     fn should_join_prefetch(&self, cache: &ObjectCache) -> bool {
-        let key = (0, self.get_chunks(&(0..self.size_bytes)).end);
-        // `has_capacity` visits every object, so only some misses call it.
-        let should_start = || {
-            self.range_miss_count.fetch_add(1, Relaxed) % MAX_RANGE_MISSES == 1
-                && cache.downloads.has_prefetch_capacity(self.size_bytes)
-                && cache.has_capacity(self.size_bytes)
+        let downloads = &cache.downloads;
+        if !downloads.are_misses_congested() || !cache.fits_in_memory(self.size_bytes) {
+            return false;
+        }
+        let (is_prefetching, fetch_count) = {
+            let fetches = self.fetches.lock();
+            (fetches.contains_key(&(0, self.get_chunks(&(0..self.size_bytes)).end)), fetches.len())
         };
-        let is_prefetching = || self.fetches.lock().contains_key(&key);
-        cache.downloads.are_misses_congested()
-            && self.is_resident()
-            && cache.fits_in_memory(self.size_bytes)
-            && (is_prefetching() || should_start())
+        let should_start = || match self.is_resident() {
+            // `has_capacity` visits every object, so only some misses call it.
+            true => {
+                self.range_miss_count.fetch_add(1, Relaxed) % MAX_RANGE_MISSES == 1
+                    && cache.has_capacity(self.size_bytes)
+            }
+            false => downloads.are_misses_queued() && fetch_count as u64 >= MAX_RANGE_MISSES,
+        };
+        is_prefetching || downloads.has_prefetch_capacity(self.size_bytes) && should_start()
     }
 
     /// Returns whether a miss shares the request of the object's prefetch. A node of a large cluster has

@@ -257,8 +257,20 @@ async fn read_every_chunk(object: &Arc<CachedObject>) {
 
 #[tokio::test(start_paused = true)]
 async fn many_misses_in_the_current_state_fetch_whole_objects() {
-    let (fixture, objects) = create_large_objects(4, 32 << 20).await;
-    objects.iter().for_each(|object| object.set_resident(true));
+    let request_count = count_requests_for_every_chunk(4, true).await;
+    assert!(request_count < 64, "{request_count} requests for 512 chunks");
+}
+
+#[tokio::test(start_paused = true)]
+async fn misses_in_history_fetch_whole_objects_only_once_they_queue() {
+    assert_eq!(count_requests_for_every_chunk(2, false).await, 256);
+    let request_count = count_requests_for_every_chunk(8, false).await;
+    assert!(request_count < 512, "{request_count} requests for 1,024 chunks");
+}
+
+async fn count_requests_for_every_chunk(object_count: usize, is_resident: bool) -> usize {
+    let (fixture, objects) = create_large_objects(object_count, 32 << 20).await;
+    objects.iter().for_each(|object| object.set_resident(is_resident));
     for offset in (0..32 << 20).step_by(CHUNK_BYTES as usize) {
         for object in &objects {
             object.read(offset..offset + 1, Priority::Foreground, Some).now_or_never();
@@ -266,8 +278,7 @@ async fn many_misses_in_the_current_state_fetch_whole_objects() {
         tokio::task::yield_now().await;
     }
     join_all(objects.iter().map(read_every_chunk)).await;
-    let request_count = fixture.bucket.count_requests("GET", "");
-    assert!(request_count < 64, "{request_count} requests for 512 chunks");
+    fixture.bucket.count_requests("GET", "")
 }
 
 #[tokio::test(start_paused = true)]

@@ -95,6 +95,18 @@ async fn budget_goes_to_higher_priorities_first_and_never_delays_control() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn flush_does_not_queue_behind_reads() {
+    let (client, bucket) = create_client(false);
+    client.set_request_budget(100.0);
+    let reads = client.with_priority(Priority::Foreground);
+    tokio::spawn(async move { join_all((0..400).map(|_| reads.head("read"))).await });
+    sleep(Duration::from_millis(100)).await;
+    let flush = client.with_priority(Priority::Flush);
+    join_all((0..10).map(|_| flush.head("flush"))).await;
+    assert!(bucket.count_requests("HEAD", "read") < 60);
+}
+
+#[tokio::test(start_paused = true)]
 async fn failures_lower_the_request_rate_and_successes_restore_it() {
     let (client, bucket) = create_client(false);
     client.set_request_budget(200.0);
