@@ -12,10 +12,14 @@ const MAX_PREFETCH_BYTES: usize = 512 << 20;
 const CONGESTED_MISS_BYTES: usize = 8 << 20;
 /// A prefetch up to this size counts as a miss, since misses share its request.
 const MAX_SMALL_PREFETCH_BYTES: u64 = 1 << 20;
+/// A burst of downloads would otherwise start a thread for each.
+const MAX_CONCURRENT_STORES: usize = 8;
 
 pub(super) struct DownloadLimits {
     miss_bytes: Semaphore,
     prefetch_bytes: Semaphore,
+    /// One permit for each download that a blocking thread is storing.
+    pub stores: Semaphore,
 }
 
 impl DownloadLimits {
@@ -23,6 +27,7 @@ impl DownloadLimits {
         Self {
             miss_bytes: Semaphore::new(MAX_MISS_BYTES),
             prefetch_bytes: Semaphore::new(MAX_PREFETCH_BYTES),
+            stores: Semaphore::new(MAX_CONCURRENT_STORES),
         }
     }
 

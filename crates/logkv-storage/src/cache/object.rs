@@ -9,7 +9,8 @@ use std::sync::{Arc, Weak};
 use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, WeakShared, try_join_all};
+use futures::channel::oneshot;
+use futures::future::{Shared, try_join_all};
 use logkv_runtime::{ThreadPool, prefetch_memory};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -33,8 +34,8 @@ const MAX_RANGE_MISSES: u64 = 8;
 
 type FetchResult = Result<Option<Bytes>, BucketError>;
 
-/// A fetch and its priority. Weak, because a fetch holds its object. Its task keeps it alive.
-type Fetch = (WeakShared<BoxFuture<'static, FetchResult>>, watch::Sender<Priority>);
+/// The outcome of a fetch, and its priority.
+type Fetch = (Shared<oneshot::Receiver<FetchResult>>, watch::Sender<Priority>);
 
 /// The handle of an immutable object, which stays valid when its bytes are evicted.
 pub struct CachedObject {
@@ -298,36 +299,30 @@ impl CachedObject {
         let (cache, key) = (self.get_cache()?, (chunks.start, chunks.end));
         let start = chunks.start as u64 * self.chunk_size_bytes;
         let end = self.size_bytes.min(chunks.end as u64 * self.chunk_size_bytes);
-        let start_fetch = |priorities| {
+        // Only its own task polls the download. Storing it may start a thread, which would stall a
+        // request thread for as long as other threads are in page faults.
+        let start_fetch = || {
             let environment = cache.bucket.get_environment().with_pool(ThreadPool::Stream);
-            let object = self.clone();
-            let fetch = async move {
-                let outcome =
+            let (object, (sender, outcome)) = (self.clone(), oneshot::channel());
+            let (priority_sender, priorities) = watch::channel(priority);
+            environment.spawn(async move {
+                let result =
                     object.download_range(&cache, start..end, priorities, is_prefetch).await;
                 object.fetches.lock().remove(&key);
-                outcome
-            };
-            let fetch = fetch.boxed().shared();
-            environment.spawn(fetch.clone().map(drop));
-            fetch
-        };
-        let fetch = {
-            let mut fetches = self.fetches.lock();
-            let running = fetches.get(&key).and_then(|(fetch, priorities)| {
-                // With a lower priority it may wait for as long as higher ones use the budget.
-                priorities.send_if_modified(|current| {
-                    std::mem::replace(current, priority.min(*current)) > priority
-                });
-                fetch.upgrade()
+                drop(sender.send(result));
             });
-            running.unwrap_or_else(|| {
-                let (priorities, receiver) = watch::channel(priority);
-                let fetch = start_fetch(receiver);
-                fetches.extend(fetch.downgrade().map(|fetch| (key, (fetch, priorities))));
-                fetch
-            })
+            (outcome.shared(), priority_sender)
         };
-        fetch.await
+        let outcome = {
+            let mut fetches = self.fetches.lock();
+            let (outcome, priorities) = fetches.entry(key).or_insert_with(start_fetch);
+            // With a lower priority it may wait for as long as higher ones use the budget.
+            priorities.send_if_modified(|current| {
+                std::mem::replace(current, priority.min(*current)) > priority
+            });
+            outcome.clone()
+        };
+        outcome.await.unwrap_or_else(|_| Err(BucketError::Transient("the cache is closed".into())))
     }
 
     async fn download_range(
@@ -356,6 +351,7 @@ impl CachedObject {
         }
         let (object, payload) = (self.clone(), bytes.clone());
         let store = move || object.store_chunks(offset, &payload);
+        let _store_permit = cache.downloads.stores.acquire().await;
         cache.bucket.get_environment().run_blocking(store).await;
         if self.is_complete() {
             self.completion.notify_waiters();

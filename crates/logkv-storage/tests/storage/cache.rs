@@ -330,3 +330,10 @@ async fn idle_object_without_a_handle_is_discarded() {
     let is_cached = |name| fixture.get_path(&format!("index+{name}.object")).exists();
     assert_eq!(["a", "b", "c"].map(is_cached), [true, false, true]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn reader_does_not_run_the_download_on_its_own_thread() {
+    let fixture = Fixture::new().await;
+    assert!(fixture.read_range("a", 0..10).now_or_never().is_none());
+    assert_eq!(fixture.bucket.count_requests("GET", ""), 0);
+}
