@@ -1,11 +1,14 @@
 //! Decides when the other threads get the reserved cores too, as under a load of only writes. It does no I/O.
 
 /// Lending starts when the shared cores are this busy, and this many times busier than the reserved ones.
-const MIN_SHARED_UTILIZATION: f64 = 0.8;
-const MIN_UTILIZATION_RATIO: f64 = 2.0;
-/// It ends after this many samples in which the demand is below this share of that at its start.
-const END_SAMPLE_COUNT: u32 = 8;
-const END_DEMAND_SHARE: f64 = 0.7;
+const START_UTILIZATION: f64 = 0.8;
+const START_RATIO: f64 = 2.5;
+/// It ends after consecutive samples in which they would be less busy than either of these.
+const END_UTILIZATION: f64 = 0.6;
+const END_RATIO: f64 = 2.2;
+const END_SAMPLE_COUNT: u32 = 3;
+/// Request threads spend about a third of their time in the kernel.
+const REQUEST_TICKS_PER_USER_TICK: f64 = 1.5;
 
 /// Scheduler ticks on some cores.
 #[derive(Clone, Copy, Default)]
@@ -28,37 +31,39 @@ impl CoreTimes {
         }
     }
 
-    fn compute_utilization(self) -> f64 {
-        let busy = self.normal + self.nice + self.kernel;
-        busy / (busy + self.idle).max(1.0)
+    fn sum_busy_ticks(self) -> f64 {
+        self.normal + self.nice + self.kernel
+    }
+
+    /// Returns the utilization of these cores if they were busy for `busy_ticks`.
+    fn compute_utilization(self, busy_ticks: f64) -> f64 {
+        busy_ticks / (self.sum_busy_ticks() + self.idle).max(1.0)
     }
 }
 
 #[derive(Default)]
 pub(super) struct Lender {
-    /// While cores are lent: the other threads' time at the start, and its ratio to the request threads'.
-    /// Unlike the utilizations, these do not depend on where threads run.
-    start_demand: Option<(f64, f64)>,
-    low_sample_count: u32,
+    /// Cores are lent until this many more samples with a low demand.
+    remaining_sample_count: u32,
 }
 
 impl Lender {
     /// Takes the times of one interval.
     pub fn should_lend(&mut self, shared: CoreTimes, reserved: CoreTimes) -> bool {
-        let nice = shared.nice + reserved.nice;
-        let ratio = nice / (shared.normal + reserved.normal).max(1.0);
-        if let Some((start_nice, start_ratio)) = self.start_demand {
-            let is_low =
-                nice <= start_nice * END_DEMAND_SHARE || ratio <= start_ratio * END_DEMAND_SHARE;
-            self.low_sample_count = if is_low { self.low_sample_count + 1 } else { 0 };
-            self.start_demand.take_if(|_| self.low_sample_count == END_SAMPLE_COUNT);
-        } else {
-            let threshold =
-                MIN_SHARED_UTILIZATION.max(reserved.compute_utilization() * MIN_UTILIZATION_RATIO);
-            self.start_demand = (shared.compute_utilization() > threshold).then_some((nice, ratio));
-            self.low_sample_count = 0;
-        }
-        self.start_demand.is_some()
+        let is_lent = self.remaining_sample_count > 0;
+        // While cores are lent, only the priorities show how they would be divided otherwise.
+        let (request_ticks, min_utilization, min_ratio) = match is_lent {
+            true => (reserved.normal * REQUEST_TICKS_PER_USER_TICK, END_UTILIZATION, END_RATIO),
+            false => (reserved.sum_busy_ticks(), START_UTILIZATION, START_RATIO),
+        };
+        let other_ticks = shared.sum_busy_ticks() + reserved.sum_busy_ticks() - request_ticks;
+        let threshold =
+            min_utilization.max(reserved.compute_utilization(request_ticks) * min_ratio);
+        self.remaining_sample_count = match shared.compute_utilization(other_ticks) > threshold {
+            true => END_SAMPLE_COUNT,
+            false => self.remaining_sample_count.saturating_sub(1),
+        };
+        self.remaining_sample_count > 0
     }
 }
 
@@ -68,9 +73,11 @@ mod tests {
 
     /// Reports an interval in which each set of cores was busy for so many of 100 ticks.
     fn report_ticks(lender: &mut Lender, shared: f64, reserved: f64) -> bool {
-        let create_times =
-            |normal, nice| CoreTimes { normal, nice, kernel: 0.0, idle: 100.0 - normal - nice };
-        lender.should_lend(create_times(0.0, shared), create_times(reserved, 0.0))
+        let normal = reserved / REQUEST_TICKS_PER_USER_TICK;
+        lender.should_lend(
+            CoreTimes { normal: 0.0, nice: shared, kernel: 0.0, idle: 100.0 - shared },
+            CoreTimes { normal, nice: 0.0, kernel: reserved - normal, idle: 100.0 - reserved },
+        )
     }
 
     #[test]
@@ -82,5 +89,13 @@ mod tests {
             assert!((1..END_SAMPLE_COUNT).all(|_| report_ticks(lender, shared, reserved)));
             assert!(!report_ticks(lender, shared, reserved));
         }
+    }
+
+    #[test]
+    fn end_of_lending_does_not_depend_on_the_load_at_its_start() {
+        let lender = &mut Lender::default();
+        assert!(report_ticks(lender, 85.0, 33.0));
+        (0..END_SAMPLE_COUNT).for_each(|_| _ = report_ticks(lender, 85.0, 42.0));
+        assert!(!report_ticks(lender, 85.0, 42.0));
     }
 }
