@@ -22,9 +22,10 @@ impl KeySpace {
     pub fn get_key(&self, index: u32) -> String {
         match *self {
             Self::Generated { shared_prefix_bytes, size_bytes } => {
-                let mut key = vec![SHARED_PREFIX_BYTE; size_bytes];
+                // A new allocation is seldom in the processor's cache, so the key is checked before the copy.
+                let mut key = SmallVec::<[u8; 64]>::from_elem(SHARED_PREFIX_BYTE, size_bytes);
                 write_path(index, &mut key[shared_prefix_bytes..]);
-                String::from_utf8(key).expect("a generated key is ASCII")
+                str::from_utf8(&key).expect("a generated key is ASCII").into()
             }
             Self::Listed(ref keys) => keys[index as usize].clone(),
         }

@@ -15,6 +15,7 @@ use crate::verifier::{Change, Observation, Version};
 
 /// The acknowledged writes whose state is prefetched together.
 const PREFETCH_WRITE_COUNT: usize = 32;
+const PREFETCH_RESPONSE_COUNT: usize = 16;
 const TICKS_PER_BURST: usize = 8;
 
 impl ThreadState {
@@ -27,8 +28,26 @@ impl ThreadState {
                 self.frontier.observe_txid(response.txid);
                 self.acknowledgements.push((tag, response, now_us));
             }
-            result => self.complete_request(tag, result, now_us),
+            result => {
+                prefetch_value(&self.pending[tag as usize]);
+                self.responses.push((tag, result, now_us));
+                if self.responses.len() == PREFETCH_RESPONSE_COUNT {
+                    self.apply_responses();
+                }
+            }
         }
+    }
+
+    /// Checks the responses to reads, and the errors.
+    pub fn apply_responses(&mut self) {
+        let mut responses = std::mem::take(&mut self.responses);
+        for (tag, ..) in &responses {
+            prefetch_value(&self.tenants[self.pending[*tag as usize].call.tenant as usize]);
+        }
+        for (tag, result, time_us) in responses.drain(..) {
+            self.complete_request(tag, result, time_us);
+        }
+        self.responses = responses;
     }
 
     /// Applies a part of the backlog, so that the burst of one commit does not delay requests.

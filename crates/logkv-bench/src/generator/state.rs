@@ -95,6 +95,8 @@ pub struct ThreadState {
     pub pending: Slab<PendingRequest>,
     /// The tag, the response and its time, for the writes that the model does not have yet.
     pub acknowledgements: Vec<(u64, WriteResponse, u64)>,
+    /// The same, for the other responses that are not checked yet.
+    pub responses: Vec<(u64, Result<Outcome>, u64)>,
     /// The requests that the next tick submits.
     pub outbox: Vec<(u64, Operation)>,
     pub load: LoadState,
@@ -117,9 +119,10 @@ impl ThreadHandle {
         Self { state: Mutex::new(state), inbox, messages: Mutex::new(messages) }
     }
 
-    /// Locks the state, with every message of the inbox applied.
+    /// Locks the state, with every message of the inbox and every response to a read applied.
     pub fn lock_state(&self) -> MutexGuard<'_, ThreadState> {
         let mut state = self.state.lock();
+        state.apply_responses();
         for StreamMessage { observations, visible_txid } in self.messages.lock().try_iter() {
             state.frontier.observe_txid(visible_txid);
             state.verifier.add_observations(observations);
@@ -148,6 +151,7 @@ impl ThreadState {
             tenants,
             pending: Slab::new(),
             acknowledgements: Vec::new(),
+            responses: Vec::new(),
             outbox: Vec::new(),
             load: LoadState::default(),
             started_stream_count: 0,
