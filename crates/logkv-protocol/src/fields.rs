@@ -5,6 +5,12 @@ use prost::encoding::{WireType, decode_varint, encode_varint, encoded_len_varint
 /// The start of a gRPC message: a compression flag, then the message's length in big-endian order.
 pub const GRPC_HEADER_BYTES: usize = 5;
 
+/// Fills in the header of `message`, which starts with [`GRPC_HEADER_BYTES`] zeros.
+pub fn finish_grpc_message(message: &mut [u8]) {
+    let length = (message.len() - GRPC_HEADER_BYTES) as u32;
+    message[1..GRPC_HEADER_BYTES].copy_from_slice(&length.to_be_bytes());
+}
+
 const fn create_key(number: u8, wire_type: WireType) -> u8 {
     number << 3 | wire_type as u8
 }

@@ -11,6 +11,7 @@ mod cores;
 mod environment;
 mod hash;
 mod hyper_support;
+mod interleave;
 mod network;
 mod prefetch;
 mod rate_limit;
@@ -31,6 +32,9 @@ pub use cores::{
 pub use environment::{Environment, Platform, TimeoutError};
 pub use hash::{HashMap, HashSet};
 pub use hyper_support::HyperTimer;
+pub use interleave::{
+    PrefetchWait, interleave, try_without_waiting, wait_for_prefetch, wait_for_value,
+};
 pub use network::{Connection, Listener, Network, Transport, is_loopback_address};
 pub use prefetch::{prefetch_memory, prefetch_value, search_cold_items};
 pub use rate_limit::RateLimiter;

@@ -3,6 +3,8 @@
 //! On a virtual machine a miss that depends on the previous one can take 340 ns, and independent ones
 //! 23 ns each (journal/cpu-per-request.md). So a batch first prefetches what each item will touch.
 
+use crate::wait_for_prefetch;
+
 const CACHE_LINE_BYTES: usize = 64;
 /// The processor finds the rest of a longer range by itself.
 const MAX_PREFETCHED_BYTES: usize = 8 << 10;
@@ -24,19 +26,19 @@ pub fn prefetch_value<T: ?Sized>(value: &T) {
 }
 
 /// Like [`slice::partition_point`], for items that are probably not in the processor's cache. Each
-/// round prefetches several items, and calls `prefetch_target` for what `is_before` reads through them.
-pub fn search_cold_items<T>(
+/// round calls `prefetch_item` for several of them, and ends its turn before it compares them.
+pub async fn search_cold_items<T>(
     items: &[T],
-    prefetch_target: impl Fn(&T),
+    prefetch_item: impl Fn(&T),
     is_before: impl Fn(&T) -> bool,
 ) -> usize {
-    const PROBES_PER_ROUND: usize = 8;
+    const PARTS_PER_ROUND: usize = 5;
     let (mut start, mut end) = (0, items.len());
     while start < end {
-        let step = (end - start).div_ceil(PROBES_PER_ROUND);
+        let step = (end - start) / PARTS_PER_ROUND + 1;
         let probes = items[start + step - 1..end].iter().step_by(step);
-        probes.clone().for_each(prefetch_value);
-        probes.clone().for_each(&prefetch_target);
+        probes.clone().for_each(&prefetch_item);
+        wait_for_prefetch().await;
         start += step * probes.take_while(|item| is_before(item)).count();
         end = end.min(start + step - 1);
     }
@@ -57,6 +59,8 @@ fn prefetch_line(_: *const i8) {}
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     #[test]
@@ -64,7 +68,8 @@ mod tests {
         for length in 0..150 {
             let items: Vec<usize> = (0..length).collect();
             for expected in 0..=length {
-                assert_eq!(search_cold_items(&items, |_| {}, |item| *item < expected), expected);
+                let search = search_cold_items(&items, |_| {}, |item| *item < expected);
+                assert_eq!(search.now_or_never(), Some(expected));
             }
         }
     }

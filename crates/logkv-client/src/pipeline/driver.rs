@@ -14,6 +14,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{BoxFuture, Fuse, FusedFuture, FutureExt};
 use futures::stream::FuturesUnordered;
+use logkv_protocol::fields::GRPC_HEADER_BYTES;
 use logkv_protocol::limits::BATCH_SIZE_BYTES;
 use logkv_protocol::pipeline::{append_request, decode_responses};
 use logkv_protocol::v1::response::Outcome;
@@ -200,10 +201,10 @@ impl Driver {
         while (self.is_probe_due || !self.backlog.is_empty())
             && let Some((permit, channel)) = senders.try_reserve_batch()
         {
-            let mut batch = Vec::new();
+            let mut batch = vec![0; GRPC_HEADER_BYTES];
             if !mem::take(&mut self.is_probe_due) {
                 self.fill_batch(&mut batch, channel);
-                if batch.is_empty() {
+                if batch.len() == GRPC_HEADER_BYTES {
                     return;
                 }
             }
@@ -218,7 +219,7 @@ impl Driver {
         }
         if !self.router.config.use_unary {
             let requests = self.backlog.iter().take(BATCH_SIZE_BYTES / size_of::<PendingRequest>());
-            let size_bytes: usize = requests.map(PendingRequest::get_size).sum();
+            let size_bytes: usize = requests.map(PendingRequest::get_encoded_size).sum();
             batch.reserve(size_bytes.min(2 * BATCH_SIZE_BYTES));
         }
         while batch.len() < BATCH_SIZE_BYTES

@@ -10,6 +10,7 @@ mod driver;
 mod in_flight;
 mod queue;
 mod request;
+mod response_reader;
 mod stream;
 mod streams;
 mod throttle;

@@ -59,7 +59,10 @@ impl RequestQueue {
         let batches = mem::take(&mut state.batches);
         let is_probe_requested = mem::take(&mut state.is_probe_requested);
         drop(state);
-        batches.into_iter().for_each(|batch| backlog.extend(batch));
+        for batch in batches {
+            // The conversion moves no request.
+            if backlog.is_empty() { *backlog = batch.into() } else { backlog.extend(batch) }
+        }
         is_probe_requested
     }
 

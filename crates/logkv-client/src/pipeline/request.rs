@@ -17,6 +17,9 @@ use crate::retry;
 /// every request on it. The node checks the limits of the data model, which are lower.
 const MAX_REQUEST_BYTES: usize = MAX_MESSAGE_BYTES - 2 * BATCH_SIZE_BYTES;
 
+/// What a batch adds to an operation: its ID, its length and a generated request ID.
+const MAX_ENVELOPE_BYTES: usize = 40;
+
 pub(super) struct PendingRequest {
     pub operation: Operation,
     pub tenant_hash: TenantHash,
@@ -76,9 +79,9 @@ impl PendingRequest {
         RequestClass { tenant_hash: self.tenant_hash, is_write }
     }
 
-    /// Returns the memory of the request, which is more than its encoded size.
-    pub fn get_size(&self) -> usize {
-        self.reserved_bytes as usize
+    /// Returns at least the size of the request in a batch.
+    pub fn get_encoded_size(&self) -> usize {
+        self.reserved_bytes as usize - size_of::<Self>() + MAX_ENVELOPE_BYTES
     }
 
     /// Gives a write its request ID if it has none. This happens when it is first sent, because
@@ -144,7 +147,7 @@ impl PendingRequest {
     }
 
     fn report_result(self, result: Result<Outcome>, budget: &MemoryBudget) {
-        budget.release_bytes(self.get_size());
+        budget.release_bytes(self.reserved_bytes as usize);
         self.sink.complete_request(self.tag, result);
     }
 }

@@ -1,20 +1,27 @@
 //! The gRPC calls that carry requests to one node.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::BoxFuture;
-use http::uri::PathAndQuery;
-use logkv_protocol::limits::MAX_MESSAGE_BYTES;
-use logkv_protocol::pipeline::FrameDecoder;
+use http::header::{CONTENT_TYPE, TE};
+use http::{Request, Response, StatusCode};
+use http_body_util::StreamBody;
+use hyper::body::{Frame, Incoming};
+use logkv_protocol::fields::finish_grpc_message;
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{Error, ErrorCode, Result, v1};
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::codec::{Codec, EncodeBuf, Encoder};
-use tonic::{Request, Status, Streaming};
+use tonic::Status;
+use tonic::body::Body;
+use tonic::metadata::GRPC_CONTENT_TYPE;
+use tower::ServiceExt;
 
+use super::response_reader::ResponseReader;
 use crate::routing::Node;
 use crate::transport::{Channel, Connector};
 use crate::unary::is_refusal;
@@ -26,10 +33,10 @@ const MAX_BUFFERED_BATCHES: usize = 2;
 
 /// An open `Pipeline` call on a connection of its own.
 pub(super) struct PipelineStream {
-    /// Each item is an encoded `RequestBatch`; an empty one is a probe.
+    /// Each item is the space of a gRPC header, then an encoded `RequestBatch`. An empty batch is a probe.
     pub batches: mpsc::Sender<Vec<u8>>,
     /// Each item is an encoded `ResponseBatch`.
-    pub responses: Streaming<Bytes>,
+    pub responses: ResponseReader,
     pub channel: Channel,
 }
 
@@ -37,15 +44,30 @@ impl PipelineStream {
     pub async fn open(connector: Arc<Connector>, node: Arc<Node>) -> Result<Self> {
         let channel = connector.open_channel(&node.endpoint).await?;
         let (batches, receiver) = mpsc::channel(MAX_BUFFERED_BATCHES);
-        let mut grpc =
-            tonic::client::Grpc::new(channel.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let response = async {
-            grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
-            let request = Request::new(ReceiverStream::new(receiver));
-            grpc.streaming(request, PathAndQuery::from_static(PIPELINE_PATH), PipelineCodec).await
+        let frames = ReceiverStream::new(receiver).map(|mut batch: Vec<u8>| {
+            finish_grpc_message(&mut batch);
+            Ok::<_, Infallible>(Frame::data(Bytes::from(batch)))
+        });
+        let request = Request::post(PIPELINE_PATH).header(CONTENT_TYPE, GRPC_CONTENT_TYPE);
+        let request = request.header(TE, "trailers").body(Body::new(StreamBody::new(frames)));
+        let body = async {
+            let call = channel.clone().oneshot(request.expect("the path and headers are valid"));
+            take_body(call.await.map_err(|error| Status::from_error(error.into()))?)
         };
-        let response = response.await.map_err(|status| node.convert_status(&status))?;
-        Ok(Self { batches, responses: response.into_inner(), channel })
+        let body = body.await.map_err(|status| node.convert_status(&status))?;
+        Ok(Self { batches, responses: ResponseReader::new(body), channel })
+    }
+}
+
+/// Fails if the node or a proxy refused the call.
+fn take_body(response: Response<Incoming>) -> Result<Incoming, Status> {
+    let message = || format!("HTTP status {}", response.status());
+    match (Status::from_header_map(response.headers()), response.status()) {
+        (Some(status), _) => Err(status),
+        (None, StatusCode::OK) => Ok(response.into_body()),
+        (None, StatusCode::UNAUTHORIZED) => Err(Status::unauthenticated(message())),
+        (None, StatusCode::FORBIDDEN) => Err(Status::permission_denied(message())),
+        (None, _) => Err(Status::unavailable(message())),
     }
 }
 
@@ -77,32 +99,4 @@ pub(super) fn start_unary_call(
     Box::pin(async move {
         v1::Response { id, outcome: Some(call.await.unwrap_or_else(convert_status)) }
     })
-}
-
-/// Sends and receives encoded batches.
-struct PipelineCodec;
-
-impl Codec for PipelineCodec {
-    type Encode = Vec<u8>;
-    type Decode = Bytes;
-    type Encoder = Self;
-    type Decoder = FrameDecoder;
-
-    fn encoder(&mut self) -> Self {
-        Self
-    }
-
-    fn decoder(&mut self) -> Self::Decoder {
-        FrameDecoder
-    }
-}
-
-impl Encoder for PipelineCodec {
-    type Item = Vec<u8>;
-    type Error = Status;
-
-    fn encode(&mut self, batch: Vec<u8>, output: &mut EncodeBuf<'_>) -> Result<(), Status> {
-        output.put_slice(&batch);
-        Ok(())
-    }
 }

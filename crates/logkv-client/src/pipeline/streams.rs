@@ -12,8 +12,9 @@ use futures::future::{BoxFuture, select_all};
 use futures::{FutureExt, StreamExt};
 use logkv_protocol::Result;
 use tokio::sync::mpsc::{Permit, Sender};
-use tonic::{Status, Streaming};
+use tonic::Status;
 
+use super::response_reader::ResponseReader;
 use super::stream::PipelineStream;
 use crate::transport::Channel;
 
@@ -32,7 +33,7 @@ pub(super) struct BatchSenders {
 
 /// The receiving halves of the pipelines, and the pipeline that is being opened.
 pub(super) struct BatchReceivers {
-    receivers: Vec<Streaming<Bytes>>,
+    receivers: Vec<ResponseReader>,
     last_index: usize,
     pub opening: Option<BoxFuture<'static, Result<PipelineStream>>>,
 }

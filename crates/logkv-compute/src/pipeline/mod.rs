@@ -7,6 +7,7 @@
 //! Large reads have a lane of their own, which runs few at a time, so they delay the others little.
 //! A local read is admitted just before it runs, so that an overloaded lane drains at once.
 
+mod executor;
 mod lane;
 mod outbox;
 mod reads;
@@ -141,7 +142,10 @@ impl Pipeline {
         };
         let (mut sorted, table) = (SortedRequests::default(), state.routing.get_table());
         let arrivals = self.main_lane.admit_arrivals(state, ready_instant);
+        let get_count =
+            requests.iter().filter(|(_, view)| matches!(view, RequestView::Get { .. })).count();
         sorted.local_reads.reserve_capacity(requests.len());
+        sorted.writes.reserve(requests.len() - get_count);
         for (id, request) in requests {
             let outcome = admission
                 .clone()
@@ -265,7 +269,7 @@ impl Pipeline {
         }
         let writer = self.session.get_writer();
         let size_bytes = writes.iter().map(|(_, write)| write.get_encoded_size(writer)).sum();
-        let mut batch = WriteBatch::with_capacity(size_bytes);
+        let mut batch = WriteBatch::with_capacity(writes.len(), size_bytes);
         writes.iter().for_each(|(id, write)| write.add_to_batch(&mut batch, *id, writer, None));
         let sink = Arc::new(PipelineWriteSink { pipeline: self.clone(), start });
         self.session.get_state().log.submit_writes(batch, sink);

@@ -8,7 +8,7 @@ use logkv_protocol::limits::BATCH_SIZE_BYTES;
 use logkv_protocol::pipeline::ResponseFrame;
 use logkv_protocol::v1::Response;
 use logkv_protocol::v1::response::Outcome;
-use logkv_protocol::{Error, Result};
+use logkv_protocol::{Error, Result, Txid};
 use parking_lot::Mutex;
 
 use tokio::sync::Notify;
@@ -40,6 +40,11 @@ impl Responses {
         let outcome =
             result.inspect_err(record_error).unwrap_or_else(|error| Outcome::Error(error.into()));
         self.0.push_response(&Response { id, outcome: Some(outcome) });
+    }
+
+    /// See [`ResponseFrame::push_get`].
+    pub fn push_get(&mut self, id: u64, version: Option<(Txid, &[u8])>, read_txid: Txid) {
+        self.0.push_get(id, version, read_txid);
     }
 
     pub fn is_full(&self) -> bool {

@@ -7,17 +7,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use futures::FutureExt;
-use logkv_index::ShardIndex;
 use logkv_log::shard::ShardId;
 use logkv_protocol::v1::point;
 use logkv_protocol::{Result, Txid};
 use logkv_runtime::{Instant, prefetch_value};
 
 use super::Pipeline;
+use super::executor::ReadExecutor;
 use super::lane::LaneAdmission;
 use super::outbox::Responses;
-use super::waiting_reads::WaitingRead;
 use super::wake_timer::WakeTimer;
 use crate::node::NodeState;
 use crate::read::Read;
@@ -35,24 +33,21 @@ const MAX_SMALL_READ_ROWS: usize = 100;
 /// The reads whose rows are prefetched together.
 const PREFETCH_READ_COUNT: usize = 32;
 
-/// Sizes a response buffer, which then rarely grows.
-const TYPICAL_ROW_BYTES: usize = 1536;
-
-struct LocalRead {
-    id: u64,
-    read: Read,
+pub(super) struct LocalRead {
+    pub id: u64,
+    pub read: Read,
     /// The snapshot. For a latest read it is set from the barrier.
-    txid: Txid,
+    pub txid: Txid,
 }
 
 /// When and where some reads wait.
 #[derive(Clone, Copy)]
-struct Schedule {
-    start: Instant,
+pub(super) struct Schedule {
+    pub start: Instant,
     /// Their arrival, moved later by the time for which they waited for something other than a thread
     /// or the client.
     ready_instant: Instant,
-    is_large: bool,
+    pub is_large: bool,
 }
 
 #[derive(Default)]
@@ -142,7 +137,7 @@ impl Pipeline {
     }
 
     /// Waits until the outbox has capacity for the lane of `schedule`.
-    async fn admit_reads(&self, schedule: Schedule) -> LaneAdmission<'_> {
+    pub(super) async fn admit_reads(&self, schedule: Schedule) -> LaneAdmission<'_> {
         let lane = if schedule.is_large { &self.large_read_lane } else { &self.main_lane };
         self.outbox.wait_for_capacity(lane.max_queued_bytes).await;
         lane.admit_reads(self.session.get_state(), schedule.ready_instant)
@@ -200,7 +195,7 @@ impl Pipeline {
             false => None,
         };
         let table = Arc::clone(&self.session.get_state().routing.get_table());
-        let mut output = Output::start(self, &reads, schedule).await;
+        let mut executor = ReadExecutor::start(self, &reads, schedule).await;
         let mut deferred = BTreeMap::<ShardId, Vec<LocalRead>>::new();
         let (state, read_count) = (self.session.get_state(), reads.len() as u64);
         let sample_index = (state.environment.get_random_u64() % read_count.max(1)) as usize;
@@ -217,11 +212,11 @@ impl Pipeline {
                 replica.read_count.fetch_add(read_count, Relaxed);
             }
             match shard.index.as_ref().filter(|index| index.get_applied_txid() >= read.txid) {
-                Some(index) => output.execute_read(index, read).await,
+                Some(index) => executor.add_read(index, read).await,
                 None => deferred.entry(shard.id).or_default().push(read),
             }
         }
-        output.flush();
+        executor.finish_reads().await;
         deferred.into_values().for_each(|reads| self.defer_reads(reads, schedule));
     }
 
@@ -234,94 +229,22 @@ impl Pipeline {
             let wait = async { state.acquire_replica(hash).await.wait_for_txid(txid).await };
             let outcome = state.limit_wait(wait).await;
             let schedule = Schedule { ready_instant: state.environment.get_instant(), ..schedule };
-            let mut output = Output::start(&pipeline, &reads, schedule).await;
-            match outcome {
+            let mut executor = ReadExecutor::start(&pipeline, &reads, schedule).await;
+            match &outcome {
                 Ok(Some(index))
                     if reads
                         .iter()
                         .all(|read| index.get_range().contains(read.read.tenant_hash)) =>
                 {
                     for read in reads {
-                        output.execute_read(&index, read).await;
+                        executor.add_read(index, read).await;
                     }
                 }
                 // The shard was split or has moved.
-                Ok(_) => reads.into_iter().for_each(|read| output.repeat_read(read)),
-                Err(error) => pipeline.fail_reads(reads.iter().map(|read| read.id), &error),
+                Ok(_) => reads.into_iter().for_each(|read| executor.repeat_read(read)),
+                Err(error) => pipeline.fail_reads(reads.iter().map(|read| read.id), error),
             }
-            output.flush();
+            executor.finish_reads().await;
         });
-    }
-}
-
-/// The responses that one task has not queued yet.
-struct Output<'a> {
-    pipeline: &'a Arc<Pipeline>,
-    responses: Responses,
-    waiting_reads: Vec<WaitingRead>,
-    get_count: usize,
-    scan_count: usize,
-    schedule: Schedule,
-    admission: LaneAdmission<'a>,
-}
-
-impl<'a> Output<'a> {
-    async fn start(pipeline: &'a Arc<Pipeline>, reads: &[LocalRead], schedule: Schedule) -> Self {
-        let admission = pipeline.admit_reads(schedule).await;
-        let mut responses = Responses::default();
-        let row_count: usize = reads.iter().map(|read| read.read.get_max_row_count()).sum();
-        responses.reserve_bytes(row_count * TYPICAL_ROW_BYTES);
-        Self {
-            pipeline,
-            responses,
-            waiting_reads: Vec::new(),
-            get_count: 0,
-            scan_count: 0,
-            schedule,
-            admission,
-        }
-    }
-
-    async fn execute_read(&mut self, index: &ShardIndex, local: LocalRead) {
-        let state = self.pipeline.session.get_state();
-        if let Err(error) = self.admission.admit_request(local.read.tenant_hash, 1) {
-            return self.responses.push(local.id, Err(error));
-        }
-        let Some(result) = local.read.execute(state, index, [local.txid; 2]).now_or_never() else {
-            return self.repeat_read(local);
-        };
-        match local.read.get_kind() {
-            OperationKind::Get => self.get_count += 1,
-            _ => self.scan_count += 1,
-        }
-        self.responses.push(local.id, result);
-        if self.schedule.is_large {
-            tokio::task::yield_now().await;
-        }
-        if self.responses.is_full() || self.schedule.is_large {
-            self.flush();
-            self.admission = self.pipeline.admit_reads(self.schedule).await;
-            self.responses.reserve_bytes(usize::MAX);
-        }
-    }
-
-    /// Repeats a read that is not cached after the next flush. Its fetches continue meanwhile.
-    fn repeat_read(&mut self, LocalRead { id, read, txid }: LocalRead) {
-        self.waiting_reads.push(WaitingRead { id, read, txid: Some(txid) });
-    }
-
-    fn flush(&mut self) {
-        self.pipeline.start_waiting_reads(mem::take(&mut self.waiting_reads));
-        self.pipeline.outbox.send_responses(mem::take(&mut self.responses));
-        self.pipeline.record_requests(
-            OperationKind::Get,
-            mem::take(&mut self.get_count),
-            self.schedule.start,
-        );
-        self.pipeline.record_requests(
-            OperationKind::Scan,
-            mem::take(&mut self.scan_count),
-            self.schedule.start,
-        );
     }
 }

@@ -5,13 +5,11 @@
 
 use bytes::BufMut;
 use logkv_protocol::Txid;
-use logkv_runtime::{prefetch_memory, prefetch_value, search_cold_items};
+use logkv_runtime::{prefetch_memory, prefetch_value, search_cold_items, wait_for_value};
 
 use super::entry::{Entry, compare_positions};
 
 const OFFSET_BYTES: usize = 4;
-/// What a search loads of its result and the next entries, after which the processor reads ahead.
-const FOLLOWING_BYTES: usize = 512;
 /// The limit of the LZ4 format, which bounds the allocation for a malformed size.
 const MAX_COMPRESSION_RATIO: usize = 256;
 
@@ -71,26 +69,17 @@ impl Block {
     }
 
     /// Like [`Self::find_entry`] from 0, for a block that is probably not in the processor's cache.
-    pub fn find_first_entry(&self, position: (&[u8], Txid)) -> usize {
-        prefetch_value(&*self.offsets);
+    pub async fn find_first_entry(&self, position: (&[u8], Txid)) -> usize {
+        wait_for_value(&*self.offsets).await;
         // A position is the key's length, the key and the txid. Other keys have about this length.
         let size_bytes = position.0.len() + size_of::<u16>() + size_of::<Txid>();
-        let index = search_cold_items(
+        let get_address = |offset: u32| self.entries.as_ptr().wrapping_add(offset as usize);
+        let search = search_cold_items(
             &self.offsets[..self.get_entry_count()],
-            |offset| prefetch_memory(self.get_address(*offset), size_bytes),
+            |offset| prefetch_memory(get_address(*offset), size_bytes),
             |offset| compare_positions(self.decode_position(*offset), position).is_lt(),
         );
-        prefetch_memory(self.get_address(self.offsets[index]), FOLLOWING_BYTES);
-        index
-    }
-
-    fn get_address(&self, offset: u32) -> *const u8 {
-        self.entries.as_ptr().wrapping_add(offset as usize)
-    }
-
-    /// Starts loading the offsets into the processor's cache.
-    pub fn prefetch_offsets(&self) {
-        prefetch_value(&*self.offsets);
+        search.await
     }
 
     /// Starts loading up to `count` entries from `index` on into the processor's cache.

@@ -27,16 +27,17 @@ impl Run {
     ) -> Result<Option<Vec<u8>>, BucketError> {
         let (start, end) = ((start, NEWEST_TXID), (end, NEWEST_TXID));
         let files = self.key_files.iter().zip(&self.meta.key_files);
-        let files = files.take(self.find_key_file(end) + 1).skip(self.find_key_file(start));
+        let files =
+            files.take(self.find_key_file(end).await + 1).skip(self.find_key_file(start).await);
         for (file, _) in files.filter(|(_, meta)| meta.max_txid >= *txids.start()) {
             let index = file.load_index(Priority::Foreground).await?;
-            let block_end = index.blocks.len().min(index.find_block(end) + 1);
-            for block_index in index.find_block(start)..block_end {
+            let block_end = index.blocks.len().min(index.find_block(end).await + 1);
+            for block_index in index.find_block(start).await..block_end {
                 if index.blocks[block_index].max_txid < *txids.start() {
                     continue;
                 }
                 let block = file.load_block(&index, block_index, Priority::Foreground).await?;
-                let entry_indexes = block.find_first_entry(start)..block.get_entry_count();
+                let entry_indexes = block.find_first_entry(start).await..block.get_entry_count();
                 let mut positions = entry_indexes.clone().map(|index| block.get_position(index));
                 let mut found = positions.find(|(_, txid)| txids.contains(txid));
                 if found.is_none() && !may_continue(entry_indexes.len()) {

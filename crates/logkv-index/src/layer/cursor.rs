@@ -3,11 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::FutureExt;
 use futures::future::try_join_all;
 use logkv_protocol::Txid;
+use logkv_runtime::{interleave, prefetch_value};
 use logkv_storage::{BucketError, Priority};
-use smallvec::SmallVec;
 
 use super::entry::{Entry, compare_positions};
 use super::{Block, Run};
@@ -15,7 +14,7 @@ use super::{Block, Run};
 /// Most seeks move a short way, which is cheaper by stepping than by searching.
 const LINEAR_SEEK_STEPS: usize = 2;
 /// The entries that are loaded into the processor's cache from a search's result on.
-const PREFETCHED_ENTRY_COUNT: usize = 8;
+const PREFETCHED_ENTRY_COUNT: usize = 4;
 
 pub(crate) struct RunCursor<'a> {
     pub run: &'a Run,
@@ -53,52 +52,21 @@ impl<'a> RunCursor<'a> {
         cursors: &mut [Self],
         position: (&[u8], Txid),
     ) -> Result<(), BucketError> {
-        let mut loaded_count = 0;
         // A fetch continues when its future is dropped, so an attempt wastes nothing.
-        while let Some(cursor) = cursors.get_mut(loaded_count)
-            && let Some(outcome) = cursor.load_block(position).now_or_never()
-        {
-            outcome?;
-            cursor.block.iter().for_each(|block| block.prefetch_offsets());
-            loaded_count += 1;
+        let attempts = interleave(cursors.iter_mut().map(|cursor| cursor.load_position(position)));
+        let mut loads = Vec::new();
+        for (outcome, cursor) in attempts.await.into_iter().zip(cursors) {
+            match outcome {
+                Some(outcome) => outcome?,
+                None => loads.push(cursor.load_position(position)),
+            }
         }
-        if loaded_count < cursors.len() {
-            let remaining = cursors[loaded_count..].iter_mut();
-            let loads: Vec<_> = remaining.map(|cursor| cursor.load_block(position)).collect();
-            try_join_all(loads).await?;
-        }
-        Self::search_blocks(cursors, position);
-        Ok(())
+        try_join_all(loads).await.map(drop)
     }
 
-    /// Runs the binary searches of all blocks in lockstep, so that their cache misses overlap.
-    fn search_blocks(cursors: &mut [Self], position: (&[u8], Txid)) {
-        // The result is in `entry_index..=last_index`, since a block's last entry is not before `position`.
-        let mut searches = SmallVec::<[(&Block, &mut usize, usize); 32]>::new();
-        for Self { block, entry_index, .. } in cursors {
-            if let Some(block) = block {
-                let last_index = block.get_entry_count() - 1;
-                block.prefetch_entries(last_index / 2, 1);
-                searches.push((block, entry_index, last_index));
-            }
-        }
-        let mut is_unfinished = true;
-        while std::mem::take(&mut is_unfinished) {
-            for (block, first_index, last_index) in &mut searches {
-                if **first_index == *last_index {
-                    continue;
-                }
-                let middle = first_index.midpoint(*last_index);
-                if compare_positions(block.get_position(middle), position).is_lt() {
-                    **first_index = middle + 1;
-                } else {
-                    *last_index = middle;
-                }
-                let count = if **first_index == *last_index { PREFETCHED_ENTRY_COUNT } else { 1 };
-                block.prefetch_entries(first_index.midpoint(*last_index), count);
-                is_unfinished = true;
-            }
-        }
+    /// Starts loading the next `count` entries of the block into the processor's cache.
+    pub fn prefetch_entries(&self, count: usize) {
+        self.block.iter().for_each(|block| block.prefetch_entries(self.entry_index, count));
     }
 
     pub fn get_entry(&self) -> Option<Entry<'_>> {
@@ -232,24 +200,19 @@ impl<'a> RunCursor<'a> {
         Ok(())
     }
 
+    /// Moves to the first entry that is not before `position`. It does not depend on the cursor's
+    /// state, so it can be repeated after a cancellation.
     async fn load_position(&mut self, position: (&[u8], Txid)) -> Result<(), BucketError> {
-        self.load_block(position).await?;
-        if let Some(block) = &self.block {
-            self.entry_index = block.find_first_entry(position).min(block.get_entry_count() - 1);
-        }
-        Ok(())
-    }
-
-    /// Moves to the start of the block that holds the first entry that is not before `position`. It
-    /// does not depend on the cursor's state, so it can be repeated after a cancellation.
-    async fn load_block(&mut self, position: (&[u8], Txid)) -> Result<(), BucketError> {
         (self.block, self.entry_index) = (None, 0);
-        self.file_index = self.run.find_key_file(position);
+        self.file_index = self.run.find_key_file(position).await;
         let Some(file) = self.run.key_files.get(self.file_index) else { return Ok(()) };
         let index = file.load_index(self.priority).await?;
-        self.block_index = index.find_block(position);
-        self.block = Some(file.load_block(&index, self.block_index, self.priority).await?);
-        self.block_rank = index.get_start_rank(self.block_index);
+        self.block_index = index.find_block(position).await;
+        prefetch_value(&index.blocks[self.block_index.saturating_sub(1)..self.block_index]);
+        let block = file.load_block(&index, self.block_index, self.priority).await?;
+        self.entry_index = block.find_first_entry(position).await.min(block.get_entry_count() - 1);
+        block.prefetch_entries(self.entry_index, PREFETCHED_ENTRY_COUNT);
+        (self.block, self.block_rank) = (Some(block), index.get_start_rank(self.block_index));
         Ok(())
     }
 }

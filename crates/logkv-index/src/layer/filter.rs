@@ -4,6 +4,7 @@
 //! bits of a key are in one 32-byte group, and one hash of the key serves every file.
 
 use bytes::Bytes;
+use logkv_runtime::prefetch_memory;
 use serde::{Deserialize, Serialize};
 
 const GROUP_BYTES: usize = 32;
@@ -15,10 +16,14 @@ const REMIX_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Filter(Bytes);
 
+fn get_group_offset(hash: u64, size_bytes: usize) -> usize {
+    ((u128::from(hash) * (size_bytes / GROUP_BYTES) as u128) >> 64) as usize * GROUP_BYTES
+}
+
 fn iterate_bits(hash: u64, size_bytes: usize) -> impl Iterator<Item = (usize, u8)> {
-    let group_index = ((u128::from(hash) * (size_bytes / GROUP_BYTES) as u128) >> 64) as usize;
+    let offset = get_group_offset(hash, size_bytes);
     let bits = hash.wrapping_mul(REMIX_MULTIPLIER).to_be_bytes().into_iter().take(PROBE_COUNT);
-    bits.map(move |bit| (group_index * GROUP_BYTES + usize::from(bit / 8), 1 << (bit % 8)))
+    bits.map(move |bit| (offset + usize::from(bit / 8), 1 << (bit % 8)))
 }
 
 impl Filter {
@@ -29,6 +34,14 @@ impl Filter {
             iterate_bits(*hash, bytes.len()).for_each(|(index, mask)| bytes[index] |= mask);
         }
         Self(bytes.into())
+    }
+
+    /// Starts loading the bits of `hash` into the processor's cache.
+    pub fn prefetch_group(&self, hash: u64) {
+        prefetch_memory(
+            self.0.as_ptr().wrapping_add(get_group_offset(hash, self.0.len())),
+            GROUP_BYTES,
+        );
     }
 
     pub fn may_contain(&self, hash: u64) -> bool {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use logkv_protocol::{TenantHash, Txid};
-use logkv_runtime::{prefetch_value, search_cold_items};
+use logkv_runtime::{prefetch_value, search_cold_items, wait_for_value};
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketError, CachedObject, Priority};
 use serde::{Deserialize, Serialize};
@@ -40,9 +40,17 @@ pub(crate) struct KeyFileIndex {
     /// The tenant of each block's last key, so that most of a search stays in a few cache lines.
     #[serde(skip)]
     last_tenant_hashes: Vec<TenantHash>,
+    /// A dense copy of each block's `last_key`, for the same reason.
+    #[serde(skip)]
+    last_key_extents: Vec<Extent>,
     /// Parallel to `blocks`.
     #[serde(skip)]
     shortcuts: Vec<Shortcut<Block>>,
+}
+
+fn get_last_key(last_keys: &[u8], extent: Extent) -> &[u8] {
+    let Range { start, end } = extent.get_range();
+    last_keys.get(start as usize..end as usize).unwrap_or_default()
 }
 
 impl Stored for KeyFileIndex {
@@ -56,14 +64,24 @@ impl KeyFileIndex {
         last_keys: Bytes,
         filter: Filter,
     ) -> Self {
-        let (last_tenant_hashes, shortcuts) = Default::default();
-        Self { object_name: name.into(), blocks, last_keys, filter, last_tenant_hashes, shortcuts }
+        let (last_tenant_hashes, last_key_extents, shortcuts) = Default::default();
+        Self {
+            object_name: name.into(),
+            blocks,
+            last_keys,
+            filter,
+            last_tenant_hashes,
+            last_key_extents,
+            shortcuts,
+        }
     }
 
     /// Decodes the footer of the object `name`.
     pub(super) fn parse(name: &str, bytes: &[u8]) -> Option<Self> {
         let mut index = Self::decode(name, bytes).ok().filter(|index| index.object_name == name)?;
-        let hashes = index.blocks.iter().map(|block| parse_tenant_hash(index.get_last_key(block)));
+        index.last_key_extents = index.blocks.iter().map(|block| block.last_key).collect();
+        let keys = index.last_key_extents.iter().map(|key| get_last_key(&index.last_keys, *key));
+        let hashes = keys.map(parse_tenant_hash);
         index.last_tenant_hashes = hashes.collect();
         index.shortcuts.resize_with(index.blocks.len(), Shortcut::default);
         index.last_tenant_hashes.is_sorted().then_some(index)
@@ -71,7 +89,9 @@ impl KeyFileIndex {
 
     pub fn get_size(&self) -> usize {
         self.blocks.len()
-            * (size_of::<BlockMeta>() + size_of::<TenantHash>() + size_of::<Shortcut<Block>>())
+            * (size_of::<BlockMeta>()
+                + size_of::<(TenantHash, Extent)>()
+                + size_of::<Shortcut<Block>>())
             + self.last_keys.len()
             + self.filter.get_size()
     }
@@ -80,26 +100,30 @@ impl KeyFileIndex {
         self.blocks.len()
     }
 
-    fn get_last_key(&self, block: &BlockMeta) -> &[u8] {
-        let Range { start, end } = block.last_key.get_range();
-        self.last_keys.get(start as usize..end as usize).unwrap_or_default()
-    }
-
     /// Returns the index of the first block whose last entry is not before `position`.
-    pub(super) fn find_block(&self, position: (&[u8], Txid)) -> usize {
+    pub(super) async fn find_block(&self, position: (&[u8], Txid)) -> usize {
         let (hashes, hash) = (&self.last_tenant_hashes, parse_tenant_hash(position.0));
-        let start = search_cold_items(hashes, |_| {}, |last_hash| *last_hash < hash);
+        let start = search_cold_items(hashes, prefetch_value, |last_hash| *last_hash < hash).await;
         if hashes.get(start) != Some(&hash) {
             return start;
         }
         // Most tenants end within a few blocks, so doubling the distance stays in the same cache lines.
         let mut ends = (0..).map(|exponent| hashes.len().min(start + (1 << exponent)));
         let end = ends.find(|end| hashes.get(*end) != Some(&hash)).unwrap_or(hashes.len());
+        let keys = &self.last_key_extents[start..end];
+        wait_for_value(keys).await;
+        let get_key = |extent: &Extent| get_last_key(&self.last_keys, *extent);
+        let is_before = |extent: &Extent| get_key(extent) < position.0;
+        let first =
+            search_cold_items(keys, |extent| prefetch_value(get_key(extent)), is_before).await;
+        if keys.get(first).is_none_or(|extent| get_key(extent) != position.0) {
+            return start + first;
+        }
+        // The key's versions may fill many blocks.
         let is_before = |block: &BlockMeta| {
-            compare_positions((self.get_last_key(block), block.last_txid), position).is_lt()
+            compare_positions((get_key(&block.last_key), block.last_txid), position).is_lt()
         };
-        let prefetch_key = |block: &BlockMeta| prefetch_value(self.get_last_key(block));
-        start + search_cold_items(&self.blocks[start..end], prefetch_key, is_before)
+        start + first + self.blocks[start + first..end].partition_point(is_before)
     }
 
     /// Returns the number of entries before a block.
@@ -111,14 +135,20 @@ impl KeyFileIndex {
 pub(super) struct KeyFile {
     pub id: FileId,
     pub object: Arc<CachedObject>,
+    /// The tenant of its last entry, which decides most searches among a run's files.
+    pub last_tenant_hash: TenantHash,
     footer_offset: u64,
     index: Shortcut<KeyFileIndex>,
     context: Arc<IndexContext>,
 }
 
 impl KeyFile {
-    pub fn open(context: &Arc<IndexContext>, KeyFileMeta { object, .. }: &KeyFileMeta) -> Self {
+    pub fn open(
+        context: &Arc<IndexContext>,
+        KeyFileMeta { object, last_entry, .. }: &KeyFileMeta,
+    ) -> Self {
         Self {
+            last_tenant_hash: parse_tenant_hash(&last_entry.0),
             id: FileId::from_name(&object.name),
             object: context.cache.get_object(&object.name, object.size_bytes),
             footer_offset: object.footer_offset,
@@ -127,18 +157,15 @@ impl KeyFile {
         }
     }
 
-    fn find_index(&self) -> Option<Arc<KeyFileIndex>> {
-        self.index.find_part(|| match self.context.parts.find_footer(self.id)? {
+    pub async fn load_index(&self, priority: Priority) -> Result<Arc<KeyFileIndex>, BucketError> {
+        let look_up = || match self.context.parts.find_footer(self.id)? {
             Part::Index(index) => Some(index),
             _ => None,
-        })
-    }
-
-    pub async fn load_index(&self, priority: Priority) -> Result<Arc<KeyFileIndex>, BucketError> {
-        if let Some(index) = self.find_index() {
-            return Ok(index);
+        };
+        match self.index.find_part(look_up).await {
+            Some(index) => Ok(index),
+            None => Box::pin(self.read_index(priority)).await,
         }
-        Box::pin(self.read_index(priority)).await
     }
 
     /// Foreground reads share one copy: tens of thousands may wait for a cold file, and each holds the
@@ -166,14 +193,24 @@ impl KeyFile {
         priority: Priority,
     ) -> Result<Arc<Block>, BucketError> {
         let look_up = || self.context.parts.find_block(self.id, block_index);
-        if let Some(block) =
-            index.shortcuts.get(block_index).and_then(|shortcut| shortcut.find_part(look_up))
+        if let Some(shortcut) = index.shortcuts.get(block_index)
+            && let Some(block) = shortcut.find_part(look_up).await
         {
             return Ok(block);
         }
+        Box::pin(self.read_block(index, block_index, priority)).await
+    }
+
+    async fn read_block(
+        &self,
+        index: &KeyFileIndex,
+        block_index: usize,
+        priority: Priority,
+    ) -> Result<Arc<Block>, BucketError> {
         let meta = index.blocks.get(block_index).ok_or_else(|| {
             BucketError::corrupt(self.object.get_name(), "its index does not match the manifest")
         })?;
+        let look_up = || self.context.parts.find_block(self.id, block_index);
         // Of the reads that waited for the bucket, only the first decodes the block.
         let decode = |bytes: Bytes| {
             let is_valid = || xxh3_64(&bytes) == meta.checksum;

@@ -25,4 +25,4 @@ pub(crate) use key_file::KeyFileIndex;
 pub(crate) use merger::EntryMerger;
 pub(crate) use prefetch::FETCH_SIZE_BYTES;
 pub(crate) use run::{Run, StoredValue};
-pub(crate) use source::{ExtentRead, SourceDirectory, SourceFile, read_extents};
+pub(crate) use source::{ExtentRead, SourceDirectory, SourceFile, prefetch_extents, read_extents};

@@ -17,14 +17,14 @@ impl Run {
         mut size_bytes: u64,
     ) -> Result<(), BucketError> {
         let (start, end) = ((start, Txid::MAX), (end, Txid::MAX));
-        let files = self.key_files.iter().take(self.find_key_file(end) + 1);
-        for file in files.skip(self.find_key_file(start)) {
+        let files = self.key_files.iter().take(self.find_key_file(end).await + 1);
+        for file in files.skip(self.find_key_file(start).await) {
             if size_bytes == 0 {
                 break;
             }
             let index = file.load_index(Priority::Foreground).await?;
-            let Some(first) = index.blocks.get(index.find_block(start)) else { continue };
-            let last = &index.blocks[index.find_block(end).min(index.blocks.len() - 1)];
+            let Some(first) = index.blocks.get(index.find_block(start).await) else { continue };
+            let last = &index.blocks[index.find_block(end).await.min(index.blocks.len() - 1)];
             let first_offset = first.extent.get_range().start;
             let end_offset = last.extent.get_range().end.min(first_offset + size_bytes);
             size_bytes -= end_offset.saturating_sub(first_offset);

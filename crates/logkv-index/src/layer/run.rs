@@ -4,14 +4,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use logkv_protocol::{HashRange, Txid};
-use logkv_runtime::prefetch_value;
+use logkv_runtime::{wait_for_prefetch, wait_for_value};
 use logkv_storage::{BucketError, CachedObject, Priority};
 
-use super::entry::{Entry, Extent, ValueLocation, compare_positions};
+use super::entry::{Entry, Extent, ValueLocation, compare_positions, parse_tenant_hash};
 use super::key_file::KeyFile;
 use super::source::{Check, ExtentRead, SourceFile};
 use crate::IndexContext;
-use crate::manifest::RunMeta;
+use crate::manifest::{KeyFileMeta, RunMeta};
+
+/// A search of more files loads fewer cache lines by itself.
+const MAX_PREFETCHED_FILES: usize = 8;
 
 /// A value that may not have been read yet.
 pub(crate) enum StoredValue<'a> {
@@ -19,13 +22,9 @@ pub(crate) enum StoredValue<'a> {
     InSource(ExtentRead<'a>),
 }
 
-impl StoredValue<'_> {
-    /// Starts loading the value into the processor's cache.
-    pub fn prefetch_bytes(&self) {
-        match self {
-            Self::Loaded(value) => prefetch_value(&**value),
-            Self::InSource(read) => read.prefetch_bytes(),
-        }
+impl<'a> StoredValue<'a> {
+    pub fn get_read(&self) -> Option<ExtentRead<'a>> {
+        if let Self::InSource(read) = self { Some(*read) } else { None }
     }
 
     pub fn get_length(&self) -> usize {
@@ -38,6 +37,8 @@ impl StoredValue<'_> {
 
 pub(crate) struct Run {
     pub meta: Arc<RunMeta>,
+    /// A copy from `meta`, which a read then does not load.
+    after_txid: Txid,
     /// Parallel to `meta.key_files`.
     pub(super) key_files: Vec<KeyFile>,
     pub sources: Vec<SourceFile>,
@@ -50,7 +51,13 @@ impl Run {
             key_files: meta.key_files.iter().map(|file| KeyFile::open(context, file)).collect(),
             sources: meta.sources.iter().map(|source| SourceFile::open(context, source)).collect(),
             meta: meta.clone(),
+            after_txid: meta.after_txid,
         }
+    }
+
+    /// Returns whether it may have a version at or below `at`.
+    pub fn is_visible(&self, at: Txid) -> bool {
+        self.after_txid < at && !self.key_files.is_empty()
     }
 
     fn iterate_key_files(&self, range: HashRange) -> impl Iterator<Item = &KeyFile> {
@@ -90,10 +97,20 @@ impl Run {
     }
 
     /// Returns the index of the first key file whose last entry is not before `position`.
-    pub(super) fn find_key_file(&self, position: (&[u8], Txid)) -> usize {
-        self.meta.key_files.partition_point(|file| {
+    pub(super) async fn find_key_file(&self, position: (&[u8], Txid)) -> usize {
+        if self.key_files.len() <= MAX_PREFETCHED_FILES {
+            wait_for_value(&*self.key_files).await;
+        }
+        let hash = parse_tenant_hash(position.0);
+        let start = self.key_files.partition_point(|file| file.last_tenant_hash < hash);
+        let count = self.key_files[start..].partition_point(|file| file.last_tenant_hash == hash);
+        if count == 0 {
+            return start;
+        }
+        let is_before = |file: &KeyFileMeta| {
             compare_positions((&file.last_entry.0, file.last_entry.1), position).is_lt()
-        })
+        };
+        start + self.meta.key_files[start..start + count].partition_point(is_before)
     }
 
     /// Returns false if no version of a key is at or below a txid.
@@ -103,8 +120,13 @@ impl Run {
         key_hash: u64,
         priority: Priority,
     ) -> Result<bool, BucketError> {
-        let Some(file) = self.key_files.get(self.find_key_file(position)) else { return Ok(false) };
-        Ok(file.load_index(priority).await?.filter.may_contain(key_hash))
+        let Some(file) = self.key_files.get(self.find_key_file(position).await) else {
+            return Ok(false);
+        };
+        let index = file.load_index(priority).await?;
+        index.filter.prefetch_group(key_hash);
+        wait_for_prefetch().await;
+        Ok(index.filter.may_contain(key_hash))
     }
 
     /// Returns the txid and the value of the newest version of a key at or below a txid. The value
@@ -114,15 +136,17 @@ impl Run {
         position: (&[u8], Txid),
         key_hash: u64,
     ) -> Result<Option<(Txid, Option<StoredValue<'_>>)>, BucketError> {
-        let Some(file) = self.key_files.get(self.find_key_file(position)) else { return Ok(None) };
+        let Some(file) = self.key_files.get(self.find_key_file(position).await) else {
+            return Ok(None);
+        };
         let index = file.load_index(Priority::Foreground).await?;
         if !index.filter.may_contain(key_hash) {
             return Ok(None);
         }
         let block =
-            file.load_block(&index, index.find_block(position), Priority::Foreground).await?;
-        let entry =
-            block.get_entry(block.find_first_entry(position).min(block.get_entry_count() - 1));
+            file.load_block(&index, index.find_block(position).await, Priority::Foreground).await?;
+        let entry = block
+            .get_entry(block.find_first_entry(position).await.min(block.get_entry_count() - 1));
         if entry.sort_key != position.0 || entry.txid > position.1 {
             return Ok(None);
         }

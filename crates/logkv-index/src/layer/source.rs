@@ -8,6 +8,7 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 use logkv_log::record::TransactionView;
 use logkv_protocol::{HashRange, TenantHash, Txid};
+use logkv_runtime::{prefetch_value, wait_for_prefetch};
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketError, CachedObject, Priority};
 use serde::{Deserialize, Serialize};
@@ -140,14 +141,22 @@ impl ExtentRead<'_> {
         }
     }
 
-    /// Starts loading the bytes into the processor's cache.
-    pub fn prefetch_bytes(&self) {
-        self.source.object.prefetch_range(self.extent.get_range());
-    }
-
     pub async fn read(self, priority: Priority) -> Result<Bytes, BucketError> {
         read_group(&[(0, self)], priority).await
     }
+}
+
+/// Loads the bytes of `reads` into the processor's cache, if they are in memory. Each turn loads what
+/// the next one follows.
+pub(crate) async fn prefetch_extents<'a>(reads: impl Iterator<Item = ExtentRead<'a>> + Clone) {
+    reads.clone().for_each(|read| prefetch_value(read.source));
+    wait_for_prefetch().await;
+    reads.clone().for_each(|read| prefetch_value(&*read.source.object));
+    wait_for_prefetch().await;
+    reads.clone().for_each(|read| read.source.object.prefetch_handle());
+    wait_for_prefetch().await;
+    reads.for_each(|read| read.source.object.prefetch_range(read.extent.get_range()));
+    wait_for_prefetch().await;
 }
 
 /// An extent and its index in the caller's list.

@@ -169,19 +169,40 @@ impl RowCache {
         };
         prefetch_candidates(|_| 2 * size_of::<Set>());
         if has_values {
-            prefetch_candidates(|row| size_of_val(&*row.0));
+            // The value of a row that has ended is seldom read.
+            prefetch_candidates(|row| match Txid(row.get_header().next_txid.load(Relaxed)) {
+                Txid::MAX => size_of_val(&*row.0),
+                _ => 0,
+            });
         }
     }
 
     /// Returns the row of `key`, if it is the version at `at`.
     pub fn find_version(&self, key: &RowKey<'_>, at: Txid) -> Option<VisibleVersion> {
+        self.use_row(key, at, Row::clone).map(Row::into_version)
+    }
+
+    /// Like [`Self::find_version`], without a reference count. Returns whether it called `use_version`.
+    pub fn borrow_version(
+        &self,
+        key: &RowKey<'_>,
+        at: Txid,
+        use_version: impl FnOnce(Option<(Txid, &[u8])>),
+    ) -> bool {
+        let use_row = |row: &Row| {
+            let RowHeader { txid, key_length, has_value, .. } = *row.get_header();
+            use_version(has_value.then(|| (txid, &row.0.slice[usize::from(key_length)..])));
+        };
+        self.use_row(key, at, use_row).is_some()
+    }
+
+    fn use_row<T>(&self, key: &RowKey<'_>, at: Txid, use_row: impl FnOnce(&Row) -> T) -> Option<T> {
         let mut ways = self.find_set(key.hash)?.lock();
         let (way, row) = ways.find_row(key)?;
         let RowHeader { txid, next_txid, .. } = row.get_header();
-        let row = (txid.0..next_txid.load(Relaxed)).contains(&at.0).then(|| row.clone());
+        let output = (txid.0..next_txid.load(Relaxed)).contains(&at.0).then(|| use_row(row));
         ways.used_mask |= 1 << way;
-        drop(ways);
-        row.map(Row::into_version)
+        output
     }
 
     /// Returns whether `key` has a row that is below `txid`.

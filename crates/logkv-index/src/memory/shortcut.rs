@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
+use logkv_runtime::{prefetch_memory, wait_for_prefetch, wait_for_value};
 use parking_lot::Mutex;
 
 /// One use in this many goes through the cache, which then knows that the part is in use.
@@ -18,7 +19,10 @@ impl<T> Default for Shortcut<T> {
 }
 
 impl<T> Shortcut<T> {
-    pub fn find_part(&self, look_up: impl FnOnce() -> Option<Arc<T>>) -> Option<Arc<T>> {
+    pub async fn find_part(&self, look_up: impl FnOnce() -> Option<Arc<T>>) -> Option<Arc<T>> {
+        wait_for_value(self).await;
+        self.prefetch_part();
+        wait_for_prefetch().await;
         let mut state = self.0.lock();
         if let Some(use_count) = state.1.checked_sub(1) {
             state.1 = use_count;
@@ -29,5 +33,11 @@ impl<T> Shortcut<T> {
         let part = look_up()?;
         *state = (Arc::downgrade(&part), USES_PER_CACHE_LOOKUP);
         Some(part)
+    }
+
+    fn prefetch_part(&self) {
+        // An `Arc` has its two counts before its value.
+        let counts = self.0.lock().0.as_ptr().cast::<[usize; 2]>().wrapping_sub(1);
+        prefetch_memory(counts, size_of::<[usize; 2]>() + size_of::<T>());
     }
 }

@@ -1,13 +1,14 @@
 //! The read of one key.
 
+use futures::TryStreamExt;
 use futures::stream::FuturesOrdered;
-use futures::{FutureExt, TryStreamExt};
 use logkv_protocol::{Result, Tenant, Txid};
+use logkv_runtime::{interleave, try_without_waiting, wait_for_prefetch, wait_for_value};
 use logkv_storage::{BucketError, Priority};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ShardIndex;
-use crate::layer::{Run, SortKey, StoredValue};
+use crate::layer::{Run, SortKey, StoredValue, prefetch_extents};
 use crate::memory::RowKey;
 use crate::shard::{ReadError, VisibleVersion, Window};
 
@@ -28,6 +29,17 @@ impl ShardIndex {
         Ok(value.map(|value| Version { value, txid: txid.0 }))
     }
 
+    /// Like [`Self::get`], for a key in the row cache. It calls `use_version` under a lock, with the
+    /// version's txid and value, and returns false instead if the key is not cached.
+    pub fn get_cached(
+        &self,
+        (tenant, key): (Tenant<'_>, &[u8]),
+        at: Txid,
+        use_version: impl FnOnce(Option<(Txid, &[u8])>),
+    ) -> bool {
+        self.context.rows.borrow_version(&self.create_row_key(tenant, key), at, use_version)
+    }
+
     /// Returns the hash by which [`crate::IndexContext::prefetch_rows`] finds `key`.
     pub fn compute_row_hash(&self, tenant: Tenant<'_>, key: &[u8]) -> u64 {
         self.create_row_key(tenant, key).hash
@@ -40,6 +52,12 @@ impl ShardIndex {
         key: &RowKey<'_>,
         at: Txid,
     ) -> Result<VisibleVersion, ReadError> {
+        let partition = self.partitions.get_partition(tenant.hash);
+        wait_for_value(partition).await;
+        if partition.try_read().is_some_and(|contents| contents.tail.prefetch_version(key.hash, at))
+        {
+            wait_for_prefetch().await;
+        }
         let view = {
             let contents = self.read_partition(tenant).await;
             if let (Some(version), next_txid) = contents.tail.find_versions_around(key, at) {
@@ -52,7 +70,7 @@ impl ShardIndex {
             (view.load_window(&self.context, at).await?, view.manifest.get_watermark());
         let version = match find_in_window(&window, &SortKey::new(tenant, key.key), at).await? {
             Some((txid, Some(StoredValue::InSource(read)))) => {
-                read.prefetch_bytes();
+                prefetch_extents([read].into_iter()).await;
                 (txid, Some(read.read(Priority::Foreground).await?))
             }
             Some((txid, Some(StoredValue::Loaded(value)))) => (txid, Some(value)),
@@ -61,7 +79,7 @@ impl ShardIndex {
         };
         // The lock keeps the watermark from changing, and so the tail from being trimmed past it.
         if at >= watermark
-            && let Some(contents) = self.partitions.get_partition(tenant.hash).try_read()
+            && let Some(contents) = partition.try_read()
             && contents.view.as_ref().is_some_and(|view| view.manifest.get_watermark() == watermark)
         {
             let (_, next_txid) = contents.tail.find_versions_around(key, at);
@@ -77,9 +95,15 @@ pub(super) async fn find_in_window<'a>(
     sort_key: &[u8],
     at: Txid,
 ) -> Result<Option<StoredVersion<'a>>, BucketError> {
-    let (mut runs, key_hash) = (window.iterate_runs(at), xxh3_64(sort_key));
+    let (runs, key_hash) = (window.iterate_runs(at), xxh3_64(sort_key));
+    let check_filter =
+        |run: &'a Run| run.may_contain((sort_key, at), key_hash, Priority::Foreground);
+    let checks = interleave(runs.clone().map(check_filter)).await;
+    let mut runs = runs
+        .zip(checks)
+        .filter_map(|(run, check)| (!matches!(check, Some(Ok(false)))).then_some(run));
     while let Some(run) = runs.next() {
-        match run.find_version((sort_key, at), key_hash).now_or_never().transpose()? {
+        match try_without_waiting(run.find_version((sort_key, at), key_hash)).await.transpose()? {
             Some(None) => {}
             Some(version) => return Ok(version),
             None => {

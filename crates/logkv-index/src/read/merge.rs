@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use logkv_protocol::{Tenant, Txid};
+use logkv_runtime::wait_for_prefetch;
 use logkv_storage::{BucketError, Priority};
 
 use super::get::StoredVersion;
 use crate::ShardIndex;
-use crate::layer::{RunCursor, SortKey, StoredValue, compare_positions, read_extents};
+use crate::layer::{ExtentRead, RunCursor, SortKey, StoredValue, compare_positions, read_extents};
 use crate::shard::{ReadError, VisibleVersion, Window};
 
 /// Bounds the time for which one page holds the tail's lock.
@@ -79,31 +80,31 @@ impl ShardIndex {
         Ok(Snapshot { window, tail_rows, tail_end, at })
     }
 
-    /// Takes the value that `txid` wrote from the row cache, if it is there.
-    pub(super) fn substitute_cached_value<'a>(
+    /// Replaces `value`, which `txid` wrote, with its row, if that is in the row cache.
+    pub(super) fn substitute_cached_value(
         &self,
         (tenant, key): (Tenant<'_>, &[u8]),
         txid: Txid,
-        value: StoredValue<'a>,
-    ) -> StoredValue<'a> {
-        let find_row = || self.context.rows.find_version(&self.create_row_key(tenant, key), txid);
+        value: &mut StoredValue<'_>,
+    ) {
         // An image's values are adjacent, so one read returns them all for less than their lookups.
         // A value in memory costs less than its lookup too.
-        let needs_system_call = matches!(value, StoredValue::InSource(read)
-            if read.source.has_transactions() && !read.source.object.is_in_memory());
-        match needs_system_call.then(find_row).flatten() {
-            Some((row_txid, Some(bytes))) if row_txid == txid => StoredValue::Loaded(bytes),
-            _ => value,
+        if let StoredValue::InSource(ExtentRead { source, .. }) = value
+            && source.has_transactions()
+            && !source.object.is_in_memory()
+            && let Some((row_txid, Some(bytes))) =
+                self.context.rows.find_version(&self.create_row_key(tenant, key), txid)
+            && row_txid == txid
+        {
+            *value = StoredValue::Loaded(bytes);
         }
     }
 }
 
 /// Reads the values that are not loaded yet.
 pub(super) async fn read_values(values: Vec<StoredValue<'_>>) -> Result<Vec<Bytes>, BucketError> {
-    let get_read =
-        |value: &_| if let StoredValue::InSource(read) = *value { Some(read) } else { None };
     let mut reads = Vec::with_capacity(values.len());
-    reads.extend(values.iter().filter_map(get_read));
+    reads.extend(values.iter().filter_map(StoredValue::get_read));
     let mut fetched = read_extents(reads, Priority::Foreground).await?.into_iter();
     let take_bytes =
         |value| if let StoredValue::Loaded(bytes) = value { Some(bytes) } else { fetched.next() };
@@ -169,6 +170,9 @@ impl<'a> KeyMerger<'a> {
         let mut cursors = Vec::with_capacity(window.runs.len());
         cursors.extend(runs.map(|run| RunCursor::new(run, Priority::Foreground)));
         RunCursor::load_positions(&mut cursors, (&position, at)).await?;
+        // The oldest run is usually the image, which has most of the keys.
+        cursors.last().inspect(|cursor| cursor.prefetch_entries(query.limit.min(work_limit)));
+        wait_for_prefetch().await;
         let prefix = SortKey::new(query.tenant, query.prefix);
         let mut merger = Self {
             cursors,

@@ -6,13 +6,14 @@
 use logkv_protocol::limits::{DEFAULT_PAGE_ROWS, PAGE_SIZE_BYTES};
 use logkv_protocol::v1::Entry;
 use logkv_protocol::{Result, Txid};
+use logkv_runtime::prefetch_value;
 use logkv_storage::BucketError;
 use tokio::sync::MutexGuard;
 
 use super::PREFIX_END;
 use super::merge::{Deletes, KeyMerger, RangeQuery, Row, Snapshot, Step, convert_key, read_values};
 use crate::ShardIndex;
-use crate::layer::{SortKey, StoredValue, parse_sort_key};
+use crate::layer::{SortKey, StoredValue, parse_sort_key, prefetch_extents};
 use crate::shard::{DeadRange, LiveSpan, ReadError};
 
 /// A scan that crosses this many consecutive deletes records them as a dead range. Fewer suffice if the
@@ -200,16 +201,22 @@ impl ShardIndex {
             }
             if !keys_only {
                 partial.size_bytes += value.get_length();
-                value.prefetch_bytes();
-                values.push(self.substitute_cached_value(
-                    (query.tenant, key.as_bytes()),
-                    txid,
-                    value,
-                ));
+                if let StoredValue::Loaded(bytes) = &value {
+                    prefetch_value(&**bytes);
+                }
+                values.push(value);
             }
             partial.page.items.push(Entry { key, txid: txid.0, ..Entry::default() });
         };
         partial.work = work_limit - merger.get_remaining_work();
+        prefetch_extents(values.iter().filter_map(StoredValue::get_read)).await;
+        for (value, item) in values.iter_mut().rev().zip(partial.page.items.iter().rev()) {
+            self.substitute_cached_value(
+                (query.tenant, item.key.as_bytes()),
+                Txid(item.txid),
+                value,
+            );
+        }
         Ok(values)
     }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use logkv_protocol::{Error, ErrorCode, HashRange, Result, Txid};
+use logkv_runtime::{prefetch_value, wait_for_prefetch, wait_for_value};
 use logkv_storage::{BucketError, Priority};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -34,7 +35,7 @@ impl Window {
     /// Returns the runs that a read at `at` visits, newest first.
     pub fn iterate_runs(&self, at: Txid) -> impl Iterator<Item = &Run> + Clone {
         let runs = self.runs.iter().rev().map(|run| &**run);
-        runs.filter(move |run| run.meta.after_txid < at && !run.meta.key_files.is_empty())
+        runs.filter(move |run| run.is_visible(at))
     }
 
     /// Replaces each run that is not cached by the cached runs of `previous` that it was built from.
@@ -105,6 +106,18 @@ impl View {
 
     /// Returns the window that holds the state at `at`, and the changes just after it.
     pub async fn load_window(
+        &self,
+        context: &Arc<IndexContext>,
+        at: Txid,
+    ) -> Result<Arc<Window>, ReadError> {
+        let window = self.find_window(context, at).await?;
+        wait_for_value(&*window.runs).await;
+        window.runs.iter().for_each(|run| prefetch_value(&**run));
+        wait_for_prefetch().await;
+        Ok(window)
+    }
+
+    async fn find_window(
         &self,
         context: &Arc<IndexContext>,
         at: Txid,

@@ -74,7 +74,8 @@ pub async fn send_writes(client: Arc<LogClient>, arguments: Arguments, sink: Arc
         let gap_us =
             gap_us * ((RAMP_DURATION.as_micros() as f64) / (now_us - start_us)).clamp(1.0, 10.0);
         let write_count = (((now_us - next_us) / gap_us).ceil() as usize).min(1000);
-        let mut batch = WriteBatch::with_capacity(write_count * (arguments.value_size + 128));
+        let mut batch =
+            WriteBatch::with_capacity(write_count, write_count * (arguments.value_size + 128));
         for _ in 0..write_count {
             let root = 1.0 + (TENANT_COUNT.powf(0.1) - 1.0) * environment.get_random_fraction();
             let name = format!("t{}", root.powi(10) as u32);

@@ -51,9 +51,9 @@ pub struct WriteBatch {
 }
 
 impl WriteBatch {
-    /// Creates a batch with capacity for `size_bytes` of transactions.
-    pub fn with_capacity(size_bytes: usize) -> Self {
-        Self { buffer: Vec::with_capacity(size_bytes), writes: Vec::new() }
+    /// Creates a batch with capacity for `write_count` transactions of `size_bytes` in all.
+    pub fn with_capacity(write_count: usize, size_bytes: usize) -> Self {
+        Self { buffer: Vec::with_capacity(size_bytes), writes: Vec::with_capacity(write_count) }
     }
 
     /// Returns whether the batch has no write.

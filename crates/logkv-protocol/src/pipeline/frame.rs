@@ -9,8 +9,9 @@ use tonic::Status;
 use tonic::codec::{DecodeBuf, Decoder};
 
 use super::buffer_pool::PooledBuffer;
-use super::responses::append_response;
-use crate::fields::GRPC_HEADER_BYTES;
+use super::responses::{append_get, append_response};
+use crate::Txid;
+use crate::fields::{GRPC_HEADER_BYTES, finish_grpc_message};
 use crate::v1::{Response, ResponseBatch};
 
 /// Holds the fields that [`ResponseFrame::finish_frame`] adds.
@@ -50,6 +51,14 @@ impl ResponseFrame {
         self.response_count += 1;
     }
 
+    /// Encodes the response to a get that found `version`, which is a txid and a value, at `read_txid`.
+    pub fn push_get(&mut self, id: u64, version: Option<(Txid, &[u8])>, read_txid: Txid) {
+        self.reserve_bytes(0);
+        let (txid, value) = version.unzip();
+        append_get(&mut self.bytes, id, value, [txid.unwrap_or_default().0, read_txid.0]);
+        self.response_count += 1;
+    }
+
     /// Copies the responses of `other`.
     pub fn append_frame(&mut self, other: &Self) {
         self.reserve_bytes(other.get_size());
@@ -62,8 +71,7 @@ impl ResponseFrame {
         self.reserve_bytes(0);
         let fields = ResponseBatch { responses: Vec::new(), topology_version, time_us };
         fields.encode_raw(&mut *self.bytes);
-        let length = (self.bytes.len() - GRPC_HEADER_BYTES) as u32;
-        self.bytes[1..GRPC_HEADER_BYTES].copy_from_slice(&length.to_be_bytes());
+        finish_grpc_message(&mut self.bytes);
         Bytes::from_owner(self.bytes)
     }
 }

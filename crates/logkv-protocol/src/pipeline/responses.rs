@@ -19,9 +19,7 @@ pub(super) fn append_response(batch: &mut Vec<u8>, response: &Response) {
     let id = Field(ID_FIELD, response.id);
     match &response.outcome {
         Some(Outcome::Get(GetResponse { value, txid, read_txid })) => {
-            let value = Repeated(value.as_deref().map(|value| Field(1, value)));
-            let get = (value, Field(2, *txid), Field(3, *read_txid));
-            Field(ITEMS_FIELD, (id, Field(GET_FIELD, get))).append_to(batch);
+            append_get(batch, response.id, value.as_deref(), [*txid, *read_txid]);
         }
         Some(Outcome::Scan(ScanResponse { read_txid, items, prefixes, next_cursor })) => {
             let items = items.iter().map(|Entry { key, value, txid }| {
@@ -34,6 +32,17 @@ pub(super) fn append_response(batch: &mut Vec<u8>, response: &Response) {
         }
         _ => message::encode(ITEMS_FIELD.into(), response, batch),
     }
+}
+
+/// Appends a `GetResponse` with these fields.
+pub(super) fn append_get(
+    batch: &mut Vec<u8>,
+    id: u64,
+    value: Option<&[u8]>,
+    [txid, read_txid]: [u64; 2],
+) {
+    let get = (Repeated(value.map(|value| Field(1, value))), Field(2, txid), Field(3, read_txid));
+    Field(ITEMS_FIELD, (Field(ID_FIELD, id), Field(GET_FIELD, get))).append_to(batch);
 }
 
 /// Decodes a `ResponseBatch`. Its values share the memory of `batch`.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Shared, try_join_all};
-use logkv_runtime::{ThreadPool, prefetch_memory};
+use logkv_runtime::{ThreadPool, prefetch_memory, prefetch_value};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -185,6 +185,11 @@ impl CachedObject {
             let file = file.as_ref().filter(|file| file.has_chunks(self.get_chunks(range)))?;
             file.read_without_waiting(range.clone())
         })
+    }
+
+    /// Starts loading what [`Self::prefetch_range`] reads into the processor's cache.
+    pub fn prefetch_handle(&self) {
+        self.memory.load().iter().for_each(|bytes| prefetch_value(&**bytes));
     }
 
     /// Starts loading `range` into the processor's cache, if the object is in memory.

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use hashbrown::HashTable;
 use logkv_log::record::{TransactionView, iterate_transactions};
 use logkv_protocol::{Tenant, Txid};
-use logkv_runtime::{Environment, HashMap};
+use logkv_runtime::{Environment, HashMap, prefetch_value};
 use smallvec::SmallVec;
 
 use super::dead_ranges::{DeadRange, DeadRanges};
@@ -48,6 +48,13 @@ struct TailKey {
 impl TailKey {
     fn matches(&self, key: &RowKey<'_>) -> bool {
         self.hash == key.hash && key.matches(&self.encoded_key)
+    }
+
+    fn count_visible_versions(&self, at: Txid) -> usize {
+        match self.versions.last() {
+            Some(newest) if newest.txid > at => count_through(&self.versions, at),
+            _ => self.versions.len(),
+        }
     }
 }
 
@@ -276,15 +283,24 @@ impl Tail {
     ) -> (Option<VisibleVersion>, Txid) {
         let item = self.keys.find(key.hash, |item| item.matches(key));
         let versions = item.map_or(&[][..], |item| &item.versions);
-        let count = match versions.last() {
-            Some(newest) if newest.txid > at => count_through(versions, at),
-            _ => versions.len(),
-        };
+        let count = item.map_or(0, |item| item.count_visible_versions(at));
         let convert_version = |version: &TailVersion| {
             (version.txid, version.value.map(|range| self.get_bytes(range)))
         };
         let next_txid = versions.get(count).map_or(Txid::MAX, |next| next.txid);
         (versions[..count].last().map(convert_version), next_txid)
+    }
+
+    /// Starts loading the key with `hash` and its value at `at`, and returns whether there is such a key.
+    pub fn prefetch_version(&self, hash: u64, at: Txid) -> bool {
+        let Some(item) = self.keys.find(hash, |item| item.hash == hash) else { return false };
+        prefetch_value(&*item.encoded_key);
+        let version = item.versions[..item.count_visible_versions(at)].last();
+        if let Some(range) = version.and_then(|version| version.value) {
+            let (slice, range) = self.locate_bytes(range);
+            prefetch_value(&slice[range]);
+        }
+        true
     }
 
     /// Returns a tenant's keys from `start` on.
@@ -345,8 +361,14 @@ impl Tail {
         transactions.into_iter().flatten().map(|(txid, range)| (*txid, self.get_bytes(*range)))
     }
 
-    fn get_bytes(&self, SliceRange { slice_number, offset, length }: SliceRange) -> Bytes {
+    fn get_bytes(&self, range: SliceRange) -> Bytes {
+        let (slice, range) = self.locate_bytes(range);
+        slice.slice(range)
+    }
+
+    fn locate_bytes(&self, range: SliceRange) -> (&Bytes, Range<usize>) {
+        let SliceRange { slice_number, offset, length } = range;
         let slice = &self.slices[slice_number.wrapping_sub(self.first_slice_number) as usize];
-        slice.bytes.slice(offset as usize..(offset + length) as usize)
+        (&slice.bytes, offset as usize..(offset + length) as usize)
     }
 }
