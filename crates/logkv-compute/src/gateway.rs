@@ -55,7 +55,7 @@ impl Gateway {
         let shard_count = if node_indexes.is_empty() { 0 } else { topology.routes.len() as u32 };
         let routes = vec![v1::Route { first_hash: 0, node_indexes }];
         let node_urls = topology.node_urls.clone();
-        self.client.set_topology(v1::Topology { version: topology.version, node_urls, routes });
+        self.client.set_topology(v1::Topology { node_urls, routes, ..*topology });
         self.load_limit.store(LOAD_PER_SHARD * shard_count, Relaxed);
     }
 
@@ -136,7 +136,7 @@ mod tests {
         let config = ClientConfig::new(vec![node_urls[99].clone()], String::new());
         let gateway = Gateway::new(&environment, &config, "token").unwrap();
         let routes = vec![v1::Route::default(); 50];
-        gateway.update_topology(&v1::Topology { version: 1, node_urls, routes });
+        gateway.update_topology(&v1::Topology { version: 1, node_urls, routes, is_stale: false });
         let admit_reads = |read_count, time_s| {
             gateway.admit_reads(read_count, Instant::from_origin(Duration::from_secs(time_s)))
         };

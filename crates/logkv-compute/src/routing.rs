@@ -185,7 +185,7 @@ pub(crate) fn create_topology(view: &ClusterView) -> v1::Topology {
         node_indexes: shard.serving.iter().filter_map(|node| indexes.get(node)).copied().collect(),
     });
     let node_urls = view.nodes.values().cloned().collect();
-    let topology = v1::Topology { version: 0, node_urls, routes: routes.collect() };
+    let topology = v1::Topology { node_urls, routes: routes.collect(), ..Default::default() };
     let version = xxhash_rust::xxh3::xxh3_64(&prost::Message::encode_to_vec(&topology));
     v1::Topology { version, ..topology }
 }
@@ -249,7 +249,9 @@ impl Session {
     /// Returns the nodes that serve each shard.
     pub fn get_topology(&self) -> Result<v1::Topology> {
         self.check_token()?;
-        Ok(self.get_state().routing.get_table().topology.clone())
+        let state = self.get_state();
+        let is_stale = !state.log.is_connected();
+        Ok(v1::Topology { is_stale, ..state.routing.get_table().topology.clone() })
     }
 
     /// Returns whether another node serves the tenant with `hash`. The caller applies the timeout.

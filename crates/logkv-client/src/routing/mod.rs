@@ -143,6 +143,7 @@ mod tests {
         let router = Router::new(environment.clone(), config).unwrap();
         router.set_topology(v1::Topology {
             version: 1,
+            is_stale: false,
             node_urls: vec!["http://a:1".into(), "http://b:1".into()],
             routes: vec![v1::Route { first_hash: 0, node_indexes: vec![0, 1] }],
         });

@@ -153,6 +153,7 @@ mod tests {
     fn create_table(seed: &str, node_urls: &[&str], node_indexes: Vec<u32>) -> RoutingTable {
         RoutingTable::new(vec![Endpoint::parse(seed).unwrap()]).apply_topology(v1::Topology {
             version: 1,
+            is_stale: false,
             node_urls: node_urls.iter().map(|url| url.to_string()).collect(),
             routes: vec![v1::Route { first_hash: 0, node_indexes }],
         })

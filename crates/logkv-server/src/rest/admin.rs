@@ -57,7 +57,7 @@ pub(super) async fn get_status(call: Call) -> Result<Response> {
 
 pub(super) async fn get_topology(call: Call) -> Result<Response> {
     call.query.reject_unknown()?;
-    let v1::Topology { version, node_urls, routes } = call.session.get_topology()?;
+    let v1::Topology { version, node_urls, routes, .. } = call.session.get_topology()?;
     // A JSON number does not hold 64 bits exactly.
     let convert_route = |v1::Route { first_hash, node_indexes }| json!({"first_hash": format!("{first_hash:016x}"), "node_indexes": node_indexes});
     let routes: Vec<_> = routes.into_iter().map(convert_route).collect();

@@ -80,6 +80,15 @@ fn successor_with_fewer_nodes_is_replaced_once() {
     });
 }
 
+/// The client learns the successor's topology, in which both nodes then lose their sequencer.
+#[test]
+fn requests_leave_a_topology_whose_nodes_are_all_cut_off() {
+    run_scenario(use_five_nodes, |scenario| async move {
+        split_servers(&scenario, 2).await?;
+        require_progress(&scenario, 2, 5000).await
+    });
+}
+
 #[test]
 fn successor_is_not_replaced_during_a_slow_recovery() {
     run_scenario(use_five_nodes, |scenario| async move {
