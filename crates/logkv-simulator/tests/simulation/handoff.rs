@@ -73,6 +73,7 @@ fn live_sequencer_that_misses_the_claim_is_sealed() {
 fn predecessor_deletes_no_segment_that_successor_needs() {
     run_scenario(use_short_retention, |scenario| async move {
         let (active, standby) = scenario.get_sequencers().await?;
+        let epoch = scenario.get_epoch().await?;
         let checkpoints = (Method::Create, "checkpoints/state");
         scenario.affect_requests(Some(&active), checkpoints, Effect::Fail, 20_000);
         scenario.affect_requests(
@@ -104,6 +105,8 @@ fn predecessor_deletes_no_segment_that_successor_needs() {
         scenario.wait_for_request(Method::Create, "epochs/").await?;
         scenario.affect_requests(Some(&active), (Method::Get, "epochs/"), Effect::Fail, 3000);
         scenario.sleep_ms(8000).await;
+        // A successor that finds a segment missing ends its epoch, and claims another.
+        ensure!(scenario.get_epoch().await? == epoch + 1, "the successor's recovery failed");
         Ok(())
     });
 }
