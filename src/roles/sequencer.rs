@@ -17,6 +17,9 @@ use super::network::{Endpoint, NetworkArguments};
 use super::process::{ProcessArguments, announce_readiness, parse_socket_address};
 use super::storage::StorageArguments;
 
+/// Shards never merge, and each costs requests, so a size without its unit must not split them all.
+const MIN_SPLIT_SIZE: ByteSize = ByteSize::mib(64);
+
 /// The arguments of `logkv sequencer`.
 #[derive(Args)]
 #[command(mut_arg("listen", |argument| argument.default_value("127.0.0.1:7470")))]
@@ -65,6 +68,10 @@ pub struct StoreArguments {
     #[arg(long, env = "LOGKV_SHARDS", value_name = "N")]
     shards: Option<NonZeroU16>,
 
+    /// Split a shard whose current state is larger [default: 8 GiB]
+    #[arg(long, env = "LOGKV_SPLIT_SIZE", value_name = "SIZE", value_parser = parse_split_size)]
+    split_size: Option<ByteSize>,
+
     /// Unindexed records at which writes are refused [default: 1200000]
     #[arg(long, env = "LOGKV_MAX_TAIL_RECORDS", value_name = "N")]
     max_tail_records: Option<NonZeroU64>,
@@ -81,6 +88,7 @@ impl StoreArguments {
             self.retention.map(|retention| format!("--retention={}ms", retention.as_millis())),
             self.replicas.map(|count| format!("--replicas={count}")),
             self.shards.map(|count| format!("--shards={count}")),
+            self.split_size.map(|size| format!("--split-size={}", size.0)),
             self.max_tail_records.map(|count| format!("--max-tail-records={count}")),
             self.eager_hedging.then(|| "--eager-hedging".to_owned()),
         ];
@@ -92,6 +100,7 @@ impl StoreArguments {
         config.replica_count =
             self.replicas.map_or(config.replica_count, |count| count.get().into());
         config.shard_count = self.shards.map_or(config.shard_count, |count| count.get().into());
+        config.split_size_bytes = self.split_size.map_or(config.split_size_bytes, |size| size.0);
         config.is_hedging_eager = self.eager_hedging;
         let record_count = &mut config.max_tail_size.record_count;
         *record_count = self.max_tail_records.map_or(*record_count, u64::from);
@@ -102,6 +111,12 @@ fn parse_retention(text: &str) -> Result<Duration> {
     let retention = humantime::parse_duration(text)?;
     ensure!(retention >= MIN_RETENTION, "expected at least {MIN_RETENTION:?}");
     Ok(retention)
+}
+
+fn parse_split_size(text: &str) -> Result<ByteSize> {
+    let size: ByteSize = text.parse().map_err(anyhow::Error::msg)?;
+    ensure!(size >= MIN_SPLIT_SIZE, "expected at least {MIN_SPLIT_SIZE}");
+    Ok(size)
 }
 
 /// Serves or stands by until SIGINT or SIGTERM, and then hands over.

@@ -96,7 +96,7 @@ impl ClusterPlan {
         let core_count = arguments.threads.map_or_else(machine::get_core_count, usize::from);
         // The fixed ports come first, so that no free port is picked among them.
         plan.add_compute_nodes(arguments, core_count * 3 / 4)?;
-        plan.add_sequencers(arguments, core_count / 6)?;
+        plan.add_sequencers(arguments, core_count / 3)?;
         if arguments.bucket_url.is_none() {
             plan.add_bucket(arguments, core_count / 3)?;
         }

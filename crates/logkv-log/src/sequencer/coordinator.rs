@@ -57,6 +57,9 @@ pub(super) async fn run_coordinator(active: &Arc<ActiveSequencer>) {
             records = indexers.plan_assignments(&shards, &view, active.get_now().time);
         }
         for record in records {
+            if let ControlRecord::SplitShard(shard_id, _) = record {
+                tracing::info!(%shard_id, "splitting a shard");
+            }
             if let Err(reason) = active.propose_record(record) {
                 tracing::debug!(reason, "placement record rejected");
             }
