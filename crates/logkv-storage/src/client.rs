@@ -7,6 +7,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -114,16 +115,31 @@ impl BucketClient {
     /// Creates `name` unless it exists. A conflict is resolved by reading the object back, since it
     /// may be an earlier attempt. After an error the object may exist, or may still appear.
     pub async fn create(&self, name: &str, payload: Bytes) -> Result<CreateOutcome, BucketError> {
-        self.run_attempts("put", payload.len() as u64, || async {
+        let read_back = || async {
+            let stored = self.bucket.get(name, None).await?;
+            Ok(if stored == payload {
+                CreateOutcome::Created
+            } else {
+                CreateOutcome::Occupied(stored)
+            })
+        };
+        let upload = || async {
             match self.bucket.create(name, payload.clone()).await {
-                Err(BucketError::Conflict(_)) => {}
-                outcome => return outcome.map(|()| CreateOutcome::Created),
+                Err(BucketError::Conflict(_)) => read_back().await.map_err(|error| match error {
+                    BucketError::NotFound(_) => BucketError::Conflict(name.into()),
+                    error => error,
+                }),
+                outcome => outcome.map(|()| CreateOutcome::Created),
             }
-            match self.bucket.get(name, None).await {
-                Ok(stored) if stored == payload => Ok(CreateOutcome::Created),
-                Ok(stored) => Ok(CreateOutcome::Occupied(stored)),
-                Err(BucketError::NotFound(_)) => Err(BucketError::Conflict(name.into())),
-                Err(error) => Err(error),
+        };
+        let attempt_count = AtomicUsize::new(0);
+        self.run_attempts("put", payload.len() as u64, || async {
+            // A slow attempt may have taken effect, which a read shows sooner than an upload and its conflict.
+            let is_repeated = attempt_count.fetch_add(1, Relaxed) > usize::from(self.is_eager);
+            tokio::select! {
+                biased;
+                outcome = upload() => outcome,
+                Ok(outcome) = read_back(), if is_repeated && self.priority == Priority::Control => Ok(outcome),
             }
         })
         .await

@@ -36,6 +36,14 @@ async fn create_resolves_each_ambiguous_outcome() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn read_resolves_an_upload_that_took_effect_while_every_repeated_upload_stalls() {
+    let (client, bucket) = create_client(true);
+    let mut put_faults = [Fault::DropResponse].into_iter().chain(std::iter::repeat(STALL));
+    bucket.set_faults(move |request| (request.method == "PUT").then(|| put_faults.next())?);
+    assert_eq!(client.create("name", PAYLOAD).await, Ok(CreateOutcome::Created));
+}
+
+#[tokio::test(start_paused = true)]
 async fn healthy_bucket_gets_no_duplicates_and_a_missing_object_no_retry() {
     let (client, bucket) = create_client(true);
     for index in 0..200 {
