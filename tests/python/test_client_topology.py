@@ -96,3 +96,15 @@ def test_stale_version_does_not_bring_back_an_old_topology(nodes):
         _run_coroutine(lambda: router._connections[partitioned.url].probe_node(math.inf, 0))
         wait_until(lambda: not router._is_fetching_topology, "no fetch is in progress")
         assert (partitioned.topology_fetch_count, router._table.listed_urls) == (1, {healthy.url})
+
+
+def test_topology_of_a_node_without_a_sequencer_is_ignored(nodes):
+    healthy, partitioned = nodes
+    with logkv.Client(healthy.url, "token", tenant="tenant") as client:
+        router = client._client._router
+        client.put("first", "value")
+        wait_until(lambda: router._table.listed_urls, "the topology is loaded")
+        partitioned.topology = create_topology(0, [partitioned])
+        partitioned.topology.is_stale = True
+        _run_coroutine(lambda: router._fetch_topology(partitioned.url))
+        assert healthy.url in router._table.listed_urls

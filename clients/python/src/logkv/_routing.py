@@ -215,6 +215,9 @@ class Router:
 
     def _apply_topology(self, topology: v1.Topology) -> None:
         """Replaces the table, and retries the requests on the nodes that have left it."""
+        if topology.is_stale and self._table.listed_urls:
+            # It may be older than the table, and would then move requests to the cut-off nodes.
+            return
         previous, self._table = self._table, RoutingTable(self.config.endpoints, topology)
         self._topology_version = topology.version
         for url in previous.listed_urls - self._table.listed_urls:
