@@ -18,6 +18,7 @@ mod operations;
 mod paths;
 mod profile;
 mod server;
+mod spare_files;
 mod statistics;
 mod store;
 mod throttle;

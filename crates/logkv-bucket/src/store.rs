@@ -17,6 +17,7 @@ use tempfile::{NamedTempFile, TempPath};
 
 use crate::Statistics;
 use crate::paths::{decode_path, encode_key};
+use crate::spare_files::SpareFiles;
 
 const STAGING_FILE_PREFIX: &str = ".tmp";
 const KEY_LOCK_COUNT: usize = 4096;
@@ -67,6 +68,7 @@ pub(crate) struct Store {
     /// A key's lock is held while its file and its map entry differ.
     key_locks: Vec<Mutex<()>>,
     key_hasher: RandomState,
+    spare_files: SpareFiles,
     pub statistics: Mutex<Statistics>,
     _directory_lock: File,
 }
@@ -88,6 +90,7 @@ impl Store {
             }
         }
         let store = Self {
+            spare_files: SpareFiles::new(&directory)?,
             objects_directory,
             staging_directory,
             objects: RwLock::default(),
@@ -133,11 +136,17 @@ impl Store {
             self.set_metadata(key, None);
             return Ok(None);
         };
+        self.spare_files.protect_file(&file)?;
         let metadata = ObjectMetadata::from_file(file.metadata()?)?;
         Ok(Some((file, metadata)))
     }
 
-    pub(crate) fn create_staging_file(&self) -> io::Result<NamedTempFile> {
+    /// Returns a file for an upload of about `size_bytes`, which may have old contents.
+    pub(crate) fn open_staging_file(&self, size_bytes: u64) -> io::Result<NamedTempFile> {
+        self.spare_files.take_file(size_bytes).map_or_else(|| self.create_staging_file(), Ok)
+    }
+
+    fn create_staging_file(&self) -> io::Result<NamedTempFile> {
         NamedTempFile::with_prefix_in(STAGING_FILE_PREFIX, &self.staging_directory)
     }
 
@@ -169,7 +178,9 @@ impl Store {
         for key in keys {
             let _lock = self.lock_key(key);
             let path = self.get_path(key);
-            ignore_not_found(fs::remove_file(&path))?;
+            let stored_bytes = self.statistics.lock().total.stored_bytes;
+            let create_file = || self.create_staging_file();
+            ignore_not_found(self.spare_files.remove_file(&path, create_file, stored_bytes))?;
             if self.set_metadata(key, None).is_some() {
                 directories.extend(path.parent().map(Path::to_owned));
                 self.statistics

@@ -1,7 +1,7 @@
 //! Moves bodies between sockets and files in chunks, so that memory does not grow with object size.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Seek, Write};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -50,7 +50,7 @@ pub(crate) async fn receive_body(
 ) -> S3Result<StagedObject> {
     let mut body = stream::iter(input.body.take()).flatten().fuse();
     let mut digests = Digests::new(input);
-    let mut file = None;
+    let (mut file, expected_bytes) = (None, input.content_length.unwrap_or_default() as u64);
     while !body.is_done() {
         let (mut chunks, mut size_bytes) = (Vec::new(), 0);
         while size_bytes < CHUNK_SIZE_BYTES
@@ -62,7 +62,11 @@ pub(crate) async fn receive_body(
             chunks.push(chunk);
         }
         let (store, is_last) = (store.clone(), body.is_done());
-        file = Some(run_blocking(move || append_chunks(&store, file, &chunks, is_last)).await?);
+        let append = move || {
+            let file = file.map_or_else(|| store.open_staging_file(expected_bytes), Ok)?;
+            append_chunks(file, &chunks, is_last)
+        };
+        file = Some(run_blocking(append).await?);
     }
     digests.verify_headers(input)?;
     let file = file.expect("the loop must run at least once");
@@ -74,14 +78,14 @@ pub(crate) async fn receive_body(
 }
 
 fn append_chunks(
-    store: &Store,
-    file: Option<NamedTempFile>,
+    mut file: NamedTempFile,
     chunks: &[Bytes],
     is_last: bool,
 ) -> io::Result<NamedTempFile> {
-    let mut file = file.map_or_else(|| store.create_staging_file(), Ok)?;
     chunks.iter().try_for_each(|chunk| file.write_all(chunk))?;
     if is_last {
+        let size_bytes = file.stream_position()?;
+        file.as_file().set_len(size_bytes)?;
         // The kernel's own timestamps are too coarse to make entity tags unique.
         file.as_file().set_modified(SystemTime::now())?;
         file.as_file().sync_all()?;
