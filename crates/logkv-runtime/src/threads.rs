@@ -79,7 +79,7 @@ impl ThreadPool {
             Self::Request => (libc::SCHED_OTHER, REQUEST_SLICE_NS, 0),
             Self::Stream => (libc::SCHED_BATCH, 0, 5),
             // Every other thread preempts an idle one at once.
-            Self::Background if crate::cores::use_all_cores() => (libc::SCHED_IDLE, 0, 15),
+            Self::Background if crate::cores::are_cores_reserved() => (libc::SCHED_IDLE, 0, 15),
             Self::Background => (libc::SCHED_BATCH, 0, 15),
         };
         let process_id = Some(rustix::process::getpid());

@@ -1,5 +1,7 @@
 //! Decides when the other threads get the reserved cores too, as under a load of only writes. It does no I/O.
 
+use std::ops::RangeInclusive;
+
 /// Lending starts when the shared cores are this busy, and this many times busier than the reserved ones.
 const START_UTILIZATION: f64 = 0.8;
 const START_RATIO: f64 = 2.5;
@@ -7,6 +9,10 @@ const START_RATIO: f64 = 2.5;
 const END_UTILIZATION: f64 = 0.6;
 const END_RATIO: f64 = 2.2;
 const END_SAMPLE_COUNT: u32 = 3;
+/// Whatever the ratio, it starts after the shared cores were full for this many samples, since writes
+/// then fall behind. It ends once they would be less busy than the lower bound.
+const SATURATED_SAMPLE_COUNT: u32 = 4;
+const SATURATED_UTILIZATIONS: RangeInclusive<f64> = 0.9..=0.98;
 /// Request threads spend about a third of their time in the kernel.
 const REQUEST_TICKS_PER_USER_TICK: f64 = 1.5;
 
@@ -45,6 +51,7 @@ impl CoreTimes {
 pub(super) struct Lender {
     /// Cores are lent until this many more samples with a low demand.
     remaining_sample_count: u32,
+    saturated_sample_count: u32,
 }
 
 impl Lender {
@@ -59,7 +66,16 @@ impl Lender {
         let other_ticks = shared.sum_busy_ticks() + reserved.sum_busy_ticks() - request_ticks;
         let threshold =
             min_utilization.max(reserved.compute_utilization(request_ticks) * min_ratio);
-        self.remaining_sample_count = match shared.compute_utilization(other_ticks) > threshold {
+        let utilization = shared.compute_utilization(other_ticks);
+        let is_saturated = match is_lent {
+            true => utilization > *SATURATED_UTILIZATIONS.start(),
+            false => utilization > *SATURATED_UTILIZATIONS.end(),
+        };
+        self.saturated_sample_count =
+            if is_saturated { self.saturated_sample_count + 1 } else { 0 };
+        let is_needed = utilization > threshold
+            || is_saturated && (is_lent || self.saturated_sample_count >= SATURATED_SAMPLE_COUNT);
+        self.remaining_sample_count = match is_needed {
             true => END_SAMPLE_COUNT,
             false => self.remaining_sample_count.saturating_sub(1),
         };
@@ -82,13 +98,22 @@ mod tests {
 
     #[test]
     fn cores_are_lent_while_the_other_threads_need_them_much_more() {
-        for (shared, reserved) in [(50.0, 20.0), (95.0, 60.0)] {
+        for (shared, reserved) in [(50.0, 20.0), (85.0, 60.0)] {
             let lender = &mut Lender::default();
             assert!(!report_ticks(lender, shared, reserved));
             assert!((0..20).all(|_| report_ticks(lender, 95.0, 20.0)));
             assert!((1..END_SAMPLE_COUNT).all(|_| report_ticks(lender, shared, reserved)));
             assert!(!report_ticks(lender, shared, reserved));
         }
+    }
+
+    #[test]
+    fn busy_request_cores_are_lent_only_while_the_shared_ones_stay_full() {
+        let lender = &mut Lender::default();
+        assert!((0..20).all(|index| !report_ticks(lender, [100.0, 100.0, 95.0][index % 3], 70.0)));
+        assert!((0..SATURATED_SAMPLE_COUNT).any(|_| report_ticks(lender, 100.0, 70.0)));
+        assert!((0..20).all(|_| report_ticks(lender, 95.0, 70.0)));
+        assert!((0..END_SAMPLE_COUNT).any(|_| !report_ticks(lender, 85.0, 70.0)));
     }
 
     #[test]

@@ -35,9 +35,7 @@ thread_local! {
 struct Placement {
     /// This process's request cores that have no thread yet.
     free_cores: Vec<usize>,
-    /// The pinned threads, and those that run on all cores.
-    fixed_thread_ids: BTreeSet<i32>,
-    all_cores: BTreeSet<usize>,
+    pinned_thread_ids: BTreeSet<i32>,
     /// Where the other threads run now.
     other_cores: BTreeSet<usize>,
 }
@@ -56,12 +54,7 @@ pub fn start_core_placement(request_cores: &[usize], reserved_cores: &[usize]) -
     }
     let placement = PLACEMENT.get_or_init(|| {
         let (free_cores, other_cores) = (request_cores.to_vec(), shared.clone());
-        Mutex::new(Placement {
-            free_cores,
-            fixed_thread_ids: BTreeSet::new(),
-            all_cores: all_cores.clone(),
-            other_cores,
-        })
+        Mutex::new(Placement { free_cores, pinned_thread_ids: BTreeSet::new(), other_cores })
     });
     placement.lock().move_other_threads()?;
     let monitor = move || {
@@ -84,7 +77,7 @@ pub fn claim_request_core() {
     {
         REQUEST_THREAD_HOOK.get().inspect(|hook| hook());
         let thread_id = get_thread_id();
-        placement.fixed_thread_ids.insert(thread_id);
+        placement.pinned_thread_ids.insert(thread_id);
         set_affinity(thread_id, &[core].into());
     }
 }
@@ -96,25 +89,22 @@ pub(crate) fn leave_request_core() {
     }
 }
 
-/// Lets the calling thread use the idle time of every core, and returns whether cores are reserved.
+/// Returns whether [`start_core_placement`] was called.
 #[cfg(target_os = "linux")]
-pub(crate) fn use_all_cores() -> bool {
-    let Some(mut placement) = PLACEMENT.get().map(Mutex::lock) else { return false };
-    placement.fixed_thread_ids.insert(get_thread_id());
-    set_affinity(get_thread_id(), &placement.all_cores);
-    true
+pub(crate) fn are_cores_reserved() -> bool {
+    PLACEMENT.get().is_some()
 }
 
 /// Forgets a thread that ends, since another may get its ID.
 pub(crate) fn remove_current_thread() {
     if let Some(placement) = PLACEMENT.get() {
-        placement.lock().fixed_thread_ids.remove(&get_thread_id());
+        placement.lock().pinned_thread_ids.remove(&get_thread_id());
     }
 }
 
 impl Placement {
     fn move_other_threads(&self) -> io::Result<()> {
-        let ids = list_threads()?.into_iter().filter(|id| !self.fixed_thread_ids.contains(id));
+        let ids = list_threads()?.into_iter().filter(|id| !self.pinned_thread_ids.contains(id));
         ids.for_each(|id| set_affinity(id, &self.other_cores));
         Ok(())
     }
