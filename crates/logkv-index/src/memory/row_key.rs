@@ -27,6 +27,13 @@ impl<'a> RowKey<'a> {
         bytes
     }
 
+    /// Reverses [`Self::encode`], for a key with `hash`.
+    pub fn decode(seed: u64, hash: u64, bytes: &'a [u8]) -> Self {
+        let length = bytes.iter().position(|byte| *byte == 0).expect("a tenant ends with a zero");
+        let tenant = str::from_utf8(&bytes[..length]).expect("a tenant is ASCII");
+        Self { seed, hash, tenant, key: &bytes[length + 1..] }
+    }
+
     /// Returns whether `bytes` are this key's encoding.
     pub fn matches(&self, bytes: &[u8]) -> bool {
         let rest = bytes.strip_prefix(self.tenant.as_bytes()).and_then(<[u8]>::split_first);

@@ -205,10 +205,10 @@ impl RowCache {
         output
     }
 
-    /// Returns whether `key` has a row that is below `txid`.
-    pub fn has_older_row(&self, key: &RowKey<'_>, txid: Txid) -> bool {
-        let Some(set) = self.find_set(key.hash) else { return false };
-        set.lock().find_row(key).is_some_and(|(_, row)| row.get_header().txid < txid)
+    /// Returns whether a row that may have `hash` has a later version at or below `txid`.
+    pub fn has_ended_row(&self, hash: u64, txid: Txid) -> bool {
+        let has_ended = |(_, row): (_, &Row)| row.get_header().next_txid.load(Relaxed) <= txid.0;
+        self.find_set(hash).is_some_and(|set| set.lock().iterate_candidates(hash).any(has_ended))
     }
 
     /// Ends the row of `key` at `txid`, which has a later version.

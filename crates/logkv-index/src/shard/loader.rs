@@ -7,7 +7,6 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::shard::ShardState;
 use logkv_protocol::{HashRange, Txid};
@@ -183,13 +182,13 @@ impl ShardIndex {
 
     /// Removes the tail up to `watermark`, a slice at a time so that readers run in between. Blocks.
     fn trim_tail(&self, partition: &Partition, watermark: Txid) {
-        let list_slices = |contents: &Contents| {
+        let list_hashes = |contents: &Contents| {
             let slices = contents.tail.iterate_slices(Txid::ZERO, watermark);
-            slices.map(|slice| slice.bytes.clone()).collect()
+            slices.flat_map(|slice| slice.key_hashes.iter().copied()).collect()
         };
-        let slices: Vec<Bytes> =
-            partition.read_if_indexed().as_deref().map(list_slices).unwrap_or_default();
-        self.renew_rows(partition, slices.iter().map(|slice| &slice[..]), watermark);
+        let hashes: Vec<u64> =
+            partition.read_if_indexed().as_deref().map(list_hashes).unwrap_or_default();
+        self.renew_rows(partition, &hashes, watermark);
         let pop_slice = || partition.write_unindexed().tail.pop_flushed_slice(watermark);
         // Each is freed after the lock is released.
         std::iter::from_fn(pop_slice).for_each(drop);

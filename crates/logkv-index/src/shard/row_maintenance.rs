@@ -12,14 +12,9 @@ use crate::memory::RowKey;
 const BATCH_KEY_COUNT: usize = 32;
 
 impl ShardIndex {
-    /// Calls `visit` for each change in `slices`, once its row is prefetched.
-    fn visit_rows<'a>(
-        &self,
-        slices: impl Iterator<Item = &'a [u8]>,
-        mut visit: impl FnMut(&RowKey<'_>, Txid),
-    ) {
-        let transactions = slices.flat_map(|slice| iterate_transactions(slice).flatten());
-        let mut changes = transactions.flat_map(|view| {
+    /// Ends the rows of the keys in `slice`, which is in the tail and not committed yet.
+    pub(super) fn end_rows(&self, slice: &[u8]) {
+        let mut changes = iterate_transactions(slice).flatten().flat_map(|view| {
             let (tenant, txid) = (view.get_tenant(), view.get_txid());
             view.iterate_changes()
                 .map(move |change| (self.create_row_key(tenant, change.key), txid))
@@ -31,34 +26,31 @@ impl ShardIndex {
                 return;
             }
             self.context.rows.prefetch_rows(batch.iter().map(|(key, _)| key.hash), false);
-            batch.iter().for_each(|(key, txid)| visit(key, *txid));
+            batch.iter().for_each(|(key, txid)| self.context.rows.record_version(key, *txid));
         }
     }
 
-    /// Ends the rows of the keys in `slice`, which is in the tail and not committed yet.
-    pub(super) fn end_rows(&self, slice: &[u8]) {
-        self.visit_rows([slice].into_iter(), |key, txid| {
-            self.context.rows.record_version(key, txid)
-        });
-    }
-
-    /// Replaces the rows that `slices` ended, before those leave the tail at `watermark`. The next
-    /// read of such a key would otherwise search the layers.
-    pub(super) fn renew_rows<'a>(
-        &self,
-        partition: &Partition,
-        slices: impl Iterator<Item = &'a [u8]>,
-        watermark: Txid,
-    ) {
-        self.visit_rows(slices, |key, txid| {
-            if self.context.rows.has_older_row(key, txid)
-                && let Some(contents) = partition.read_if_indexed()
-                && let (Some(version), next_txid) =
-                    contents.tail.find_versions_around(key, watermark)
-            {
-                self.cache_version(&contents, key, &version, next_txid);
+    /// Replaces the ended rows of the keys with `hashes`, before those leave the tail at `watermark`.
+    /// The next read of such a key would otherwise search the layers.
+    pub(super) fn renew_rows(&self, partition: &Partition, hashes: &[u64], watermark: Txid) {
+        let rows = &self.context.rows;
+        for batch in hashes.chunks(BATCH_KEY_COUNT) {
+            rows.prefetch_rows(batch.iter().copied(), false);
+            let ended: SmallVec<[_; BATCH_KEY_COUNT]> =
+                batch.iter().copied().filter(|hash| rows.has_ended_row(*hash, watermark)).collect();
+            if let Some(contents) = partition.read_if_indexed() {
+                ended.iter().for_each(|hash| _ = contents.tail.prefetch_version(*hash, watermark));
             }
-        });
+            for hash in ended {
+                if let Some(contents) = partition.read_if_indexed()
+                    && let Some(key) = contents.tail.find_row_key(hash)
+                    && let (Some(version), next_txid) =
+                        contents.tail.find_versions_around(&key, watermark)
+                {
+                    self.cache_version(&contents, &key, &version, next_txid);
+                }
+            }
+        }
     }
 
     /// Caches `version` if it is current. `next_txid` is from `_contents`, which is still locked.

@@ -85,6 +85,9 @@ pub(crate) struct TailSlice {
     pub bytes: Bytes,
     pub last_txid: Txid,
     pub record_count: u64,
+    /// The hash of each record's key, once the slice is indexed. `bytes` have left the processor's
+    /// cache when it is trimmed, and each record in them would be a dependent miss.
+    pub key_hashes: SmallVec<[u64; 6]>,
 }
 
 pub(crate) struct Tail {
@@ -175,14 +178,19 @@ impl Tail {
         }
         if record_count > 0 {
             self.unindexed_record_count += record_count;
-            self.slices.push_back(TailSlice { bytes, last_txid, record_count });
+            self.slices.push_back(TailSlice {
+                bytes,
+                last_txid,
+                record_count,
+                key_hashes: SmallVec::new(),
+            });
         }
     }
 
     pub(super) fn index_slices(&mut self) {
-        let slices = std::mem::take(&mut self.slices);
-        for (index, TailSlice { bytes, .. }) in
-            slices.iter().enumerate().skip(self.indexed_slice_count)
+        let mut slices = std::mem::take(&mut self.slices);
+        for (index, TailSlice { bytes, key_hashes, .. }) in
+            slices.iter_mut().enumerate().skip(self.indexed_slice_count)
         {
             let slice_number = self.first_slice_number.wrapping_add(index as u32);
             let locate = |part: &[u8]| SliceRange {
@@ -192,13 +200,18 @@ impl Tail {
             };
             iterate_transactions(bytes)
                 .flatten()
-                .for_each(|view| self.add_transaction(view, locate));
+                .for_each(|view| self.add_transaction(view, locate, key_hashes));
         }
         (self.indexed_slice_count, self.unindexed_record_count) = (slices.len(), 0);
         self.slices = slices;
     }
 
-    fn add_transaction(&mut self, view: TransactionView<'_>, locate: impl Fn(&[u8]) -> SliceRange) {
+    fn add_transaction(
+        &mut self,
+        view: TransactionView<'_>,
+        locate: impl Fn(&[u8]) -> SliceRange,
+        key_hashes: &mut impl Extend<u64>,
+    ) {
         let (tenant, txid) = (view.get_tenant(), view.get_txid());
         let tenant_tail = match self.tenants.get_mut(tenant.name) {
             Some(tenant_tail) => tenant_tail,
@@ -207,6 +220,7 @@ impl Tail {
         tenant_tail.transactions.push_back((txid, locate(view.as_bytes())));
         for change in view.iterate_changes() {
             let key = RowKey::new(self.seed, tenant, change.key);
+            key_hashes.extend([key.hash]);
             let entry = self.keys.entry(key.hash, |item| item.matches(&key), |item| item.hash);
             let create_key = || {
                 let encoded_key: Arc<[u8]> = key.encode()[..].into();
@@ -237,38 +251,50 @@ impl Tail {
     fn remove_slice(&mut self, slice: &TailSlice, is_indexed: bool, removal: Removal) {
         if is_indexed {
             self.indexed_slice_count -= 1;
-            self.remove_versions(&slice.bytes, removal);
+            let items = slice.key_hashes.iter().filter_map(|hash| self.find_key_by_hash(*hash));
+            items.for_each(|item| prefetch_value(&*item.encoded_key));
+            slice.key_hashes.iter().for_each(|hash| self.remove_versions(*hash, removal));
         } else {
             self.unindexed_record_count -= slice.record_count;
         }
     }
 
-    /// Applies `removal` to the keys and the tenants of one slice. Each key loses all those versions
+    /// Applies `removal` to the keys with `hash` and to their tenants. Each key loses all those versions
     /// at once, so a read between two calls never finds an old version without the newer ones.
-    fn remove_versions(&mut self, slice: &[u8], removal: Removal) {
-        for view in iterate_transactions(slice).flatten() {
-            let tenant = view.get_tenant();
-            let Some(tenant_tail) = self.tenants.get_mut(tenant.name) else { continue };
-            let TenantTail { encoded_keys, transactions } = tenant_tail;
-            let count = |txid| transactions.partition_point(|(other, _)| *other <= txid);
+    /// Every transaction has a key, so none is left without its slice.
+    fn remove_versions(&mut self, hash: u64, removal: Removal) {
+        let get_range = |TailKey { versions, .. }: &TailKey| {
+            removal.get_range(versions.len(), |txid| count_through(versions, txid))
+        };
+        let is_affected = |item: &TailKey| item.hash == hash && !get_range(item).is_empty();
+        while let Ok(mut entry) = self.keys.find_entry(hash, is_affected) {
+            let (range, encoded_key) = (get_range(entry.get()), entry.get().encoded_key.clone());
+            let RowKey { tenant, key, .. } = RowKey::decode(self.seed, hash, &encoded_key);
+            let TenantTail { encoded_keys, transactions } =
+                self.tenants.get_mut(tenant).expect("a tenant stays while it has a key");
+            // After a tenant's first key, nothing is left to remove, and no search is needed.
+            let count = |txid| match transactions.front() {
+                Some((first, _)) if *first > txid => 0,
+                _ => transactions.partition_point(|(other, _)| *other <= txid),
+            };
             transactions.drain(removal.get_range(transactions.len(), count));
-            for change in view.iterate_changes() {
-                let key = RowKey::new(self.seed, tenant, change.key);
-                let Ok(mut entry) = self.keys.find_entry(key.hash, |item| item.matches(&key))
-                else {
-                    continue;
-                };
-                let versions = &mut entry.get_mut().versions;
-                versions
-                    .drain(removal.get_range(versions.len(), |txid| count_through(versions, txid)));
-                if versions.is_empty() {
-                    encoded_keys.remove(&OrderedKey::new(key.key, entry.remove().0.encoded_key));
-                }
+            entry.get_mut().versions.drain(range);
+            if entry.get().versions.is_empty() {
+                encoded_keys.remove(&OrderedKey::new(key, entry.remove().0.encoded_key));
             }
             if encoded_keys.is_empty() {
-                self.tenants.remove(tenant.name);
+                self.tenants.remove(tenant);
             }
         }
+    }
+
+    fn find_key_by_hash(&self, hash: u64) -> Option<&TailKey> {
+        self.keys.find(hash, |item| item.hash == hash)
+    }
+
+    /// Returns a key that has `hash`.
+    pub fn find_row_key(&self, hash: u64) -> Option<RowKey<'_>> {
+        Some(RowKey::decode(self.seed, hash, &self.find_key_by_hash(hash)?.encoded_key))
     }
 
     pub fn find_version(&self, key: &RowKey<'_>, at: Txid) -> Option<VisibleVersion> {
@@ -293,7 +319,7 @@ impl Tail {
 
     /// Starts loading the key with `hash` and its value at `at`, and returns whether there is such a key.
     pub fn prefetch_version(&self, hash: u64, at: Txid) -> bool {
-        let Some(item) = self.keys.find(hash, |item| item.hash == hash) else { return false };
+        let Some(item) = self.find_key_by_hash(hash) else { return false };
         prefetch_value(&*item.encoded_key);
         let version = item.versions[..item.count_visible_versions(at)].last();
         if let Some(range) = version.and_then(|version| version.value) {
