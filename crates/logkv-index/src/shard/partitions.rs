@@ -6,7 +6,7 @@
 //! Clients read each tenant from one replica, so a partition that nobody reads is indexed only on demand.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -61,6 +61,8 @@ pub(crate) struct Partition {
     contents: RwLock<Contents>,
     /// The coming slices that are indexed when they arrive.
     eager_slice_count: AtomicU32,
+    /// Whether the last read spun in vain. The next ones then do not spin, since the holder has no core.
+    is_stalled: AtomicBool,
 }
 
 impl Partition {
@@ -84,8 +86,16 @@ impl Partition {
             contents.tail.index_slices();
             Some(RwLockWriteGuard::downgrade(contents))
         };
+        let acquire_lock = || {
+            let was_stalled = self.is_stalled.load(Relaxed);
+            let contents = if was_stalled { try_lock() } else { spin_for_lock(try_lock) };
+            if was_stalled != contents.is_none() {
+                self.is_stalled.store(contents.is_none(), Relaxed);
+            }
+            contents
+        };
         loop {
-            if let Some(contents) = spin_for_lock(try_lock) {
+            if let Some(contents) = acquire_lock() {
                 return contents;
             }
             environment.sleep(READ_RETRY_DELAY).await;
@@ -151,6 +161,7 @@ impl Partitions {
         let create_partition = |_| Partition {
             contents: RwLock::new(Contents { tail: Tail::new(environment, seed), view: None }),
             eager_slice_count: 0.into(),
+            is_stalled: false.into(),
         };
         Self {
             first_hash: range.first.0,
