@@ -16,6 +16,7 @@ mod network;
 mod prefetch;
 mod rate_limit;
 mod shared_cores;
+mod slots;
 mod system;
 mod task;
 #[cfg(feature = "testing")]
@@ -39,6 +40,7 @@ pub use network::{Connection, Listener, Network, Transport, is_loopback_address}
 pub use prefetch::{prefetch_memory, prefetch_value, search_cold_items};
 pub use rate_limit::RateLimiter;
 pub use shared_cores::{get_wake_interval, share_cores};
+pub use slots::SlotTable;
 pub use system::{LISTEN_BACKLOG, SystemPlatform, TcpNetwork, bind_socket};
 pub use task::Task;
 pub use threads::{ThreadPool, WORKER_THREAD_NAME};

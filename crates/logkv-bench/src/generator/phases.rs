@@ -313,7 +313,8 @@ impl Driver {
         while !state.acknowledgements.is_empty() {
             state.apply_acknowledgements();
         }
-        let records = state.pending.iter_mut().filter_map(|(_, request)| request.record.take());
+        let records =
+            state.pending.iterate_values().filter_map(|(_, request)| request.record.clone());
         state.recorder.history.extend(records.map(|record| *record));
         while state.pending.is_empty() && !state.verifier.is_idle() {
             state.verifier.verify_rounds(&mut state.recorder);

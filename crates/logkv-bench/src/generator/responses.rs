@@ -29,7 +29,7 @@ impl ThreadState {
                 self.acknowledgements.push((tag, response, now_us));
             }
             result => {
-                prefetch_value(&self.pending[tag as usize]);
+                self.pending.prefetch_slot(tag as usize);
                 self.responses.push((tag, result, now_us));
                 if self.responses.len() == PREFETCH_RESPONSE_COUNT {
                     self.apply_responses();
@@ -58,7 +58,7 @@ impl ThreadState {
             .min(PREFETCH_WRITE_COUNT + acknowledgements.len() / TICKS_PER_BURST);
         for batch in acknowledgements[..count].chunks(PREFETCH_WRITE_COUNT) {
             let requests = batch.iter().map(|(tag, ..)| &self.pending[*tag as usize]);
-            requests.clone().for_each(prefetch_value);
+            batch.iter().for_each(|(tag, ..)| self.pending.prefetch_slot(*tag as usize));
             requests
                 .clone()
                 .for_each(|request| prefetch_value(&self.tenants[request.call.tenant as usize]));
@@ -75,7 +75,8 @@ impl ThreadState {
     }
 
     fn complete_request(&mut self, tag: u64, result: Result<Outcome>, now_us: u64) {
-        let PendingRequest { call, work, mut record } = self.pending.remove(tag as usize);
+        let PendingRequest { call, work, mut record } =
+            self.pending.remove(tag as usize).expect("a request completes once");
         if let Some(record) = &mut record {
             history::complete_record(record, &result, now_us);
         }

@@ -9,10 +9,10 @@ use logkv_client::v1::WriteResponse;
 use logkv_client::v1::request::Operation;
 use logkv_client::v1::response::Outcome;
 use logkv_client::{Error, ResponseSink, Result};
+use logkv_runtime::SlotTable;
 use parking_lot::{Mutex, MutexGuard};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use slab::Slab;
 use smallvec::SmallVec;
 
 use super::frontier::Frontier;
@@ -92,7 +92,7 @@ pub struct ThreadState {
     pub verifier: Verifier,
     pub recorder: Recorder,
     /// By tag.
-    pub pending: Slab<PendingRequest>,
+    pub pending: SlotTable<PendingRequest>,
     /// The tag, the response and its time, for the writes that the model does not have yet.
     pub acknowledgements: Vec<(u64, WriteResponse, u64)>,
     /// The same, for the other responses that are not checked yet.
@@ -149,7 +149,7 @@ impl ThreadState {
             verifier: Verifier::new(tenants.clone()),
             recorder: Recorder::new(tenants.clone(), settings.duration_us),
             tenants,
-            pending: Slab::new(),
+            pending: SlotTable::default(),
             acknowledgements: Vec::new(),
             responses: Vec::new(),
             outbox: Vec::new(),

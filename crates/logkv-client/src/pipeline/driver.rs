@@ -232,13 +232,14 @@ impl Driver {
                 continue;
             }
             request.assign_request_id(|| self.router.connector.clock.create_request_id());
-            let (id, request) = self.in_flight.insert_request(request);
-            if self.router.config.use_unary {
-                let (node, operation) = (self.node.clone(), request.operation.clone());
-                self.unary_calls.push(start_unary_call(channel, node, *id, operation));
-            } else {
-                append_request(batch, *id, &request.operation);
-            }
+            self.in_flight.insert_request(request, |id, operation| {
+                if self.router.config.use_unary {
+                    let (node, operation) = (self.node.clone(), operation.clone());
+                    self.unary_calls.push(start_unary_call(channel, node, id, operation));
+                } else {
+                    append_request(batch, id, operation);
+                }
+            });
         }
     }
 

@@ -1,7 +1,7 @@
 //! The requests that one node has been sent and has not answered.
 
-use logkv_runtime::{Instant, prefetch_value};
-use slab::Slab;
+use logkv_protocol::v1::request::Operation;
+use logkv_runtime::{Instant, SlotTable};
 
 use super::PendingRequest;
 
@@ -9,7 +9,7 @@ use super::PendingRequest;
 /// to a removed request miss the request that has its slot now.
 #[derive(Default)]
 pub(super) struct InFlightRequests {
-    slots: Slab<(u64, PendingRequest)>,
+    slots: SlotTable<(u64, PendingRequest)>,
     sequence: u32,
     /// No request has an earlier deadline.
     min_deadline: Instant,
@@ -23,7 +23,7 @@ impl InFlightRequests {
     /// Returns whether a deadline is at or before `instant`. It seldom visits the requests.
     pub fn has_deadline_until(&mut self, instant: Instant) -> bool {
         if self.min_deadline <= instant {
-            let deadlines = self.slots.iter().map(|(_, (_, request))| request.deadline);
+            let deadlines = self.slots.iterate_values().map(|(_, (_, request))| request.deadline);
             let Some(min_deadline) = deadlines.min() else { return false };
             self.min_deadline = min_deadline;
         }
@@ -32,31 +32,30 @@ impl InFlightRequests {
 
     /// Like [`Self::abandon_requests`], for those whose deadline is at or before `now`.
     pub fn abandon_expired_requests(&mut self, now: Instant) -> Vec<PendingRequest> {
-        if self.slots.len() < self.slots.capacity() / 8 {
-            self.slots.shrink_to_fit();
-        }
+        self.slots.release_slots();
         if !self.has_deadline_until(now) {
             return Vec::new();
         }
         self.abandon_requests(|request| request.deadline <= now)
     }
 
-    pub fn insert_request(&mut self, request: PendingRequest) -> &(u64, PendingRequest) {
+    /// Calls `send` with the request's ID.
+    pub fn insert_request(&mut self, request: PendingRequest, send: impl FnOnce(u64, &Operation)) {
         self.sequence = self.sequence.wrapping_add(1);
         self.min_deadline = self.min_deadline.min(request.deadline);
-        let slot = self.slots.vacant_entry();
-        let id = u64::from(self.sequence) << 32 | slot.key() as u64;
-        slot.insert((id, request))
+        let id = u64::from(self.sequence) << 32 | self.slots.get_next_index() as u64;
+        send(id, &request.operation);
+        self.slots.insert((id, request));
     }
 
     /// Starts loading a request, which for a write has long left the processor's cache.
     pub fn prefetch_request(&self, id: u64) {
-        self.slots.get(id as u32 as usize).inspect(|slot| prefetch_value(*slot));
+        self.slots.prefetch_slot(id as u32 as usize);
     }
 
     pub fn remove_request(&mut self, id: u64) -> Option<PendingRequest> {
         let index = id as u32 as usize;
-        (self.slots.get(index)?.0 == id).then(|| self.slots.remove(index).1)
+        if self.slots.get(index)?.0 == id { Some(self.slots.remove(index)?.1) } else { None }
     }
 
     /// Removes the requests that match `predicate`, and records that their outcome is unknown.
@@ -64,10 +63,10 @@ impl InFlightRequests {
         &mut self,
         predicate: impl Fn(&PendingRequest) -> bool,
     ) -> Vec<PendingRequest> {
-        let matches = self.slots.iter().filter(|(_, (_, request))| predicate(request));
+        let matches = self.slots.iterate_values().filter(|(_, (_, request))| predicate(request));
         let indexes: Vec<usize> = matches.map(|(index, _)| index).collect();
         let mut requests: Vec<_> =
-            indexes.iter().map(|&index| self.slots.remove(index).1).collect();
+            indexes.iter().filter_map(|&index| Some(self.slots.remove(index)?.1)).collect();
         requests.iter_mut().for_each(PendingRequest::record_unknown_outcome);
         requests
     }
