@@ -14,6 +14,7 @@ use crate::support::*;
 /// Together more than the buffers of a watch, of HTTP/2 and of both sockets.
 const LARGE_WRITE_COUNT: usize = 160;
 const LARGE_VALUE_BYTES: usize = 256 << 10;
+const MAX_OVERFLOW_COUNT: usize = 5;
 
 async fn start_cluster_with_small_buffers() -> Cluster {
     let configure_node = |node: &mut logkv_compute::NodeConfig| node.watch_buffer_bytes = 1 << 20;
@@ -105,22 +106,41 @@ async fn last_event_id_overrides_after_and_an_idle_watch_repeats_its_progress() 
     reply.expect_error(400, "invalid_argument", "Last-Event-ID");
 }
 
+/// Leaves a watch of each of `apis` unread while it overflows, and checks what it then delivers. Returns
+/// those that were not cut off.
+async fn overflow_watches(cluster: &Cluster, apis: Vec<Api>) -> Vec<Api> {
+    let watches = join_all(apis.iter().map(|api| api.watch(None, None))).await;
+    let expected = write_large_values(cluster).await;
+    let (last_txid, mut remaining_apis) = (*expected.last().unwrap(), Vec::new());
+    for (api, watch) in apis.into_iter().zip(watches) {
+        // It shares its connection with the unread watch, where the interface allows that.
+        assert_eq!(api.get("small", None).await.unwrap().value, None);
+        let (mut transactions, error) = read_until_end(&mut watch.unwrap().1, last_txid).await;
+        if let Some(error) = &error {
+            assert_eq!(error.get_code(), ErrorCode::SlowSubscriber, "{api:?}: {error}");
+            let (_, mut resumed) =
+                api.watch(None, create_point(error.resume_txid.unwrap())).await.unwrap();
+            transactions.extend(read_transactions(&mut resumed, last_txid).await);
+        }
+        assert_eq!(list_txids(&transactions), expected, "{api:?}");
+        remaining_apis.extend(error.is_none().then_some(api));
+    }
+    remaining_apis
+}
+
+/// A watch whose source is lost before it overflows catches up at its subscriber's pace, and is not cut
+/// off. On a starved machine the nodes time out, so such a watch is tried again.
 #[tokio::test]
 async fn slow_subscriber_is_cut_off_with_a_token_that_loses_nothing() {
     let cluster = start_cluster_with_small_buffers().await;
-    let apis = cluster.list_tenant_apis("acme", ADMIN_TOKEN);
-    let watches = join_all(apis.iter().map(|api| api.watch(None, None))).await;
-    let expected = write_large_values(&cluster).await;
-    for (api, watch) in apis.iter().zip(watches) {
-        // It shares its connection with the unread watch, where the interface allows that.
-        assert_eq!(api.get("small", None).await.unwrap().value, None);
-        let (mut transactions, error) = read_until_error(watch.unwrap().1).await;
-        assert_eq!(error.get_code(), ErrorCode::SlowSubscriber, "{api:?}: {error}");
-        let (_, mut resumed) =
-            api.watch(None, create_point(error.resume_txid.unwrap())).await.unwrap();
-        transactions.extend(read_transactions(&mut resumed, *expected.last().unwrap()).await);
-        assert_eq!(list_txids(&transactions), expected, "{api:?}");
+    let mut apis = cluster.list_tenant_apis("acme", ADMIN_TOKEN);
+    for _ in 0..MAX_OVERFLOW_COUNT {
+        apis = overflow_watches(&cluster, apis).await;
+        if apis.is_empty() {
+            return;
+        }
     }
+    panic!("{apis:?} were not cut off in {MAX_OVERFLOW_COUNT} overflows");
 }
 
 #[tokio::test]

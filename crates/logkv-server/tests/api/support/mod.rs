@@ -68,30 +68,38 @@ pub fn create_condition(key: &str, txid: u64) -> v1::Condition {
     v1::Condition { key: key.into(), txid }
 }
 
-/// Reads `batches` until they have covered `through`, and checks the order of what they deliver.
-pub async fn read_transactions(batches: &mut Batches, through: u64) -> Vec<v1::Transaction> {
+/// Reads `batches` until they fail or have covered `through`, and checks the order of what they deliver.
+pub async fn read_until_end(
+    batches: &mut Batches,
+    through: u64,
+) -> (Vec<v1::Transaction>, Option<Error>) {
     let (mut transactions, mut resume_txid) = (Vec::new(), 0);
-    loop {
-        let batch = limit_time(batches.try_next()).await.unwrap().expect("the stream ended early");
-        resume_txid = check_batch_order(&batch, resume_txid);
-        transactions.extend(batch.transactions);
-        if resume_txid >= through {
-            return transactions;
+    // The limit covers the whole loop, since an idle watch repeats its progress mark forever.
+    limit_time(async {
+        loop {
+            let batch = match batches.try_next().await {
+                Ok(batch) => batch.expect("the stream ended early without an error"),
+                Err(error) => return (transactions, Some(error)),
+            };
+            resume_txid = check_batch_order(&batch, resume_txid);
+            transactions.extend(batch.transactions);
+            if resume_txid >= through {
+                return (transactions, None);
+            }
         }
-    }
+    })
+    .await
 }
 
-/// Reads `batches` to their error, and checks the order of what they deliver.
+pub async fn read_transactions(batches: &mut Batches, through: u64) -> Vec<v1::Transaction> {
+    let (transactions, error) = read_until_end(batches, through).await;
+    assert!(error.is_none(), "the stream failed before txid {through}: {error:?}");
+    transactions
+}
+
 pub async fn read_until_error(mut batches: Batches) -> (Vec<v1::Transaction>, Error) {
-    let (mut transactions, mut resume_txid) = (Vec::new(), 0);
-    loop {
-        let batch = match limit_time(batches.try_next()).await {
-            Ok(batch) => batch.expect("the stream ended without an error"),
-            Err(error) => return (transactions, error),
-        };
-        resume_txid = check_batch_order(&batch, resume_txid);
-        transactions.extend(batch.transactions);
-    }
+    let (transactions, error) = read_until_end(&mut batches, u64::MAX).await;
+    (transactions, error.expect("no stream covers u64::MAX"))
 }
 
 fn check_batch_order(batch: &v1::ChangeBatch, mut resume_txid: u64) -> u64 {
