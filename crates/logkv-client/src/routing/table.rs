@@ -18,6 +18,9 @@ pub(crate) struct RoutingTable {
     seed_count: usize,
     /// The indexes into `nodes` of the nodes that the topology lists.
     listed_indexes: BTreeSet<usize>,
+    /// Those of the seeds that only an earlier topology listed. Such a node may answer probes although it
+    /// reaches no sequencer.
+    departed_indexes: BTreeSet<usize>,
     /// Invariant: sorted by `first_hash`.
     routes: Vec<Route>,
 }
@@ -36,6 +39,7 @@ impl RoutingTable {
             seed_count: nodes.len(),
             nodes,
             listed_indexes: BTreeSet::new(),
+            departed_indexes: BTreeSet::new(),
             routes: Vec::new(),
         }
     }
@@ -43,21 +47,24 @@ impl RoutingTable {
     /// Returns the index of the first available node other than `avoided`, among the replicas of
     /// `hash`, then the seeds, then the rest. Each group starts at a position that depends only on
     /// `hash`, so a tenant stays on one node's cache. With no such node, returns one that queues
-    /// the request until a node is available.
+    /// the request until a node is available. A seed that has left the topology is the last choice.
     pub fn select_index(&self, hash: Option<TenantHash>, avoided: Option<&Node>) -> usize {
         let (replicas, replica_offset) = hash.map_or((&[][..], 0), |hash| self.get_replicas(hash));
         let offset = hash.map_or(0, |hash| hash.0 as usize);
-        let mut fallback = None;
+        let (mut fallback, is_available) =
+            (None, |&index: &usize| self.nodes[index].is_available());
         let mut candidates = rotate_range(0..replicas.len(), replica_offset)
             .map(|position| replicas[position])
             .chain(rotate_range(0..self.seed_count, offset))
             .chain(rotate_range(self.seed_count..self.nodes.len(), offset))
-            .filter(|&index| self.nodes[index].is_available());
+            .filter(|index| !self.departed_indexes.contains(index))
+            .filter(is_available);
         let preferred = candidates.find(|&index| {
             fallback = Some(index);
             avoided.is_none_or(|avoided| !std::ptr::eq(avoided, &*self.nodes[index]))
         });
-        preferred.or(fallback).unwrap_or_else(|| offset % self.seed_count)
+        let find_departed = || self.departed_indexes.iter().copied().find(is_available);
+        preferred.or(fallback).or_else(find_departed).unwrap_or_else(|| offset % self.seed_count)
     }
 
     /// Like [`Self::select_index`], but returns only replicas, starting at `offset` for every tenant.
@@ -122,9 +129,13 @@ impl RoutingTable {
         let mut routes: Vec<_> = topology.routes.into_iter().map(convert_route).collect();
         routes.sort_by_key(|route| route.first_hash);
         previous.values().for_each(|node| node.mark_retired());
-        let listed_indexes = node_indexes.into_iter().flatten().collect();
+        let listed_indexes: BTreeSet<_> = node_indexes.into_iter().flatten().collect();
+        let earlier_seeds =
+            self.listed_indexes.range(..self.seed_count).chain(&self.departed_indexes);
+        let departed_indexes =
+            earlier_seeds.filter(|index| !listed_indexes.contains(index)).copied().collect();
         let (version, seed_count) = (Some(topology.version), self.seed_count);
-        Self { version, nodes, seed_count, listed_indexes, routes }
+        Self { version, nodes, seed_count, listed_indexes, departed_indexes, routes }
     }
 
     /// Tells the nodes of this table and of `previous` whether the topology lists them.
@@ -193,6 +204,18 @@ mod tests {
         let topology = v1::Topology { node_urls, ..Default::default() };
         let table = RoutingTable::new(seeds.into()).apply_topology(topology);
         assert_eq!(table.find_listed_seed().unwrap().endpoint.address, "b:1");
+    }
+
+    #[test]
+    fn retry_goes_to_a_seed_that_has_left_the_topology_only_if_no_other_node_is_available() {
+        let mut table = create_table("http://seed:1", &["http://seed:1", "http://a:1"], vec![0, 1]);
+        for _ in 0..2 {
+            let node_urls = vec!["http://a:1".into()];
+            table = table.apply_topology(v1::Topology { node_urls, ..Default::default() });
+            assert_eq!(table.select_index(Some(TenantHash(1)), Some(&table.nodes[1])), 1);
+        }
+        table.nodes[1].set_available(false);
+        assert_eq!(select_address(&table), "seed:1");
     }
 
     #[test]
