@@ -118,3 +118,15 @@ One run of 80 s each, with the default message rate. Times count from the kill. 
 - Two runs on one machine shared it with compilers or tests. In the worse one the nodes got 12 cores, a third of the watches did not open, and 7% of the gets failed.
 - Two further runs at 500 nodes on separate machines lost their generators' reports. They had 15,976 and 26,156 reads. In the second, a sequencer's machine lost
   2.4 cores to steal, one lease probe failed, and 842 of 6,273 commits took over 2.5 s.
+
+## With the request IDs loaded on demand
+
+One run of `cold_restart_all.toml` on one machine, after the change in [deduplication.md](deduplication.md), without a violation:
+
+| | Gets resume | Watches caught up: p99, all | Bucket reads |
+|---|---|---|---|
+| Before | 4.8 s | 11.6, 11.8 s | 21,610 |
+| After | 3.7 s | 12.6, 14.1 s | 15,109 |
+
+The watches still wait for cores: the nodes used 24-25 in those seconds. From 26 s after the restart until the end, the nodes used only 7-11 cores and most
+gets timed out, with no takeover. Other work shared the machine, but whether it caused that is not known. The run was not repeated.

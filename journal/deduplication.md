@@ -17,8 +17,26 @@ the one task that orders all writes.
 The cost is a restart of every sequencer: 9,433 GETs and 4.4 s at 143 segments/s on virtual time, with 512 reads in flight. A standby
 is warm and reads almost none. A standby that is still loading when it takes over now finishes that load; at first it started again.
 
-Not built: a fresh ID can only match the last 5 s of segments, so a restarted sequencer could serve after about 700 GETs and load the
-rest meanwhile.
+## Loading the IDs on demand
+
+That cost also fell on every sequencer that had been deposed or cut off. Under load it was 4-5.6 s from the claim. But an ID that was created at
+T can only be in a segment that committed from T - 5 s on. So a restored state holds the IDs of the last 2 s, and records from when on it is complete.
+A write with an older ID that is not in the table waits, while the headers that could hold it are read, newest first.
+
+| Option | Verdict |
+|---|---|
+| More reads in flight | Not built. 512 are about 2,100 a second, and two sequencers already neared one prefix's limit |
+| Load the rest in the background | Not built. Both sequencers would still read every header, for IDs that almost never return |
+| **Load the rest only for a write that needs it** | Chosen. A retry after 50 s waits for an estimated 4 s, and delays no other write |
+
+| | Before | After |
+|---|---|---|
+| Virtual time, 143 segments/s | 9,433 GETs, 4.4 s | 1,135 GETs, 1.4 s |
+| Both sequencers killed at multiple 1: from the claim to active | 5.6 s, on separate machines | 1.0 s, on one machine (`sequencer_restart.toml`'s fault, one trial) |
+
+In that trial writes and gets resumed 1.7 s after the kill. 98,000 gets and 20,000 writes were throttled within 5 s of the kill, while the backlog drained.
+Treating an ID that is not loaded as absent gives two txids for one ID in `retry_after_restart_of_everything_gets_original_txid`, and leaving out the 5 s
+fails `restarted_sequencer_loads_older_request_ids_on_demand`.
 
 ## The table
 

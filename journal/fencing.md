@@ -117,6 +117,53 @@ A run on separate hosts showed two gaps:
 
 Reading the checkpoints as a sign of life was rejected: an isolated holder also writes them, for retention.
 
+## Sequencers that cannot reach each other
+
+The rules above still failed under load ([independent-check.md](independent-check.md)): 3 or 4 claims in 9 s, and no write for up to 15 s. Waiting nodes
+were taken as evidence that the holder had failed. But while a successor recovers, *every* node waits at both sequencers, and across a
+partition some always do. Each deposed process also dropped its state, so the next recovery took 4-5 s against a timeout of 1.5 s.
+
+| Option | Verdict |
+|---|---|
+| A longer or exponential timeout | Not built. It slows real takeovers, and waiting nodes on both sides still cause one at each timeout |
+| The holder's segments as a sign of life | Not built. A holder that recovers or serves only reads writes none |
+| Nodes that reach both sequencers report on the holder | Not built. There are none when the nodes are partitioned too |
+| The standby relays for its nodes | Not built. It cannot reach the holder either |
+| **A challenge in the bucket, with the standby's number of nodes** | Chosen. It costs 5 GETs a second, and about 2 PUTs a second during a partition |
+
+The holder deletes the challenge while it has at least as many nodes, so the larger side wins and then keeps the epoch. A standby whose
+heartbeats stop still claims at once: a challenge takes 1.5 s, and a paused sequencer must be replaced in 1.2 s. So a standby on the smaller
+side takes over once and is replaced. On virtual time, writes resume after 735 ms (kill), 1,134 ms (pause) and 754 ms (handoff), as before.
+A process that starts while the holder's host is gone claims after about 1.9 s instead of 1 s.
+
+If the holder answers no challenge, three of the `sequencer_partitions` scenarios have 16 claims in 30 s, and a write times out during the slow recovery.
+
+`WORKLOAD=sequencer_partition benchmarks/cut-off-nodes target/release/logkv 6 --keys 1000000 --value-size 256` at multiple 1 then showed two faults
+of the client. One run each, without a violation; each partition lasts 10 s. The cells have the highest p99 of gets in any second.
+
+| Code | Only the sequencers: 1 claim | And 2 of 6 nodes with the holder: 1 claim | And 2 of 6 with the standby: 2 claims | Failed gets |
+|---|---|---|---|---|
+| Challenges, and a short recovery ([deduplication.md](deduplication.md)) | 1.6 s | 4.4 s | 11.6 s | 4.5% |
+| And the client ignores the topology of a node without a sequencer | 1.4 s | 12.0 s | 8.3 s | 1.5% |
+| And it sends no retry to a seed that has left the topology | 1.6 s | 3.9 s | 7.6 s | 0.34%, all in the last case |
+
+- The client had learned the smaller side's topology, and asked only those nodes for a newer one. The scenario with one such node passed, since
+  the "other node" that it asked was then on the larger side.
+- A throttled request for a shard with one replica left was retried at any seed, and waited there for the end of the partition.
+- In the last case the second successor was active about 4.6 s after the fault. Its predecessor had meanwhile moved every shard to two nodes, and the backlog was throttled.
+- The old code was not run on this machine. The rows also differ by other changes to the nodes.
+
+## Releasing the successor from the lease wait
+
+A planned handoff at multiple 1 stops gets for 0.64-0.74 s and writes for 0.73-0.92 s (four trials), and the p99 of the worst second is 1.0-2.1 s. One trial throttled 7,800 gets.
+A predecessor could declare that it has stopped answering barriers, and so end the successor's wait of 578 ms. But the wait hides
+the recovery (283-410 ms in those trials) and the first commit (about 170 ms). With no lease wait at all, the median handoff on virtual
+time went from 754 to 701 ms, and the maximum stayed at 1,101 ms.
+
+That was not worth a second safety argument, so it was neither built nor model-checked. The release would also have to cover replies that are
+already in a node's socket, and every earlier epoch's lease. More promising, and not built either: the predecessor answers barriers until its
+lease ends, about 450 ms after the claim, while the nodes already send their writes to the successor. That needs no new rule, but two control connections on each node.
+
 ## Takeovers on a congested link
 
 With 500 nodes, a congested link kept the standby without a heartbeat for 400 ms, and there were 10 epochs in 40 s. Requiring waiting

@@ -188,7 +188,7 @@ is there to read through nodes that are cut off. 108 of its watches ended as `hi
    sequencer had sent a replica a shard state with a lower watermark. "Ignore a shard state whose watermark is lower" fixes it; see
    [simulator.md](simulator.md). The runs above are from before that fix.
 
-The others are open. The cluster recovered by itself from each.
+The cluster recovered by itself from each of the others. [fencing.md](fencing.md) has the fix of the second, and [deduplication.md](deduplication.md) that of the fifth.
 
 2. **Two sequencers that cannot reach each other depose each other.** In three trials there were 3, 4 and 4 claims within 9 s. A claim
    was deposed after 2.3-3.7 s, mostly before it became active, and the last one needed 4.2-5.1 s to recover, against 0.4 s for a single takeover. So the

@@ -60,3 +60,17 @@ Each had been replaced or given a lower threshold while its mechanism was writte
 | Fair shares within 15% instead of 10% | Seven of ten. Two of them took 15.3% from a tenant below its share, and so barely failed | A limit that never halves; usage that never decays, or decays four times as fast | A tenant below its share loses nothing, the others are within 12% (the worst is 11%), the queue is below 12 ms, and a new test covers the decay |
 
 All of these breakages now fail a test.
+
+## A second look at five tests
+
+| Test | Broken rule | Outcome |
+|---|---|---|
+| `successor_reads_the_segments_that_replicas_need_before_it_is_active`, whose node now reports its shard | No read of the last segments; a prefetch of every tail in any case | Both caught |
+| `restarted_sequencer_prefetches_the_tail_only_for_nodes_without_shards`, whose writes are now older | The prefetch never runs; it always runs | Both caught |
+| `predecessor_deletes_no_segment_that_successor_needs` | Deleting without the probe | **Survived.** Recovery now detects the missing segment and claims again, so no write was lost. The scenario requires a single claim, and fails again |
+| `successor_with_fewer_nodes_is_replaced_once` | The holder answers every challenge | Caught |
+| `slow_subscriber_is_cut_off_with_a_token_that_loses_nothing` | None: it hung in 1 of 4 runs on a core that other work took for 1-2 s at a time | See below |
+
+Stopping the whole test process did not reproduce that hang in 36 runs. A watch that loses its source before its mailbox overflows subscribes again, and
+catches up at its subscriber's pace, so it is never cut off. The test waited for the error, and each progress mark renewed its timeout. It now checks that
+such a watch has delivered everything, and overflows a new one until each interface has been cut off. That happened to one watch in 30 starved runs, and all passed.
