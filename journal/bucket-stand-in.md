@@ -41,3 +41,9 @@ stay on the first stripe.
 
 A process with the wrong stripe list would see missing segments, which recovery takes for the end of the log. So each stripe holds
 a label with its index and the count, under the name `store`. That also stops a process without the list.
+
+## Reusing files on tmpfs
+
+At multiple 2 the stand-in took 1.8 of the 8 cores that are not reserved for requests, and 0.68 of that was allocating, clearing and freeing tmpfs pages. Writing a new file runs at 1.1-1.25 GB/s
+there, and overwriting one at 2.4-3.3 GB/s. So a deleted object's file is kept for the next upload of a similar size, up to an eighth of the stored bytes and 2 GiB. A download holds a shared lock, and a
+file that is locked or has another link is not reused. On a disk nothing is kept: deleted data should be gone. Page allocation then took 0.11 cores at multiple 1.5, against about 0.45 (scaled from multiple 2).

@@ -64,5 +64,15 @@ a failover pays a few milliseconds (estimated).
 | Considered | Why not yet |
 |---|---|
 | Serving a latest read without a barrier, when no slice in flight has its key | The value would be right, but `read_txid` could be below an acknowledged txid |
-| Interleaving a batch's layer lookups as coroutines | An estimated 6-9% of the request threads, for a second kind of `Pending` in every read path |
 | Scans and as-of gets on idle-priority threads | Their responses would need a wakeup and a socket write of their own, which costs a quarter of the gain (estimated) |
+
+## Third round
+
+[Interleaved reads](interleaved-reads.md) have their own entry. The shared machine's speed varied by a third between these profiles, so each figure is the cost of what was removed, at multiple 1.75 to 2.
+
+| Change | Removed, in cores | Notes |
+|---|---|---|
+| A slice keeps its keys' hashes, and a trim uses those | 0.12 for parsing cold slices to renew rows, and part of the 0.45 for removing them | Each record's length leads to the next, so parsing is a chain of misses |
+| `SlotTable` instead of `slab` for pending requests | 0.25 in the generator's prefetch, and 0.2 in the client's insertion, under overload | Indexing a slab reads the slot, so the "prefetch" was the miss. The generator's insertion still costs 0.09 at multiple 1.5 |
+| A reader does not spin again for a tail lock whose holder lost its core | 0.36 under overload | Nothing at a sustainable load |
+| The client splits responses without Tonic | 0.22 | [pipeline-encoding.md](pipeline-encoding.md) |

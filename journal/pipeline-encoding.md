@@ -27,3 +27,9 @@ through a generic buffer, computes each nested length once per level, and clones
 | **A direct path for gets, puts and scans in the usual field order** | Chosen: 0.6 cores. Anything else, errors included, falls back to the generated code |
 
 The cost is a second copy of a few field numbers. A property test compares both paths on valid, changed and truncated batches, so a change of the `.proto` file that the direct path misses fails it.
+
+## Reading responses without a copy
+
+Tonic's decoder appends every HTTP/2 frame to a buffer of its own, which at multiple 2 was 1.9 GB/s and 0.22 of the generator's 5.9 cores. The client now calls the connection directly, and
+returns a frame that holds a whole message as it is. Requests are framed in place too. The copy left the profile; the generator's total did not measurably change, since the first touch of
+each line moved to the decoder. The node still uses Tonic for requests, which are a seventh of the bytes.
