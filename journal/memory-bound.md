@@ -43,7 +43,9 @@ The queues' limits add up to far more than they ever hold together, so reserving
 | Two margins, with freed pages | Freed pages return to the kernel at once, if they exceed 640 MiB |
 | Two margins, in allocated bytes | A pipeline with 4,096 requests in flight gets `throttled` |
 
-With all of this, the third run above had at most 5.0 GiB resident in any node, which is its hard limit.
+With all of this, the third run above had at most 5.0 GiB resident in any node, which is its hard limit. After a pause of both sequencers for 15 s at multiple 1 with 256 B values
+(`sequencer_outage.toml`), nodes with `--memory-size 4GiB` peaked at 6.2 GiB. That is 4% above their hard limit, which does not count the allocator's metadata, stacks and
+up to 640 MiB of freed pages. The changes were measured together.
 
 | Option | Why not |
 |---|---|

@@ -30,7 +30,7 @@ These were made together, and were not timed separately or at multiple 1.
 
 | Option | Why not |
 |---|---|
-| The same delay for a node that times out | It is paused or cut off, and no supervisor brings it back soon |
+| The same delay for a node that times out | It is paused or cut off, and no supervisor brings it back soon. A busy cluster has it now; see the last section |
 | The same delay for a drain | A drain promises two serving replicas throughout. So a rolling restart still loads each shard twice |
 | Hedging reads after 50 ms of silence | Not built. It would remove the 0.5 s of a pause, but needs a threshold that follows the round trip, and doubles reads when nodes are slow |
 
@@ -75,3 +75,37 @@ that path at once. The cut has not been repeated on separate machines, so this c
 
 At multiple 1, killing 3 of 9 nodes then failed no request. Pausing 3 failed 762,000 with `throttled`, and the run was stopped after 8 s because the machine's memory ran low.
 That run was not profiled.
+
+## Where a cold replica's time went
+
+The memory was one copy of each key file's index for every waiting read ([memory-bound.md](memory-bound.md)). The time had these causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Each miss fetched 256 KiB. A node of 9 may make 444 requests a second, so a shard's chunks queued for seconds, and were still sent after the prefetch had delivered their file | The code | Queued misses are cancelled when their file is complete. With 8 MiB of misses in flight, they join the file's prefetch. History is fetched whole once 96 MiB are in flight and 8 chunks are of one file |
+| Flushes queued behind those misses, so the tail grew | The code | Flushes and manifests have a priority above reads |
+| Every node loaded a shard whose replicas were silent, 0.9 s before the sequencer chose two | The code | A forwarding node waits for that choice, for up to 2 s |
+| A reader polled the download that it waited for, and so started the blocking thread that stores it. Its `mmap` waited for the threads that fault in new memory, while it held the lock of Tokio's blocking pool | A profile of a pause at multiple 1: 18 stops of request threads in `spawn_blocking`, of up to 148 ms, in a second with a get p99 of 184 ms | Only a stream thread polls a download, and at most 8 are stored at once |
+| The other nodes loaded a paused node's shards, and it loaded them again seconds later | The second peak after a pause, above | While the nodes serve 10,000 reads/s each, a shard that still has a replica waits 15 s for a silent node, and returns to it |
+
+The last change hides the cost of loading for a short fault, such as the workloads' 10 s. A node that stays silent still causes that load, 15 s later, and until then a second
+failure makes its shards cold. That case was not measured after the changes. The priority does not divide the budget by need: a node that loads has the same share as an idle one.
+
+| Pause, one run each | Before | The memory changes and the first and third row | All |
+|---|---|---|---|
+| A shard's only replica, multiple 0.2, 256 B, 6 shared cores: get p99 in each second, ms | 3,064, 2,425, 1,704, 578, 17 | 2,884, 1,892, 823, 210, 15 | |
+| The same: cache misses; the worst write p99 | 33,808; 1,671 ms | 7,583; 872 ms | |
+| 3 of 9 nodes, multiple 1, 1 KiB, `--memory-size 3GiB`, with heap profiling: failed gets; writes | Stopped, for lack of memory | 42,153; 553,870 | Not repeated |
+| The same with 256 B values, without profiling | | | 0; 0. Get p99 4,260, 3,359, 2,408, 1,475, 1,171, 305, 13 ms |
+
+The changes were not timed one by one. Of the 4.3 s in the last row, about 1.9 s are the timeouts by which the sequencer notices a pause. In the row above it, the writes failed after the
+nodes resumed, when the generator was 0.6 s late too: nine nodes with 1 KiB values saturate the machine.
+
+Three runs of one failing node with 1 KiB values were bad even before their first fault, with a write p99 of about 1 s. In one, during which other tests ran, gets waited up to 12 s
+after the restart and 710,000 were throttled; it was not profiled. In a profile of the third, the 8 cores that are not reserved were 97% busy, 2 of them with prefaulting. In that run, under 1% of
+the gets of the second in which the paused node resumed took 6.8 s, for an unknown reason.
+
+A node that is cut off from the sequencers still delayed gets by 1 s for five more seconds. The likely cause: a resent request is old, so the client asked another node for the topology,
+which could be the cut one. Since nodes mark a topology as stale, the delay ends 3 s after the cut, for watches too.
+
+A fourth run with 1 KiB values, after changes that lower the load of the unreserved cores, had no failure. Its get p99 was mostly 3-16 ms between the faults, as before them.
