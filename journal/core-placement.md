@@ -55,17 +55,46 @@ Runs of 70-90 s on an idle machine, with 8 generator threads. Each is one run, a
 |---|---|---|---|
 | 4 | On the 11 shared cores | 2.0 / 4.5 / 23 | 98.4% success |
 | 5 | On the 8 shared cores | 1.8 / 3.2 / 21 (with fat link-time optimization) | |
-| **5** | **`SCHED_IDLE` on every core** | 1.7 / 2.8 / 8.1 | 96.7%; writes starve on the shared cores |
+| 5 | `SCHED_IDLE` on every core (reversed below) | 1.7 / 2.8 / 8.1 | 96.7%; writes starve on the shared cores |
 
 Five cores also leave a node capacity for the half of another's load that it gets after a failure.
 
 A fixed division fails under a load of only writes, where the shared cores do nearly all the work: at 500,000 writes/s the median rose to 1.4 s. So each process reads `/proc/stat` four times
 a second, and lets its other threads onto the reserved cores while the shared ones are over 80% busy and twice as busy as those. The first rule estimated both loads from the
-user time at each priority, so that it would not depend on the placement. It did not lend in time, probably because the bucket's and the sequencer's time is mostly in the kernel. That estimate now only ends
-the lending. With it the p99 is 228-240 ms once memory has stopped growing.
+user time at each priority, so that it would not depend on the placement. It did not lend in time, probably because the bucket's and the sequencer's time is mostly in the kernel. With lending, the p99 was 228-240 ms once memory has stopped growing.
 
-That rate is still not dependable. With 8 generator threads and 200,000 keys it fell 1 to 2 s behind within 20 s, with no thread saturated and six prefaulting threads at 0.5-0.65 cores each.
-The cause was not found.
+That rate then fell 1 to 2 s behind in some runs. The first guess was fresh memory. The cause was the reservation itself: beside the generator the cluster counted 24 cores
+instead of 32, which left the sequencer two stream threads instead of three, and they were 86% busy. With four, the median went from 600 to 211 ms (one run each).
+
+## Three mistakes in that division
+
+A trace at multiple 1.75 showed stream threads on the request cores a minute into the run.
+
+1. **Lending did not end.** It ended when the demand fell 30% below that at its start, and it had started during the bulk load. Now both loads are estimated at each sample, with the
+   kernel time that requests do not explain counted as the other threads'. Earlier figures for multiple 1.5 and above may include this.
+2. **Without it, full shared cores collapsed the writes.** On a slow machine, 19% were refused at multiple 1.75 while the request cores were a quarter idle. Cores are now also lent after the
+   shared ones were full for a second.
+3. **`SCHED_IDLE` does not always yield.** A request thread that wakes preempts it. But once that thread has run, the kernel may find it ineligible, and runs the idle one until the next tick. At
+   multiple 1.5 that was 26 stops of over 1 ms in 3 s, and 73 more when prefaulting ran at idle priority too. Some held the barrier's lock.
+
+The policies were then switched every 5 s within one run on an idle machine. The figures are the quartiles of the seconds' get p99, in ms.
+
+| Idle-priority threads on the request cores | Multiple 1.75, 5 cores per node | Multiple 2, 4 cores per node |
+|---|---|---|
+| Compaction and replays | 5.9 / 6.4 / 8.8 | |
+| The same, with time slices of 100 ms on both sides | 6.3 / 7.4 / 8.3 | 15 / 20 / 37 |
+| Also transfers and the allocator's purging | | 19 / 29 / 33 |
+| Everything but requests | | 20 / 27 / 38 |
+| **None** | 4.1 / 5.1 / 7.2 | 18 / 22 / 33 |
+| Utilization of the generator's, the shared and the nodes' cores | 66, 87, 70% | 78, 78, 88% |
+
+So all three sets of cores are near their limit at multiple 1.75, and no division reaches 2: that needs about 3 of 25 cores less (estimated). The cost is that a replay gets only the shared cores' idle
+time, which gave 130-190 MB/s at multiple 1.75.
+
+| Also tried, at multiple 1.75 on a machine whose host took 80-90 CPU seconds from each run | Result |
+|---|---|
+| The generator sends every 1.5 ms instead of every 1 ms | 1.3 cores less in the nodes and the generator, but the quiet seconds' p99 went from 3 to 4 ms. At multiple 2 every request succeeded, with a p99 of 14 ms. Not the default |
+| The allocator never returns freed pages, since that splits huge pages (22% of a node's heap had none) | No visible gain. The nodes took 57 GiB instead of 47, the sequencers 8 instead of 3, and two of three runs ended early, probably for lack of memory |
 
 ## Fresh memory
 
