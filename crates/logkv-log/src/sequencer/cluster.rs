@@ -199,7 +199,7 @@ impl Cluster {
         for shard in control.shards.iter().filter(|_| self.placed_nodes.is_some()) {
             let parent = &previous.shards[previous.find_shard_index(shard.range.first)];
             if parent.id != shard.id {
-                self.placement.inherit_replicas(parent.id, shard.id);
+                self.placement.inherit_replicas(parent.id, shard.id, &self.reports);
             }
         }
         self.publish_view();

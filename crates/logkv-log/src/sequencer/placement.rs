@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::SequencerConfig;
 use crate::shard::{NodeId, ShardId};
-use crate::wire::NodeReport;
+use crate::wire::{NodeReport, ShardReport};
 
 /// Below this mean rate per replica, no replica counts as hot.
 const MIN_MEAN_REQUESTS_PER_S: u64 = 10_000;
@@ -32,11 +32,27 @@ struct Replicas {
 #[derive(Debug, Default)]
 pub(super) struct Placement {
     shards: BTreeMap<ShardId, Replicas>,
+    parent_replicas: ParentReplicas,
 }
 
-fn is_warm(reports: &Reports, node: NodeId, shard: ShardId) -> bool {
-    let report = reports.get(&node).and_then(|report| report.shards.get(&shard));
-    report.is_some_and(|report| report.is_warm)
+fn find_report(reports: &Reports, node: NodeId, shard: ShardId) -> Option<&ShardReport> {
+    reports.get(&node)?.shards.get(&shard)
+}
+
+fn is_reported_warm(reports: &Reports, node: NodeId, shard: ShardId) -> bool {
+    find_report(reports, node, shard).is_some_and(|report| report.is_warm)
+}
+
+/// For each new shard that has no warm replica yet, the nodes that served its parent's reads. They have
+/// its layers cached, so they count as warm.
+#[derive(Debug, Default)]
+struct ParentReplicas(BTreeMap<ShardId, Vec<NodeId>>);
+
+impl ParentReplicas {
+    fn is_warm(&self, reports: &Reports, node: NodeId, shard: ShardId) -> bool {
+        let held_parent = self.0.get(&shard).is_some_and(|nodes| nodes.contains(&node));
+        held_parent && reports.contains_key(&node) || is_reported_warm(reports, node, shard)
+    }
 }
 
 impl Replicas {
@@ -87,14 +103,24 @@ impl Placement {
     /// Returns the warm replicas of `shard`, or all of them if none is warm.
     pub fn get_serving(&self, shard: ShardId, reports: &Reports) -> Vec<NodeId> {
         let mut nodes = self.get_assigned(shard);
-        if nodes.iter().any(|node| is_warm(reports, *node, shard)) {
-            nodes.retain(|node| is_warm(reports, *node, shard));
+        let is_warm = |node: &NodeId| self.parent_replicas.is_warm(reports, *node, shard);
+        if nodes.iter().any(is_warm) {
+            nodes.retain(is_warm);
         }
         nodes
     }
 
     /// Gives a new shard the replicas of the shard that it was split from.
-    pub fn inherit_replicas(&mut self, parent: ShardId, child: ShardId) {
+    pub fn inherit_replicas(&mut self, parent: ShardId, child: ShardId, reports: &Reports) {
+        let is_reading = |node: &NodeId| {
+            find_report(reports, *node, parent).is_some_and(|report| report.requests_per_s > 0)
+        };
+        // The shards of an idle cluster split several times in a row, and need no old replicas meanwhile.
+        let mut nodes = self.get_assigned(parent);
+        if nodes.iter().any(is_reading) || self.parent_replicas.0.contains_key(&parent) {
+            nodes.retain(|node| self.parent_replicas.is_warm(reports, *node, parent));
+            self.parent_replicas.0.insert(child, nodes);
+        }
         self.shards.insert(child, self.shards.get(&parent).cloned().unwrap_or_default());
     }
 
@@ -120,6 +146,12 @@ impl Placement {
             rates.entry(*shard).and_modify(|rate| *rate += report.requests_per_s);
         }
         let mut loads = self.count_loads(&rates, reports, draining);
+        let mut parent_replicas = std::mem::take(&mut self.parent_replicas);
+        parent_replicas.0.retain(|shard, _| {
+            rates.contains_key(shard)
+                && !reports.keys().any(|node| is_reported_warm(reports, *node, *shard))
+        });
+        let is_warm = |node, shard| parent_replicas.is_warm(reports, node, shard);
         // Every node gets a replica.
         let base_count = config.replica_count.max(loads.len().div_ceil(shards.len().max(1)));
         let get_count =
@@ -147,18 +179,19 @@ impl Placement {
             }
             // Doubling the rate keeps a shard near the threshold from oscillating.
             while replicas.staying.len() > get_count(2 * rates[shard]) {
-                let get_rank = |node: &&NodeId| (!is_warm(reports, **node, *shard), loads[node]);
+                let get_rank = |node: &&NodeId| (!is_warm(**node, *shard), loads[node]);
                 let node = *replicas.staying.iter().max_by_key(get_rank).expect("it is not empty");
                 replicas.remove_node(node, &mut loads);
             }
         }
         // Moving a replica that is not warm yet saves its load.
-        self.balance_loads(&mut loads, |node, shard| !is_warm(reports, node, shard));
+        self.balance_loads(&mut loads, |node, shard| !is_warm(node, shard));
         self.balance_loads(&mut loads, |_, _| true);
         for (shard, Replicas { staying, leaving, .. }) in &mut self.shards {
-            let is_replaced = staying.iter().all(|node| is_warm(reports, *node, *shard));
-            leaving.retain(|node| !is_replaced && is_warm(reports, *node, *shard));
+            let is_replaced = staying.iter().all(|node| is_warm(*node, *shard));
+            leaving.retain(|node| !is_replaced && is_warm(*node, *shard));
         }
+        self.parent_replicas = parent_replicas;
     }
 
     /// Drops lost nodes and ended shards, weighs the replicas, and returns the loads.
@@ -207,7 +240,6 @@ impl Placement {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::ShardReport;
 
     /// Rebalances once, after which `node_count` nodes report their shards as warm.
     fn run_pass(placement: &mut Placement, reports: &mut Reports, node_count: u64) {
@@ -281,5 +313,34 @@ mod tests {
         let expected = reports.clone();
         rebalance_until_stable(&mut Placement::default(), &mut reports, 5);
         assert_eq!(reports, expected);
+    }
+
+    #[test]
+    fn new_shards_are_served_by_the_replicas_of_their_parent_until_one_is_warm() {
+        let (mut placement, mut reports) = Default::default();
+        (0..2).for_each(|_| run_pass(&mut placement, &mut reports, 3));
+        let (mut shards, config): (Vec<_>, _) =
+            ((0..16).map(ShardId).collect(), SequencerConfig::new("".into()));
+        let shard_reports = reports.values_mut().flat_map(|report| report.shards.values_mut());
+        shard_reports.for_each(|report| report.requests_per_s = 1);
+        // Splitting every shard of two nodes makes the third take some of the new ones.
+        let nodes = BTreeSet::from_iter(placement.get_assigned(ShardId(0)));
+        let has_nodes =
+            |shard: &mut ShardId| BTreeSet::from_iter(placement.get_assigned(*shard)) == nodes;
+        let parents: Vec<_> = shards.extract_if(.., has_nodes).collect();
+        let children: Vec<_> =
+            (0..2 * parents.len() as u64).map(|index| ShardId(100 + index)).collect();
+        for (index, child) in children.iter().enumerate() {
+            placement.inherit_replicas(parents[index / 2], *child, &reports);
+        }
+        shards.extend(&children);
+        placement.rebalance_shards(&shards, &reports, &BTreeSet::new(), 0, &config);
+        for child in children {
+            assert_eq!(BTreeSet::from_iter(placement.get_serving(child, &reports)), nodes);
+            let warm = ShardReport { is_warm: true, ..<_>::default() };
+            reports.get_mut(nodes.first().unwrap()).unwrap().shards.insert(child, warm);
+        }
+        placement.rebalance_shards(&shards, &reports, &BTreeSet::new(), 0, &config);
+        assert!(placement.parent_replicas.0.is_empty());
     }
 }
