@@ -17,7 +17,10 @@ use crate::wire::{Sender, ShardMessage};
 const MAX_UNPACED_SUBSCRIPTIONS: usize = 48;
 /// The shared budget. The subscriptions' allowances add up to as much again.
 const BUDGET_BYTES: usize = 16 << 20;
-const MAX_BURST_BYTES: usize = 256 << 10;
+/// A burst may take this share of the free budget, or this many bytes if that is more. Each costs a round
+/// trip, so small ones would slow a catch-up that competes with no other.
+const FREE_BYTES_PER_BURST_BYTE: usize = 4;
+const CONTENDED_BURST_BYTES: usize = 256 << 10;
 /// Each update is a packet, so all subscriptions together get at most one in this time.
 const UPDATE_GAP: Duration = Duration::from_micros(50);
 /// A paused node holds a part of the budget for at most this long.
@@ -79,7 +82,9 @@ impl<'a> Pacer<'a> {
     pub async fn reserve_bytes(&mut self, size_bytes: usize) {
         if self.subscription_count > MAX_UNPACED_SUBSCRIPTIONS && size_bytes > self.credit_bytes {
             self.finish_burst().await;
-            self.credit_bytes = self.backlog_bytes.min(MAX_BURST_BYTES).max(size_bytes);
+            let share_bytes = self.budget.bytes.available_permits() / FREE_BYTES_PER_BURST_BYTE;
+            let max_burst_bytes = share_bytes.max(CONTENDED_BURST_BYTES);
+            self.credit_bytes = self.backlog_bytes.min(max_burst_bytes).max(size_bytes);
             let permit = self.budget.bytes.acquire_many(self.credit_bytes.min(BUDGET_BYTES) as u32);
             self.burst = permit.await.ok();
         }
