@@ -58,3 +58,19 @@ polled for a token with a timer of its own, which at 8 requests/s means up to 51
 When more than an eighth of over 8 nodes join or leave, the placement waits until none has for 2 ms per node, and for at most 10 ms per
 node. A node at the URL of a lost one inherits its replicas. The shard count for many nodes now rounds up instead of down, which gives 2
 bytes of feed per byte up to 512 nodes. [cold-restart.md](cold-restart.md) has the measurements.
+
+## Splits under load
+
+`workloads/faults/split.toml` splits 18 to 20 shards in 120 s at multiple 1. No request failed in any run. Each row is one run on a shared machine.
+
+| Version | Get p99.9 in a second with a split | Get p99 / p99.9 of the run, ms |
+|---|---|---|
+| Before | 0.4-1.1 s for the first eight splits, then up to 6.5 s | 213 / 3,523 |
+| A new shard is served by its parent's replicas until one is warm | The same | 159 / 3,359 |
+| **Also larger bursts for an uncontended catch-up** | Mostly 0.5-1.5 s, at most 3.5 s | 43 / 1,368 |
+
+The first guess was that balancing moved a new shard to a node without its layers, which then served it at once. The code allowed that, so the change stays, but it gained nothing measurable.
+The long stalls began at 25 shards, which is where the feed starts to pace its subscriptions ([sequencer-link.md](sequencer-link.md)): a new shard's tail then took a round trip for each 256 KiB.
+
+What remains is by design: both halves get their tail from the sequencer again, and start with no rows. Handing them the parent's tail in place would remove the stall, and was not built.
+By default a shard splits once for each 8 GiB that it grows.
