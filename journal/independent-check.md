@@ -22,6 +22,8 @@ guarantees. They had also run mostly on one machine, where nothing is partitione
 | History within the retention is not refused, even after a clock jump | `early_expiry` |
 | The index equals the log | `logkv verify` |
 | A fault costs only time; one sequencer and one node that reach each other and the bucket make progress | The outages below |
+| Of two sequencers that cannot reach each other, the one with more nodes holds the epoch after at most two takeovers | The claims in the sequencers' logs |
+| A compute node uses at most about 1.5 times `--memory-size` | Its peak resident size |
 
 A history cannot show these, so they were not checked here: token scopes, starvation, the resolution of
 times, and diffs. The reference log is a replay through the
@@ -202,3 +204,66 @@ The cluster recovered by itself from each of the others. [fencing.md](fencing.md
 5. **Recovery without a warm standby is slow.** After both sequencers were killed, the new one needed 5.6 s from its claim.
 
 The bucket stayed at 4.2-5.0 GB for each stripe, and a sequencer at 2.5 GB. The nodes' disk caches grew throughout, to 8-9 GB each, although the index did not.
+
+## Thirty minutes at 182925b
+
+**No wrong answer was found, but the run did not pass.** After 21.5 minutes and 24 faults the bucket was full, and no write succeeded from then on.
+So every history is incomplete, and the last 9 faults hit a store that was already down. The run was not repeated.
+
+| Role | Machines × cores |
+|---|---|
+| Sequencers; bucket stripes with 10 GiB of tmpfs | 2 × 4; 3 × 3 |
+| Compute nodes, with 24 GiB | 9 × 6 |
+| The peak mix at multiple 1 with 256 B values, `--tick 5ms` | 4 × 4 |
+| The requests of `mixed.toml` at multiple 0.5, and at 0.1 with `uses_random_nodes` | 1 × 3 |
+
+The load, the settings and the nodes are those of the previous run. The other machines are smaller, and there is one stripe fewer. Faults were 30-110 s apart.
+
+| Check | Extent | Outcome |
+|---|---|---|
+| `logkv check` | 8.8 million records of 104 tenants; about 6.4 million precede the last replays | No violation, but **it fails: all 104 logs are incomplete**. It compares no answer beyond a log's last replay |
+| `tools/audit_history.py` | The same | **No verdict.** It reports `incomplete_log`, and applies no other rule to such a tenant |
+| The generators' own checks | 1.7 billion values and versions | No violation |
+| `logkv verify`, 207 s, on the full bucket | 27,210 segments, 94 images, 354 deltas | No problem. Every delta equals the log |
+| Power loss: the bucket 3 times, every server twice | A separate cluster with one bucket on a disk and 3 nodes; 150 s at 7,200 requests/s, 1.1 million records of all 200 tenants | Both checkers and `logkv verify` passed. No failed put or read; the worst second was 4.7-6.4 s (before: 3.6-9.4 s) |
+
+Until the bucket was full, 99.3% of the peak mix's writes and 99.7% of its gets succeeded. The figures are defined as in the previous section, and each is one trial.
+
+| Fault | Claims | Write, s | Get, s | Watch, s | Failed writes / gets | The same at 7003d9a |
+|---|---|---|---|---|---|---|
+| None | 0 | 0.7 | 0.5 | 0.7 | 0 / 0 | 0 / 0 |
+| Active sequencer cut from its standby, for 10 s and 30 s | 1, 1 | 2.6, 2.4 | 2.7, 3.0 | 3.0, 3.0 | 0 / 0 | 121,000 / 910,000 |
+| The same, one-way | 1 | 3.0 | 3.5 | 3.4 | 0 / 0 | 0 / 0 |
+| Sequencers cut from each other, 6 of 9 nodes with the standby, twice | 1, 1 | 10, 8.0 | 12, 10 | 11, 10 | **54,000 / 542,000; 30,000 / 331,000** | 1.8 / 7.6 million; 1.2 / 4.8 million |
+| The same, 6 of 9 with the active sequencer, twice | 2, 2 | 8.5, 13 | 11, 14 | 11, 21 | **86,000 / 552,000; 943,000 / 626,000** | Not run |
+| Both sequencers killed | 1 | 5.8 | 5.2 | 6.8 | 0 / 0 | 14,000 / 177,000 |
+| Active sequencer cut from the bucket, two-way and one-way | 1, 1 | 3.4, 5.1 | 4.4, 5.3 | 4.7, 5.6 | 0 / 0 | 0 / 0 |
+| Active sequencer cut from the nodes | 1 | 3.9 | 4.3 | 4.6 | 0 / 0 | 6,400 / 50,000 |
+| Active sequencer paused | 1 | 1.6 | 2.5 | 2.3 | 0 / 0 | 0 / 0 |
+| Active sequencer's machine destroyed | 1 | 3.4 | 3.6 | 4.5 | 0 / 0 | 0 / 0 |
+| One node cut from the sequencers | 0 | 2.8 | 2.4 | 8.9 | 0 / 0 | 0 / 0 |
+| A third of the nodes paused | 0 | 5.6 | 7.4 | 6.6 | **5,700 / 81,000** | 372,000 / 2.6 million |
+| A third of the nodes cut off | 0 | 1.3 | 4.3 | 6.3 | 0 / 0 | 387,000 / 2.2 million; 0 / 0 |
+| A third of the nodes cannot send | 0 | 1.2 | 9.2 | 8.8 | 0 / 0 | 0 / 0 |
+| A third of the nodes cannot receive | 0 | 6.0 | 11 | 11 | **8,000 / 95,000** | 11,000 / 36,000 |
+| A third of the nodes killed | 0 | 1.1 | 1.0 | 1.0 | 0 / 0 | 0 / 0 |
+| Rolling restart of the sequencers; of the nodes | 1; 0 | 1.9; 1.3 | 2.0; 1.3 | 2.5; 1.4 | 0 / 0 | 0 / 0 |
+| Active sequencer's clock +10 minutes; a node's -10 minutes | 0 | 0.7; 0.6 | 0.5; 0.5 | 0.7; 0.6 | 0 / 0 | 0 / 0 |
+| Bucket's clock +10 minutes for 10 s | 0 | 0.5 | 0.4 | 0.5 | 0 / 0 at first; **all, from 190 s later** | Not run |
+| Three handoffs that prepared other faults | 1 each | 1.3-2.1 | 1.3-1.8 | 1.3-2.3 | 0 / 0 | |
+
+The nodes' peak resident sizes were 10.2, 11.1, 10.6, 8.3, 9.5, 8.9, 10.5, 9.4 and 10.3 GiB, with a `--memory-size` of 11.8 GiB. At 7003d9a they reached 15-24 GB.
+No node exited by itself. None came near the limits above that setting, and all were restarted in minute 17, so this run does not test those limits. A sequencer peaked at 2.5 GiB.
+
+### What it found
+
+1. **A forward step of the bucket's clock suspends retention.** Commit time followed the step, and cannot decrease. A minute later the floor stopped at txid 134,067,765, which was
+   committed at the step. It should resume after the length of the step, which the run could not show. Each stripe had been level at about 5.5 GiB, and now grew by 47 MiB/s.
+   This loses no history, and the guarantees assume a right bucket clock. But `logkv status` named no problem while the floor stood still, and the earlier trials of this fault were too short to show it.
+   The stripes had too little room for this fault, which was a mistake in the test's design.
+2. **A full bucket stops writes and latest reads, and the store cannot free space.** A sequencer must write a claim, a floor and a checkpoint before it deletes anything. Every claim
+   failed for the remaining 9 minutes. This can happen with a quota or a self-hosted bucket. Recovery after adding space was not tried.
+3. **A partition of the sequencers with nodes on both sides still fails requests, in all four trials.** The promise of at most two takeovers held, and the repeated deposing is gone.
+   But gets waited for up to 14 s, and the p99 stayed above 1 s for 16-31 s from the start of a 10 s fault. The guarantees had measured 9 s, and only with the standby on the smaller side.
+4. **After both sequencers were killed**, the new one was active 1.4 s after its claim, against 5.8 s. That was 3.4 s after the kill, with the restart delay of 1 s. No request failed.
+5. **Losing a third of the nodes** failed requests in two of five trials, against three of six, and the worst trial failed about 30 times fewer.
