@@ -27,7 +27,7 @@ each direction, fewer with more peers.
 | Upload limit (`uploads.rs`) | Uploads start in slot order. The bytes in flight are at most those that finished in the last 400 ms, and at least 32 MiB. The feed gets a segment when its upload starts |
 | Hedging | Not before 1.3 times the median upload, or 3 times while uploads wait |
 | Commit timeout | 8 s from the last commit, not from the cut |
-| Feed budget (`pacing.rs`) | Above 48 subscriptions, bursts of 256 KiB come from a budget of 16 MiB and return to it when the node confirms them |
+| Feed budget (`pacing.rs`) | Above 48 subscriptions, bursts of 256 KiB (more while the budget is free; see [placement.md](placement.md#splits-under-load)) come from a budget of 16 MiB and return to it when the node confirms them |
 | Heartbeats | Their own connection, on the request threads. The standby's timeout is 8 times the longest recent delay, from 400 ms to 1 s |
 | Lease probes | Their own connections and thread |
 | View changes | Only the nodes and routes that differ. A whole view was a burst of about 16 MB at 500 nodes |
