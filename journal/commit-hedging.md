@@ -36,6 +36,7 @@ The peak mix at multiple 1 on the `degraded` profile, 70 s each on an idle 32-co
 
 The default missed the limit of 450 ms by 4% here, 76 ms above the simulation. The simulation delays a slow PUT's effect, but the stand-in lets it take effect at any time, so about a fifth
 (computed) are stored when they are hedged. Both hedges then conflict, and only afterwards read the object back. A repeated upload now reads the slot at once too, for a twelfth of a PUT's price.
+The write p50 / p99 / p99.9 went to 207 / 393 / 436 ms (one run, with other changes since).
 
 Delayed hedging stays the default: eager hedging costs 70% more on every bucket, and takes a third more of the
 sequencer's link (computed), for a gain that a healthy bucket does not show. Switching to it automatically while PUTs are slow was not built, because an overloaded bucket looks the same.
