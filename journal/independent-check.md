@@ -147,7 +147,7 @@ pauses lasted 10 s, and a stopped process was restarted after 1 s.
 | `logkv verify`, 49 s | 5,707 segments, 45 images, 85 deltas | No problem. No delta was within the retained log, so none was compared with it |
 | Power loss: the bucket 3 times, every server twice | 200 s at 7,200 requests/s, one bucket on a disk, 1.5 million records of all 200 tenants | No violation, and `logkv verify` passed. No failed put or read; the worst second was 3.6-9.4 s |
 | Simulator | Seeds 2000 to 11999 | Seed 2229 failed |
-| `workloads/faults/endurance.toml` on one machine | One minute at multiple 0.01, on an earlier commit | **The 30-minute run is still to do** |
+| `workloads/faults/endurance.toml` on one machine | One minute at multiple 0.01, on an earlier commit | See the last section |
 
 The times are the highest p99.9 of any second and generator until the next fault, retries included. They cover only the successes, and the
 client's timeout is 15 s. A failure is `throttled`, `unavailable` or `outcome_unknown`. Over the whole run, 98.1% of the peak mix's writes and gets succeeded.
@@ -267,3 +267,17 @@ No node exited by itself. None came near the limits above that setting, and all 
    But gets waited for up to 14 s, and the p99 stayed above 1 s for 16-31 s from the start of a 10 s fault. The guarantees had measured 9 s, and only with the standby on the smaller side.
 4. **After both sequencers were killed**, the new one was active 1.4 s after its claim, against 5.8 s. That was 3.4 s after the kill, with the restart delay of 1 s. No request failed.
 5. **Losing a third of the nodes** failed requests in two of five trials, against three of six, and the worst trial failed about 30 times fewer.
+
+## Thirty minutes on one machine at 7ff928c
+
+`workloads/faults/endurance.toml` at multiple 1 with 1 KiB values, with `--history-tenants 24`. Its 85 faults were kills, pauses, restarts and handoffs of the sequencers, kills, pauses and cold restarts
+of single nodes, and bucket errors. The workload and the second checker are those of the runs above; the author of part of the code started this run.
+
+| Check | Outcome |
+|---|---|
+| The workload's limits | All met. 99.986% of the writes and 99.968% of the gets succeeded. Writes resumed within 1.7 s of every fault, and gets within 1.8 s |
+| `logkv check` | No violation in 1.9 million records. porcupine-rs decided 7,242 of 7,263 keys |
+| `tools/audit_history.py` | No violation |
+| `logkv verify` | No problem; all 102 deltas equal the log |
+
+The failed gets were throttled: after two of the four kills of both sequencers, and after one of the nine pauses of the active one. In one second, during a pause of a node, the get p99 was 10 s, for an unknown reason.
