@@ -83,7 +83,9 @@ impl<'a> Pacer<'a> {
         if self.subscription_count > MAX_UNPACED_SUBSCRIPTIONS && size_bytes > self.credit_bytes {
             self.finish_burst().await;
             let share_bytes = self.budget.bytes.available_permits() / FREE_BYTES_PER_BURST_BYTE;
-            let max_burst_bytes = share_bytes.max(CONTENDED_BURST_BYTES);
+            // Whole multiples leave no remainder of the budget that the next burst cannot use.
+            let max_burst_bytes =
+                (share_bytes / CONTENDED_BURST_BYTES).max(1) * CONTENDED_BURST_BYTES;
             self.credit_bytes = self.backlog_bytes.min(max_burst_bytes).max(size_bytes);
             let permit = self.budget.bytes.acquire_many(self.credit_bytes.min(BUDGET_BYTES) as u32);
             self.burst = permit.await.ok();
