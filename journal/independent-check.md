@@ -280,4 +280,4 @@ of single nodes, and bucket errors. The workload and the second checker are thos
 | `tools/audit_history.py` | No violation |
 | `logkv verify` | No problem; all 102 deltas equal the log |
 
-The failed gets were throttled: after two of the four kills of both sequencers, and after one of the nine pauses of the active one. In one second, during a pause of a node, the get p99 was 10 s, for an unknown reason.
+The failed gets were throttled: after two of the four kills of both sequencers, and after one of the nine pauses of the active one. In one second, when a paused node resumed, the get p99 was 10 s, for an unknown reason.
