@@ -54,3 +54,9 @@ With 38 GiB cached at multiple 1, the nodes' resident memory was 81 GiB when mim
 | **jemalloc with one arena, decaying over 60 s** | 42-45 GiB | Any free extent serves any size. Building it needs `make` |
 
 The generator now prefaults too, since a fault on one of its threads counts as the cluster's latency.
+
+## Memory that no process reports
+
+Two runs at multiple 1.75 stopped after about 8.5 minutes at the benchmark's reserve. In the second, the available memory fell from 23 to 11 GiB in 300 s, while tmpfs stayed at 41 GiB and the generator at
+3 GiB, and the nodes never exceeded 48 GiB. The cause was not found. One guess is huge pages that the allocator has partly returned: the kernel frees their unused part only under memory pressure, and counts
+it neither as resident nor as available. If so, the memory is reclaimable and the stop was needless; `AnonPages` against `Active(anon)` and `Inactive(anon)` in `/proc/meminfo` would show it.
