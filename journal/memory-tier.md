@@ -58,5 +58,8 @@ The generator now prefaults too, since a fault on one of its threads counts as t
 ## Memory that no process reports
 
 Two runs at multiple 1.75 stopped after about 8.5 minutes at the benchmark's reserve. In the second, the available memory fell from 23 to 11 GiB in 300 s, while tmpfs stayed at 41 GiB and the generator at
-3 GiB, and the nodes never exceeded 48 GiB. The cause was not found. One guess is huge pages that the allocator has partly returned: the kernel frees their unused part only under memory pressure, and counts
-it neither as resident nor as available. If so, the memory is reclaimable and the stop was needless; `AnonPages` against `Active(anon)` and `Inactive(anon)` in `/proc/meminfo` would show it.
+3 GiB, and the nodes never exceeded 48 GiB. The cause is huge pages that the allocator has partly returned. The kernel frees their unused part only under memory pressure, and counts
+it neither as resident nor as available. In 60 s at multiple 1.25, `nr_anon_partially_mapped` rose from 6,530 to 9,479, and the anonymous pages that no process or tmpfs file holds from 3.1 to 5.4 GiB.
+
+So the kernel should reclaim that memory, which was not tested. It also costs speed, since those ranges lose their huge mappings. Never returning pages did not work
+([core-placement.md](core-placement.md)); returning only whole huge pages was not tried.
