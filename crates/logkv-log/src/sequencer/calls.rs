@@ -7,8 +7,8 @@ use logkv_protocol::v1::{NodeStatus, ShardStatus, Status};
 use logkv_protocol::{Error, Result};
 
 use super::active::ActiveSequencer;
-use super::appender::{REQUEST_LOOKUP_INTERVAL, RequestLookup};
-use super::times::resolve_time;
+use super::commit::appender::{REQUEST_LOOKUP_INTERVAL, RequestLookup};
+use super::retention::times::resolve_time;
 use crate::format::RequestIdentity;
 use crate::shard::{ManifestCommit, NodeId};
 use crate::state::ControlRecord;

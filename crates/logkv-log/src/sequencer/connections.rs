@@ -9,12 +9,12 @@ use logkv_runtime::{Connection, Listener};
 
 use super::Process;
 use super::active::ActiveSequencer;
-use super::appender::Write;
 use super::calls::answer_call;
-use super::feed::serve_shard;
-use super::heartbeats::send_heartbeats;
-use super::lease::EchoTracker;
-use super::term::Term;
+use super::commit::appender::Write;
+use super::leadership::heartbeats::send_heartbeats;
+use super::leadership::lease::EchoTracker;
+use super::leadership::term::Term;
+use super::replication::feed::serve_shard;
 use crate::format::{Epoch, RequestIdentity, SummarizedTransaction};
 use crate::record::{RecordError, iterate_transactions};
 use crate::shard::NodeId;

@@ -9,38 +9,17 @@
 //! 4. It serves nodes (`active`, `connections`) until it is fenced, fails or hands over.
 
 mod active;
-mod admission;
-mod appender;
 mod calls;
-mod challenges;
-mod churn;
-mod clock;
-mod cluster;
+mod commit;
 mod config;
-mod conflicts;
 mod connections;
-mod coordinator;
-mod election;
-mod feed;
 mod gauges;
-mod heartbeats;
-mod lease;
-mod maintenance;
-mod message_rate;
+mod leadership;
 #[cfg(test)]
 mod model;
-mod pacing;
 mod placement;
-mod probes;
-mod quotas;
-mod request_loader;
-mod standby;
-mod takeover;
-mod term;
-mod times;
-mod uploads;
-mod weights;
-mod window;
+mod replication;
+mod retention;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,9 +31,10 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 pub use self::config::SequencerConfig;
-use self::election::Election;
-use self::standby::Standby;
-use self::term::Term;
+use self::leadership::election::Election;
+use self::leadership::standby::Standby;
+use self::leadership::term::Term;
+use self::leadership::{takeover, term};
 use crate::format::{Epoch, StoreDescriptor};
 use crate::reader::LogReader;
 use crate::wire::Credentials;

@@ -10,7 +10,7 @@ use logkv_runtime::Instant;
 use stateright::{Model, Property};
 
 use super::{check_model, find_violation};
-use crate::sequencer::lease::{EchoTracker, LeaseState};
+use crate::sequencer::leadership::lease::{EchoTracker, LeaseState};
 use crate::wire::LeaseProof;
 
 const TICK: Duration = Duration::from_secs(1);

@@ -12,11 +12,11 @@ use logkv_runtime::Backoff;
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketError, CreateOutcome};
 
-use super::Process;
 use super::challenges::ANSWER_TIMEOUT;
 use super::standby::{Standby, TakeoverTimeouts};
 use super::term::TermEnd;
 use crate::format::{Epoch, EpochClaim};
+use crate::sequencer::Process;
 
 const INITIAL_TIMEOUTS: TakeoverTimeouts = TakeoverTimeouts {
     vacant: Duration::ZERO,
@@ -31,7 +31,7 @@ const MIN_DEPOSED_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(120);
 const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-pub(super) struct Election {
+pub struct Election {
     newest_claim: Option<EpochClaim>,
     timeouts: TakeoverTimeouts,
 }

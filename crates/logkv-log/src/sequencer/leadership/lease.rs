@@ -16,7 +16,7 @@ const MAX_UNCONFIRMED_MESSAGES: usize = 64;
 
 /// The progress of an epoch's probes, which are numbered from 1 in the order of their starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct LeaseState {
+pub struct LeaseState {
     pub started_count: u64,
     /// The highest probe that found no successor.
     pub confirmed_number: u64,
@@ -43,7 +43,7 @@ impl LeaseState {
 
 /// Finds a node's newest message that preceded a successful probe, without using a clock.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct EchoTracker {
+pub struct EchoTracker {
     /// The newest message for each count of probes that had started at its arrival.
     messages: VecDeque<(u64, NodeTime)>,
     echo: Option<NodeTime>,

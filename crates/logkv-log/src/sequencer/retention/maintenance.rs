@@ -9,11 +9,11 @@ use logkv_runtime::Instant;
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError};
 
-use super::active::ActiveSequencer;
 use super::times::find_time_entry;
 use crate::format::{
     BOUNDARY_PREFIX, CHECKPOINT_PREFIX, LOG_PREFIX, Position, SEAL, TIME_INDEX_PREFIX,
 };
+use crate::sequencer::active::ActiveSequencer;
 use crate::state::{Checkpoint, ControlRecord, TimeChunk};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
@@ -38,7 +38,7 @@ struct Maintenance {
     wall_origin: Timestamp,
 }
 
-pub(super) async fn run_maintenance(active: Arc<ActiveSequencer>) {
+pub async fn run_maintenance(active: Arc<ActiveSequencer>) {
     let environment = active.process.environment.clone();
     let (bucket, wall_origin) = (active.process.bucket.clone(), get_wall_origin(&active));
     let (checkpoint_end, attempted_end, deleted_position) = Default::default();

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use logkv_runtime::Instant;
 
-use super::Process;
 use super::term::Term;
+use crate::sequencer::Process;
 use crate::wire::{Receiver, Sender};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
@@ -29,10 +29,10 @@ const MAX_EXTENDED_SILENCE: Duration = Duration::from_secs(4);
 const WAITING_NODE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The standby's end of the connection.
-pub(super) type HeartbeatConnection = (Sender<u64>, Receiver);
+pub type HeartbeatConnection = (Sender<u64>, Receiver);
 
 /// Serves a standby until the term is handed over.
-pub(super) async fn send_heartbeats(
+pub async fn send_heartbeats(
     process: &Process,
     term: &Term,
     sender: Sender<u8>,
@@ -69,7 +69,7 @@ async fn receive_waiting_node_reports(
 }
 
 /// Receives heartbeats and reports waiting nodes. Returns how the connection ended.
-pub(super) async fn receive_heartbeats(
+pub async fn receive_heartbeats(
     process: Arc<Process>,
     (sender, mut receiver): HeartbeatConnection,
     is_silence_extended: bool,

@@ -16,7 +16,7 @@ const QUIET_TIME_PER_NODE: Duration = Duration::from_millis(2);
 const MAX_WAIT_PER_NODE: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
-pub(super) struct Churn {
+pub struct Churn {
     /// The start of the current wave, the time of its last change, and the node count since then.
     wave: Option<(Instant, Instant, usize)>,
 }

@@ -25,7 +25,7 @@ const DECREASE_FACTOR: f64 = 0.95;
 /// that rate consists of bulk data, and spacing would only add latency.
 const MAX_GAP: Duration = Duration::from_micros(200);
 
-pub(super) struct MessageRate {
+pub struct MessageRate {
     min_gap: Duration,
     interval: Duration,
     window_start: Instant,

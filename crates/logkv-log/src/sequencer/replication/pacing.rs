@@ -27,7 +27,7 @@ const UPDATE_GAP: Duration = Duration::from_micros(50);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What the subscriptions of one sequencer share.
-pub(super) struct FeedBudget {
+pub struct FeedBudget {
     bytes: Semaphore,
 }
 
@@ -38,7 +38,7 @@ impl Default for FeedBudget {
 }
 
 /// One subscription's use of the [`FeedBudget`].
-pub(super) struct Pacer<'a> {
+pub struct Pacer<'a> {
     environment: &'a Environment,
     budget: &'a FeedBudget,
     sender: &'a Sender<ShardMessage>,

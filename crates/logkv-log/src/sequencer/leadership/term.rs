@@ -9,12 +9,15 @@ use logkv_storage::BucketError;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use super::active::ActiveSequencer;
-use super::clock::CommitClock;
 use super::lease::LeaseState;
 use super::standby::Standby;
-use super::{Process, challenges, coordinator, maintenance, probes, takeover};
+use super::{challenges, probes, takeover};
 use crate::format::{Epoch, EpochClaim};
+use crate::sequencer::Process;
+use crate::sequencer::active::ActiveSequencer;
+use crate::sequencer::placement::coordinator;
+use crate::sequencer::retention::clock::CommitClock;
+use crate::sequencer::retention::maintenance;
 
 /// Allows for monotonic clocks whose rates differ.
 const CLOCK_DRIFT_FACTOR: f64 = 1.05;
@@ -25,7 +28,7 @@ const PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const RECENT_PAUSE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What exists from the claim on, including during recovery.
-pub(super) struct Term {
+pub struct Term {
     pub epoch: Epoch,
     pub lease: watch::Sender<LeaseState>,
     /// Set once the log is recovered. Until `active` is set too it accepts writes, but tells no process
@@ -39,7 +42,7 @@ pub(super) struct Term {
     pub end: CancellationToken,
 }
 
-pub(super) struct TermEnd {
+pub struct TermEnd {
     pub has_served_nodes: bool,
     /// Whether the term ended without a handoff, and without a recent pause of this process.
     pub was_deposed_while_running: bool,
@@ -94,11 +97,7 @@ impl Drop for TermGuard<'_> {
 }
 
 /// Serves the epoch of `claim`, which this process has just created.
-pub(super) async fn run_term(
-    process: &Arc<Process>,
-    claim: &EpochClaim,
-    standby: Standby,
-) -> TermEnd {
+pub async fn run_term(process: &Arc<Process>, claim: &EpochClaim, standby: Standby) -> TermEnd {
     tracing::info!(%claim.epoch, "claimed an epoch");
     let term = Arc::new(Term {
         epoch: claim.epoch,

@@ -12,13 +12,13 @@ use logkv_protocol::Timestamp;
 use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
 use logkv_storage::BucketError;
 
-use super::active::ActiveSequencer;
+use crate::sequencer::active::ActiveSequencer;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Runs until every request ID that is not loaded has expired.
-pub(super) async fn run_request_loader(active: Arc<ActiveSequencer>) {
+pub async fn run_request_loader(active: Arc<ActiveSequencer>) {
     let environment = &active.process.environment;
     loop {
         let required_time = {

@@ -36,7 +36,7 @@ const MAX_SEGMENTS_PER_TAIL: usize = 16_384;
 const MAX_UNMERGED_DELTAS: u64 = 96;
 
 #[derive(Debug, PartialEq)]
-pub(super) enum Verdict {
+pub enum Verdict {
     Admit,
     Delay(Duration),
     Refuse,
@@ -65,7 +65,7 @@ struct ShardPressure {
     min_weight: f64,
 }
 
-pub(super) struct Admission {
+pub struct Admission {
     max_tail_size: TailSize,
     /// Every tail and the open batch.
     total_size: TailSize,

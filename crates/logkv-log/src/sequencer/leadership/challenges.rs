@@ -14,13 +14,13 @@ use logkv_runtime::Task;
 use logkv_storage::{BucketClient, BucketError, CreateOutcome};
 use tokio::sync::watch;
 
-use super::Process;
 use crate::format::Epoch;
+use crate::sequencer::Process;
 
 /// The pause between two requests of either side.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Over twice the time of a poll, a GET and a DELETE.
-pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
+pub const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
 
 fn get_object_name(epoch: Epoch) -> String {
     format!("checkpoints/probes/challenge-{:010}", epoch.0)
@@ -33,7 +33,7 @@ fn create_client(process: &Process) -> BucketClient {
 }
 
 /// Challenges one holder until it is dropped.
-pub(super) struct Challenger {
+pub struct Challenger {
     /// For how long the current challenge is known to have existed.
     pub unanswered_time: watch::Receiver<Duration>,
     _task: Task,
@@ -77,7 +77,7 @@ async fn create_challenges(
 }
 
 /// Answers the challenges of `epoch`, which this process holds.
-pub(super) async fn answer_challenges(process: Arc<Process>, epoch: Epoch) {
+pub async fn answer_challenges(process: Arc<Process>, epoch: Epoch) {
     let (bucket, names) = (create_client(&process), [get_object_name(epoch)]);
     let answer_challenge = async || {
         // A malformed challenge counts as one of a standby without nodes.

@@ -9,7 +9,7 @@ use logkv_storage::{BucketClient, BucketError, Priority};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::active::ActiveSequencer;
+use crate::sequencer::active::ActiveSequencer;
 use crate::state::{TimeChunk, TimeEntry};
 
 /// A time this far ahead of the commit clock is waited for, since it may be the caller's present.
@@ -19,7 +19,7 @@ const MAX_CACHED_CHUNKS: usize = 256;
 const CONCURRENT_CHUNK_READS: usize = 8;
 
 /// The archived chunks that were used last.
-pub(super) struct ChunkCache {
+pub struct ChunkCache {
     /// The most recently used is first.
     chunks: Mutex<VecDeque<TimeChunk>>,
     read_permits: Semaphore,
@@ -69,7 +69,7 @@ impl ChunkCache {
 ///
 /// A time after the last commit is first closed by committing a segment, an empty one if necessary.
 /// Commit times increase along the log, so the answer then depends on no lease and on no clock.
-pub(super) async fn resolve_time(active: &Arc<ActiveSequencer>, time: Timestamp) -> Result<Txid> {
+pub async fn resolve_time(active: &Arc<ActiveSequencer>, time: Timestamp) -> Result<Txid> {
     if time > active.head.borrow().commit_time {
         let now = active.get_store_time();
         if time > now + MAX_CLOCK_LEAD {
@@ -94,7 +94,7 @@ pub(super) async fn resolve_time(active: &Arc<ActiveSequencer>, time: Timestamp)
 }
 
 /// Returns the last committed segment at or before `time`, or `None` if it has expired.
-pub(super) async fn find_time_entry(
+pub async fn find_time_entry(
     active: &ActiveSequencer,
     time: Timestamp,
 ) -> Result<Option<TimeEntry>, BucketError> {

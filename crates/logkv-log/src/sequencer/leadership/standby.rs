@@ -9,11 +9,11 @@ use logkv_runtime::Task;
 use logkv_storage::BucketError;
 use tokio::sync::{Semaphore, mpsc};
 
-use super::Process;
 use super::challenges::{ANSWER_TIMEOUT, Challenger};
 use super::heartbeats::{HeartbeatConnection, receive_heartbeats};
 use crate::format::{EpochClaim, SegmentHeader};
 use crate::reader::LogReader;
+use crate::sequencer::Process;
 use crate::state::LogState;
 use crate::wire::{Purpose, open_connection};
 
@@ -26,7 +26,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// How long a holder that was never reached may leave a challenge unanswered.
 #[derive(Clone, Copy)]
-pub(super) struct TakeoverTimeouts {
+pub struct TakeoverTimeouts {
     /// If its port is closed or nodes are waiting here for a sequencer.
     pub vacant: Duration,
     /// Otherwise.
@@ -36,7 +36,7 @@ pub(super) struct TakeoverTimeouts {
     pub is_silence_extended: bool,
 }
 
-pub(super) struct Standby {
+pub struct Standby {
     headers: mpsc::Sender<Arc<SegmentHeader>>,
     /// Closed, which lifts their limit, once the holder is active or this process takes over.
     read_permits: Arc<Semaphore>,

@@ -16,9 +16,9 @@ use logkv_runtime::Instant;
 use logkv_storage::BucketError;
 use tokio::sync::watch;
 
-use super::active::ActiveSequencer;
 use super::pacing::Pacer;
 use crate::format::{Segment, SegmentHeader};
+use crate::sequencer::active::ActiveSequencer;
 use crate::shard::{ShardId, ShardState};
 use crate::state::{ControlState, LogState};
 use crate::wire::{Head, Receiver, Sender, ShardMessage};
@@ -31,10 +31,10 @@ const CONCURRENT_SEGMENT_READS: usize = 128;
 const MAX_QUEUED_SLICE_BYTES: usize = 4 << 20;
 
 /// A segment that the first task to need it assembles.
-pub(super) type SharedSegment = Shared<BoxFuture<'static, Segment>>;
+pub type SharedSegment = Shared<BoxFuture<'static, Segment>>;
 
 /// It changes only under the appender's lock.
-pub(super) struct FeedState {
+pub struct FeedState {
     /// Every segment above `start_txid`, up to `cut_txid`.
     segments: VecDeque<(Arc<SegmentHeader>, SharedSegment)>,
     start_txid: Txid,
@@ -110,7 +110,7 @@ struct Subscription<'a> {
 }
 
 /// Serves a node that has applied the shard up to `applied_txid`, until the connection ends.
-pub(super) async fn serve_shard(
+pub async fn serve_shard(
     active: &Arc<ActiveSequencer>,
     shard_id: ShardId,
     applied_txid: Option<Txid>,
@@ -166,7 +166,7 @@ fn read_segment(
 }
 
 /// Reads the segments of every tail, oldest first, up to half of the cache.
-pub(super) async fn prefetch_tails(active: Arc<ActiveSequencer>) {
+pub async fn prefetch_tails(active: Arc<ActiveSequencer>) {
     let headers: BTreeMap<_, _> = {
         let tails = &active.appender.lock().state.tails;
         let headers = tails.iter().flat_map(|tail| tail.iterate_headers(Txid::ZERO));

@@ -22,7 +22,7 @@ struct KeyGeneration {
 }
 
 #[derive(Default)]
-pub(super) struct ConflictWindow {
+pub struct ConflictWindow {
     /// The older and the newer generation, while the window is open.
     generations: Option<[KeyGeneration; 2]>,
     unused_generation_count: u32,

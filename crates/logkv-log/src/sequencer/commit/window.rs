@@ -5,7 +5,7 @@ use std::ops::Range;
 
 /// The segments of an epoch that are cut and not committed. They become durable in any order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) struct CommitWindow<T> {
+pub struct CommitWindow<T> {
     /// Invariant: every lower slot is durable.
     first_slot: u64,
     /// In slot order, each with whether it is durable.
@@ -48,7 +48,7 @@ impl<T> CommitWindow<T> {
 /// Each round writes seals into consecutive slots in parallel. Rounds grow, so that they outrun a
 /// predecessor that is still writing.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) struct SealSearch {
+pub struct SealSearch {
     first_slot: u64,
     /// Whether each slot of this round holds a seal, once that is known.
     outcomes: Vec<Option<bool>>,

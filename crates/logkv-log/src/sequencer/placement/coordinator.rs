@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use logkv_protocol::{TenantHash, Timestamp};
 
-use super::SequencerConfig;
-use super::active::ActiveSequencer;
-use super::feed::prefetch_tails;
+use crate::sequencer::SequencerConfig;
+use crate::sequencer::active::ActiveSequencer;
+use crate::sequencer::replication::feed::prefetch_tails;
 use crate::shard::{NodeId, ShardId, ShardState};
 use crate::state::ControlRecord;
 use crate::wire::ClusterView;
@@ -24,7 +24,7 @@ const MAX_SHARDS_FOR_NODES: usize = 256;
 /// A shard as it will be once the proposed records commit, and the commit time of its oldest slice.
 type ShardProgress = (ShardState, Option<Timestamp>);
 
-pub(super) async fn run_coordinator(active: &Arc<ActiveSequencer>) {
+pub async fn run_coordinator(active: &Arc<ActiveSequencer>) {
     let (environment, config) = (&active.process.environment, &active.process.config);
     if active.cluster.lock().control.shards.iter().any(|shard| shard.indexer.is_some()) {
         while active.cluster.lock().reports.is_empty() {

@@ -15,7 +15,7 @@ const BUCKET_CLOCK_MARGIN: Duration = Duration::from_secs(2);
 const BUCKET_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct CommitClock {
+pub struct CommitClock {
     /// The bucket's clock had reached this time at `anchor_instant`.
     anchor_time: Timestamp,
     anchor_instant: Instant,

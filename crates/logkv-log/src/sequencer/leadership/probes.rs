@@ -7,16 +7,16 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use logkv_storage::BucketError;
 
-use super::Process;
 use super::term::Term;
 use crate::format::EpochClaim;
+use crate::sequencer::Process;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// A sequencer that has no successful probe for this long lets another take over.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Renews the lease until a successor appears or the bucket is unreachable, and then ends the term.
-pub(super) async fn run_probes(process: Arc<Process>, term: Arc<Term>) {
+pub async fn run_probes(process: Arc<Process>, term: Arc<Term>) {
     let environment = &process.environment;
     let name = EpochClaim::get_object_name(term.epoch.get_next());
     let durations = metrics::histogram!("logkv_lease_probe_duration_seconds");

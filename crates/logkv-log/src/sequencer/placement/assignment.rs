@@ -7,14 +7,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::SequencerConfig;
+use crate::sequencer::SequencerConfig;
 use crate::shard::{NodeId, ShardId};
 use crate::wire::{NodeReport, ShardReport};
 
 /// Below this mean rate per replica, no replica counts as hot.
 const MIN_MEAN_REQUESTS_PER_S: u64 = 10_000;
 
-pub(super) type Reports = BTreeMap<NodeId, NodeReport>;
+pub type Reports = BTreeMap<NodeId, NodeReport>;
 
 /// The sum of the weights of each node's replicas. Draining nodes are absent.
 type Loads = BTreeMap<NodeId, u64>;
@@ -30,7 +30,7 @@ struct Replicas {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Placement {
+pub struct Placement {
     shards: BTreeMap<ShardId, Replicas>,
     parent_replicas: ParentReplicas,
 }

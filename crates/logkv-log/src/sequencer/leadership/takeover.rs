@@ -15,10 +15,10 @@ use logkv_protocol::Txid;
 use logkv_runtime::Backoff;
 use logkv_storage::{BucketClient, BucketError, CreateOutcome};
 
-use super::Process;
-use super::window::SealSearch;
 use crate::format::{Epoch, Position, SEAL, SegmentHeader};
 use crate::reader::LogReader;
+use crate::sequencer::Process;
+use crate::sequencer::commit::window::SealSearch;
 use crate::state::LogState;
 
 const INITIAL_SEAL_COUNT: usize = 4;
@@ -30,7 +30,7 @@ const MAX_RECENT_SEGMENT_COUNT: usize = 256;
 
 /// Seals every epoch below `epoch`, which this process has claimed, and returns the state at the end
 /// of the log.
-pub(super) async fn recover_log(
+pub async fn recover_log(
     bucket: &BucketClient,
     reader: &LogReader,
     epoch: Epoch,
@@ -70,7 +70,7 @@ pub(super) async fn recover_log(
 
 /// Returns the last segments of `state`. The replicas have not seen them committed, so each asks for
 /// them before it serves a latest read.
-pub(super) fn list_recent_headers(state: &LogState) -> Vec<Arc<SegmentHeader>> {
+pub fn list_recent_headers(state: &LogState) -> Vec<Arc<SegmentHeader>> {
     let end_time = state.committed.head.commit_time;
     let headers = state.tails.iter().flat_map(|tail| tail.iterate_headers(Txid::ZERO));
     let recent = headers.filter(|header| end_time - header.commit_time <= RECENT_SEGMENT_AGE);
@@ -79,7 +79,7 @@ pub(super) fn list_recent_headers(state: &LogState) -> Vec<Arc<SegmentHeader>> {
 }
 
 /// Waits until the log up to `epoch` can be recovered. Until then a claim could only fail again.
-pub(super) async fn wait_until_log_is_readable(process: &Process, epoch: Epoch) {
+pub async fn wait_until_log_is_readable(process: &Process, epoch: Epoch) {
     let read_log = async || {
         let mut state = process.reader.load_state(None, true).await?;
         let end = process.reader.find_verified_end(state.committed.head.end, epoch).await?;

@@ -16,7 +16,6 @@ use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
 use logkv_protocol::{Error, ErrorCode, TenantHash, Timestamp, Txid};
 use logkv_runtime::Instant;
 
-use super::SequencerConfig;
 use super::admission::{Admission, Verdict};
 use super::conflicts::ConflictWindow;
 use super::quotas::WriteQuotas;
@@ -25,6 +24,7 @@ use crate::format::{
     Epoch, Position, RequestIdentity, SegmentHeader, SegmentLink, SegmentPlan,
     SummarizedTransaction,
 };
+use crate::sequencer::SequencerConfig;
 use crate::state::{ControlRecord, ControlState, LogState, RequestMatch, TailSize};
 use crate::wire::{Commit, ReadSet, WriteOutcome};
 
@@ -36,16 +36,16 @@ const MAX_UPLOAD_BYTES: usize = 512 << 20;
 const MAX_DELAYED_BYTES: usize = 256 << 20;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How often a request ID is looked up again while the IDs of its age are being loaded.
-pub(super) const REQUEST_LOOKUP_INTERVAL: Duration = Duration::from_millis(100);
+pub const REQUEST_LOOKUP_INTERVAL: Duration = Duration::from_millis(100);
 
 /// One reading of both clocks.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Now {
+pub struct Now {
     pub instant: Instant,
     pub time: Timestamp,
 }
 
-pub(super) struct Write<R> {
+pub struct Write<R> {
     /// Verified.
     pub transaction: SummarizedTransaction,
     pub read_set: Option<Box<ReadSet>>,
@@ -53,7 +53,7 @@ pub(super) struct Write<R> {
 }
 
 /// What the log holds of a valid request ID.
-pub(super) enum RequestLookup {
+pub enum RequestLookup {
     Absent,
     /// An earlier attempt got this txid.
     Found(Txid),
@@ -61,13 +61,13 @@ pub(super) enum RequestLookup {
     Unknown,
 }
 
-pub(super) struct Upload {
+pub struct Upload {
     pub header: Arc<SegmentHeader>,
     pub header_bytes: Bytes,
     pub cut_instant: Instant,
 }
 
-pub(super) struct Appender<R> {
+pub struct Appender<R> {
     pub state: LogState,
     /// The control state after every proposed record, which new records are validated against.
     pub proposed_control: ControlState,

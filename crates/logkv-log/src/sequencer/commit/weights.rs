@@ -18,7 +18,7 @@ const MIN_WEIGHT: f64 = 0.25;
 /// A tenant's weight is the square root of the share of recent writes that came from tenants who wrote
 /// no more than it did. The heaviest has 1, whatever the distribution. Only accepted writes count, so a
 /// tenant that is refused becomes lighter until it gets its share.
-pub(super) struct TenantWeights {
+pub struct TenantWeights {
     /// By tenant hash. They lose an eighth in each interval.
     counters: Box<[u32]>,
     /// By the binary length of a counter.

@@ -30,7 +30,7 @@ struct Sample {
 }
 
 /// The segments that were cut and whose upload has not finished.
-pub(super) struct UploadQueue<T> {
+pub struct UploadQueue<T> {
     /// In slot order, each with its size.
     waiting: VecDeque<(T, usize)>,
     in_flight_bytes: usize,

@@ -18,7 +18,7 @@ struct Quota {
 
 /// The `writes_per_s` of each tenant that has one. Each put or delete counts.
 #[derive(Default)]
-pub(super) struct WriteQuotas(HashMap<TenantHash, Vec<Quota>>);
+pub struct WriteQuotas(HashMap<TenantHash, Vec<Quota>>);
 
 impl WriteQuotas {
     pub fn update_limits(&mut self, settings: &StoreSettings) {

@@ -8,10 +8,10 @@ use std::time::Duration;
 use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
 
+use super::assignment::{Placement, Reports};
 use super::churn::Churn;
-use super::placement::{Placement, Reports};
-use super::{Process, SequencerConfig};
 use crate::format::Epoch;
+use crate::sequencer::{Process, SequencerConfig};
 use crate::shard::{NodeId, ShardState};
 use crate::state::{ControlRecord, ControlState};
 use crate::wire::{
@@ -39,7 +39,7 @@ struct Member {
     sender: Sender<SequencerMessage>,
 }
 
-pub(super) struct Cluster {
+pub struct Cluster {
     pub view: Arc<ClusterView>,
     pub reports: Reports,
     pub has_served_nodes: bool,

@@ -1,0 +1,10 @@
+//! Claiming an epoch, fencing its predecessors, and proving that no successor exists.
+
+pub mod challenges;
+pub mod election;
+pub mod heartbeats;
+pub mod lease;
+pub mod probes;
+pub mod standby;
+pub mod takeover;
+pub mod term;

@@ -1,0 +1,5 @@
+//! Commit times, checkpoints, the retention floor, and deleting what has expired.
+
+pub mod clock;
+pub mod maintenance;
+pub mod times;
