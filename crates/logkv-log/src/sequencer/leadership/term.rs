@@ -17,7 +17,7 @@ use crate::sequencer::Process;
 use crate::sequencer::active::ActiveSequencer;
 use crate::sequencer::placement::coordinator;
 use crate::sequencer::retention::clock::CommitClock;
-use crate::sequencer::retention::maintenance;
+use crate::sequencer::retention::run_maintenance;
 
 /// Allows for monotonic clocks whose rates differ.
 const CLOCK_DRIFT_FACTOR: f64 = 1.05;
@@ -216,7 +216,7 @@ async fn serve_epoch(
     active.release_replies();
     metrics::counter!("logkv_sequencer_takeovers_total").increment(1);
     tracing::info!(%claim.epoch, ?recovery_time, takeover_time = ?(environment.get_instant() - claim_instant), "active");
-    let _maintenance = environment.spawn_task(maintenance::run_maintenance(active.clone()));
+    let _maintenance = environment.spawn_task(run_maintenance(active.clone()));
     coordinator::run_coordinator(&active).await;
     Ok(())
 }

@@ -1,32 +1,23 @@
-//! The sequencer's periodic work: checkpoints, the retention floor, and deleting expired segments.
+//! Writing checkpoints, and deleting the expired segments that they no longer need.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use logkv_protocol::Timestamp;
-use logkv_runtime::Instant;
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError};
 
-use super::times::find_time_entry;
+use super::MAINTENANCE_INTERVAL;
+use super::clock_readings::create_and_read_clock;
 use crate::format::{
     BOUNDARY_PREFIX, CHECKPOINT_PREFIX, LOG_PREFIX, Position, SEAL, TIME_INDEX_PREFIX,
 };
 use crate::sequencer::active::ActiveSequencer;
 use crate::state::{Checkpoint, ControlRecord, TimeChunk};
 
-const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
-/// The floor moves in steps of this share of the retention, or of the interval if that is longer.
-const FLOOR_STEP_SHARE: f64 = 0.004;
-/// Each floor record is a segment that expires in turn, so an idle store writes them only this often.
-const IDLE_FLOOR_INTERVAL: Duration = Duration::from_secs(15);
-/// The bucket's clock is read again when the wall clock moves this far against the monotonic one.
-const CLOCK_STEP_THRESHOLD: Duration = Duration::from_secs(1);
 /// Bounds the memory of one deletion pass.
 const MAX_DELETIONS_PER_PASS: usize = 100_000;
 
-struct Maintenance {
+struct CheckpointWriter {
     active: Arc<ActiveSequencer>,
     bucket: BucketClient,
     /// The end of the last checkpoint whose pass completed, and of the last that was attempted.
@@ -34,85 +25,27 @@ struct Maintenance {
     attempted_end: Position,
     /// Every segment up to this one has been deleted.
     deleted_position: Position,
-    /// The wall time at the monotonic clock's origin, when the bucket's clock was last read.
-    wall_origin: Timestamp,
 }
 
-pub async fn run_maintenance(active: Arc<ActiveSequencer>) {
-    let environment = active.process.environment.clone();
-    let (bucket, wall_origin) = (active.process.bucket.clone(), get_wall_origin(&active));
+pub async fn run_checkpoints(active: &Arc<ActiveSequencer>) {
     let (checkpoint_end, attempted_end, deleted_position) = Default::default();
-    let mut maintenance = Maintenance {
+    let mut writer = CheckpointWriter {
         active: active.clone(),
-        bucket,
+        bucket: active.process.bucket.clone(),
         checkpoint_end,
         attempted_end,
         deleted_position,
-        wall_origin,
     };
-    let advance_floors = async {
-        let mut floor_instant = Instant::default();
-        loop {
-            if let Err(error) = advance_floor(&active, &mut floor_instant).await {
-                tracing::warn!(%error, "cannot advance the retention floor");
-            }
-            environment.sleep(MAINTENANCE_INTERVAL).await;
+    loop {
+        if let Err(error) = writer.run_pass().await {
+            tracing::warn!(%error, "cannot write a checkpoint or delete segments");
         }
-    };
-    let write_checkpoints = async {
-        loop {
-            if let Err(error) = maintenance.run_pass().await {
-                tracing::warn!(%error, "cannot write a checkpoint or delete segments");
-            }
-            environment.sleep(MAINTENANCE_INTERVAL).await;
-        }
-    };
-    futures::join!(advance_floors, write_checkpoints);
-}
-
-fn get_wall_origin(active: &ActiveSequencer) -> Timestamp {
-    let environment = &active.process.environment;
-    Timestamp::from(environment.get_wall_time()) - environment.get_instant().since_origin()
-}
-
-/// Proposes a higher floor if one is due. `floor_instant` is when that last happened.
-async fn advance_floor(
-    active: &Arc<ActiveSequencer>,
-    floor_instant: &mut Instant,
-) -> Result<(), BucketError> {
-    let environment = &active.process.environment;
-    let now = environment.get_instant();
-    let bucket_time = active.clock.lock().get_bucket_time(now);
-    let earlier_time = bucket_time.min(environment.get_wall_time().into());
-    let (floor, retention) = {
-        let control = &active.appender.lock().proposed_control;
-        (control.get_floor(), control.settings.retention)
-    };
-    // Rounding down makes the steps, and so the number of floor records, independent of the write rate.
-    let step_us = retention.mul_f64(FLOOR_STEP_SHARE).as_micros().max(1) as u64;
-    let time = Timestamp((earlier_time - retention).0 / step_us * step_us);
-    if let Some(entry) =
-        find_time_entry(active, time).await?.filter(|entry| entry.position > floor.position)
-        && (entry.last_txid > floor.last_txid || now - *floor_instant >= IDLE_FLOOR_INTERVAL)
-        && active.appender.lock().proposed_control.settings.retention == retention
-    {
-        *floor_instant = now;
-        drop(active.propose_record(ControlRecord::AdvanceFloor(entry)));
+        active.process.environment.sleep(MAINTENANCE_INTERVAL).await;
     }
-    Ok(())
 }
 
-impl Maintenance {
+impl CheckpointWriter {
     async fn run_pass(&mut self) -> Result<(), BucketError> {
-        let step_us = get_wall_origin(&self.active).0.abs_diff(self.wall_origin.0);
-        // Both of this host's clocks may have stood still, which only a caller's clock reveals.
-        let is_suspect = std::mem::take(&mut self.active.appender.lock().is_clock_suspect);
-        if is_suspect || step_us > CLOCK_STEP_THRESHOLD.as_micros() as u64 {
-            let random_bits = self.active.process.environment.get_random_u64();
-            let name = format!("checkpoints/probes/{random_bits:x}");
-            self.create_and_read_clock(&name, Bytes::new()).await?;
-            self.bucket.delete(&[name]).await?;
-        }
         if self.active.head.borrow().end == self.checkpoint_end {
             return Ok(());
         }
@@ -123,7 +56,7 @@ impl Maintenance {
         if std::mem::replace(&mut self.attempted_end, end) == end {
             self.bucket.create(&name, bytes.clone()).await?;
         } else {
-            self.create_and_read_clock(&name, bytes.clone()).await?;
+            create_and_read_clock(&self.active, &name, bytes.clone()).await?;
         }
         // A successor that claims after this probe finds the checkpoint, so it never seals a slot
         // that is deleted below. One that claimed before it may still need every segment.
@@ -133,17 +66,6 @@ impl Maintenance {
         if self.delete_segments(&checkpoint, bytes).await? {
             self.checkpoint_end = end;
         }
-        Ok(())
-    }
-
-    async fn create_and_read_clock(&mut self, name: &str, bytes: Bytes) -> Result<(), BucketError> {
-        let environment = &self.active.process.environment;
-        let start = environment.get_instant();
-        self.bucket.create(name, bytes).await?;
-        let end = environment.get_instant();
-        let time = self.bucket.head(name).await?.last_modified.into();
-        self.active.clock.lock().record_reading(time, start..end);
-        self.wall_origin = get_wall_origin(&self.active);
         Ok(())
     }
 
