@@ -14,6 +14,7 @@ tests:
       - { series: logkv_log_upload_age_seconds, values: 0.2x40 }
       - { series: logkv_tail_limit_ratio, values: 0.3x40 }
       - { series: logkv_tail_age_seconds, values: 10x40 }
+      - { series: 'logkv_problems{kind="layer_deletion"}', values: 0x20 1 0x19 }
       - { series: logkv_requests_total, values: 0+1000x40 }
       - { series: 'logkv_request_errors_total{code="unavailable"}', values: 0x20 500x20 }
       - { series: 'logkv_request_errors_total{code="condition_failed"}', values: 0+500x40 }
@@ -57,6 +58,7 @@ tests:
       - { series: logkv_tail_age_seconds, values: 0+60x20 }
       - { series: logkv_node_sequencer_connected, values: 0x20 }
       - { series: logkv_node_overloaded, values: 1x20 }
+      - { series: 'logkv_problems{kind="layer_deletion"}', values: 1x20 }
       - { series: logkv_requests_total, values: 0+1000x20 }
       - { series: 'logkv_request_errors_total{code="unavailable"}', values: 0+20x20 }
       - { series: logkv_bucket_requests_total, values: 0+100x20 }
@@ -75,6 +77,7 @@ tests:
           - { labels: '{alertname="LogkvIndexLagging"}', value: 1 }
           - { labels: '{alertname="LogkvNoStandbySequencer"}', value: 1 }
           - { labels: '{alertname="LogkvNodeOverloaded"}', value: 1 }
+          - { labels: '{alertname="LogkvProblem"}', value: 1 }
           - { labels: '{alertname="LogkvProcessDown"}', value: 1 }
           - { labels: '{alertname="LogkvRequestsFailing"}', value: 1 }
           - { labels: '{alertname="LogkvSlowRequests"}', value: 1 }

@@ -95,3 +95,10 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: More than 5% of bucket requests fail or are throttled.
+
+      - alert: LogkvProblem
+        expr: logkv_problems > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A problem of the kind {{ $labels.kind }} persists. `logkv status` has the cause."

@@ -7,8 +7,10 @@ use std::time::{Duration, SystemTime};
 use foldhash::fast::FixedState;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use crate::problems::{Problem, ProblemRegistry};
 use crate::{Instant, Network, SystemPlatform, Task, TcpNetwork, ThreadPool};
 
 /// The operating system services of one process.
@@ -57,6 +59,7 @@ pub struct Environment {
     platform: Arc<dyn Platform>,
     network: Arc<dyn Network>,
     pool: ThreadPool,
+    problems: Arc<Mutex<ProblemRegistry>>,
 }
 
 impl fmt::Debug for Environment {
@@ -68,7 +71,7 @@ impl fmt::Debug for Environment {
 impl Environment {
     /// Combines a platform and a network.
     pub fn new(platform: Arc<dyn Platform>, network: Arc<dyn Network>) -> Self {
-        Self { platform, network, pool: ThreadPool::Request }
+        Self { platform, network, pool: ThreadPool::Request, problems: Arc::default() }
     }
 
     /// Uses the operating system, plain TCP, and the Tokio runtime of the calling thread.
@@ -92,6 +95,16 @@ impl Environment {
     /// Returns the network.
     pub fn get_network(&self) -> &Arc<dyn Network> {
         &self.network
+    }
+
+    /// Returns a clear problem of this process. `kind` is its label in the gauge `logkv_problems`.
+    pub fn create_problem(&self, kind: &'static str) -> Problem {
+        Problem::new(&self.problems, kind)
+    }
+
+    /// Returns one message for each kind of problem that is set.
+    pub fn list_problems(&self) -> Vec<String> {
+        self.problems.lock().list_messages()
     }
 
     /// See [`Platform::get_instant`].

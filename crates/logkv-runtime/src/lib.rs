@@ -14,6 +14,7 @@ mod hyper_support;
 mod interleave;
 mod network;
 mod prefetch;
+mod problems;
 mod rate_limit;
 mod shared_cores;
 mod slots;
@@ -38,6 +39,7 @@ pub use interleave::{
 };
 pub use network::{Connection, Listener, Network, Transport, is_loopback_address};
 pub use prefetch::{prefetch_memory, prefetch_value, search_cold_items};
+pub use problems::Problem;
 pub use rate_limit::RateLimiter;
 pub use shared_cores::{get_wake_interval, share_cores};
 pub use slots::SlotTable;

@@ -240,7 +240,8 @@ impl Manager {
         if is_due {
             let shards = self.replicas.iter().map(|(id, managed)| (*id, managed.report)).collect();
             let watch_count = self.state.admission.get_watch_count();
-            self.state.log.report_status(NodeReport { shards, watch_count });
+            let problems = self.state.environment.list_problems();
+            self.state.log.report_status(NodeReport { shards, watch_count, problems });
         }
     }
 

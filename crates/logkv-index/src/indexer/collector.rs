@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::state::ControlState;
+use logkv_runtime::Backoff;
 use logkv_storage::{BucketClient, BucketError, Priority};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -19,6 +20,8 @@ use crate::manifest::{ClosedWindow, Manifest};
 const CONCURRENT_READS: usize = 64;
 const INTERVAL_SHARE_OF_RETENTION: f64 = 0.01;
 const MAX_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+/// Each attempt reads the description of every window.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
 /// Bounds the names in memory.
 const OBJECTS_PER_LISTING: usize = 100_000;
 
@@ -26,6 +29,8 @@ const OBJECTS_PER_LISTING: usize = 100_000;
 pub async fn run_garbage_collector(context: Arc<IndexContext>, log: Arc<dyn IndexLog>) {
     let (environment, deletion_delay) = (&context.environment, context.config.deletion_delay);
     let mut last_instant = environment.get_instant();
+    let problem = environment.create_problem("garbage_collection");
+    let mut backoff = Backoff::new(deletion_delay, MAX_RETRY_DELAY);
     loop {
         environment.sleep(deletion_delay * 3).await;
         let interval = log.get_retention().mul_f64(INTERVAL_SHARE_OF_RETENTION).min(MAX_INTERVAL);
@@ -33,9 +38,13 @@ pub async fn run_garbage_collector(context: Arc<IndexContext>, log: Arc<dyn Inde
             continue;
         }
         let Ok(state) = log.get_control_state().await else { continue };
-        match collect_garbage(&context, &state).await {
-            Ok(()) => last_instant = environment.get_instant(),
-            Err(error) => tracing::warn!(%error, "cannot collect garbage"),
+        let outcome = collect_garbage(&context, &state).await;
+        problem.record_outcome("cannot delete unreferenced index objects", &outcome);
+        if outcome.is_ok() {
+            last_instant = environment.get_instant();
+            backoff.reset();
+        } else {
+            environment.sleep(backoff.take_delay(environment).min(interval)).await;
         }
     }
 }

@@ -21,7 +21,7 @@ use logkv_log::feed::LogClient;
 use logkv_log::shard::{Generation, ManifestCommit, ShardState};
 use logkv_log::state::ControlState;
 use logkv_protocol::{ErrorCode, Result, Txid};
-use logkv_runtime::{Instant, Task};
+use logkv_runtime::{Backoff, Instant, Task};
 use logkv_storage::Priority;
 
 pub use self::collector::run_garbage_collector;
@@ -34,6 +34,7 @@ use crate::{IndexContext, ShardIndex};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+const DELETION_BACKOFF: Backoff = Backoff::new(RETRY_DELAY, Duration::from_secs(30));
 
 /// What an indexer needs of the log.
 #[async_trait]
@@ -276,9 +277,11 @@ impl Deletions {
         self.task = (!names.is_empty()).then(|| {
             let bucket = context.bucket.with_priority(Priority::Background);
             context.environment.spawn_task(async move {
+                let (environment, mut backoff) = (bucket.get_environment(), DELETION_BACKOFF);
+                let problem = environment.create_problem("layer_deletion");
                 while let Err(error) = bucket.delete(&names).await {
-                    tracing::warn!(%error, "cannot delete replaced layers");
-                    bucket.get_environment().sleep(RETRY_DELAY).await;
+                    problem.set_message(format_args!("cannot delete replaced layers: {error}"));
+                    backoff.wait_for_delay(environment).await;
                 }
             })
         });

@@ -196,7 +196,7 @@ pub async fn hold_shards(client: Arc<LogClient>) {
                 .entry(id)
                 .or_insert_with(|| environment.spawn_task(follow_shard(client.clone(), id)));
         }
-        client.report_status(NodeReport { shards, watch_count: 0 });
+        client.report_status(NodeReport { shards, ..NodeReport::default() });
         drop(tokio::time::timeout(Duration::from_secs(1), views.changed()).await);
     }
 }

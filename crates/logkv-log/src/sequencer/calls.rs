@@ -98,8 +98,13 @@ fn get_status(active: &ActiveSequencer) -> Status {
         retention_ms: state.committed.control.settings.retention.as_millis() as u64,
         store_id: format!("{:032x}", active.process.store_id),
         standby_addresses: cluster.view.sequencer_addresses[1..].to_vec(),
+        problems: active.process.environment.list_problems(),
         ..Status::default()
     };
+    for (node, report) in &cluster.reports {
+        let url = cluster.get_member_url(*node);
+        status.problems.extend(report.problems.iter().map(|text| format!("node {url}: {text}")));
+    }
     if status.standby_addresses.is_empty() {
         status.problems.push("no standby sequencer is connected".into());
     }

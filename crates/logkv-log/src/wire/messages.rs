@@ -118,6 +118,8 @@ pub struct NodeReport {
     pub shards: BTreeMap<ShardId, ShardReport>,
     /// Open watches.
     pub watch_count: u64,
+    /// See [`logkv_runtime::Environment::list_problems`].
+    pub problems: Vec<String>,
 }
 
 /// A node's replica of one shard.

@@ -330,7 +330,7 @@ async fn successor_reads_the_segments_that_replicas_need_before_it_is_active() {
     let replica = Replica::start(&node, shard_id);
     // A successor whose nodes report no shard would also read every tail.
     let shards = [(shard_id, ShardReport { is_warm: true, requests_per_s: 0 })].into();
-    node.client.report_status(NodeReport { shards, watch_count: 0 });
+    node.client.report_status(NodeReport { shards, ..NodeReport::default() });
     let (_, read_count) = futures::join!(node.put_keys("k", 300), async {
         sleep_ms(1000).await;
         active.host.kill_process();

@@ -33,7 +33,7 @@ async fn start_node(store: &Store, index: usize, hot_rate: Arc<AtomicU64>) -> No
                 let requests_per_s = rate / route.assigned.len() as u64;
                 (route.id, ShardReport { is_warm: true, requests_per_s })
             });
-            client.report_status(NodeReport { shards: shards.collect(), watch_count: 0 });
+            client.report_status(NodeReport { shards: shards.collect(), ..NodeReport::default() });
             sleep_ms(1000).await;
         }
     });
