@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use logkv_protocol::v1;
-use logkv_storage::envelope::FORMAT_VERSION;
+use logkv_storage::envelope::FormatVersion;
 use serde::{Deserialize, Serialize};
 
 /// The contents of each object, by its name.
@@ -53,16 +53,16 @@ impl Commit {
 }
 
 impl Fixture {
-    pub fn read_files() -> Self {
-        let (directory, mut objects) = (get_directory(), Objects::new());
+    pub fn read_files(version: FormatVersion) -> Self {
+        let (directory, mut objects) = (get_directory(version), Objects::new());
         read_objects(&directory.join("bucket"), "", &mut objects);
         let text = fs::read(directory.join("expected.json")).unwrap();
         Self { objects, expected: serde_json::from_slice(&text).unwrap() }
     }
 
-    /// Replaces the files of the current format version.
+    /// Replaces the files of the newest format version.
     pub fn write_files(&self) {
-        let directory = get_directory();
+        let directory = get_directory(FormatVersion::NEWEST);
         if directory.exists() {
             fs::remove_dir_all(&directory).unwrap();
         }
@@ -75,12 +75,13 @@ impl Fixture {
         fs::write(directory.join("expected.json"), text + "\n").unwrap();
     }
 
-    /// Overwrites the version of the objects that start with `magic`, and returns their names.
+    /// Overwrites the version of the envelopes with `magic`, footers included, and returns their objects' names.
     pub fn set_format_version(&mut self, magic: &str, version: u32) -> Vec<String> {
         let mut names = Vec::new();
         for (name, bytes) in &mut self.objects {
-            if bytes.starts_with(magic.as_bytes()) {
-                bytes[magic.len()..][..size_of::<u32>()].copy_from_slice(&version.to_le_bytes());
+            if let Some(offset) = find_envelope(bytes, magic) {
+                bytes[offset + magic.len()..][..size_of::<u32>()]
+                    .copy_from_slice(&version.to_le_bytes());
                 names.push(name.clone());
             }
         }
@@ -88,8 +89,13 @@ impl Fixture {
     }
 }
 
-fn get_directory() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{FORMAT_VERSION}"))
+/// Returns where the envelope with `magic` starts in the object `bytes`.
+pub fn find_envelope(bytes: &[u8], magic: &str) -> Option<usize> {
+    bytes.windows(magic.len()).position(|window| window == magic.as_bytes())
+}
+
+fn get_directory(version: FormatVersion) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{version}"))
 }
 
 fn read_objects(directory: &Path, prefix: &str, objects: &mut Objects) {

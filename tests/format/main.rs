@@ -11,16 +11,16 @@ use std::collections::BTreeMap;
 use futures::TryStreamExt;
 use logkv_compute::Session;
 use logkv_protocol::{ErrorCode, Result, Timestamp, Txid, v1};
-use logkv_storage::envelope::FORMAT_VERSION;
+use logkv_storage::envelope::FormatVersion;
 
 use self::cluster::Cluster;
-use self::fixture::{Commit, Expected, Fixture};
+use self::fixture::{Commit, Expected, Fixture, find_envelope};
 use self::generator::{TENANTS, generate_fixture};
 
 /// Later than the fixture's last write, and within its retention.
 const WALL_OFFSET_S: i64 = 1200;
-/// A footer's envelope is not listed: it is read only through a description with its checksum.
-const MAGICS: [&str; 9] = ["LKST", "LKEP", "LKSG", "LKCP", "LKTI", "LKMF", "LKWI", "LKWL", "LKSN"];
+const MAGICS: [&str; 11] =
+    ["LKST", "LKEP", "LKSG", "LKCP", "LKTI", "LKMF", "LKWI", "LKWL", "LKSN", "LKKF", "LKTX"];
 /// A part of the name of each kind of object that a magic does not identify.
 const NAME_PARTS: [&str; 6] =
     ["snapshots/log/", ".snapshot", ".run", ".keys", ".transactions", ".values"];
@@ -30,7 +30,7 @@ type Snapshot = BTreeMap<String, (String, u64)>;
 
 #[tokio::test(start_paused = true)]
 async fn stored_fixture_opens_whole() {
-    check_fixture(&Fixture::read_files()).await;
+    check_fixture(&Fixture::read_files(FormatVersion::V1)).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -44,13 +44,15 @@ async fn new_store_has_every_kind_of_object_and_opens_whole() {
 
 #[tokio::test(start_paused = true)]
 async fn unknown_format_version_is_refused_by_name() {
-    let cause = format!("format version is 99; this release reads {FORMAT_VERSION}");
+    let cause = format!("format version is 99; this release reads 1 to {}", FormatVersion::NEWEST);
     for magic in MAGICS {
-        let mut fixture = Fixture::read_files();
+        let mut fixture = Fixture::read_files(FormatVersion::V1);
         let names = fixture.set_format_version(magic, 99);
         let cluster = Cluster::create(&fixture.objects, WALL_OFFSET_S).await;
         let is_refusal = |message: &String| {
-            message.contains(&cause) && names.iter().any(|name| message.contains(name))
+            message.contains(&cause)
+                && !message.contains("corrupt")
+                && names.iter().any(|name| message.contains(name))
         };
         let problems = cluster.list_problems().await;
         assert!(problems.iter().any(is_refusal), "{magic}: {problems:?}");
@@ -65,7 +67,7 @@ async fn unknown_format_version_is_refused_by_name() {
 
 async fn check_fixture(fixture: &Fixture) {
     for magic in MAGICS {
-        let has_magic = |bytes: &Vec<u8>| bytes.starts_with(magic.as_bytes());
+        let has_magic = |bytes: &Vec<u8>| find_envelope(bytes, magic).is_some();
         assert!(fixture.objects.values().any(has_magic), "no object has the magic {magic}");
     }
     for part in NAME_PARTS {

@@ -6,6 +6,8 @@ use std::time::SystemTime;
 use async_trait::async_trait;
 use bytes::Bytes;
 
+use crate::envelope::FormatVersion;
+
 /// The metadata of an object.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ObjectInfo {
@@ -34,6 +36,18 @@ pub enum BucketError {
         /// The check that failed.
         cause: String,
     },
+    /// A later release wrote the object.
+    #[error(
+        "bucket object {name} needs a newer release of logkv: its format version is \
+         {format_version}; this release reads 1 to {}",
+        FormatVersion::NEWEST
+    )]
+    NewerFormat {
+        /// The object.
+        name: String,
+        /// The version in its envelope.
+        format_version: FormatVersion,
+    },
     /// The configuration or the credentials are wrong; a retry will not help.
     #[error("the bucket refused the request: {0}")]
     Refused(String),
@@ -56,7 +70,10 @@ impl BucketError {
                 "the bucket refused the request; the server's log has the cause".into()
             }
             Self::Transient(_) => "a bucket request failed; the server's log has the cause".into(),
-            Self::NotFound(_) | Self::Conflict(_) | Self::Corrupt { .. } => self.to_string(),
+            Self::NotFound(_)
+            | Self::Conflict(_)
+            | Self::Corrupt { .. }
+            | Self::NewerFormat { .. } => self.to_string(),
         }
     }
 }

@@ -1,55 +1,113 @@
 //! The encoding of stored metadata: `magic [4] | format_version u32 | length u32 | checksum u64 |
 //! postcard body`, with little-endian integers and an XXH3 checksum of the body.
+//!
+//! An envelope names the oldest format version whose readers may use it. So a kind of object that a new
+//! version does not change keeps its bytes.
+
+use std::fmt;
 
 use bytes::{Buf, BufMut};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
-use xxhash_rust::xxh3::xxh3_64;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::BucketError;
 
-/// The version of every stored format.
-pub const FORMAT_VERSION: u32 = 1;
-
 /// The bytes before the body.
 pub const PREAMBLE_BYTES: usize = 20;
+
+/// A version of the stored formats. A release reads every version up to [`Self::NEWEST`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FormatVersion(pub u32);
+
+impl FormatVersion {
+    /// The format of release 0.1.
+    pub const V1: Self = Self(1);
+    /// The format of release 0.2.
+    pub const V2: Self = Self(2);
+    /// The format of a new store.
+    pub const NEWEST: Self = Self::V2;
+
+    /// The seed makes the checksum cover the version.
+    fn compute_checksum(self, body: &[u8]) -> u64 {
+        xxh3_64_with_seed(body, u64::from(self.0 - Self::V1.0))
+    }
+}
+
+impl Default for FormatVersion {
+    fn default() -> Self {
+        Self::V1
+    }
+}
+
+impl fmt::Display for FormatVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// Returns the postcard encoding of `value`.
+pub fn encode_postcard(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("stored types must have a postcard encoding")
+}
+
+/// Decodes all of `body`, or returns the cause of the failure.
+pub fn decode_postcard<T: DeserializeOwned>(body: &[u8]) -> Result<T, String> {
+    match postcard::take_from_bytes(body) {
+        Ok((value, [])) => Ok(value),
+        Ok((_, rest)) => Err(format!("{} bytes are unused", rest.len())),
+        Err(error) => Err(error.to_string()),
+    }
+}
 
 /// A value that is stored in an envelope.
 pub trait Stored: Serialize + DeserializeOwned {
     /// Tells this type's objects from all others.
     const MAGIC: [u8; 4];
 
+    /// Returns the oldest format version whose readers may use this value.
+    fn get_format_version(&self) -> FormatVersion {
+        FormatVersion::V1
+    }
+
+    /// Returns the body, in the layout of [`Self::get_format_version`].
+    fn encode_body(&self) -> Vec<u8> {
+        encode_postcard(self)
+    }
+
+    /// Decodes a body in the layout of the given version.
+    fn decode_body(_: FormatVersion, body: &[u8]) -> Result<Self, String> {
+        decode_postcard(body)
+    }
+
     /// Returns the envelope.
     fn encode(&self) -> Vec<u8> {
-        let body = postcard::to_stdvec(self).expect("stored types must have a postcard encoding");
+        let (version, body) = (self.get_format_version(), self.encode_body());
         let mut bytes = Vec::with_capacity(PREAMBLE_BYTES + body.len());
         bytes.put_slice(&Self::MAGIC);
-        bytes.put_u32_le(FORMAT_VERSION);
+        bytes.put_u32_le(version.0);
         bytes.put_u32_le(body.len().try_into().expect("stored metadata must be below 4 GiB"));
-        bytes.put_u64_le(xxh3_64(&body));
+        bytes.put_u64_le(version.compute_checksum(&body));
         bytes.put_slice(&body);
         bytes
     }
 
     /// Decodes the envelope at the start of `bytes`, which were read from the object `name`.
     fn decode(name: &str, bytes: &[u8]) -> Result<Self, BucketError> {
-        let preamble = Preamble::parse::<Self>(name, bytes)?;
-        let body = bytes.get(PREAMBLE_BYTES..preamble.size_bytes);
-        let body = body.filter(|body| xxh3_64(body) == preamble.checksum);
+        let Preamble { format_version, size_bytes, checksum } =
+            Preamble::parse::<Self>(name, bytes)?;
+        let body = bytes.get(PREAMBLE_BYTES..size_bytes);
+        let body = body.filter(|body| format_version.compute_checksum(body) == checksum);
         let body = body.ok_or_else(|| BucketError::corrupt(name, "checksum mismatch"))?;
-        match postcard::take_from_bytes(body) {
-            Ok((value, [])) => Ok(value),
-            Ok((_, rest)) => {
-                Err(BucketError::corrupt(name, format!("{} bytes are unused", rest.len())))
-            }
-            Err(error) => Err(BucketError::corrupt(name, error)),
-        }
+        Self::decode_body(format_version, body).map_err(|cause| BucketError::corrupt(name, cause))
     }
 }
 
 /// The fixed-size start of an envelope.
 #[derive(Clone, Copy, Debug)]
 pub struct Preamble {
+    /// Invariant: this release reads it.
+    pub format_version: FormatVersion,
     /// The length of the whole envelope.
     pub size_bytes: usize,
     /// The checksum of the body.
@@ -63,12 +121,14 @@ impl Preamble {
         let mut fields = fields.ok_or_else(|| {
             BucketError::corrupt(name, format!("expected magic {}", T::MAGIC.escape_ascii()))
         })?;
-        let version = fields.get_u32_le();
-        if version != FORMAT_VERSION {
-            let cause = format!("format version is {version}; this release reads {FORMAT_VERSION}");
-            return Err(BucketError::corrupt(name, cause));
+        let format_version = FormatVersion(fields.get_u32_le());
+        if format_version < FormatVersion::V1 {
+            return Err(BucketError::corrupt(name, "format version is 0"));
+        }
+        if format_version > FormatVersion::NEWEST {
+            return Err(BucketError::NewerFormat { name: name.to_owned(), format_version });
         }
         let size_bytes = PREAMBLE_BYTES + fields.get_u32_le() as usize;
-        Ok(Self { size_bytes, checksum: fields.get_u64_le() })
+        Ok(Self { format_version, size_bytes, checksum: fields.get_u64_le() })
     }
 }

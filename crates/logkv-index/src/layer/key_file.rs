@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use logkv_protocol::{TenantHash, Txid};
 use logkv_runtime::{prefetch_value, search_cold_items, wait_for_value};
 use logkv_storage::envelope::Stored;
@@ -14,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Block;
 use super::entry::{Extent, compare_positions, parse_tenant_hash};
 use super::filter::Filter;
+use super::footer::diagnose_footer;
 use crate::IndexContext;
 use crate::manifest::KeyFileMeta;
 use crate::memory::{FileId, Part, Shortcut};
@@ -175,6 +177,14 @@ impl KeyFile {
         let decode =
             |bytes: Bytes| KeyFileIndex::parse(name, &bytes).map(Arc::new).map(Part::Index);
         let read = self.object.read(self.footer_offset..self.object.get_size(), priority, decode);
+        let read = read.or_else(|error| {
+            diagnose_footer::<KeyFileIndex, _>(
+                &self.context.bucket,
+                name,
+                self.footer_offset,
+                error,
+            )
+        });
         let footer = match priority {
             Priority::Foreground => parts.load_footer(self.id, read).await?,
             _ => read.await.inspect(|footer| parts.insert_footer(self.id, footer.clone()))?,

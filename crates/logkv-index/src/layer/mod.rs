@@ -6,6 +6,7 @@ mod changes;
 mod cursor;
 mod entry;
 mod filter;
+mod footer;
 mod key_file;
 mod merger;
 mod prefetch;

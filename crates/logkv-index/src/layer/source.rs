@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use logkv_log::record::TransactionView;
 use logkv_protocol::{HashRange, TenantHash, Txid};
@@ -14,6 +15,7 @@ use logkv_storage::{BucketError, CachedObject, Priority};
 use serde::{Deserialize, Serialize};
 
 use super::entry::{Extent, compute_value_checksum};
+use super::footer::diagnose_footer;
 use crate::IndexContext;
 use crate::manifest::SourceMeta;
 use crate::memory::{FileId, Part};
@@ -100,6 +102,14 @@ impl SourceFile {
             |bytes: Bytes| SourceDirectory::parse(name, &bytes).map(Arc::new).map(Part::Directory);
         let load =
             self.object.read_once(self.footer_offset..self.object.get_size(), priority, decode);
+        let load = load.or_else(|error| {
+            diagnose_footer::<SourceDirectory, _>(
+                &self.context.bucket,
+                name,
+                self.footer_offset,
+                error,
+            )
+        });
         match self.context.parts.load_footer(self.id, load).await? {
             Part::Directory(directory) => Ok(directory.find_chunks(range).to_vec()),
             _ => Err(BucketError::corrupt(name, "the manifest also lists it as a key file")),

@@ -11,7 +11,7 @@ use bytes::{Buf, BufMut, Bytes};
 use logkv_protocol::limits::MAX_TXID;
 use logkv_protocol::{HashRange, RequestId, TenantHash, Timestamp, Txid};
 use logkv_storage::BucketError;
-use logkv_storage::envelope::{Preamble, Stored};
+use logkv_storage::envelope::{FormatVersion, Preamble, Stored};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -118,6 +118,9 @@ pub struct SegmentHeader {
     pub control_records: Vec<ControlRecord>,
     /// Encoded [`DirectoryEntry`] values.
     directory: Bytes,
+    /// The store's format version after this segment's control records. The envelope holds it.
+    #[serde(skip)]
+    pub format_version: FormatVersion,
     #[serde(skip)]
     checksum: u64,
     #[serde(skip)]
@@ -126,6 +129,10 @@ pub struct SegmentHeader {
 
 impl Stored for SegmentHeader {
     const MAGIC: [u8; 4] = *b"LKSG";
+
+    fn get_format_version(&self) -> FormatVersion {
+        self.format_version
+    }
 }
 
 impl SegmentHeader {
@@ -141,6 +148,7 @@ impl SegmentHeader {
             commit_time,
             control_records,
             directory,
+            format_version: FormatVersion::V1,
             checksum,
             size_bytes,
         }
@@ -148,8 +156,9 @@ impl SegmentHeader {
 
     /// Decodes the header at the start of `bytes`, which came from the object `name`.
     pub fn parse(name: &str, bytes: &[u8]) -> Result<Self, BucketError> {
-        let Preamble { size_bytes, checksum } = Preamble::parse::<Self>(name, bytes)?;
-        let header = Self { checksum, size_bytes, ..Self::decode(name, bytes)? };
+        let Preamble { format_version, size_bytes, checksum } =
+            Preamble::parse::<Self>(name, bytes)?;
+        let header = Self { format_version, checksum, size_bytes, ..Self::decode(name, bytes)? };
         if !header.is_well_formed() {
             return Err(BucketError::corrupt(name, "its header is inconsistent"));
         }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures::future::join_all;
 use logkv_protocol::Timestamp;
-use logkv_storage::envelope::Stored;
+use logkv_storage::envelope::{FormatVersion, Stored};
 use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,11 @@ pub struct StoreDescriptor {
 
 impl Stored for StoreDescriptor {
     const MAGIC: [u8; 4] = *b"LKST";
+
+    /// It is written only for a new store, which an older release then refuses at its start.
+    fn get_format_version(&self) -> FormatVersion {
+        FormatVersion::NEWEST
+    }
 }
 
 impl StoreDescriptor {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use logkv_protocol::v1::TenantLimits;
 use logkv_protocol::{HashRange, TenantHash, Timestamp, Txid};
+use logkv_storage::envelope::FormatVersion;
 use serde::{Deserialize, Serialize};
 
 use super::TimeEntry;
@@ -22,6 +23,22 @@ pub struct StoreSettings {
     pub tenant_limits: BTreeMap<String, TenantLimits>,
     /// The ID of each revoked token, and when it expires anyway.
     pub revoked_tokens: BTreeMap<String, Timestamp>,
+    /// The newest format that any process may write. It never decreases.
+    pub format_version: FormatVersion,
+}
+
+impl StoreSettings {
+    /// Fails unless the store may hold `feature`, which the format `required` introduced.
+    pub fn require_format(&self, required: FormatVersion, feature: &str) -> Result<(), String> {
+        let actual = self.format_version;
+        if actual < required {
+            return Err(format!(
+                "{feature} needs format version {required}, and the store has {actual}; \
+                 `logkv upgrade-format {required}` upgrades it"
+            ));
+        }
+        Ok(())
+    }
 }
 
 /// An operator's change of the [`StoreSettings`].
@@ -31,9 +48,11 @@ pub enum SettingsChange {
     SetRetention(Duration),
     SetTenantLimits { tenant: String, limits: TenantLimits },
     RevokeToken { token_id: String, expiry_time: Timestamp },
+    UpgradeFormat(FormatVersion),
 }
 
-/// A change of the [`ControlState`], ordered by the log.
+/// A change of the [`ControlState`], ordered by the log. A variant is stored as its index, so a new one
+/// goes at the end, here and in [`SettingsChange`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ControlRecord {
     /// The first record of a store.
@@ -57,6 +76,29 @@ pub enum ControlRecord {
     ChangeSettings(SettingsChange),
 }
 
+impl ControlRecord {
+    /// Returns the format version that the store must have before this record.
+    fn get_required_format(&self) -> FormatVersion {
+        use SettingsChange::{RevokeToken, SetRetention, SetTenantLimits, UpgradeFormat};
+        let is_allowed_in_format_1 = matches!(
+            self,
+            Self::CreateStore { .. }
+                | Self::AssignIndexer(..)
+                | Self::CommitManifest(_)
+                | Self::SplitShard(..)
+                | Self::AdvanceFloor(_)
+                | Self::ArchiveTimes(_)
+                | Self::ChangeSettings(
+                    SetRetention(_)
+                        | SetTenantLimits { .. }
+                        | RevokeToken { .. }
+                        | UpgradeFormat(_),
+                )
+        );
+        if is_allowed_in_format_1 { FormatVersion::V1 } else { FormatVersion::V2 }
+    }
+}
+
 /// The result of applying the log's control records in order.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ControlState {
@@ -65,9 +107,9 @@ pub struct ControlState {
     /// Replaced, never mutated in place, so that a change shows as another pointer.
     pub settings: Arc<StoreSettings>,
     /// In log order: the newest floor that snapshots cover, and all later ones.
-    floors: Vec<TimeEntry>,
+    pub(super) floors: Vec<TimeEntry>,
     /// The highest shard ID or generation so far. They share one sequence.
-    last_serial: u64,
+    pub(super) last_serial: u64,
 }
 
 impl ControlState {
@@ -113,6 +155,7 @@ impl ControlState {
         commit_time: Timestamp,
         last_write_txid: Txid,
     ) -> Result<(), String> {
+        self.settings.require_format(record.get_required_format(), "the change")?;
         match record {
             ControlRecord::CreateStore { shard_count, retention } => {
                 self.create_store(*shard_count, *retention)?;
@@ -133,6 +176,19 @@ impl ControlState {
             ControlRecord::ArchiveTimes(_) => {}
             ControlRecord::ChangeSettings(SettingsChange::SetRetention(Duration::ZERO)) => {
                 return Err("retention is 0; expected a positive duration".into());
+            }
+            ControlRecord::ChangeSettings(SettingsChange::UpgradeFormat(version))
+                if !(self.settings.format_version..=FormatVersion::NEWEST).contains(version) =>
+            {
+                let (current, newest) = (self.settings.format_version, FormatVersion::NEWEST);
+                return Err(format!(
+                    "format_version is {version}; expected at least the store's, {current}, and at \
+                     most this release's, {newest}"
+                ));
+            }
+            // A reader of format 1 could not decode this record.
+            ControlRecord::ChangeSettings(SettingsChange::UpgradeFormat(FormatVersion::V1)) => {
+                return Err("format_version is 1; expected at least 2".into());
             }
             ControlRecord::ChangeSettings(change) => self.change_settings(change, commit_time),
         }
@@ -222,6 +278,7 @@ impl ControlState {
         let mut settings = StoreSettings::clone(&self.settings);
         match change.clone() {
             SettingsChange::SetRetention(retention) => settings.retention = retention,
+            SettingsChange::UpgradeFormat(version) => settings.format_version = version,
             SettingsChange::SetTenantLimits { tenant, limits } => {
                 settings.tenant_limits.insert(tenant, limits);
                 settings.tenant_limits.retain(|_, limits| *limits != TenantLimits::default());

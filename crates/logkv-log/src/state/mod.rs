@@ -4,6 +4,7 @@
 //! active sequencer, its upload lies between the two; everyone else calls [`LogState::apply_segment`].
 
 mod control;
+mod format_1;
 mod requests;
 mod tail;
 mod times;
@@ -15,10 +16,11 @@ use std::time::Duration;
 use logkv_protocol::limits::{MAX_REQUEST_ID_AGE, MAX_REQUEST_ID_LEAD};
 use logkv_protocol::{HashRange, Timestamp, Txid};
 use logkv_storage::BucketError;
-use logkv_storage::envelope::Stored;
+use logkv_storage::envelope::{FormatVersion, Stored, decode_postcard, encode_postcard};
 use serde::{Deserialize, Serialize};
 
 pub use self::control::{ControlRecord, ControlState, SettingsChange, StoreSettings};
+use self::format_1::Format1Checkpoint;
 pub use self::requests::{RequestMatch, RequestTable};
 pub use self::tail::{ShardTail, TailSize};
 pub use self::times::{TimeChunk, TimeEntry};
@@ -49,6 +51,24 @@ pub struct Checkpoint {
 
 impl Stored for Checkpoint {
     const MAGIC: [u8; 4] = *b"LKCP";
+
+    fn get_format_version(&self) -> FormatVersion {
+        self.control.settings.format_version
+    }
+
+    fn encode_body(&self) -> Vec<u8> {
+        match self.get_format_version() {
+            FormatVersion::V1 => encode_postcard(&Format1Checkpoint::from(self.clone())),
+            _ => encode_postcard(self),
+        }
+    }
+
+    fn decode_body(version: FormatVersion, body: &[u8]) -> Result<Self, String> {
+        match version {
+            FormatVersion::V1 => decode_postcard::<Format1Checkpoint>(body).map(Self::from),
+            _ => decode_postcard(body),
+        }
+    }
 }
 
 impl Checkpoint {

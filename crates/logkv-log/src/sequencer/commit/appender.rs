@@ -15,6 +15,7 @@ use bytes::Bytes;
 use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
 use logkv_protocol::{Error, ErrorCode, TenantHash, Timestamp, Txid};
 use logkv_runtime::Instant;
+use logkv_storage::envelope::FormatVersion;
 
 use super::admission::{Admission, Verdict};
 use super::conflicts::ConflictWindow;
@@ -25,7 +26,7 @@ use crate::format::{
     SummarizedTransaction,
 };
 use crate::sequencer::SequencerConfig;
-use crate::state::{ControlRecord, ControlState, LogState, RequestMatch, TailSize};
+use crate::state::{ControlRecord, ControlState, LogState, RequestMatch, SettingsChange, TailSize};
 use crate::wire::{Commit, ReadSet, WriteOutcome};
 
 const MAX_SEGMENTS_IN_FLIGHT: usize = 384;
@@ -140,7 +141,11 @@ impl<R> Appender<R> {
         appender.quotas.update_limits(&appender.state.committed.control.settings);
         let SequencerConfig { shard_count, retention, .. } = appender.config;
         // It is rejected, and the store keeps its settings, unless the log is empty.
-        drop(appender.propose_record(ControlRecord::CreateStore { shard_count, retention }));
+        if appender.propose_record(ControlRecord::CreateStore { shard_count, retention }).is_ok() {
+            let change = SettingsChange::UpgradeFormat(FormatVersion::NEWEST);
+            let outcome = appender.propose_record(ControlRecord::ChangeSettings(change));
+            outcome.expect("a new store must accept the newest format");
+        }
         appender.update_pressures();
         appender
     }
@@ -373,6 +378,7 @@ impl<R> Appender<R> {
             self.min_commit_time,
         );
         header.committed_end = self.state.committed.head.end;
+        header.format_version = self.proposed_control.settings.format_version;
         header.control_records = std::mem::take(&mut self.batch_records);
         let next_batch = Vec::with_capacity(self.batch.len() + self.batch.len() / 4);
         let plan = SegmentPlan::new(header, std::mem::replace(&mut self.batch, next_batch));

@@ -46,7 +46,7 @@ pub struct TermEnd {
     pub has_served_nodes: bool,
     /// Whether the term ended without a handoff, and without a recent pause of this process.
     pub was_deposed_while_running: bool,
-    /// Whether recovery found a missing or corrupt object.
+    /// Whether recovery found an object that is missing, corrupt or in a newer format.
     pub is_log_damaged: bool,
 }
 
@@ -122,7 +122,8 @@ pub async fn run_term(process: &Arc<Process>, claim: &EpochClaim, standby: Stand
         () = term.end.cancelled() => String::new(),
         () = hand_over(process, &term) => "handing over".to_owned(),
         Err(error) = serve_epoch(process, &term, claim, standby) => {
-            is_log_damaged = matches!(error, BucketError::NotFound(_) | BucketError::Corrupt { .. });
+            is_log_damaged = matches!(error, BucketError::NotFound(_) | BucketError::Corrupt { .. })
+                || matches!(error, BucketError::NewerFormat { .. });
             error.to_string()
         }
     };
