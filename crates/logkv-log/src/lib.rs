@@ -19,3 +19,5 @@ pub mod sequencer;
 pub mod shard;
 pub mod state;
 mod wire;
+
+pub use wire::ProtocolVersion;

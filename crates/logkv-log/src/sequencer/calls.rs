@@ -11,7 +11,7 @@ use super::commit::appender::{REQUEST_LOOKUP_INTERVAL, RequestLookup};
 use super::retention::times::resolve_time;
 use crate::format::RequestIdentity;
 use crate::shard::{ManifestCommit, NodeId};
-use crate::state::ControlRecord;
+use crate::state::{ControlRecord, SettingsChange};
 use crate::wire::{Call, Reply};
 
 const LAGGING_TAIL_AGE: Duration = Duration::from_secs(30);
@@ -19,6 +19,14 @@ const LAGGING_TAIL_AGE: Duration = Duration::from_secs(30);
 pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Result<Reply> {
     match call {
         Call::CommitManifest(commit) => commit_manifest(&active, commit).await?,
+        Call::ChangeSettings(SettingsChange::UpgradeFormat(_))
+            if active.process.credentials.has_met_other_release() =>
+        {
+            return Err(Error::invalid_argument(
+                "a process of another release is still connecting to the sequencer; upgrade or stop \
+                 it, and repeat the call once `logkv status` no longer names it",
+            ));
+        }
         Call::ChangeSettings(change) => {
             active
                 .propose_record(ControlRecord::ChangeSettings(change))

@@ -2,29 +2,58 @@
 //!
 //! A copy of the bucket has the same secret, and claims that name the original's sequencers. The key
 //! therefore also depends on the store's location, so that the two clusters refuse each other.
+//!
+//! ```text
+//! client: nonce, version ──▶   ◀── server: nonce, proof, version   client: proof, purpose ──▶
+//! ```
+//!
+//! The first two messages keep this layout in every release, and nothing else is decoded unless the
+//! versions are equal. A proof covers the version, so release 0.1, which reads none, refuses it.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_runtime::{Connection, Environment};
+use serde::{Deserialize, Deserializer};
 
 use super::channel::create_channel;
+use super::version::{ProtocolVersion, VersionRefusals};
 use super::{Purpose, Receiver, Sender};
 use crate::format::StoreDescriptor;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The key of the handshake.
+/// The version at the end of a peer's first message, if it has one.
+struct PeerVersion(ProtocolVersion);
+
+impl<'de> Deserialize<'de> for PeerVersion {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self(ProtocolVersion::deserialize(deserializer).unwrap_or(ProtocolVersion::UNNAMED)))
+    }
+}
+
+/// What the handshakes of one process share.
 #[derive(Clone)]
-pub struct Credentials([u8; 32]);
+pub struct Credentials {
+    key: [u8; 32],
+    refusals: Arc<VersionRefusals>,
+}
 
 impl Credentials {
     pub fn new(store: &StoreDescriptor) -> Self {
-        Self(store.derive_location_key("logkv 1 sequencer handshake"))
+        let key = store.derive_location_key("logkv sequencer handshake");
+        Self { key, refusals: Arc::default() }
+    }
+
+    /// Returns whether a process with another protocol version was met in the last seconds.
+    pub fn has_met_other_release(&self) -> bool {
+        self.refusals.has_recent_refusal()
     }
 
     fn create_proof(&self, side: &str, nonce: u128) -> blake3::Hash {
-        blake3::keyed_hash(&self.0, format!("{side} {nonce}").as_bytes())
+        let version = ProtocolVersion::CURRENT.0;
+        blake3::keyed_hash(&self.key, format!("{side} {nonce} {version}").as_bytes())
     }
 
     fn check_proof(&self, side: &str, nonce: u128, proof: [u8; 32]) -> io::Result<()> {
@@ -48,8 +77,10 @@ pub async fn open_connection<T>(
         let (sender, mut receiver) =
             create_channel(environment, environment.get_network().connect(address).await?);
         let nonce = environment.get_random_u128();
-        sender.cast_message_type().send(&nonce);
-        let (peer_nonce, proof) = receiver.receive_handshake().await?;
+        sender.cast_message_type().send(&(nonce, ProtocolVersion::CURRENT));
+        let (peer_nonce, proof, PeerVersion(version)) = receiver.receive_handshake().await?;
+        let peer = format!("the sequencer at {address}");
+        credentials.refusals.check_version(environment, &peer, version)?;
         credentials.check_proof("server", nonce, proof)?;
         sender
             .cast_message_type()
@@ -68,11 +99,16 @@ pub async fn accept_connection(
 ) -> io::Result<(Purpose, Sender<()>, Receiver)> {
     let handshake = async {
         let (sender, mut receiver) = create_channel(environment, connection);
-        let (nonce, peer_nonce) =
+        let (nonce, (peer_nonce, PeerVersion(version))) =
             (environment.get_random_u128(), receiver.receive_handshake().await?);
-        sender
-            .cast_message_type()
-            .send(&(nonce, *credentials.create_proof("server", peer_nonce).as_bytes()));
+        let proof = credentials.create_proof("server", peer_nonce);
+        sender.cast_message_type().send(&(nonce, *proof.as_bytes(), ProtocolVersion::CURRENT));
+        let peer = "a process that connects to the sequencer";
+        if let Err(error) = credentials.refusals.check_version(environment, peer, version) {
+            // This writes the reply, after which the peer closes the connection.
+            drop(receiver.receive_handshake::<()>().await);
+            return Err(error);
+        }
         let (proof, purpose): (_, Purpose) = receiver.receive_handshake().await?;
         credentials.check_proof("client", nonce, proof)?;
         receiver.start_writer(&environment.with_pool(purpose.get_pool()));

@@ -9,10 +9,12 @@ mod messages;
 mod sender;
 #[cfg(test)]
 mod tests;
+mod version;
 mod view_change;
 
 pub use channel::Receiver;
 pub use handshake::{Credentials, accept_connection, open_connection};
 pub use messages::*;
 pub use sender::{Frame, Sender};
+pub use version::ProtocolVersion;
 pub use view_change::ViewChange;

@@ -118,3 +118,38 @@ fn only_a_peer_of_the_same_store_is_accepted() {
         }
     });
 }
+
+#[test]
+fn peer_of_another_protocol_version_is_refused_with_the_upgrade_order() {
+    // The bytes after the fields that every release sends.
+    for (suffix, expected) in [(&[][..], "an older release"), (&[3, 7, 7], "a newer release")] {
+        run_test(async |environment| {
+            let bucket = std::sync::Arc::new(MemoryBucket::new(environment.clone()));
+            let bucket = BucketClient::new(environment.clone(), bucket);
+            let own = Credentials::new(&StoreDescriptor::read_or_create(&bucket).await.unwrap());
+            // A nonce of one byte, which in a reply is followed by a proof.
+            let [request, reply] = [1, 1 + 32].map(|length| {
+                let message = [&vec![1; length], suffix].concat();
+                [&(message.len() as u64).to_le_bytes(), &message[..]].concat()
+            });
+            let (mut client, connection) = tokio::io::duplex(1024);
+            client.write_all(&request).await.unwrap();
+            let accepted = accept_connection(&environment, &own, Box::new(connection));
+            let (accepted, _) = futures::join!(accepted, client.shutdown());
+            let mut listener = environment.get_network().listen("").await.unwrap();
+            let (opened, _server) = futures::join!(
+                open_connection::<()>(&environment, &own, "a", Purpose::Heartbeats(Epoch(1))),
+                async {
+                    let mut server = listener.accept().await.unwrap();
+                    server.write_all(&reply).await.map(|()| server)
+                },
+            );
+            for message in [accepted.err(), opened.err()].map(|error| error.unwrap().to_string()) {
+                assert!(message.contains(expected) && message.contains("Upgrade the"), "{message}");
+            }
+            assert!(own.has_met_other_release() && environment.list_problems().len() == 1);
+            environment.sleep(std::time::Duration::from_secs(4)).await;
+            assert!(!own.has_met_other_release() && environment.list_problems().is_empty());
+        });
+    }
+}
