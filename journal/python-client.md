@@ -42,16 +42,46 @@ its old topology back. Only a change of a connection's version does that now, as
 The first version read the cluster's time once, from the stream's headers. The simulator found that this is wrong in the Rust
 client after drift or a delayed header. Both clients now take the time from every response batch.
 
-## What grpcio does
+## grpclib instead of grpcio
 
-- Version 1.76 logged 1,476 `BlockingIOError`s in 4,000 calls from two event loops; 1.80.1 to 1.86.1 logged none in 1,000. A
-  program with both clients has two loops, so the minimum is 1.80.
-- A cancelled call completes later on gRPC's thread. If its loop has closed, another loop logs an error: 122 times in 120 runs
-  that closed open watches. A delay of 50 ms in `AsyncClient.close` made that 0. With 3,000 open watches, about a tenth remain.
-- In 1.80, closing a channel does not end a streaming call that is being read, so a watch hung when its connection closed. Only
-  a run of the tests on the minimum versions showed that. The connection now cancels its calls itself.
-- Its fork handlers aborted 4 of 40 children that never touched gRPC, and 0 of 40 with `GRPC_ENABLE_FORK_SUPPORT=0`. The client
-  does not set that variable, because it would change other libraries in the process.
+The figures above are grpcio's, which release 0.1 used. Its native threads were the cause of most faults outside a plain script:
+
+- Under gevent, the first call never returned.
+- A child of a process that had made a call could make none: 0 of 12 children got an answer, under each value of
+  `GRPC_ENABLE_FORK_SUPPORT`. Its fork handlers also aborted 4 of 40 children that never touched gRPC.
+- A cancelled call completed later on gRPC's thread, and logged an error if its loop had closed: 122 times in 120 runs.
+
+One option was to detect each context and raise. That is clear, but rules out gunicorn's `--preload` and its gevent workers. The
+other, which I chose, is grpclib: HTTP/2 in pure Python on the caller's event loop. I expected it to cost CPU. It saves some,
+because a message no longer crosses a thread. Microseconds of the client's CPU, in three alternating runs:
+
+| Operation | grpcio 1.86 | grpclib 0.4.9 |
+|---|---|---|
+| Blocking get, one at a time | 752-909 | 373-461 |
+| Async get, one at a time (the library's gain alone) | 663-885 | 227-266 |
+| Async get from 256 tasks | 35-41 | 31-38 |
+| `get_many`, each key | 17-20 | 12-19 |
+| Scan, each row | 2.7-3.1 | 2.5-3.4 |
+| Get of 1 MiB | 2,791-3,199 | 2,053-3,216 |
+| Put of 1 MiB | 2,903-3,684 | 2,267-3,145 |
+| Opening each of 3,000 watches | 1,243-1,542 | 1,223-2,002 |
+
+grpclib reports a lost connection by cancelling the task that reads. So each call has a task of its own, and no cancellation
+reaches a caller's `asyncio.timeout` or `TaskGroup`.
+
+## When the background loop cannot answer
+
+A blocking call's timeout runs on the loop, so the call waited forever whenever the loop did not run.
+
+| Cause | Now |
+|---|---|
+| The interpreter is finalizing, and daemon threads have stopped | `close` returns, and other calls raise |
+| The garbage collector runs a finalizer on the loop's thread | `close` is queued, and other calls raise |
+| A finalizer on that thread waits for a lock that the caller holds | The caller checks the loop each second, and raises after its timeout |
+| A signal handler calls while the interrupted call holds its future's lock | A call waits on a bare lock, which the loop only releases |
+
+asyncio resolves host names in a thread pool that refuses work once the main thread ends, so the loop uses plain threads for that.
+Under gevent the loop keeps a native thread: as a greenlet it would count as the running loop of every other greenlet.
 
 ## Generated code
 

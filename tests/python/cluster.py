@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import time
 import urllib.request
 from pathlib import Path
@@ -36,6 +37,12 @@ def read_items(stream, item_count):
 
     wait_until(has_enough_items, f"the stream has returned {item_count} items")
     return items
+
+
+def get_router(client):
+    """Returns the router of a blocking client that has made a call."""
+    [router] = client._client._routers._routers_by_loop.values()
+    return router
 
 
 def send_request(method, url, token, body=None):
@@ -93,6 +100,14 @@ class Cluster:
     def run_command(self, tenant, *arguments):
         environment = self.get_environment(tenant)
         return subprocess.check_output([BINARY, *arguments], env=environment, timeout=TIMEOUT_S)
+
+    def run_program(self, tenant, source, **variables):
+        """Returns the lines that the Python program `source` prints. It must end without errors."""
+        environment = self.get_environment(tenant) | variables
+        options = {"env": environment, "text": True, "timeout": TIMEOUT_S}
+        result = subprocess.run([sys.executable, "-c", source], capture_output=True, **options)
+        assert (result.returncode, result.stderr) == (0, ""), result.stderr
+        return result.stdout.splitlines()
 
     def send_request(self, method, path, body=None, url=None):
         return send_request(method, (url or self.urls[0]) + path, self.admin_token, body)

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import logkv
-from cluster import read_items, wait_until
+from cluster import get_router, read_items, wait_until
 
 WRITES_PER_PHASE = 40
 
@@ -49,7 +49,7 @@ def check_continuous_writes(cluster, tenant):
 
 
 def wait_for_topology(client):
-    wait_until(lambda: len(client._client._router._table.urls) > 1, "the topology is loaded")
+    wait_until(lambda: len(get_router(client)._table.urls) > 1, "the topology is loaded")
 
 
 def test_killing_each_node_loses_and_repeats_nothing(own_cluster, tenant):

@@ -11,7 +11,7 @@ from datetime import UTC, datetime, timedelta
 import pytest
 
 import logkv
-from cluster import TIMEOUT_S, read_items, wait_until
+from cluster import TIMEOUT_S, get_router, read_items, wait_until
 from logkv import Change, Difference, Entry
 
 
@@ -224,7 +224,19 @@ def test_wrong_token_is_refused_on_every_call(cluster, tenant):
 def test_idle_connection_closes_and_an_unread_watch_continues(client, monkeypatch):
     monkeypatch.setattr("logkv._connection._IDLE_TIMEOUT_S", 0.3)
     watch = client.watch()
-    connections = list(client._client._router._connections.values())
+    connections = list(get_router(client)._connections.values())
     wait_until(lambda: all(each.task.done() for each in connections), "the connections close")
     commit = client.put("key", "value")
     assert [each.txid for each in read_items(watch, 1)] == [commit.txid]
+
+
+def test_watch_beyond_the_limit_of_a_connection_names_the_remedy(cluster, tenant):
+    options = {"endpoint": cluster.urls[0], "is_direct": True, "timeout": 3}
+    with cluster.create_client(tenant, **options) as client:
+        watches = []
+        with pytest.raises(logkv.ThrottledError, match=r"too many open watches.*common prefix"):
+            watches.extend(client.watch() for _ in range(5000))
+        commit = client.put("key", "value")
+        assert read_items(watches[-1], 1)[0].txid == commit.txid
+        watches.pop().close()
+        client.watch()

@@ -9,8 +9,8 @@ import grpc
 import pytest
 
 import logkv
-from cluster import wait_until
-from logkv._sync_client import _run_coroutine
+from cluster import TIMEOUT_S, get_router, wait_until
+from logkv._background_loop import run_coroutine
 from logkv.v1 import logkv_pb2 as v1
 
 TXID = 7
@@ -75,7 +75,7 @@ def test_write_moves_from_a_node_that_has_left_the_topology(nodes, seed_index):
     partitioned, healthy = nodes
     with logkv.Client(nodes[seed_index].url, "token", tenant="tenant") as client:
         client.put("first", "value")
-        wait_until(lambda: len(client._client._router._table.urls) > 1, "the topology is loaded")
+        wait_until(lambda: len(get_router(client)._table.urls) > 1, "the topology is loaded")
         partitioned.is_partitioned, healthy.topology = True, create_topology(2, [healthy])
         assert client.put("second", "value").txid == TXID
         assert healthy.requests[-1].put == partitioned.requests[-1].put
@@ -87,13 +87,15 @@ def test_write_moves_from_a_node_that_has_left_the_topology(nodes, seed_index):
 def test_stale_version_does_not_bring_back_an_old_topology(nodes):
     partitioned, healthy = nodes
     with logkv.Client(partitioned.url, "token", tenant="tenant") as client:
-        router = client._client._router
         client.put("first", "value")
+        router = get_router(client)
         wait_until(lambda: router._table.listed_urls, "the topology is loaded")
         partitioned.is_partitioned, healthy.topology = True, create_topology(2, [healthy])
         client.put("second", "value")
         wait_until(lambda: not router._is_fetching_topology, "another fetch may start")
-        _run_coroutine(lambda: router._connections[partitioned.url].probe_node(math.inf, 0))
+        run_coroutine(
+            lambda: router._connections[partitioned.url].probe_node(math.inf, 0), TIMEOUT_S
+        )
         wait_until(lambda: not router._is_fetching_topology, "no fetch is in progress")
         assert (partitioned.topology_fetch_count, router._table.listed_urls) == (1, {healthy.url})
 
@@ -101,10 +103,10 @@ def test_stale_version_does_not_bring_back_an_old_topology(nodes):
 def test_topology_of_a_node_without_a_sequencer_is_ignored(nodes):
     healthy, partitioned = nodes
     with logkv.Client(healthy.url, "token", tenant="tenant") as client:
-        router = client._client._router
         client.put("first", "value")
+        router = get_router(client)
         wait_until(lambda: router._table.listed_urls, "the topology is loaded")
         partitioned.topology = create_topology(0, [partitioned])
         partitioned.topology.is_stale = True
-        _run_coroutine(lambda: router._fetch_topology(partitioned.url))
+        run_coroutine(lambda: router._fetch_topology(partitioned.url), TIMEOUT_S)
         assert healthy.url in router._table.listed_urls

@@ -169,6 +169,33 @@ def test_python_client_reports_a_refused_certificate_without_retrying(deployment
                 call()
 
 
+def test_python_client_names_a_wrong_scheme_without_retrying(deployment, cluster, tenant):
+    for url, remedy in (
+        (deployment.urls["compute"].replace("https", "http"), "requires TLS; use an https://"),
+        (cluster.urls[0].replace("http", "https"), "does not use TLS; use an http://"),
+    ):
+        with (
+            logkv.Client(url, ADMIN_TOKEN, tenant=tenant) as client,
+            pytest.raises(logkv.InvalidArgumentError, match=remedy),
+        ):
+            client.put("key", "")
+
+
+def test_python_client_reads_its_authorities_for_each_connection(deployment, tenant, tmp_path):
+    write_certificates(tmp_path)
+    with create_client(deployment, tenant, ca_certificate=tmp_path / "ca.crt") as client:
+        with pytest.raises(logkv.InvalidArgumentError):
+            client.get("key")
+        pem = "\ufeff" + deployment.ca_certificate.read_text()
+        (tmp_path / "ca.crt").write_text(pem, "utf-8", newline="\r\n")
+
+        def try_write():
+            with contextlib.suppress(logkv.InvalidArgumentError):
+                return client.put("key", "")
+
+        wait_until(try_write, "a connection trusts the new authority")
+
+
 def test_python_client_skips_one_endpoint_with_a_refused_certificate(deployment):
     # The tenant selects the first endpoint to try.
     for tenant in (f"certificate-{index}" for index in range(8)):

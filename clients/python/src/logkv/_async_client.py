@@ -1,6 +1,5 @@
 """The asyncio client, which implements every operation."""
 
-import asyncio
 import copy
 import os
 from collections.abc import Iterable, Mapping, Sequence
@@ -11,7 +10,7 @@ from logkv._config import load_config, require_setting
 from logkv._errors import LogkvError, PartialWriteError
 from logkv._pages import generate_change_pages, generate_diff_pages, generate_scan_pages
 from logkv._requests import execute_request, execute_requests, require_response
-from logkv._routing import Router
+from logkv._routing import Router, RouterPool
 from logkv._streams import AsyncStream, open_stream
 from logkv._types import (
     Commit,
@@ -31,11 +30,10 @@ from logkv.v1 import logkv_pb2 as v1
 DEFAULT_TIMEOUT_S = 15.0
 """Longer than the 10 s for which a node waits for a handoff."""
 _DEFAULT_PAGE_SIZE = 1000
-_CLOSE_DELAY_S = 0.05
 
 
 class AsyncClient:
-    """A client for one tenant. It connects at the first call and belongs to that event loop.
+    """A client for one tenant. It connects at the first call on each event loop.
 
     Args:
         endpoint: One or more compute nodes or load balancers. Defaults to `LOGKV_ENDPOINT`.
@@ -43,7 +41,7 @@ class AsyncClient:
         tenant: Defaults to `LOGKV_TENANT`.
         timeout: The limit in seconds on one request with all its retries.
         ca_certificate: The PEM file of the certificate authorities that `https` trusts. Defaults to
-            `LOGKV_CA_CERTIFICATE`, then to gRPC's built-in list.
+            `LOGKV_CA_CERTIFICATE`, then to the system's.
         is_direct: Contacts only `endpoint`, and not the other nodes that the cluster advertises.
     """
 
@@ -57,7 +55,7 @@ class AsyncClient:
         ca_certificate: str | os.PathLike[str] | None = None,
         is_direct: bool = False,
     ) -> None:
-        self._router = Router(load_config(endpoint, token, timeout, ca_certificate, is_direct))
+        self._routers = RouterPool(load_config(endpoint, token, timeout, ca_certificate, is_direct))
         self.tenant = require_setting("tenant") if tenant is None else tenant
 
     def with_tenant(self, tenant: str) -> Self:
@@ -231,16 +229,17 @@ class AsyncClient:
 
     async def close(self) -> None:
         """Closes the connections. Calls in progress and open streams then raise."""
-        await self._router.close()
-        # gRPC completes cancelled calls on its own thread, with no way to wait for that, and logs
-        # an error for each completion whose event loop has closed.
-        await asyncio.sleep(_CLOSE_DELAY_S)
+        await self._routers.close()
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
         await self.close()
+
+    @property
+    def _router(self) -> Router:
+        return self._routers.get_router()
 
     async def _execute_request(self, request: v1.Request) -> v1.Response:
         return await execute_request(self._router, self.tenant, request)

@@ -7,6 +7,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from logkv._tls import TrustStore
+
 _DEFAULT_PORTS = {"http": 80, "https": 443}
 
 
@@ -16,7 +18,7 @@ class Config:
     """Canonical URLs. Invariant: not empty."""
     token: str = field(repr=False)
     timeout: float
-    ca_certificate_pem: bytes | None
+    trust_store: TrustStore
     is_direct: bool
 
 
@@ -38,9 +40,9 @@ def load_config(
     if not timeout > 0:
         raise ValueError(f"timeout is {timeout}; expected a positive number of seconds")
     ca_certificate = ca_certificate or os.environ.get("LOGKV_CA_CERTIFICATE")
-    ca_certificate_pem = Path(ca_certificate).read_bytes() if ca_certificate else None
+    trust_store = TrustStore(Path(ca_certificate).absolute() if ca_certificate else None)
     endpoints = list(dict.fromkeys(map(parse_endpoint, urls)))
-    return Config(endpoints, token, timeout, ca_certificate_pem, is_direct)
+    return Config(endpoints, token, timeout, trust_store, is_direct)
 
 
 def require_setting(name: str) -> str:

@@ -16,13 +16,14 @@ import os
 import time
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Sequence
-from typing import TypeVar, cast
+from typing import Generic, TypeVar
 
-import grpc
 from google.protobuf.message import Message
+from grpclib.client import Stream
 
 from logkv._config import Config
-from logkv._errors import LogkvError, UnavailableError, decode_status
+from logkv._errors import LogkvError, ThrottledError, UnavailableError
+from logkv._transport import Transport
 from logkv.v1 import logkv_pb2 as v1
 
 MAX_MESSAGE_BYTES = 8 << 20
@@ -30,7 +31,6 @@ BATCH_SIZE_BYTES = 256 << 10
 
 M = TypeVar("M", bound=Message)
 
-_SERVICE = "/logkv.v1.KeyValue"
 _TICK_INTERVAL_S = 0.1
 _STREAM_PROBE_INTERVAL_S = 1.0
 _SLOW_REQUEST_INTERVAL_S = 1.0
@@ -40,13 +40,6 @@ _IDLE_TIMEOUT_S = 60.0
 _FAILOVER_TICK_COUNT = 10
 """Doubles with each retry, so that a large request on a slow link is not abandoned forever."""
 _MAX_FAILOVER_DOUBLINGS = 4
-_CHANNEL_OPTIONS = [
-    ("grpc.max_receive_message_length", MAX_MESSAGE_BYTES),
-    # Without it, a new channel inherits the socket and the reconnect backoff of a failed one.
-    ("grpc.use_local_subchannel_pool", 1),
-    # A retry inside gRPC would repeat a whole pipeline.
-    ("grpc.enable_retries", 0),
-]
 
 
 class Exchange:
@@ -64,6 +57,41 @@ class Exchange:
         if not self.completion.done():
             self.error = error
             self.completion.set_result(None)
+
+
+class StreamingCall(Generic[M]):
+    """A call beside the pipeline, whose task reads one response ahead of the caller."""
+
+    def __init__(
+        self, transport: Transport, method: str, request: Message, response_type: type[M]
+    ) -> None:
+        self.has_started = False
+        self._outcomes: asyncio.Queue[M | LogkvError | None] = asyncio.Queue()
+        self.task = asyncio.create_task(
+            self._read_responses(transport, method, request.SerializeToString(), response_type)
+        )
+        self.task.add_done_callback(lambda _: self._outcomes.put_nowait(None))
+
+    async def receive_response(self) -> M | None:
+        """Returns `None` if the call has ended without an error, or `task` was cancelled."""
+        outcome = await self._outcomes.get()
+        self._outcomes.task_done()
+        if isinstance(outcome, LogkvError):
+            raise outcome
+        return outcome
+
+    async def _read_responses(
+        self, transport: Transport, method: str, request: bytes, response_type: type[M]
+    ) -> None:
+        try:
+            async with transport.open_call(method, response_type) as call:
+                self.has_started = True
+                await call.send_message(request, end=True)
+                async for response in call:
+                    self._outcomes.put_nowait(response)
+                    await self._outcomes.join()
+        except LogkvError as error:
+            self._outcomes.put_nowait(error)
 
 
 class Connection:
@@ -86,8 +114,8 @@ class Connection:
         self._on_version = on_version
         self._on_slow_request = on_slow_request
         self._next_slow_report_time = 0.0
-        self._metadata = (("authorization", f"Bearer {config.token}"),)
-        self._channel = _create_channel(url, config)
+        self._transport = Transport(url, config)
+        self._is_closed = asyncio.Event()
         self._clock_offset_ns = 0
         """The cluster's time minus the monotonic clock, as of the last response."""
         self._next_id = 1
@@ -96,17 +124,12 @@ class Connection:
         self._exchanges: set[Exchange] = set()
         self._exchanges_by_id: dict[int, Exchange] = {}
         self._probes: list[Exchange] = []
-        self._calls: set[grpc.aio.Call] = set()
-        """The open calls beside the pipeline."""
+        self._call_tasks: set[asyncio.Task[None]] = set()
+        """The tasks of the open calls beside the pipeline."""
         self._retry_counts_by_waiting_call: dict[object, int] = {}
         self._silent_tick_count = 0
         self._timer: asyncio.TimerHandle | None = None
-        self._call: grpc.aio.StreamStreamCall[bytes, v1.ResponseBatch] = (
-            self._channel.stream_stream(
-                f"{_SERVICE}/Pipeline", response_deserializer=v1.ResponseBatch.FromString
-            )(metadata=self._metadata)
-        )
-        self.task = asyncio.create_task(self._run_stream())
+        self.task = asyncio.create_task(self._run_tasks())
 
     def get_time_ms(self) -> int:
         """Estimates the cluster's time without the local wall clock. Requires `is_open`."""
@@ -142,11 +165,9 @@ class Connection:
         """
         if self.error is not None:
             raise self.error
-        stub: grpc.aio.UnaryStreamMultiCallable[bytes, M] = self._channel.unary_stream(
-            f"{_SERVICE}/{method}", response_deserializer=response_type.FromString
-        )
-        call = stub(request.SerializeToString(), metadata=self._metadata)
-        self._calls.add(call)
+        call = StreamingCall(self._transport, method, request, response_type)
+        self._call_tasks.add(call.task)
+        call.task.add_done_callback(self._call_tasks.discard)
         try:
             async with asyncio.timeout(self._timeout):
                 first_response = await self._receive_response(call, retry_count)
@@ -156,39 +177,32 @@ class Connection:
             while True:
                 yield await self._receive_response(call, retry_count=0)
         except TimeoutError:
-            raise self._create_timeout_error() from None
+            if call.has_started:
+                raise self._create_timeout_error() from None
+            raise ThrottledError(
+                f"too many open watches and replays: this client has {len(self._call_tasks)}, "
+                f"which is more than {self.url} allows on one connection; close some, watch a "
+                "common prefix, or divide them among several clients"
+            ) from None
         finally:
-            self._calls.remove(call)
-            call.cancel()
+            call.task.cancel()
 
-    async def _receive_response(
-        self, call: "grpc.aio.UnaryStreamCall[bytes, M]", retry_count: int
-    ) -> M:
+    async def _receive_response(self, call: StreamingCall[M], retry_count: int) -> M:
         self.is_idle = False
         self._retry_counts_by_waiting_call[call] = retry_count
         try:
-            if (response := await call.read()) is not grpc.aio.EOF:
-                return cast("M", response)
-        except grpc.aio.AioRpcError as status:
-            raise decode_status(status, self.url) from None
-        except asyncio.CancelledError:
-            # `close_with` cancels the call, which is not a cancellation of this task.
-            task = asyncio.current_task()
-            if task is None or task.cancelling():
-                raise
+            if (response := await call.receive_response()) is not None:
+                return response
         finally:
             del self._retry_counts_by_waiting_call[call]
         raise self.error or UnavailableError(f"{self.url} closed the stream")
 
     def close_with(self, error: LogkvError) -> None:
-        """Fails every exchange with `error`. `task` then closes the channel."""
+        """Fails every exchange with `error`. `task` then ends the calls and the transport."""
         if self.error is None:
             self.error = error
-            self._call.cancel()
+            self._is_closed.set()
             self._idle_timer.cancel()
-            # Closing a channel does not end its streaming calls in every release of gRPC.
-            for call in self._calls:
-                call.cancel()
             for exchange in self._exchanges:
                 exchange.complete_with(error)
 
@@ -227,25 +241,37 @@ class Connection:
                     self._exchanges_by_id.pop(id_, None)
         return exchange
 
-    async def _run_stream(self) -> None:
+    async def _run_tasks(self) -> None:
         tasks = [
-            asyncio.create_task(self._write_batches()),
+            asyncio.create_task(self._run_pipeline()),
             asyncio.create_task(self._send_probes()),
         ]
         try:
-            async for batch in self._call:
-                self._handle_batch(batch)
-        except grpc.aio.AioRpcError as status:
-            self.close_with(decode_status(status, self.url))
+            await self._is_closed.wait()
+        finally:
+            self.close_with(UnavailableError(f"the connection to {self.url} was cancelled"))
+            try:
+                await cancel_tasks([*tasks, *self._call_tasks])
+            finally:
+                self._transport.close()
+
+    async def _run_pipeline(self) -> None:
+        try:
+            async with self._transport.open_call("Pipeline", v1.ResponseBatch) as call:
+                writer = asyncio.create_task(self._write_batches(call))
+                try:
+                    async for batch in call:
+                        self._handle_batch(batch)
+                    await call.end()
+                finally:
+                    # A failed write is not reported, because the read side has the cause.
+                    await cancel_tasks([writer])
+        except LogkvError as error:
+            self.close_with(error)
         finally:
             self.close_with(UnavailableError(f"{self.url} closed the stream"))
-            for task in tasks:
-                task.cancel()
-            # A failed write is not reported, because the read side has the cause.
-            await asyncio.gather(*tasks, return_exceptions=True)
-            await self._channel.close(None)
 
-    async def _write_batches(self) -> None:
+    async def _write_batches(self, call: Stream[bytes, v1.ResponseBatch]) -> None:
         while True:
             await self._is_write_due.wait()
             self._is_write_due.clear()
@@ -255,7 +281,7 @@ class Connection:
                 size_bytes += len(batch[-1])
             if self._unsent_requests:
                 self._is_write_due.set()
-            await self._call.write(b"".join(batch))
+            await call.send_message(b"".join(batch))
 
     async def _send_probes(self) -> None:
         """Detects a silent node on behalf of the calls beside the pipeline."""
@@ -316,11 +342,8 @@ class Connection:
         return UnavailableError(f"{self.url} did not answer within timeout {self._timeout} s")
 
 
-def _create_channel(url: str, config: Config) -> grpc.aio.Channel:
-    scheme, address = url.split("://")
-    # The explicit resolver keeps a host named `unix` from being read as a URI scheme.
-    target = f"dns:///{address}"
-    if scheme == "http":
-        return grpc.aio.insecure_channel(target, _CHANNEL_OPTIONS)
-    credentials = grpc.ssl_channel_credentials(config.ca_certificate_pem)
-    return grpc.aio.secure_channel(target, credentials, _CHANNEL_OPTIONS)
+async def cancel_tasks(tasks: Sequence[asyncio.Task[None]]) -> None:
+    """Cancels `tasks`, waits until they have ended, and discards their errors."""
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)

@@ -1,11 +1,11 @@
 """One exception class for each error code."""
 
-import re
 from collections.abc import Mapping
 from typing import ClassVar
 from uuid import UUID
 
-import grpc
+from grpclib.const import Status
+from grpclib.exceptions import GRPCError
 
 from logkv._types import Commit
 from logkv.v1 import logkv_pb2 as v1
@@ -82,6 +82,10 @@ class UnavailableError(LogkvError):
     code = "unavailable"
 
 
+class TlsMismatchError(UnavailableError):
+    """A node's certificate or scheme does not match the client's settings."""
+
+
 class OutcomeUnknownError(LogkvError):
     """The write may have been applied. Repeat it with `request_id` to apply it at most once."""
 
@@ -128,18 +132,10 @@ _CLASSES_BY_CODE = {
 _CLASSES_BY_NUMBER = {
     number: _CLASSES_BY_CODE.get(name, LogkvError) for name, number in v1.ErrorCode.items()
 }
-_CLASSES_BY_STATUS: dict[grpc.StatusCode, type[LogkvError]] = {
-    grpc.StatusCode.UNAUTHENTICATED: UnauthenticatedError,
-    grpc.StatusCode.PERMISSION_DENIED: PermissionDeniedError,
+_CLASSES_BY_STATUS: dict[Status, type[LogkvError]] = {
+    Status.UNAUTHENTICATED: UnauthenticatedError,
+    Status.PERMISSION_DENIED: PermissionDeniedError,
 }
-_CERTIFICATE_REFUSAL = re.compile(
-    "CERTIFICATE_VERIFY_FAILED|Hostname Verification Check failed|is not in peer certificate"
-)
-"""gRPC reports an unknown authority or a wrong host name only in the text of a status."""
-
-
-def is_certificate_refusal(error: UnavailableError) -> bool:
-    return _CERTIFICATE_REFUSAL.search(str(error)) is not None
 
 
 def decode_error(message: v1.Error) -> LogkvError:
@@ -150,12 +146,10 @@ def decode_error(message: v1.Error) -> LogkvError:
     return error
 
 
-def decode_status(status: grpc.aio.AioRpcError, url: str) -> LogkvError:
-    """Returns the node's error in `status`, or `UnavailableError` if the transport failed."""
-    details = (status.trailing_metadata() or grpc.aio.Metadata()).get("grpc-status-details-bin")
-    if isinstance(details, bytes):
-        for detail in v1.StatusDetails.FromString(details).details:
-            if detail.type_url.endswith("/logkv.v1.Error"):
-                return decode_error(detail.error)
-    error_class = _CLASSES_BY_STATUS.get(status.code(), UnavailableError)
-    return error_class(f"{url} failed with {status.code().name}: {status.details()}")
+def decode_status(status: GRPCError, url: str) -> LogkvError:
+    """Returns the node's error in `status`, or `UnavailableError` if a proxy answered."""
+    for detail in status.details.details if status.details else ():
+        if detail.type_url.endswith("/logkv.v1.Error"):
+            return decode_error(detail.error)
+    error_class = _CLASSES_BY_STATUS.get(status.status, UnavailableError)
+    return error_class(f"{url} failed with {status.status.name}: {status.message}")

@@ -7,7 +7,7 @@ import itertools
 import math
 import random
 import time
-from collections.abc import Coroutine, Sequence
+from collections.abc import Coroutine
 from typing import Any
 
 import xxhash
@@ -19,10 +19,11 @@ from logkv._errors import (
     InvalidArgumentError,
     LogkvError,
     ThrottledError,
+    TlsMismatchError,
     UnauthenticatedError,
     UnavailableError,
-    is_certificate_refusal,
 )
+from logkv._streams import schedule_callback
 from logkv.v1 import logkv_pb2 as v1
 
 _INITIAL_RETRY_DELAY_S = 0.01
@@ -79,7 +80,7 @@ class RoutingTable:
 
 
 class Router:
-    """Owns the connections and background tasks of a client."""
+    """Owns the connections and background tasks of a client on one event loop."""
 
     def __init__(self, config: Config) -> None:
         self.config = config
@@ -88,12 +89,11 @@ class Router:
         self._unavailable_urls: set[str] = set()
         """Invariant: each has a task that probes it, and removes it at the first response."""
         self._candidate_urls: set[str] | None = set(config.endpoints)
-        """The endpoints whose certificate has not been refused. `None` once a node has responded,
+        """The endpoints without a `TlsMismatchError`. `None` once a node has responded,
         which shows that the client's settings are right."""
         self._topology_version: int | None = None
         self._is_fetching_topology = False
         self._tasks: set[asyncio.Task[None]] = set()
-        self._loop: asyncio.AbstractEventLoop | None = None
         self._is_closed = False
 
     def select_url(self, tenant: str, avoided_url: str | None) -> str:
@@ -101,7 +101,8 @@ class Router:
 
     async def open_connection(self, url: str, deadline: float, retry_count: int) -> Connection:
         """Returns a connection to `url` on which the node has responded."""
-        self._check_usable()
+        if self._is_closed:
+            raise ClientClosedError("the client is closed")
         connection = self._connections.get(url)
         if connection is None or connection.error is not None:
             connection = self._connections[url] = self._create_connection(url)
@@ -113,40 +114,28 @@ class Router:
                     raise
                 # From the client's network, an advertised URL may lead to another server.
                 raise UnavailableError(f"{url} refused the token: {error}") from None
-            except UnavailableError as error:
-                if self._record_failure(url, error):
-                    message = f"{error}; check the host name and the CA certificate"
-                    raise InvalidArgumentError(message) from None
+            except TlsMismatchError as error:
+                if self._record_mismatch(url):
+                    raise InvalidArgumentError(*error.args) from None
                 raise
         self._candidate_urls = None
         return connection
 
-    async def close(self) -> None:
+    def close(self) -> list[asyncio.Task[None]]:
+        """Fails every call, and returns the tasks that have yet to end."""
         self._is_closed = True
         for task in self._tasks:
             task.cancel()
-        tasks: Sequence[asyncio.Task[None]] = [
-            *self._tasks,
-            *(connection.task for connection in self._connections.values()),
-        ]
         for connection in self._connections.values():
             connection.close_with(ClientClosedError("the client is closed"))
-        await asyncio.gather(*tasks, return_exceptions=True)
+        return [*self._tasks, *(connection.task for connection in self._connections.values())]
 
-    def _record_failure(self, url: str, error: UnavailableError) -> bool:
+    def _record_mismatch(self, url: str) -> bool:
         """Returns whether no retry can succeed."""
-        if self._candidate_urls is None or not is_certificate_refusal(error):
+        if self._candidate_urls is None:
             return False
         self._candidate_urls.discard(url)
         return not self._candidate_urls
-
-    def _check_usable(self) -> None:
-        if self._is_closed:
-            raise ClientClosedError("the client is closed")
-        loop = asyncio.get_running_loop()
-        self._loop = self._loop or loop
-        if self._loop is not loop:
-            raise RuntimeError("the client belongs to another event loop or process; create one")
 
     def _create_connection(self, url: str) -> Connection:
         handled_version: int | None = None
@@ -223,3 +212,33 @@ class Router:
         for url in previous.listed_urls - self._table.listed_urls:
             if connection := self._connections.get(url):
                 connection.abandon_requests(UnavailableError(f"{url} has left the topology"))
+
+
+class RouterPool:
+    """A client's routers. Sockets belong to one event loop, so each loop has its own router."""
+
+    def __init__(self, config: Config) -> None:
+        self._config = config
+        self._routers_by_loop: dict[asyncio.AbstractEventLoop, Router] = {}
+        """Threads share it without a lock, so each access is one atomic operation."""
+        self._is_closed = False
+
+    def get_router(self) -> Router:
+        """Returns the router of the running event loop."""
+        loop = asyncio.get_running_loop()
+        router = self._routers_by_loop.get(loop)
+        if router is None:
+            router = self._routers_by_loop[loop] = Router(self._config)
+            for other_loop in self._routers_by_loop.copy():
+                if other_loop.is_closed():
+                    self._routers_by_loop.pop(other_loop, None)
+        if self._is_closed:
+            router.close()
+        return router
+
+    async def close(self) -> None:
+        """Closes every router, and waits for that of the running event loop."""
+        self._is_closed = True
+        for loop, router in self._routers_by_loop.copy().items():
+            schedule_callback(loop, router.close)
+        await asyncio.gather(*self.get_router().close(), return_exceptions=True)

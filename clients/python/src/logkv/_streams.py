@@ -1,8 +1,9 @@
 """The iterator that scans, diffs, replays and watches return."""
 
 import asyncio
+import contextlib
 from collections import deque
-from collections.abc import AsyncGenerator, Iterable
+from collections.abc import AsyncGenerator, Callable, Iterable
 from dataclasses import dataclass
 from typing import Generic, Self, TypeVar
 
@@ -66,6 +67,7 @@ class AsyncStream(BaseStream[T]):
     def __init__(self, first_page: Page[T], pages: AsyncGenerator[Page[T], None]) -> None:
         self._buffer = StreamBuffer(first_page)
         self._pages = pages
+        self._loop = asyncio.get_running_loop()
         self._next_page: asyncio.Future[Page[T]] | None = None
         """Outlives a cancelled read, and stays set after a failure so that each read raises."""
 
@@ -87,6 +89,9 @@ class AsyncStream(BaseStream[T]):
     async def close(self) -> None:
         """Ends the stream, and any iteration over it."""
         self._buffer.has_more_pages = False
+        if asyncio.get_running_loop() is not self._loop:
+            schedule_callback(self._loop, lambda: self._loop.create_task(self.close()))
+            return
         if self._next_page is not None:
             self._next_page.cancel()
             await asyncio.gather(self._next_page, return_exceptions=True)
@@ -100,12 +105,17 @@ class AsyncStream(BaseStream[T]):
 
     def __del__(self) -> None:
         # A pending read would keep the watch open on its node.
-        if self._next_page is not None and not self._next_page.get_loop().is_closed():
-            self._next_page.get_loop().call_soon_threadsafe(self._next_page.cancel)
+        if self._next_page is not None:
+            schedule_callback(self._loop, self._next_page.cancel)
 
     async def _fill_buffer(self, timeout: float | None) -> None:
         if self._buffer.items or self.is_finished:
             return
+        if asyncio.get_running_loop() is not self._loop:
+            raise RuntimeError(
+                "the stream belongs to the event loop and the process that opened it; "
+                f"open another here, with its txid {self.txid} as after= or as_of="
+            )
         next_page = self._next_page = self._next_page or asyncio.ensure_future(anext(self._pages))
         await asyncio.wait([next_page], timeout=timeout)
         if next_page.done() and next_page is self._next_page and not self.is_finished:
@@ -113,6 +123,12 @@ class AsyncStream(BaseStream[T]):
             self._next_page = None
             if not self._buffer.has_more_pages:
                 await self._pages.aclose()
+
+
+def schedule_callback(loop: asyncio.AbstractEventLoop, callback: Callable[[], object]) -> None:
+    """Runs `callback` on `loop`, unless that is closed. Any thread may call it."""
+    with contextlib.suppress(RuntimeError):
+        loop.call_soon_threadsafe(callback)
 
 
 async def open_stream(pages: AsyncGenerator[Page[T], None]) -> AsyncStream[T]:

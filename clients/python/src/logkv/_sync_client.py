@@ -1,52 +1,25 @@
 """The blocking client, which runs `AsyncClient` on one background event loop per process."""
 
-import asyncio
 import copy
 import functools
 import os
-import threading
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from logkv._async_client import DEFAULT_TIMEOUT_S, AsyncClient
+from logkv._background_loop import run_cleanup, run_coroutine
 from logkv._streams import AsyncStream, BaseStream
 from logkv._types import Entry, Transaction
 
 P = ParamSpec("P")
 T = TypeVar("T")
 
-_loop_lock = threading.Lock()
-_loops_by_process_id: dict[int, asyncio.AbstractEventLoop] = {}
-
-
-def _get_loop() -> asyncio.AbstractEventLoop:
-    process_id = os.getpid()
-    if process_id not in _loops_by_process_id:
-        with _loop_lock:
-            if _loops_by_process_id and process_id not in _loops_by_process_id:
-                raise RuntimeError(
-                    f"process {process_id} was forked from one that had used logkv, which gRPC "
-                    "does not support; make the first call after fork, or use the spawn method"
-                )
-            if not _loops_by_process_id:
-                loop = _loops_by_process_id[process_id] = asyncio.new_event_loop()
-                threading.Thread(target=loop.run_forever, name="logkv", daemon=True).start()
-    return _loops_by_process_id[process_id]
-
-
-def _run_coroutine(create_coroutine: Callable[[], Coroutine[Any, Any, T]]) -> T:
-    loop = _get_loop()
-    future = asyncio.run_coroutine_threadsafe(create_coroutine(), loop)
-    try:
-        return future.result()
-    finally:
-        future.cancel()  # Stops the retries after a KeyboardInterrupt.
-
 
 class Stream(BaseStream[T]):
     """An iterator for one consumer. Any thread may close it."""
 
-    def __init__(self, stream: AsyncStream[T]) -> None:
+    def __init__(self, stream: AsyncStream[T], client_timeout: float) -> None:
+        self._client_timeout = client_timeout
         self._stream = stream
         self._buffer = stream._buffer
 
@@ -57,18 +30,18 @@ class Stream(BaseStream[T]):
         while not self._buffer.items:
             if self.is_finished:
                 raise StopIteration
-            _run_coroutine(lambda: self._stream._fill_buffer(None))
+            run_coroutine(lambda: self._stream._fill_buffer(None), self._client_timeout)
         return self._buffer.items.popleft()
 
     def read_batch(self, timeout: float | None = None) -> list[T]:
         """Returns the next items, or none after `timeout` seconds or a page without items."""
-        _run_coroutine(lambda: self._stream._fill_buffer(timeout))
+        run_coroutine(lambda: self._stream._fill_buffer(timeout), self._client_timeout)
         return self._buffer.take_items()
 
     def close(self) -> None:
         """Ends the stream, and any iteration over it."""
         if self._buffer.has_more_pages:
-            _run_coroutine(self._stream.close)
+            run_cleanup(self._stream.close, self._client_timeout)
 
     def __enter__(self) -> Self:
         return self
@@ -82,7 +55,7 @@ def _wrap_call(
 ) -> Callable[Concatenate["Client", P], T]:
     @functools.wraps(method)
     def call_method(self: "Client", /, *arguments: P.args, **options: P.kwargs) -> T:
-        return _run_coroutine(lambda: method(self._client, *arguments, **options))
+        return run_coroutine(lambda: method(self._client, *arguments, **options), self._timeout)
 
     return call_method
 
@@ -94,7 +67,7 @@ def _wrap_stream(
 
     @functools.wraps(method)
     def call_method(self: "Client", /, *arguments: P.args, **options: P.kwargs) -> Stream[T]:
-        return Stream(open_stream(self, *arguments, **options))
+        return Stream(open_stream(self, *arguments, **options), self._timeout)
 
     return call_method
 
@@ -115,6 +88,7 @@ class Client:
         ca_certificate: str | os.PathLike[str] | None = None,
         is_direct: bool = False,
     ) -> None:
+        self._timeout = timeout
         self._client = AsyncClient(
             endpoint,
             token,
@@ -151,12 +125,14 @@ class Client:
         self, prefix: str = ""
     ) -> tuple[dict[str, Entry], Stream[Transaction]]:
         """Returns the entries under `prefix`, and a watch that starts exactly at their snapshot."""
-        entries, watch = _run_coroutine(lambda: self._client.snapshot_then_follow(prefix))
-        return entries, Stream(watch)
+        entries, watch = run_coroutine(
+            lambda: self._client.snapshot_then_follow(prefix), self._timeout
+        )
+        return entries, Stream(watch, self._timeout)
 
     def close(self) -> None:
         """Closes the connections. Calls in progress and open streams then raise."""
-        _run_coroutine(self._client._router.close)
+        run_cleanup(self._client.close, self._timeout)
 
     def __enter__(self) -> Self:
         return self

@@ -1,0 +1,109 @@
+"""gRPC calls on one HTTP/2 connection, whose failures are raised as `LogkvError`."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+from typing import TypeVar
+from urllib.parse import urlsplit
+
+from google.protobuf.message import Message
+from grpclib.client import Channel, Stream
+from grpclib.config import Configuration
+from grpclib.const import Cardinality, Status
+from grpclib.encoding.base import CodecBase, StatusDetailsCodecBase
+from grpclib.exceptions import GRPCError, StreamTerminatedError
+
+from logkv._config import Config
+from logkv._errors import LogkvError, TlsMismatchError, UnavailableError, decode_status
+from logkv._tls import describe_tls_mismatch
+from logkv.v1 import logkv_pb2 as v1
+
+M = TypeVar("M", bound=Message)
+
+_CONNECTION_WINDOW_BYTES = 2**31 - 1
+"""The maximum, so that unread streams, which each hold 4 MiB of it, do not stall the others."""
+_HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+_TLS_ALERT_PREFIX = b"\x15\x03"
+
+
+class _MessageCodec(CodecBase):
+    """Sends requests that are already encoded."""
+
+    __content_subtype__ = "proto"
+
+    def encode(self, message: bytes, message_type: type[bytes]) -> bytes:
+        return message
+
+    def decode(self, data: bytes, message_type: type[M]) -> M:
+        return message_type.FromString(data)
+
+
+class _DetailsCodec(StatusDetailsCodecBase):
+    def encode(self, status: Status, message: str | None, details: v1.StatusDetails) -> bytes:
+        return details.SerializeToString()
+
+    def decode(self, status: Status, message: str | None, data: bytes) -> v1.StatusDetails:
+        return v1.StatusDetails.FromString(data)
+
+
+class Transport:
+    """Connects to `url` at the first call, and never through a proxy."""
+
+    def __init__(self, url: str, config: Config) -> None:
+        self._url, self._url_parts = url, urlsplit(url)
+        self._uses_tls = self._url_parts.scheme == "https"
+        self._metadata = {"authorization": f"Bearer {config.token}"}
+        self._channel = Channel(
+            self._url_parts.hostname,
+            self._url_parts.port,
+            ssl=config.trust_store.load_context() if self._uses_tls else None,
+            codec=_MessageCodec(),
+            status_details_codec=_DetailsCodec(),
+            config=Configuration(http2_connection_window_size=_CONNECTION_WINDOW_BYTES),
+        )
+        # grpclib omits the brackets of an IPv6 address, which makes `:authority` invalid.
+        self._channel._authority = self._url_parts.netloc
+
+    @contextlib.asynccontextmanager
+    async def open_call(
+        self, method: str, response_type: type[M]
+    ) -> AsyncIterator[Stream[bytes, M]]:
+        """Starts a call, once the connection is below the node's limit of open calls.
+
+        grpclib interrupts a failed call by cancelling its task, so that must not be a caller's.
+        """
+        path, cardinality = f"/logkv.v1.KeyValue/{method}", Cardinality.STREAM_STREAM
+        call = self._channel.request(
+            path, cardinality, bytes, response_type, metadata=self._metadata
+        )
+        try:
+            async with call:
+                await call.send_request()
+                yield call
+        except GRPCError as status:
+            raise decode_status(status, self._url) from None
+        except Exception as error:
+            raise await self._convert_error(error, call.initial_metadata is not None) from None
+
+    def close(self) -> None:
+        self._channel.close()
+
+    async def _convert_error(self, error: Exception, has_response: bool) -> LogkvError:
+        mismatch = describe_tls_mismatch(error)
+        is_refused = isinstance(error, StreamTerminatedError) and not has_response
+        if is_refused and not self._uses_tls and await self._is_tls_server():
+            mismatch = "it requires TLS; use an https:// endpoint"
+        if mismatch:
+            return TlsMismatchError(f"cannot connect to {self._url}: {mismatch}")
+        return UnavailableError(f"{self._url} failed with {type(error).__name__}: {error}")
+
+    async def _is_tls_server(self) -> bool:
+        """Returns whether the node answers plain text with a TLS alert, which grpclib discards."""
+        try:
+            parts = self._url_parts
+            reader, writer = await asyncio.open_connection(parts.hostname, parts.port)
+            with contextlib.closing(writer):
+                writer.write(_HTTP2_PREFACE)
+                return await reader.read(len(_TLS_ALERT_PREFIX)) == _TLS_ALERT_PREFIX
+        except OSError:
+            return False
