@@ -6,7 +6,8 @@ spec:
   serviceName: nodes
   replicas: 3
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # Above the 30 s for which cluster DNS may cache the previous address of a replaced pod.
+  minReadySeconds: 45
   selector:
     matchLabels: &labels
       app.kubernetes.io/name: logkv

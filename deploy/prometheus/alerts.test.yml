@@ -12,6 +12,7 @@ tests:
       - { series: 'logkv_sequencer_standbys{instance="a"}', values: 1x20 0x20 }
       - { series: 'logkv_sequencer_standbys{instance="b"}', values: 0x20 1x20 }
       - { series: logkv_log_upload_age_seconds, values: 0.2x40 }
+      - { series: logkv_tls_certificate_expiry_timestamp_seconds, values: 691200x40 }
       - { series: logkv_tail_limit_ratio, values: 0.3x40 }
       - { series: logkv_tail_age_seconds, values: 10x40 }
       - { series: 'logkv_problems{kind="layer_deletion"}', values: 0x20 1 0x19 }
@@ -54,6 +55,7 @@ tests:
       - { series: logkv_sequencer_standbys, values: 0x20 }
       - { series: logkv_sequencer_epoch, values: 1+1x20 }
       - { series: logkv_log_upload_age_seconds, values: 3x20 }
+      - { series: logkv_tls_certificate_expiry_timestamp_seconds, values: 518400x20 }
       - { series: logkv_tail_limit_ratio, values: 0.9x20 }
       - { series: logkv_tail_age_seconds, values: 0+60x20 }
       - { series: logkv_node_sequencer_connected, values: 0x20 }
@@ -72,6 +74,7 @@ tests:
         eval_time: 20m
         exp_samples:
           - { labels: '{alertname="LogkvBucketFailing"}', value: 1 }
+          - { labels: '{alertname="LogkvCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="LogkvCommitStalled"}', value: 1 }
           - { labels: '{alertname="LogkvFrequentHandoffs"}', value: 1 }
           - { labels: '{alertname="LogkvIndexLagging"}', value: 1 }

@@ -96,6 +96,13 @@ groups:
         annotations:
           summary: More than 5% of bucket requests fail or are throttled.
 
+      - alert: LogkvCertificateExpiring
+        expr: logkv_tls_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The TLS certificate that the process uses, or its authority, expires within 7 days.
+
       - alert: LogkvProblem
         expr: logkv_problems > 0
         for: 5m

@@ -20,7 +20,7 @@ use self::location::LocationArguments;
 use self::sequencer::SequencerLink;
 use crate::commands::{create_progress, escape_text, print_json, print_line, report_error};
 use crate::roles::machine;
-use crate::roles::network::TlsArguments;
+use crate::roles::tls::TlsArguments;
 
 const MEMORY_SIZE_BYTES: u64 = 256 << 20;
 const MAX_CACHE_SIZE_BYTES: u64 = 8 << 30;

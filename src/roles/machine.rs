@@ -4,29 +4,22 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use rustix::process::{Resource, getrlimit, setrlimit};
-
-/// Assumed where the operating system does not report its memory in `/proc`.
-const FALLBACK_MEMORY_SIZE_BYTES: u64 = 8 << 30;
-const CGROUP_MEMORY_LIMIT_PATHS: [&str; 2] =
-    ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"];
+use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
 /// Returns the number of cores that this process may use.
 pub fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// Returns the machine's memory in bytes, or the container's limit if that is lower.
+/// Returns the machine's memory in bytes, or the lowest limit of this process's cgroup and its ancestors.
 pub fn get_memory_size() -> u64 {
-    let read_number = |path, word_index| {
-        std::fs::read_to_string(path).ok()?.split_whitespace().nth(word_index)?.parse::<u64>().ok()
-    };
-    // The first line is `MemTotal: N kB`.
-    let total_bytes =
-        read_number("/proc/meminfo", 1).map_or(FALLBACK_MEMORY_SIZE_BYTES, |kib| kib << 10);
-    CGROUP_MEMORY_LIMIT_PATHS
-        .iter()
-        .filter_map(|path| read_number(path, 0))
-        .fold(total_bytes, u64::min)
+    let mut system = System::new().expect("sysinfo supports Linux and macOS");
+    let process_id = Pid::from_u32(std::process::id());
+    system.refresh_memory();
+    let processes = ProcessesToUpdate::Some(&[process_id]);
+    system.refresh_processes_specifics(processes, false, ProcessRefreshKind::nothing());
+    let limits = system.process(process_id).and_then(|process| process.cgroup_limits());
+    limits.map_or(system.total_memory(), |limits| limits.total_memory)
 }
 
 /// Creates `directory`, and returns the bytes that a cache in it may take: half of the free space.

@@ -8,3 +8,4 @@ pub mod network;
 pub mod process;
 pub mod sequencer;
 pub mod storage;
+pub mod tls;

@@ -1,14 +1,13 @@
 //! How a process listens and connects: its addresses and TLS.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use logkv_runtime::{Environment, Listener, TcpNetwork, TlsNetwork};
+use logkv_runtime::{Environment, Listener};
 
 use super::process::{check_plaintext_listener, parse_socket_address};
+use super::tls::TlsArguments;
 
 /// The network settings of a sequencer or a compute node.
 #[derive(Args)]
@@ -30,27 +29,6 @@ pub struct NetworkArguments {
     tls: TlsArguments,
 }
 
-/// The TLS settings of a process that talks to sequencers.
-#[derive(Args)]
-pub struct TlsArguments {
-    /// PEM chain for the advertised host; turns on TLS, which all processes or none must use
-    #[arg(long, env = "LOGKV_TLS_CERTIFICATE", value_name = "FILE", requires = "tls_key")]
-    tls_certificate: Option<PathBuf>,
-
-    /// PEM private key of --tls-certificate
-    #[arg(long, env = "LOGKV_TLS_KEY", value_name = "FILE", requires = "tls_certificate")]
-    tls_key: Option<PathBuf>,
-
-    /// PEM authorities that sign the certificates of all processes [default: the system's]
-    #[arg(
-        long,
-        env = "LOGKV_TLS_CA_CERTIFICATE",
-        value_name = "FILE",
-        requires = "tls_certificate"
-    )]
-    tls_ca_certificate: Option<PathBuf>,
-}
-
 /// A process's access to the network.
 pub struct Endpoint {
     /// Has TLS on every connection if a certificate is configured.
@@ -63,18 +41,10 @@ pub struct Endpoint {
 impl NetworkArguments {
     /// Binds `--listen`. Fails if the other processes would refuse this one's certificate.
     pub async fn open_endpoint(&self) -> Result<Endpoint> {
-        let tls = self.tls.load_network()?;
-        let environment = create_environment(tls.clone());
+        let (environment, reloader) = self.tls.load_files()?;
         let listener = self.bind_address(&environment, "--listen", self.listen).await?;
         let address = self.parse_advertised_address()?.unwrap_or_else(|| listener.get_address());
-        if let Some(tls) = tls {
-            tls.verify_own_certificate(&address).await.with_context(|| {
-                format!(
-                    "other processes would refuse --tls-certificate at {address}; \
-                     check --advertise and --tls-ca-certificate"
-                )
-            })?;
-        }
+        reloader.map(|reloader| reloader.start_thread(Some(address.clone()))).transpose()?;
         Ok(Endpoint { environment, listener, address })
     }
 
@@ -93,7 +63,7 @@ impl NetworkArguments {
 
     /// Returns the scheme of this process's URLs.
     pub fn get_scheme(&self) -> &'static str {
-        if self.tls.tls_certificate.is_some() { "https" } else { "http" }
+        self.tls.get_scheme()
     }
 
     /// Returns `--advertise` as `host:port`. It may be written as a URL.
@@ -117,33 +87,4 @@ impl NetworkArguments {
         );
         Ok(Some(format!("{host}:{port}")))
     }
-}
-
-impl TlsArguments {
-    /// Returns the system's environment, with TLS if a certificate is configured.
-    pub fn create_environment(&self) -> Result<Environment> {
-        Ok(create_environment(self.load_network()?))
-    }
-
-    fn load_network(&self) -> Result<Option<Arc<TlsNetwork>>> {
-        let (Some(certificate), Some(key)) = (&self.tls_certificate, &self.tls_key) else {
-            return Ok(None);
-        };
-        let read_authorities = |path| read_file("--tls-ca-certificate", path);
-        Ok(Some(Arc::new(TlsNetwork::new(
-            Arc::new(TcpNetwork),
-            &read_file("--tls-certificate", certificate)?,
-            &read_file("--tls-key", key)?,
-            self.tls_ca_certificate.as_deref().map(read_authorities).transpose()?.as_deref(),
-        )?)))
-    }
-}
-
-fn create_environment(tls: Option<Arc<TlsNetwork>>) -> Environment {
-    let environment = Environment::from_system();
-    tls.map_or(environment.clone(), |tls| environment.with_network(tls))
-}
-
-fn read_file(flag: &str, path: &Path) -> Result<Vec<u8>> {
-    std::fs::read(path).with_context(|| format!("cannot read {flag} {}", path.display()))
 }

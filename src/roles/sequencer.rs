@@ -122,12 +122,14 @@ fn parse_split_size(text: &str) -> Result<ByteSize> {
 /// Serves or stands by until SIGINT or SIGTERM, and then hands over.
 pub fn run_sequencer(arguments: SequencerArguments) -> Result<ExitCode> {
     arguments.process.run_role(ThreadPool::Request, async |shutdown| {
+        if arguments.metrics_listen.is_some() {
+            logkv_server::install_metrics_recorder();
+        }
         let Endpoint { environment, listener, address } = arguments.network.open_endpoint().await?;
         if let Some(address) = arguments.metrics_listen {
             let listener =
                 arguments.network.bind_address(&environment, "--metrics-listen", address).await?;
             tracing::info!(address = listener.get_address(), "serving metrics");
-            logkv_server::install_metrics_recorder();
             tokio::spawn(logkv_server::serve_metrics(
                 environment.clone(),
                 listener,

@@ -2,10 +2,11 @@
 
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::{Duration, SystemTime};
 
-use rcgen::{CertifiedKey, generate_simple_self_signed};
+use rcgen::{BasicConstraints, CertificateParams, IsCa, KeyPair};
 
-use crate::support::{Cluster, Process, run_with_timeout, wait_for_value};
+use crate::support::{Cluster, Process, run_with_timeout, wait_for_value, wait_until};
 
 /// A second store in the bucket of a cluster, with a self-signed certificate for 127.0.0.1.
 struct Deployment {
@@ -22,8 +23,14 @@ impl Deployment {
     }
 
     fn write_certificate(&self, host: &str) {
-        let CertifiedKey { cert, signing_key } =
-            generate_simple_self_signed([host.to_owned()]).unwrap();
+        self.write_custom_certificate(host, |_| {});
+    }
+
+    fn write_custom_certificate(&self, host: &str, customize: impl FnOnce(&mut CertificateParams)) {
+        let mut parameters = CertificateParams::new([host.to_owned()]).unwrap();
+        customize(&mut parameters);
+        let signing_key = KeyPair::generate().unwrap();
+        let cert = parameters.self_signed(&signing_key).unwrap();
         std::fs::write(&self.certificate_path, cert.pem()).unwrap();
         std::fs::write(self.cluster.get_path("key.pem"), signing_key.serialize_pem()).unwrap();
     }
@@ -100,6 +107,72 @@ async fn roles_serve_clients_peers_and_metrics_over_tls() {
     drop((sequencer, nodes));
     deployment.write_certificate("node.example");
     deployment.run_command(deployment.create_command(&["rebuild-index"]), true).await;
+}
+
+async fn wait_for_output(process: &Process, excerpt: &str) {
+    wait_until(excerpt, async || process.read_output().contains(excerpt)).await;
+}
+
+#[tokio::test]
+async fn roles_report_an_expired_certificate_and_reload_its_successor() {
+    let deployment = Deployment::create().await;
+    let mut sequencer = deployment.start_process("sequencer", &["sequencer"]);
+    let mut node = deployment.start_process("a", &["compute", "--cache-dir=a"]);
+    let (_, url) = (sequencer.wait_for_address().await, node.wait_for_address().await);
+    let create_status_command = || deployment.create_command(&["status", "--endpoint", &url]);
+
+    std::fs::write(deployment.cluster.get_path("key.pem"), "").unwrap();
+    wait_until("status names the unusable key of both processes", async || {
+        let output = deployment.run_command(create_status_command(), true).await;
+        output.matches("stays in use: the private key is invalid").count() == 2
+    })
+    .await;
+
+    let expiry_time = SystemTime::now() + Duration::from_secs(6);
+    deployment.write_custom_certificate("127.0.0.1", |each| each.not_after = expiry_time.into());
+    for process in [&sequencer, &node] {
+        wait_for_output(process, "the TLS certificate or its authority expired").await;
+    }
+    let output = deployment.run_command(create_status_command(), false).await;
+    assert!(output.contains("renew the certificate"), "{output}");
+
+    let expiry_time = rcgen::date_time_ymd(2100, 1, 1);
+    deployment.write_custom_certificate("127.0.0.1", |each| each.not_after = expiry_time);
+    wait_until("the node has reloaded again", async || {
+        node.read_output().matches("reloaded the TLS files").count() == 2
+    })
+    .await;
+    // It trusts only the new certificate, and is ready once the sequencer presents that.
+    deployment.start_process("b", &["compute", "--cache-dir=b"]).wait_for_address().await;
+    // The node must trust the new certificate to reach another sequencer.
+    drop(sequencer);
+    let _successor = deployment.start_process("successor", &["sequencer"]);
+    deployment.run_command(create_status_command(), true).await;
+    let expected = format!("_expiry_timestamp_seconds {}\n", expiry_time.unix_timestamp());
+    assert!(deployment.fetch_text(format!("{url}/metrics")).await.contains(&expected));
+}
+
+#[tokio::test]
+async fn wrong_scheme_and_authority_as_certificate_name_the_remedy() {
+    let deployment = Deployment::create().await;
+    let _sequencer = deployment.start_process("sequencer", &["sequencer"]);
+    let mut node = deployment.start_process("a", &["compute", "--cache-dir=a"]);
+    for (url, excerpt) in [
+        (node.wait_for_address().await.replace("https", "http"), "it requires TLS; use an https"),
+        (deployment.cluster.get_node(0).url.replace("http", "https"), "does not use TLS; use http"),
+    ] {
+        for arguments in [&["status"][..], &["put", "key", "value"], &["watch"]] {
+            let mut command = deployment.create_command(arguments);
+            command.args(["--endpoint", &url]);
+            let output = deployment.run_command(command, false).await;
+            assert!(output.contains(excerpt) && output.contains("invalid_argument"), "{output}");
+        }
+    }
+    wait_for_output(&node, "the TLS handshake with a client failed").await;
+    let is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    deployment.write_custom_certificate("127.0.0.1", |each| each.is_ca = is_ca);
+    let output = deployment.run_command(deployment.create_command(&["compute"]), false).await;
+    assert!(output.contains("CA:FALSE"), "{output}");
 }
 
 #[tokio::test]

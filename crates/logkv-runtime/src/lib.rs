@@ -47,5 +47,7 @@ pub use system::{LISTEN_BACKLOG, SystemPlatform, TcpNetwork, bind_socket};
 pub use task::Task;
 pub use threads::{ThreadPool, WORKER_THREAD_NAME};
 pub use time::Instant;
-pub use tls::{TlsError, TlsNetwork, create_tls_connector, is_certificate_refusal, start_tls};
+pub use tls::{
+    TlsError, TlsIdentity, TlsNetwork, create_tls_connector, is_tls_mismatch, start_tls,
+};
 pub use tokio_rustls::TlsConnector;

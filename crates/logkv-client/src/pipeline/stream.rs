@@ -52,7 +52,7 @@ impl PipelineStream {
         let request = request.header(TE, "trailers").body(Body::new(StreamBody::new(frames)));
         let body = async {
             let call = channel.clone().oneshot(request.expect("the path and headers are valid"));
-            take_body(call.await.map_err(|error| Status::from_error(error.into()))?)
+            take_body(call.await.map_err(Status::from_error)?)
         };
         let body = body.await.map_err(|status| node.convert_status(&status))?;
         Ok(Self { batches, responses: ResponseReader::new(body), channel })

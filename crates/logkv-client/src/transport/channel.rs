@@ -1,6 +1,6 @@
 //! One HTTP/2 connection as a gRPC service.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
 use futures::future::BoxFuture;
@@ -16,10 +16,16 @@ use logkv_protocol::limits::{
 use logkv_protocol::v1::admin_client::AdminClient;
 use logkv_protocol::v1::key_value_client::KeyValueClient;
 use logkv_runtime::{Connection, Environment};
+use tokio_util::io::InspectReader;
 use tokio_util::sync::{CancellationToken, DropGuard};
+use tonic::Status;
 use tonic::body::Body;
+use tower::BoxError;
 
 use super::{Connector, Endpoint};
+
+/// The record type and major version of a TLS alert. An HTTP/2 server starts with a short frame's length.
+const TLS_ALERT_PREFIX: [u8; 2] = [21, 3];
 
 /// A connection that adds the token to each call. It closes when the last clone is dropped.
 #[derive(Clone)]
@@ -31,7 +37,19 @@ pub(crate) struct Channel {
 struct SharedState {
     connector: Arc<Connector>,
     endpoint: Endpoint,
+    /// Whether the server's first bytes were a TLS alert.
+    requires_tls: Arc<OnceLock<bool>>,
     _task_guard: DropGuard,
+}
+
+impl SharedState {
+    fn explain_error(&self, error: hyper::Error) -> BoxError {
+        if self.requires_tls.get() != Some(&true) {
+            return error.into();
+        }
+        let cause = "it requires TLS; use an https:// endpoint";
+        Status::from(self.connector.record_mismatch(&self.endpoint, cause)).into()
+    }
 }
 
 impl Channel {
@@ -43,6 +61,11 @@ impl Channel {
         let cancellation = CancellationToken::new();
         let _task_guard = cancellation.clone().drop_guard();
         let executor = ChannelExecutor { environment: connector.environment.clone(), cancellation };
+        let requires_tls = Arc::new(OnceLock::new());
+        let connection = InspectReader::new(connection, {
+            let requires_tls = requires_tls.clone();
+            move |bytes| _ = requires_tls.set(bytes.starts_with(&TLS_ALERT_PREFIX))
+        });
         let (sender, dispatcher) = Builder::new(executor.clone())
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -50,7 +73,10 @@ impl Channel {
             .handshake(TokioIo::new(connection))
             .await?;
         executor.execute(dispatcher);
-        Ok(Self { sender, shared: Arc::new(SharedState { connector, endpoint, _task_guard }) })
+        Ok(Self {
+            sender,
+            shared: Arc::new(SharedState { connector, endpoint, requires_tls, _task_guard }),
+        })
     }
 
     pub fn is_closed(&self) -> bool {
@@ -68,11 +94,11 @@ impl Channel {
 
 impl tower::Service<Request<Body>> for Channel {
     type Response = Response<Incoming>;
-    type Error = hyper::Error;
-    type Future = BoxFuture<'static, hyper::Result<Self::Response>>;
+    type Error = BoxError;
+    type Future = BoxFuture<'static, Result<Self::Response, BoxError>>;
 
-    fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<hyper::Result<()>> {
-        self.sender.poll_ready(context)
+    fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), BoxError>> {
+        self.sender.poll_ready(context).map_err(|error| self.shared.explain_error(error))
     }
 
     fn call(&mut self, mut request: Request<Body>) -> Self::Future {
@@ -82,10 +108,12 @@ impl tower::Service<Request<Body>> for Channel {
         parts.authority = Some(endpoint.authority.clone());
         *request.uri_mut() = Uri::from_parts(parts).expect("a gRPC request has a path");
         request.headers_mut().insert(AUTHORIZATION, connector.authorization.clone());
-        let connector = connector.clone();
+        let shared = self.shared.clone();
         let response = self.sender.send_request(request);
         Box::pin(async move {
-            response.await.inspect(|response| connector.clock.observe_headers(response.headers()))
+            let response = response.await.map_err(|error| shared.explain_error(error))?;
+            shared.connector.record_response(response.headers());
+            Ok(response)
         })
     }
 }

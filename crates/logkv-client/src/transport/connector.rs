@@ -5,10 +5,10 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use http::HeaderValue;
+use http::{HeaderMap, HeaderValue};
 use logkv_protocol::{Error, Result};
 use logkv_runtime::{
-    Connection, Environment, TlsConnector, create_tls_connector, is_certificate_refusal, start_tls,
+    Connection, Environment, TlsConnector, create_tls_connector, is_tls_mismatch, start_tls,
 };
 use parking_lot::Mutex;
 
@@ -26,8 +26,8 @@ pub(crate) struct Connector {
     pub(super) authorization: HeaderValue,
     /// Without configured authorities, the system's are loaded for the first `https` connection.
     tls: OnceLock<TlsConnector>,
-    /// The addresses of the configured endpoints whose certificate has not been refused. `None` once
-    /// a connection has opened, which shows that the client's settings are right.
+    /// The addresses of the configured endpoints that have had no TLS mismatch. `None` once
+    /// a node has responded, which shows that the client's settings are right.
     candidate_addresses: Mutex<Option<BTreeSet<String>>>,
 }
 
@@ -48,8 +48,8 @@ impl Connector {
         Ok(Self { clock, environment, authorization, tls, candidate_addresses })
     }
 
-    /// Connects to `endpoint`. A failure is `unavailable`, unless the client has never connected and
-    /// has refused the certificate of every configured endpoint.
+    /// Connects to `endpoint`. A failure is `unavailable`, unless the client has never had a response
+    /// and has had a TLS mismatch with every configured endpoint.
     pub async fn open_channel(self: &Arc<Self>, endpoint: &Endpoint) -> Result<Channel> {
         let connect = async {
             let connection = self.open_connection(endpoint).await?;
@@ -60,27 +60,30 @@ impl Connector {
         // Boxed because the TLS handshake is several kilobytes, which every caller would embed.
         let result = self.environment.timeout(CONNECT_TIMEOUT, Box::pin(connect)).await;
         let result = result.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
-        result.inspect(|_| *self.candidate_addresses.lock() = None).map_err(|error| {
-            let message = format!("cannot connect to {endpoint}: {error}");
-            if self.record_failure(endpoint, &error) {
-                Error::invalid_argument(format!(
-                    "{message}; check the host name and the CA certificate"
-                ))
+        result.map_err(|error| {
+            if is_tls_mismatch(&error) {
+                self.record_mismatch(endpoint, &error.to_string())
             } else {
-                Error::unavailable(message)
+                Error::unavailable(format!("cannot connect to {endpoint}: {error}"))
             }
         })
     }
 
-    /// Returns whether no retry can succeed.
-    fn record_failure(&self, endpoint: &Endpoint, error: &io::Error) -> bool {
+    pub(super) fn record_response(&self, headers: &HeaderMap) {
+        self.clock.observe_headers(headers);
+        *self.candidate_addresses.lock() = None;
+    }
+
+    /// Returns the error of a TLS mismatch, which is `invalid_argument` if no retry can succeed.
+    pub(super) fn record_mismatch(&self, endpoint: &Endpoint, cause: &str) -> Error {
         // Only a node's network has TLS, and its peer's certificate is not its callers' fault.
-        let is_refusal = is_certificate_refusal(error) && !self.environment.get_network().has_tls();
-        is_refusal
+        let is_final = !self.environment.get_network().has_tls()
             && self.candidate_addresses.lock().as_mut().is_some_and(|addresses| {
                 addresses.remove(&endpoint.address);
                 addresses.is_empty()
-            })
+            });
+        let message = format!("cannot connect to {endpoint}: {cause}");
+        if is_final { Error::invalid_argument(message) } else { Error::unavailable(message) }
     }
 
     async fn open_connection(&self, endpoint: &Endpoint) -> io::Result<Connection> {

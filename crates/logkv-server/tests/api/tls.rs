@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use logkv_client::{Client, ClientConfig};
 use logkv_protocol::{ErrorCode, Result, v1};
-use logkv_runtime::{Environment, Network, TcpNetwork, TlsNetwork};
+use logkv_runtime::{Environment, Network, TcpNetwork, TlsIdentity, TlsNetwork};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -37,12 +37,9 @@ impl Identity {
 
     fn create_network(&self) -> Result<TlsNetwork, logkv_runtime::TlsError> {
         let Self { authority, certificate, key } = self;
-        TlsNetwork::new(
-            Arc::new(TcpNetwork),
-            certificate.as_bytes(),
-            key.as_bytes(),
-            Some(authority.as_bytes()),
-        )
+        let identity =
+            TlsIdentity::new(certificate.as_bytes(), key.as_bytes(), Some(authority.as_bytes()))?;
+        Ok(TlsNetwork::new(Arc::new(TcpNetwork), identity))
     }
 }
 
