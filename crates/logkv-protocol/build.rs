@@ -5,10 +5,11 @@ use std::path::PathBuf;
 use prost::Message;
 
 /// Messages that are also serialized field by field, as JSON or between nodes.
-const SERDE_MESSAGES: [&str; 8] = [
+const SERDE_MESSAGES: [&str; 9] = [
     "Error",
     "Status",
     "NodeStatus",
+    "NodeLoss",
     "ShardStatus",
     "CacheStatus",
     "TenantSummary",

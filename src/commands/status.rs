@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use clap::Args;
 use indicatif::HumanBytes;
-use logkv_protocol::v1;
+use logkv_protocol::{Timestamp, v1};
 
 use super::admin::format_retention;
 use super::connection::Connection;
@@ -33,6 +33,9 @@ pub async fn print_status(connection: &Connection, arguments: StatusArguments) -
         print_problems(&status.problems)?;
         print_summary(&status)?;
         print_nodes(&status.nodes)?;
+        if !status.node_losses.is_empty() {
+            print_node_losses(&status.node_losses)?;
+        }
         if arguments.shards {
             print_shards(&status.shards)?;
         }
@@ -88,6 +91,20 @@ fn print_nodes(nodes: &[v1::NodeStatus]) -> Result<()> {
         let [shard_count, request_rate, watch_count] =
             [node.shard_count, node.requests_per_s, node.watch_count].map(|n| n.to_string());
         [node.url.clone(), shard_count, request_rate, watch_count]
+    });
+    print_section([headings].into_iter().chain(rows))
+}
+
+fn print_node_losses(losses: &[v1::NodeLoss]) -> Result<()> {
+    let headings = ["LOST NODE", "LOST AT", "RECOVERED AT", "REPLACEMENT"].map(String::from);
+    let format_time = |time_us| Timestamp(time_us).to_string();
+    let rows = losses.iter().map(|loss| {
+        [
+            loss.url.clone(),
+            format_time(loss.loss_time_us),
+            loss.recovery_time_us.map_or("not yet".into(), format_time),
+            loss.replacement_url.clone().unwrap_or_default(),
+        ]
     });
     print_section([headings].into_iter().chain(rows))
 }

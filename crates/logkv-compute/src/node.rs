@@ -136,9 +136,14 @@ impl Node {
     }
 
     /// Returns whether the node has a sequencer, knows a replica of every shard, and is not draining.
+    ///
+    /// While the whole cluster lacks a sequencer, no other node would answer more, so the node stays
+    /// ready for the reads that name a txid.
     pub fn is_ready(&self) -> bool {
         let state = self.get_state();
-        state.log.is_connected() && state.routing.is_complete() && !state.shutdown.is_cancelled()
+        state.routing.is_complete()
+            && !state.shutdown.is_cancelled()
+            && (state.log.is_connected() || state.log.is_log_halted())
     }
 
     /// Prepares for an exit: releases the shards, ends the watches, and lets the pipelines finish their requests.

@@ -32,6 +32,8 @@ const CACHE_SIZE_BYTES: usize = 128 << 20;
 /// The state at the durable end of the log.
 pub(super) struct DurableLog {
     pub last_txid: Txid,
+    /// `last_txid` at the first reading since the sequencer was lost.
+    pub initial_txid: Txid,
     pub control: ControlState,
     pub tails: Vec<ShardTail>,
     pub segments: Arc<SegmentCache>,
@@ -113,7 +115,9 @@ fn publish_state(shared: &Shared, state: &LogState, segments: Arc<SegmentCache>)
         ..ClusterView::clone(&previous)
     };
     let (last_txid, tails) = (state.committed.head.last_txid, state.tails.clone());
-    let log = DurableLog { last_txid, control, tails, segments };
+    let initial_txid =
+        shared.fallback.log.borrow().as_ref().map_or(last_txid, |log| log.initial_txid);
+    let log = DurableLog { last_txid, initial_txid, control, tails, segments };
     shared.fallback.log.send_replace(Some(Arc::new(log)));
     shared.publish_view(Arc::new(view));
 }

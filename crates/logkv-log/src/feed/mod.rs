@@ -192,6 +192,14 @@ impl LogClient {
         self.shared.link.borrow().is_some()
     }
 
+    /// Returns whether the bucket shows that no sequencer has committed since this node lost its own.
+    /// Each call requests another reading of the bucket.
+    pub fn is_log_halted(&self) -> bool {
+        let fallback = &self.shared.fallback;
+        fallback.demand.notify_one();
+        fallback.log.borrow().as_ref().is_some_and(|log| log.last_txid == log.initial_txid)
+    }
+
     /// Returns the newest view, which is empty until a sequencer has been reached.
     pub fn get_view(&self) -> Guard<Arc<ClusterView>> {
         self.shared.view.load()

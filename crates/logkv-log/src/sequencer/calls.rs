@@ -107,6 +107,7 @@ fn get_status(active: &ActiveSequencer) -> Status {
         store_id: format!("{:032x}", active.process.store_id),
         standby_addresses: cluster.view.sequencer_addresses[1..].to_vec(),
         problems: active.process.environment.list_problems(),
+        node_losses: active.process.roster.borrow().losses.values().cloned().collect(),
         ..Status::default()
     };
     for (node, report) in &cluster.reports {

@@ -14,6 +14,7 @@ use super::commit::appender::Write;
 use super::leadership::heartbeats::send_heartbeats;
 use super::leadership::lease::EchoTracker;
 use super::leadership::term::Term;
+use super::placement::roster::Roster;
 use super::replication::feed::serve_shard;
 use crate::format::{Epoch, RequestIdentity, SummarizedTransaction};
 use crate::record::{RecordError, iterate_transactions};
@@ -152,7 +153,7 @@ async fn serve_standby(
     active: &ActiveSequencer,
     address: String,
     clock_id: &str,
-    sender: Sender<u8>,
+    sender: Sender<Option<Roster>>,
     mut receiver: Receiver,
 ) -> io::Error {
     let mut headers = active.committed_headers.subscribe();
@@ -162,14 +163,23 @@ async fn serve_standby(
         loop {
             // A standby that lags reads the skipped headers from the bucket.
             if let Ok(header) = headers.recv().await {
-                sender.send_with_payload(&0, header);
+                sender.send_with_payload(&None, header);
             }
             sender.wait_until_drained(MAX_QUEUED_HEADER_BYTES).await;
+        }
+    };
+    let send_rosters = async {
+        let mut rosters = active.process.roster.subscribe();
+        loop {
+            sender.send(&Some(rosters.borrow_and_update().clone()));
+            sender.wait_until_drained(MAX_QUEUED_HEADER_BYTES).await;
+            rosters.changed().await.expect("the process holds the sender");
         }
     };
     let error = tokio::select! {
         biased;
         error = send_headers => error,
+        error = send_rosters => error,
         error = receiver.wait_until_closed() => error,
     };
     active.cluster.lock().remove_standby(connection_id);

@@ -35,6 +35,7 @@ use self::leadership::election::Election;
 use self::leadership::standby::Standby;
 use self::leadership::term::Term;
 use self::leadership::{takeover, term};
+use self::placement::roster::Roster;
 use crate::format::{Epoch, StoreDescriptor};
 use crate::reader::LogReader;
 use crate::wire::Credentials;
@@ -63,6 +64,8 @@ struct Process {
     waiting_node_instant: Mutex<Option<Instant>>,
     /// Cloned by each node's control connection, whether it waits or is served.
     node_connections: Arc<()>,
+    /// Updated while this process is active, and copied from the active one otherwise.
+    roster: watch::Sender<Roster>,
     shutdown: CancellationToken,
 }
 
@@ -106,6 +109,7 @@ pub async fn run_sequencer(
         claim_start: Mutex::default(),
         waiting_node_instant: Mutex::default(),
         node_connections: Arc::default(),
+        roster: watch::Sender::default(),
         shutdown,
     });
     let _server = process

@@ -24,7 +24,7 @@ pub enum Purpose {
     Writes(Epoch),
     /// [`ShardMessage`] down, for a node that has applied the shard up to `applied_txid`.
     Shard { epoch: Epoch, shard_id: ShardId, applied_txid: Option<Txid> },
-    /// `u8` down, each with a committed segment's header as its payload.
+    /// `Option<Roster>` down. Each `None` has a committed segment's header as its payload.
     Standby { epoch: Epoch, address: String, clock_id: String },
     /// `u8` heartbeats down, and a `u64` up with the number of nodes while they wait at the standby.
     Heartbeats(Epoch),

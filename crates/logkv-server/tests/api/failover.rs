@@ -185,6 +185,7 @@ async fn node_without_a_sequencer_serves_only_reads_at_a_txid() {
             api,
         );
         assert_eq!(api.get("key", create_point(txid)).await.unwrap().txid, txid, "{api:?}");
+        wait_until(async || api.http.get("/readyz").await.status == 200).await;
     };
     join_all(apis.iter().map(test)).await;
 }

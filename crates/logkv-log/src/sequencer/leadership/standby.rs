@@ -137,7 +137,7 @@ async fn follow_heartbeats(
     }
 }
 
-/// Queues the headers that the holder of `claim` commits.
+/// Queues the headers that the holder of `claim` commits, and copies its roster.
 async fn receive_headers(
     process: Arc<Process>,
     claim: EpochClaim,
@@ -154,7 +154,11 @@ async fn receive_headers(
         let connection =
             open_connection::<()>(environment, &process.credentials, &claim.address, purpose);
         if let Ok((_, mut receiver)) = connection.await {
-            while let Ok((_, payload)) = receiver.receive::<u8>().await {
+            while let Ok((roster, payload)) = receiver.receive().await {
+                if let Some(roster) = roster {
+                    process.roster.send_replace(roster);
+                    continue;
+                }
                 read_permits.close();
                 // A header that does not fit in the queue is read from the bucket later.
                 drop(

@@ -53,6 +53,8 @@ pub struct Cluster {
     clock_id: String,
     members: BTreeMap<NodeId, Member>,
     draining: BTreeSet<NodeId>,
+    /// The nodes that have started to drain since [`Self::take_roster_update`].
+    drained_urls: BTreeSet<String>,
     /// By connection ID. A standby may have an abandoned connection beside its current one.
     standbys: BTreeMap<u64, String>,
     placement: Placement,
@@ -85,6 +87,7 @@ impl Cluster {
             clock_id: process.environment.get_clock_id(),
             members: BTreeMap::new(),
             draining: BTreeSet::new(),
+            drained_urls: BTreeSet::new(),
             standbys: BTreeMap::new(),
             placement: Placement::default(),
             placed_nodes: None,
@@ -168,6 +171,24 @@ impl Cluster {
 
     pub fn drain_node(&mut self, id: NodeId) {
         self.draining.extend(self.members.contains_key(&id).then_some(id));
+        self.drained_urls.extend(self.members.get(&id).map(|member| member.url.clone()));
+    }
+
+    /// Returns the URLs of the nodes that serve, and of those that started to drain since the last call.
+    pub fn take_roster_update(&mut self) -> (BTreeSet<String>, BTreeSet<String>) {
+        let nodes = self.reports.keys().filter(|id| !self.draining.contains(id));
+        (
+            nodes.map(|id| self.members[id].url.clone()).collect(),
+            std::mem::take(&mut self.drained_urls),
+        )
+    }
+
+    pub fn count_underreplicated_shards(&self) -> usize {
+        self.view
+            .shards
+            .iter()
+            .filter(|route| route.serving.len() < self.config.replica_count)
+            .count()
     }
 
     pub fn record_report(&mut self, id: NodeId, report: NodeReport) {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use logkv_protocol::{TenantHash, Timestamp};
 
+use super::roster::run_roster;
 use crate::sequencer::SequencerConfig;
 use crate::sequencer::active::ActiveSequencer;
 use crate::sequencer::replication::feed::prefetch_tails;
@@ -26,6 +27,7 @@ type ShardProgress = (ShardState, Option<Timestamp>);
 
 pub async fn run_coordinator(active: &Arc<ActiveSequencer>) {
     let (environment, config) = (&active.process.environment, &active.process.config);
+    active.spawn(run_roster(active.clone()));
     if active.cluster.lock().control.shards.iter().any(|shard| shard.indexer.is_some()) {
         while active.cluster.lock().reports.is_empty() {
             environment.sleep(PLACEMENT_INTERVAL / 4).await;

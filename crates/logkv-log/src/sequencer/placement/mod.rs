@@ -4,3 +4,4 @@ pub mod assignment;
 pub mod churn;
 pub mod cluster;
 pub mod coordinator;
+pub mod roster;

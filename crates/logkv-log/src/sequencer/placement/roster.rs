@@ -31,7 +31,12 @@ pub struct Roster {
 
 impl Roster {
     /// Records the differences from the last update, since which `drained_urls` have started to drain.
-    fn update_nodes(&mut self, urls: BTreeSet<String>, drained_urls: &BTreeSet<String>, now: Timestamp) {
+    fn update_nodes(
+        &mut self,
+        urls: BTreeSet<String>,
+        drained_urls: &BTreeSet<String>,
+        now: Timestamp,
+    ) {
         for url in self.urls.difference(&urls).filter(|url| !drained_urls.contains(*url)) {
             tracing::warn!(url, "lost a compute node");
             let loss = NodeLoss { url: url.clone(), loss_time_us: now.0, ..NodeLoss::default() };
@@ -78,7 +83,9 @@ pub async fn run_roster(active: Arc<ActiveSequencer>) {
             Some(text) if shard_count == 0 => {
                 problem.set_message(format_args!("{text}; every shard has its replicas again"))
             }
-            Some(text) => problem.set_message(format_args!("{text}; {shard_count} shards lack a replica")),
+            Some(text) => {
+                problem.set_message(format_args!("{text}; {shard_count} shards lack a replica"))
+            }
             None => problem.clear_message(),
         }
         environment.sleep(std::mem::replace(&mut delay, UPDATE_INTERVAL)).await;
@@ -106,7 +113,10 @@ mod tests {
         let mut roster = Roster::default();
         update_roster(&mut roster, "abcd", "", 0);
         update_roster(&mut roster, "", "d", 1);
-        assert_eq!(roster.describe_problem().unwrap(), "3 compute nodes are lost, including a, b, c");
+        assert_eq!(
+            roster.describe_problem().unwrap(),
+            "3 compute nodes are lost, including a, b, c"
+        );
         update_roster(&mut roster, "ax", "", 10);
         assert_eq!(roster.describe_problem().unwrap(), "compute node c is lost");
         let replacements = roster.losses.values().map(|loss| loss.replacement_url.as_deref());
