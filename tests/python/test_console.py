@@ -1,7 +1,10 @@
 """The web console in headless Chromium."""
 
 import json
+import os
+import re
 import shutil
+import signal
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
@@ -47,6 +50,22 @@ def get_key_links(page):
     return page.locator("#key-rows a")
 
 
+def submit_field(page, selector, text):
+    page.locator(selector).fill(text)
+    page.get_by_role("button", name="Show").click()
+
+
+def download_file(page, button_name):
+    with page.expect_download() as download:
+        page.get_by_role("button", name=button_name).click()
+    return download.value.path().read_bytes()
+
+
+def export_values(page):
+    rows = map(json.loads, download_file(page, "Export snapshot").splitlines())
+    return {row["key"]: row["value"] for row in rows if "key" in row}
+
+
 def test_wrong_token_returns_to_sign_in(page, cluster):
     sign_in(page, cluster, "data", token="wrong")
     expect(page.locator("#sign-in-error")).to_contain_text("unauthenticated")
@@ -57,7 +76,7 @@ def test_browsing_by_prefix_and_by_page(page, cluster, client):
     keys = [f"{index:03}" for index in range(130)]
     client.transact({"top": "value", "a b+c/x/y": "", **{f"users/{key}": key for key in keys}})
     sign_in(page, cluster, f"data?tenant={client.tenant}")
-    expect(get_key_links(page)).to_have_text(["a b+c/", "users/", "top"])
+    expect(get_key_links(page)).to_have_text(["a b+c/", "top", "users/"])
     get_key_links(page).first.click()
     expect(get_key_links(page)).to_have_text(["x/"])
     page.go_back()
@@ -142,13 +161,14 @@ def test_exports_equal_those_of_the_command_line(page, cluster, client):
         assert download.value.path().read_bytes() == expected != b""
 
 
-def test_prefix_token_browses_only_its_prefix(page, cluster, client):
-    client.transact({"public/key": "value", "private/key": "secret"})
-    token = cluster.create_token(client.tenant, "read", "public/")
-    sign_in(page, cluster, f"data?tenant={client.tenant}", token)
+def test_prefix_token_fills_in_its_tenant_and_prefix(page, cluster, client):
+    client.transact({"públic?/key": "value", "private/key": "secret"})
+    sign_in(page, cluster, "data", cluster.create_token(client.tenant, "read", "públic?/"))
+    expect(page.locator("#tenant")).to_have_value(client.tenant)
+    expect(page.locator("#prefix")).to_have_value("públic?/")
+    submit_field(page, "#prefix", "")
     expect(page.locator("#data-error")).to_contain_text("permission_denied")
-    page.get_by_role("textbox", name="Prefix").fill("public/")
-    page.get_by_role("button", name="Show").click()
+    page.go_back()
     get_key_links(page).click()
     expect(page.locator("#version-list ins")).to_have_text(["value"])
     expect(page.locator("#data-error")).to_be_hidden()
@@ -181,3 +201,151 @@ def test_cluster_page_shows_nodes_shards_and_latency(page, cluster, tenant):
         return page.locator("#charts path[d*='L']").count() == 7
 
     wait_until(has_every_line, "each series of each chart has a line")
+
+
+def test_large_value_is_shown_whole_beside_its_changed_lines(page, cluster, client):
+    fields = {str(index): 0 for index in range(2000)}
+    client.put("key", json.dumps(fields))
+    fields |= {"0": 1, "1999": 1}
+    client.put("key", json.dumps(fields))
+    sign_in(page, cluster, f"data?tenant={client.tenant}&key=key")
+    newest = page.locator("#version-list li").first
+    expect(newest.locator("del, ins")).to_have_text(
+        ['"0": 0,', '"0": 1,', '"1999": 0', '"1999": 1']
+    )
+    assert json.loads(newest.locator(".value").text_content()) == fields
+    page.get_by_label("Indent JSON").uncheck()
+    expect(newest.locator("ins")).to_have_text([json.dumps(fields)])
+
+
+@pytest.mark.parametrize("unit", [b"\0", b"a\0", b"\n", b"\xff", b"a", b"\0\n", "\u0301".encode()])
+def test_display_of_the_largest_value_is_bounded(page, cluster, client, unit):
+    value = unit * ((1 << 20) // len(unit))
+    client.put("key", b"b" + value[1:])
+    client.put("key", value)
+    sign_in(page, cluster, f"data?tenant={client.tenant}&key=key")
+    expect(page.locator(".value")).to_contain_text("more characters")
+    assert page.locator("#version-list *").count() < 12_000
+    assert len(page.locator("#version-list").text_content()) < 400_000
+    assert download_file(page, "Download") == value
+
+
+def test_link_has_the_txid_of_a_relative_time(page, cluster, client):
+    commit = client.put("key", "value")
+    sign_in(page, cluster, f"data?tenant={client.tenant}")
+    submit_field(page, "#as-of", "-1ms")
+    expect(page).to_have_url(re.compile(f"asOf={commit.txid}$"))
+    expect(page.locator("#snapshot-label")).to_have_text(f"Snapshot · txid {commit.txid}")
+
+
+def test_as_of_accepts_the_txids_and_times_that_the_page_shows(page, cluster, client):
+    sign_in(page, cluster, f"data?tenant={client.tenant}&key=key")
+    expect(page.locator("#live-state")).to_have_text("0 received")
+    txid = client.put("key", "old").txid
+    expect(page.locator(".value")).to_have_text("old")
+    selectors = ["#snapshot-label", "#timeline-start", "#change-rows td"]
+    selectors += ["#version-list a", "#version-list header .muted"]
+    texts = [page.locator(selector).first.text_content() for selector in selectors]
+    client.put("key", "new")
+    for text in [*texts, f"{txid:,}"]:
+        for as_of, value, position in (("", "new", "1000"), (text, "old", "0")):
+            submit_field(page, "#as-of", as_of)
+            expect(page.locator(".value")).to_have_text(value)
+            expect(page.get_by_role("slider")).to_have_value(position)
+
+
+@pytest.mark.parametrize("control", ["#more-keys", "#follow"])
+def test_snapshot_that_is_not_refreshed_is_not_labelled_latest(page, cluster, client, control):
+    txid = client.transact({f"{index:03}": "old" for index in range(130)}).txid
+    sign_in(page, cluster, f"data?tenant={client.tenant}")
+    label = page.locator("#snapshot-label")
+    expect(label).to_have_text(f"Latest · txid {txid}")
+    page.locator(control).click()
+    expect(label).to_have_text(f"Snapshot · txid {txid}")
+    new_txid = client.put("000", "new").txid
+    if control == "#more-keys":
+        expect(label).to_contain_text("newer changes")
+    assert export_values(page)["000"] == "old"
+    page.get_by_role("button", name="Show").click()
+    expect(label).to_contain_text(f"txid {new_txid}")
+    assert export_values(page)["000"] == "new"
+
+
+def test_export_has_the_edited_prefix_and_every_visible_change(page, cluster, client):
+    client.transact({"a/1": "", "b/1": ""})
+    sign_in(page, cluster, f"data?tenant={client.tenant}&prefix=a/")
+    expect(page.locator("#live-state")).to_have_text("0 received")
+    client.put("a/2", "")
+    expect(page.locator("#live-state")).to_have_text("1 received")
+    assert list(export_values(page)) == ["a/1", "a/2"]
+    page.locator("#prefix").fill("b/")
+    assert list(export_values(page)) == ["b/1"]
+    expect(page.locator("#breadcrumbs")).to_contain_text("b/")
+
+
+def test_follow_resumes_where_it_stopped(page, cluster, client):
+    sign_in(page, cluster, f"data?tenant={client.tenant}")
+    expect(page.locator("#live-state")).to_have_text("0 received")
+    for key in "abc":
+        page.get_by_label("Follow").set_checked(key != "b")
+        client.put(key, "")
+    expect(page.locator("#change-rows a")).to_have_text(["c", "b", "a"])
+    expect(get_key_links(page)).to_have_text(["a", "b", "c"])
+
+
+def test_pages_are_appended_in_key_order_and_long_keys_are_whole(page, cluster, client):
+    names = [f"{index:03}" + "/" * (index % 2) for index in range(150)]
+    names += ["x" * 1000, "\uffee", "\U0001f600/"]
+    client.transact({name + "key" * name.endswith("/"): "" for name in names})
+    sign_in(page, cluster, f"data?tenant={client.tenant}")
+    expect(get_key_links(page)).to_have_text(names[:100])
+    page.get_by_role("button", name="More keys").click()
+    expect(get_key_links(page)).to_have_text(names)
+    cell = page.locator("#key-rows td", has_text="xxx")
+    assert cell.evaluate("cell => cell.scrollWidth <= cell.clientWidth")
+
+
+def test_paused_node_is_reported(page, own_cluster, tenant):
+    sign_in(page, own_cluster, f"data?tenant={tenant}")
+    expect(page.locator("#live-state")).to_have_text("0 received")
+    with own_cluster.pause_node(0), own_cluster.create_client(tenant) as client:
+        client.put("key", "")
+        expect(page.locator("#notice")).to_contain_text("did not answer")
+        expect(page.locator("#live-state")).to_have_text("Reconnecting")
+        expect(page.locator("#snapshot-label")).not_to_contain_text("Latest")
+    expect(get_key_links(page)).to_have_text(["key"])
+    expect(page.locator("#notice")).to_be_hidden()
+
+
+@pytest.mark.parametrize("resource", ["keys", "history"])
+def test_panels_load_after_an_outage(page, cluster, client, resource):
+    client.put("key", "value")
+    page.route(re.compile(f"/{resource}\\?"), lambda route: route.abort())
+    sign_in(page, cluster, f"data?tenant={client.tenant}&prefix=k&key=key")
+    expect(page.locator("#notice")).to_contain_text("unreachable")
+    page.unroute_all()
+    expect(page.locator(".value")).to_have_text("value")
+    expect(page.get_by_role("slider")).to_be_enabled()
+    expect(page.locator("#notice")).to_be_hidden()
+
+
+def test_lost_node_is_reported_across_a_handoff_until_it_recovers(page, own_cluster):
+    url = own_cluster.urls[1]
+    sign_in(page, own_cluster, "cluster")
+    row = page.locator("#nodes tr", has_text=url)
+    expect(row).to_contain_text("connected")
+    pid = own_cluster.get_node_pid(2)
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: own_cluster.get_node_pid(2) != pid, "the drained node has restarted")
+    with own_cluster.pause_node(1):
+        expect(row).to_contain_text("lost at")
+        expect(page.locator("#problems")).to_contain_text("every shard has its replicas again")
+        own_cluster.send_request("POST", "/v1/handoff")
+        assert (
+            f"problem: compute node {url} is lost"
+            in own_cluster.run_command("any", "status").decode()
+        )
+    expect(row).to_contain_text("recovered at")
+    expect(page.locator("#problems")).to_be_empty()
+    status = json.loads(own_cluster.send_request("GET", "/v1/status"))
+    assert own_cluster.urls[2] not in [loss["url"] for loss in status["node_losses"]]

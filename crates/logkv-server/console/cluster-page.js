@@ -1,9 +1,9 @@
 // The cluster's status, charts, nodes, tenants and shards. It needs the admin token.
 
-import { fetchJson } from "./api.js";
 import { LineChart } from "./chart.js";
 import { createElement, getElement, showError, updateChildren } from "./dom.js";
-import { formatBytes, formatCompact, formatCount, formatDuration } from "./format.js";
+import { formatBytes, formatCompact, formatCount, formatDuration, formatTime } from "./format.js";
+import { fetchJson } from "./http.js";
 import { estimateQuantile, fetchLatencyBuckets } from "./metrics.js";
 import { createLink } from "./route.js";
 import { TaskSlot, sleepUnlessAborted } from "./tasks.js";
@@ -91,12 +91,7 @@ function renderStatus(status) {
     Retention: formatDuration(status.retention_ms / 1000),
     "Retention floor txid": formatCount(status.retention_floor_txid),
   });
-  renderTable("nodes", status.nodes, [
-    ["URL", (node) => node.url],
-    ["Shards", (node) => formatCount(node.shard_count), "number"],
-    ["Reads/s", (node) => formatCount(node.requests_per_s), "number"],
-    ["Watches", (node) => formatCount(node.watch_count), "number"],
-  ]);
+  renderNodes(status);
   const removeScheme = (url) => url.replace(/^https?:\/\//, "");
   renderTable("shards", status.shards, [
     ["Shard", (shard) => shard.shard_id],
@@ -108,6 +103,35 @@ function renderStatus(status) {
     ["Tail size", (shard) => formatBytes(shard.tail_size_bytes), "number"],
     ["Index size", (shard) => formatBytes(shard.stored_size_bytes), "number"],
   ]);
+}
+
+/** Lists the lost nodes first, and then the connected ones. */
+function renderNodes({ nodes, node_losses: losses }) {
+  const rowsByUrl = new Map(losses.map((loss) => [loss.url, { url: loss.url, loss }]));
+  for (const node of nodes.toSorted((left, right) => left.url.localeCompare(right.url))) {
+    rowsByUrl.set(node.url, { ...rowsByUrl.get(node.url), ...node });
+  }
+  const formatField = (name) => (row) => (name in row ? formatCount(row[name]) : "");
+  renderTable(
+    "nodes",
+    [...rowsByUrl.values()],
+    [
+      ["URL", (row) => row.url],
+      ["State", (row) => createStateBadge(row.loss)],
+      ["Shards", formatField("shard_count"), "number"],
+      ["Reads/s", formatField("requests_per_s"), "number"],
+      ["Watches", formatField("watch_count"), "number"],
+    ],
+  );
+}
+
+function createStateBadge(loss) {
+  if (!loss) return createElement("span", { class: "badge connected" }, "connected");
+  const recoveredState = loss.replacement_url ? "replaced" : "recovered";
+  const state = loss.recovery_time_us ? recoveredState : "lost";
+  const time = new Date((loss.recovery_time_us ?? loss.loss_time_us) / 1000).toISOString();
+  const attributes = { class: `badge ${state}`, title: formatTime(time) };
+  return createElement("span", attributes, `${state} at ${time.slice(11, 19)}`);
 }
 
 async function loadTenants(signal) {

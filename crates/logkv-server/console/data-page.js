@@ -1,13 +1,16 @@
 // Connects the route to the key table, the versions, the timeline and the live changes.
 
-import { fetchJson } from "./api.js";
 import { createElement, createVisibleText, getElement, showError } from "./dom.js";
 import { exportHistory, exportSnapshot } from "./export.js";
+import { formatTime } from "./format.js";
+import { fetchJson, getServerTime, retryOperation } from "./http.js";
 import { KeyList, renderBreadcrumbs, showKeyRows } from "./keys.js";
-import { followChanges, showLiveState } from "./live.js";
-import { createLink, getRoute, replaceRoute } from "./route.js";
+import { ChangeFeed } from "./live.js";
+import { isRelativeTime, isTxid, parsePoint } from "./points.js";
+import { createLink, replaceRoute } from "./route.js";
 import { TaskSlot, throttleCalls } from "./tasks.js";
-import { extendTimeline, loadTimeline, renderSnapshot } from "./timeline.js";
+import { extendTimeline, loadTimeline, locateSnapshot } from "./timeline.js";
+import { getTokenScope } from "./token.js";
 import { VersionList, showVersionItems } from "./versions.js";
 
 const REFRESH_INTERVAL_MS = 1000;
@@ -20,14 +23,17 @@ const slots = Object.fromEntries(
 let route = null;
 let keyList = null;
 /** The snapshot whose rows are shown, which `keyList` replaces once it has loaded a page. */
-let snapshotTxid = null;
+let snapshot = null;
+/** Settles when `snapshot` is that of `route`, or cannot be loaded. */
+let snapshotLoad = null;
 let versionList = null;
-let isFollowing = false;
+let feed = null;
 let hasSelectedKeyChanged = false;
 
 export function showDataPage(nextRoute) {
   const previous = route;
   const differs = (...names) => names.some((name) => previous?.[name] !== nextRoute[name]);
+  if (!previous && applyTokenScope(nextRoute)) return;
   route = nextRoute;
   showError("data-error", null);
   if (!previous) reportFailure(loadTenants(slots.tenants.restartTask()));
@@ -36,8 +42,8 @@ export function showDataPage(nextRoute) {
   if (!route.tenant) return;
   if (differs("tenant", "prefix", "asOf")) {
     reportFailure(loadSnapshot(true));
-  } else if (snapshotTxid !== null) {
-    keyList.setRoute(route);
+  } else if (snapshot) {
+    keyList.selectKey(route.key);
     reportFailure(loadVersions());
   }
 }
@@ -45,6 +51,14 @@ export function showDataPage(nextRoute) {
 export function hideDataPage() {
   Object.values(slots).forEach((slot) => slot.abortTask());
   route = null;
+}
+
+/** Fills in the token's tenant and prefix where they are empty, and returns whether it did. */
+function applyTokenScope({ tenant, prefix }) {
+  const scope = getTokenScope();
+  const isIncomplete = scope && (!tenant || (tenant === scope.tenant && !prefix && scope.prefix));
+  if (isIncomplete) replaceRoute({ tenant: scope.tenant, prefix: prefix || scope.prefix });
+  return isIncomplete;
 }
 
 function reportFailure(promise) {
@@ -59,25 +73,43 @@ function renderQuery() {
   renderBreadcrumbs(route);
 }
 
+/** Shows the route that the form names, and returns whether it differs from the current one. */
+function applyQuery() {
+  const tenant = getElement("tenant").value.trim();
+  // An input drops line breaks, which a prefix from a link may have.
+  const isPrefixEdited = getElement("prefix").value !== route.prefix.replace(/[\r\n]/g, "");
+  const link = createLink({
+    tenant,
+    prefix: isPrefixEdited ? getElement("prefix").value : route.prefix,
+    asOf: parsePoint(getElement("as-of").value, getServerTime()),
+    key: tenant === route.tenant ? route.key : "",
+  });
+  if (link === createLink({})) return false;
+  history.pushState(null, "", link);
+  dispatchEvent(new HashChangeEvent("hashchange"));
+  return true;
+}
+
 function resetPrefix() {
-  [slots.keys, slots.versions, slots.timeline].forEach((slot) => slot.abortTask());
+  [slots.keys, slots.timeline, slots.live].forEach((slot) => slot.abortTask());
+  feed = new ChangeFeed(route, handleTransaction, renderSnapshotLabel);
   clearSnapshot(route.tenant ? "Loading" : "Enter a tenant.");
-  stopFollowing();
-  getElement("change-rows").replaceChildren();
   if (route.tenant) reportFailure(loadTimeline(route, slots.timeline.restartTask()));
 }
 
 function clearSnapshot(message) {
-  keyList = versionList = snapshotTxid = null;
+  slots.versions.abortTask();
+  keyList = versionList = snapshot = null;
   showKeyRows([], message);
   showVersionItems([], "");
-  getElement("snapshot-label").textContent = "No snapshot";
+  renderSnapshotLabel();
 }
 
 /** Suggests tenants, which only the admin token may list. */
 async function loadTenants(signal) {
   try {
-    const { tenants } = await fetchJson("/v1/tenants", { limit: SUGGESTED_TENANT_COUNT }, signal);
+    const listTenants = () => fetchJson("/v1/tenants", { limit: SUGGESTED_TENANT_COUNT }, signal);
+    const { tenants } = await retryOperation(listTenants, signal);
     const names = tenants.map(({ tenant }) => tenant).sort();
     const options = names.map((value) => createElement("option", { value }));
     getElement("tenant-names").replaceChildren(...options);
@@ -89,6 +121,17 @@ async function loadTenants(signal) {
 
 async function loadSnapshot(shouldLoadVersions) {
   const signal = slots.keys.restartTask();
+  await (snapshotLoad = loadKeys(signal));
+  // The same link would otherwise open another snapshot later.
+  if (isRelativeTime(route.asOf)) return replaceRoute({ asOf: String(snapshot.txid) });
+  showError("data-error", null);
+  reportFailure(locateSnapshot(route, signal));
+  startFollowing();
+  renderSnapshotLabel();
+  if (shouldLoadVersions || versionList?.key !== route.key) await loadVersions();
+}
+
+async function loadKeys(signal) {
   const list = (keyList = new KeyList(route, signal));
   try {
     await list.loadPage();
@@ -97,12 +140,8 @@ async function loadSnapshot(shouldLoadVersions) {
     if (!signal.aborted) clearSnapshot("");
     throw error;
   }
-  showError("data-error", null);
-  snapshotTxid = list.readTxid;
-  renderSnapshot(route.asOf, snapshotTxid);
-  startFollowing(route.asOf ? null : snapshotTxid);
-  const isSelectionLoaded = versionList?.key === route.key;
-  if (shouldLoadVersions || !isSelectionLoaded) await loadVersions();
+  list.selectKey(route.key);
+  snapshot = { ...route, txid: list.readTxid };
 }
 
 async function loadVersions() {
@@ -110,37 +149,50 @@ async function loadVersions() {
   if (versionList?.key !== route.key) {
     showVersionItems([], route.key ? "Loading" : "Select a key to see its versions.");
   }
-  versionList = route.key ? new VersionList(route.tenant, route.key, snapshotTxid, signal) : null;
+  versionList = route.key ? new VersionList(route.tenant, route.key, snapshot.txid, signal) : null;
+  // The previous list may have had several pages, which suspends the refreshes.
+  scheduleRefresh();
   await versionList?.loadPage();
 }
 
-/** Reloads the latest snapshot, unless that would discard pages that the user has loaded. */
-const scheduleRefresh = throttleCalls(REFRESH_INTERVAL_MS, () => {
-  if (!route || route.asOf || keyList?.pageCount > 1) return;
-  if (keyList?.readTxid === null) return scheduleRefresh();
-  const shouldLoadVersions = hasSelectedKeyChanged && versionList?.pageCount === 1;
-  hasSelectedKeyChanged = false;
-  reportFailure(loadSnapshot(shouldLoadVersions));
-});
-
-function startFollowing(afterTxid) {
-  if (isFollowing || !getElement("follow").checked) return;
-  isFollowing = true;
-  const handleChange = ({ key }) => {
-    hasSelectedKeyChanged ||= key === route.key;
-    extendTimeline();
-    scheduleRefresh();
-  };
-  followChanges(route, afterTxid, handleChange, slots.live.restartTask()).catch((error) => {
-    stopFollowing();
-    showError("data-error", error);
-  });
+/** Whether a change reloads the panels. It does not discard pages that the user has loaded. */
+function shouldRefresh() {
+  return route?.asOf === "" && keyList?.pageCount === 1 && !(versionList?.pageCount > 1);
 }
 
-function stopFollowing() {
-  slots.live.abortTask();
-  isFollowing = false;
-  showLiveState("Stopped");
+function hasNewerChanges() {
+  return snapshot?.asOf === "" && feed.lastChangeTxid > snapshot.txid;
+}
+
+function renderSnapshotLabel() {
+  const isLatest = snapshot?.asOf === "" && shouldRefresh() && feed.isConnected;
+  const hasTime = snapshot?.asOf && !isTxid(snapshot.asOf);
+  const parts = [
+    (isLatest && "Latest") || (hasTime ? formatTime(snapshot.asOf) : "Snapshot"),
+    `txid ${snapshot?.txid}`,
+    ...(!isLatest && hasNewerChanges() ? ["Show loads newer changes"] : []),
+  ];
+  const label = getElement("snapshot-label");
+  label.textContent = snapshot ? parts.join(" · ") : "No snapshot";
+  label.classList.toggle("past", !isLatest);
+}
+
+const scheduleRefresh = throttleCalls(REFRESH_INTERVAL_MS, () => {
+  if (!shouldRefresh() || !(hasNewerChanges() || hasSelectedKeyChanged)) return;
+  if (keyList.readTxid === null || versionList?.isLoading) return scheduleRefresh();
+  reportFailure(loadSnapshot(hasSelectedKeyChanged));
+  hasSelectedKeyChanged = false;
+});
+
+function handleTransaction({ commit_time: commitTime, changes }) {
+  hasSelectedKeyChanged ||= changes.some(({ key }) => key === route.key);
+  extendTimeline(commitTime);
+  scheduleRefresh();
+}
+
+function startFollowing() {
+  if (feed.isFollowing || !getElement("follow").checked) return;
+  reportFailure(feed.followChanges(route.asOf ? null : snapshot.txid, slots.live.restartTask()));
 }
 
 /** Disables the button `id` while `runAction` runs. */
@@ -150,30 +202,34 @@ function addButtonAction(id, runAction) {
     button.disabled = true;
     await reportFailure(runAction());
     button.disabled = false;
+    renderSnapshotLabel();
   });
 }
 
-function getSnapshotTxid() {
-  if (snapshotTxid === null) throw new Error("no snapshot is loaded; enter a tenant first");
-  return snapshotTxid;
+/** Shows what the form names, with every change that is visible as the latest, and exports that. */
+async function runExport(exportRows) {
+  if (!applyQuery() && shouldRefresh() && hasNewerChanges()) reportFailure(loadSnapshot(true));
+  await snapshotLoad;
+  if (!snapshot) throw new Error("no snapshot is loaded; enter a tenant first");
+  // An export continues after the user has left its snapshot.
+  await exportRows(snapshot, new AbortController().signal);
 }
 
 addButtonAction("more-keys", async () => keyList.loadPage());
 addButtonAction("more-versions", async () => versionList.loadPage());
-addButtonAction("export-snapshot", async () => exportSnapshot(route, getSnapshotTxid()));
-addButtonAction("export-history", async () => exportHistory(route, getSnapshotTxid()));
-getElement("indent-json").addEventListener("change", () => versionList?.renderVersions());
+addButtonAction("export-snapshot", () => runExport(exportSnapshot));
+addButtonAction("export-history", () => runExport(exportHistory));
+getElement("indent-json").addEventListener(
+  "change",
+  () => snapshot && reportFailure(loadVersions()),
+);
 
 getElement("follow").addEventListener("change", () => {
-  stopFollowing();
-  if (route.tenant && getElement("follow").checked) reportFailure(loadSnapshot(true));
+  slots.live.abortTask();
+  if (snapshot) startFollowing();
 });
 
 getElement("query-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  const [tenant, asOf] = ["tenant", "as-of"].map((id) => getElement(id).value.trim());
-  const prefix = getElement("prefix").value;
-  const link = createLink({ tenant, prefix, asOf, key: tenant === route.tenant ? route.key : "" });
-  if (link === createLink({})) reportFailure(loadSnapshot(true));
-  else location.assign(link);
+  if (!applyQuery()) reportFailure(loadSnapshot(true));
 });

@@ -1,69 +1,35 @@
-// A line diff by longest common subsequence.
+// The lines that differ between two values, with a few around them.
 
-/** Above this table size, the changed region is shown as removed and then added. */
-const MAX_TABLE_CELLS = 1_000_000;
+import { formatCount } from "./format.js";
+import { diffArrays } from "./vendor/diff-10.0.1/diff/array.js";
 
-/** Returns `{kind, text}` for each line, where `kind` is `same`, `removed` or `added`. */
+const CONTEXT_LINE_COUNT = 2;
+/** Limits each run of removed or added lines, so that one run cannot displace the next. */
+const MAX_RUN_LINES = 100;
+const MAX_LINES = 400;
+const DIFF_TIMEOUT_MS = 500;
+
+/** Returns `{kind, text}` for each line, where `kind` is `same`, `removed`, `added` or `omitted`. */
 export function diffLines(oldLines, newLines) {
-  const limit = Math.min(oldLines.length, newLines.length);
-  let [start, end] = [0, 0];
-  while (start < limit && oldLines[start] === newLines[start]) start++;
-  while (start + end < limit && oldLines.at(-1 - end) === newLines.at(-1 - end)) end++;
-  const trimLines = (lines) => lines.slice(start, lines.length - end);
-  return [
-    ...labelLines("same", newLines.slice(0, start)),
-    ...alignLines(trimLines(oldLines), trimLines(newLines)),
-    ...labelLines("same", newLines.slice(newLines.length - end)),
-  ];
-}
-
-function labelLines(kind, lines) {
-  return lines.map((text) => ({ kind, text }));
-}
-
-function alignLines(oldLines, newLines) {
-  const result = [];
-  let [row, column] = [0, 0];
-  if (oldLines.length * newLines.length <= MAX_TABLE_CELLS) {
-    const getLength = computeSubsequenceLengths(oldLines, newLines);
-    while (row < oldLines.length && column < newLines.length) {
-      if (oldLines[row] === newLines[column]) {
-        result.push({ kind: "same", text: oldLines[row++] });
-        column++;
-      } else if (getLength(row + 1, column) >= getLength(row, column + 1)) {
-        result.push({ kind: "removed", text: oldLines[row++] });
-      } else {
-        result.push({ kind: "added", text: newLines[column++] });
-      }
-    }
-  }
-  const removedLines = labelLines("removed", oldLines.slice(row));
-  return result.concat(removedLines, labelLines("added", newLines.slice(column)));
-}
-
-/** Returns a function from two start indexes to the length of the suffixes' common subsequence. */
-function computeSubsequenceLengths(oldLines, newLines) {
-  const width = newLines.length + 1;
-  const lengths = new Uint16Array((oldLines.length + 1) * width);
-  const getLength = (row, column) => lengths[row * width + column];
-  for (let row = oldLines.length - 1; row >= 0; row--) {
-    for (let column = newLines.length - 1; column >= 0; column--) {
-      lengths[row * width + column] =
-        oldLines[row] === newLines[column]
-          ? getLength(row + 1, column + 1) + 1
-          : Math.max(getLength(row + 1, column), getLength(row, column + 1));
-    }
-  }
-  return getLength;
-}
-
-/** Replaces each run of lines farther than `contextCount` from a change by one `omitted` line. */
-export function omitUnchangedLines(lines, contextCount) {
-  const result = [];
-  lines.forEach((line, index) => {
-    const neighbors = lines.slice(Math.max(0, index - contextCount), index + contextCount + 1);
-    if (neighbors.some(({ kind }) => kind !== "same")) result.push(line);
-    else if (result.at(-1)?.kind !== "omitted") result.push({ kind: "omitted", text: "⋯" });
+  const runs = diffArrays(oldLines, newLines, { timeout: DIFF_TIMEOUT_MS });
+  if (!runs) return [{ kind: "omitted", text: "⋯ too many differences to compare" }];
+  const lines = runs.flatMap(({ added, removed, value }, index) => {
+    const kind = (added && "added") || (removed && "removed") || "same";
+    const runLines = value.map((text) => ({ kind, text }));
+    if (kind !== "same") return omitMiddleLines(runLines, MAX_RUN_LINES, 0);
+    const headCount = index > 0 ? CONTEXT_LINE_COUNT : 0;
+    return omitMiddleLines(runLines, headCount, index < runs.length - 1 ? CONTEXT_LINE_COUNT : 0);
   });
-  return result;
+  return omitMiddleLines(lines, MAX_LINES, 0);
+}
+
+function omitMiddleLines(lines, headCount, tailCount) {
+  const tailIndex = lines.length - tailCount;
+  if (tailIndex - headCount <= 1) return lines;
+  const omittedLines = lines.slice(headCount, tailIndex);
+  const { kind } = omittedLines[0];
+  const text = omittedLines.every((line) => line.kind === kind)
+    ? `⋯ ${formatCount(omittedLines.length)} ${kind === "same" ? "unchanged" : kind} lines`
+    : "⋯ further differences";
+  return [...lines.slice(0, headCount), { kind: "omitted", text }, ...lines.slice(tailIndex)];
 }

@@ -1,29 +1,38 @@
 // Downloads JSON Lines in the formats of `logkv export`.
 
 import { readHistory, readScanPages } from "./api.js";
-import { createElement } from "./dom.js";
+import { downloadBlob } from "./dom.js";
 import { formatBytes } from "./format.js";
 
 const PAGE_ROWS = 10_000;
 /** The file is assembled in memory, so that a failed export leaves no truncated file. */
 const MAX_EXPORT_LENGTH = 256 * 1024 * 1024;
-const URL_LIFETIME_MS = 60_000;
 
-export function exportSnapshot({ tenant, prefix }, txid) {
-  return downloadRows(`${tenant}-snapshot-${txid}.jsonl`, readEntries(tenant, prefix, txid));
+export function exportSnapshot({ tenant, prefix, txid }, signal) {
+  return downloadRows(
+    `${tenant}-snapshot-${txid}.jsonl`,
+    readEntries(tenant, prefix, txid, signal),
+  );
 }
 
-export function exportHistory({ tenant, prefix }, txid) {
-  return downloadRows(`${tenant}-history-${txid}.jsonl`, readTransactions(tenant, prefix, txid));
+export function exportHistory({ tenant, prefix, txid }, signal) {
+  return downloadRows(
+    `${tenant}-history-${txid}.jsonl`,
+    readTransactions(tenant, prefix, txid, signal),
+  );
 }
 
-async function* readTransactions(tenant, prefix, txid) {
-  const lastLine = yield* readHistory(tenant, { prefix, through: txid });
+async function* readTransactions(tenant, prefix, txid, signal) {
+  const lastLine = yield* readHistory(tenant, { prefix, through: txid }, signal);
   yield lastLine;
 }
 
-async function* readEntries(tenant, prefix, txid) {
-  for await (const page of readScanPages(tenant, { prefix, as_of: txid, limit: PAGE_ROWS })) {
+async function* readEntries(tenant, prefix, txid, signal) {
+  for await (const page of readScanPages(
+    tenant,
+    { prefix, as_of: txid, limit: PAGE_ROWS },
+    signal,
+  )) {
     yield* page.items;
   }
 }
@@ -38,7 +47,5 @@ async function downloadRows(fileName, rows) {
       throw new Error(`The export exceeds ${formatBytes(MAX_EXPORT_LENGTH)}; use logkv export.`);
     }
   }
-  const url = URL.createObjectURL(new Blob(lines, { type: "application/jsonl" }));
-  createElement("a", { href: url, download: fileName }).click();
-  setTimeout(() => URL.revokeObjectURL(url), URL_LIFETIME_MS);
+  downloadBlob(fileName, new Blob(lines, { type: "application/jsonl" }));
 }

@@ -34,9 +34,20 @@ export function formatDuration(seconds) {
   return `${Number((seconds / scale).toPrecision(3))} ${unit}`;
 }
 
-/** Formats RFC 3339 text or milliseconds as `2027-01-31 12:00:00 UTC`. */
-export function formatTime(time) {
-  return `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+/** Formats RFC 3339 text as `2027-01-31 12:00:00.123456 UTC`, which names the same snapshot. */
+export function formatTime(text) {
+  return text.replace("T", " ").replace("Z", " UTC");
+}
+
+export function decodeBase64(text) {
+  return Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
+}
+
+/** Returns the bytes of the value of an entry or a change. */
+export function decodeValue(record) {
+  return "value" in record
+    ? new TextEncoder().encode(record.value)
+    : decodeBase64(record.value_base64);
 }
 
 /** Whether an entry or a change has a value, which may be empty. */

@@ -1,8 +1,9 @@
 // The key table and its breadcrumbs.
 
-import { encodePoint, readScanPages } from "./api.js";
+import { readScanPages } from "./api.js";
 import { createElement, createVisibleText, getElement, updateChildren } from "./dom.js";
 import { formatPreview } from "./format.js";
+import { encodePoint } from "./points.js";
 import { createLink } from "./route.js";
 
 const PAGE_ROWS = 100;
@@ -15,8 +16,8 @@ export class KeyList {
   pageCount = 0;
   #route;
   #pages;
-  #prefixes = [];
-  #entries = [];
+  /** The key of each row, or null for a prefix. */
+  #keys = [];
   #hasMore = true;
 
   constructor(route, signal) {
@@ -29,40 +30,31 @@ export class KeyList {
   /** Loads and shows the next page that has rows. */
   async loadPage() {
     this.pageCount++;
-    let rowCount = 0;
-    while (this.#hasMore && rowCount === 0) {
+    let items = [];
+    const isFirstPage = this.readTxid === null;
+    while (this.#hasMore && items.length === 0) {
       const { value: page, done } = await this.#pages.next();
       if (done) throw new Error("the scan has failed; select Show to restart it");
-      this.#prefixes.push(...page.prefixes);
-      this.#entries.push(...page.items);
+      items = [...page.prefixes.map((key) => ({ key, isPrefix: true })), ...page.items];
       [this.readTxid, this.#hasMore] = [page.read_txid, page.next_cursor !== null];
-      rowCount = page.prefixes.length + page.items.length;
     }
-    this.#renderRows();
-  }
-
-  /** Applies a `route` that differs only in the selected key. */
-  setRoute(route) {
-    this.#route = route;
-    if (this.readTxid !== null) this.#renderRows();
-  }
-
-  #renderRows() {
-    const route = this.#route;
-    const rows = [
-      ...this.#prefixes.map((prefix) => this.#createRow(prefix, { prefix }, "prefix", "", "")),
-      ...this.#entries.map(({ key, txid, ...value }) =>
-        this.#createRow(
-          key,
-          { key },
-          key === route.key ? "selected" : "",
-          formatPreview(value),
-          txid,
-        ),
-      ),
-    ];
-    showKeyRows(rows, rows.length ? "" : `No key has this prefix at txid ${this.readTxid}.`);
+    items.sort((left, right) => compareKeys(left.key, right.key));
+    this.#keys.push(...items.map(({ key, isPrefix }) => (isPrefix ? null : key)));
+    const rows = items.map(({ key, isPrefix, txid, ...value }) =>
+      isPrefix
+        ? this.#createRow(key, { prefix: key, key: "" }, "prefix", "", "")
+        : this.#createRow(key, { key }, "", formatPreview(value), txid),
+    );
+    if (isFirstPage)
+      showKeyRows(rows, rows.length ? "" : `No key has this prefix at txid ${this.readTxid}.`);
+    else getElement("key-rows").append(...rows);
     getElement("more-keys").hidden = !this.#hasMore;
+  }
+
+  selectKey(key) {
+    const body = getElement("key-rows");
+    body.querySelector(".selected")?.classList.remove("selected");
+    body.children[this.#keys.indexOf(key)]?.classList.add("selected");
   }
 
   #createRow(name, changes, className, preview, txid) {
@@ -79,6 +71,13 @@ export class KeyList {
       createElement("td", { class: "number muted" }, txid),
     );
   }
+}
+
+/** Orders by code points, like the store's UTF-8 bytes. The operator `<` orders by UTF-16 units. */
+function compareKeys(left, right) {
+  let index = 0;
+  while (index < left.length && left[index] === right[index]) index++;
+  return (left.codePointAt(index) ?? -1) - (right.codePointAt(index) ?? -1);
 }
 
 export function showKeyRows(rows, message) {

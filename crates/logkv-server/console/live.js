@@ -1,6 +1,6 @@
 // The newest changes under a prefix, from a watch that resumes after a failure.
 
-import { ApiError, readWatchEvents } from "./api.js";
+import { readWatchEvents } from "./api.js";
 import { createElement, createVisibleText, getElement } from "./dom.js";
 import { formatCount, formatPreview } from "./format.js";
 import { createKeyLink } from "./keys.js";
@@ -9,50 +9,92 @@ import { sleepUnlessAborted, throttleCalls } from "./tasks.js";
 const MAX_ROWS = 100;
 const RENDER_INTERVAL_MS = 200;
 const RETRY_DELAY_MS = 1000;
-const TRANSIENT_CODES = ["unavailable", "throttled", "slow_subscriber"];
 
-/** Follows the changes after `afterTxid` until `signal` aborts, and calls `onChange` with each. */
-export async function followChanges({ tenant, prefix }, afterTxid, onChange, signal) {
-  const changes = [];
-  let changeCount = 0;
-  const scheduleRender = throttleCalls(RENDER_INTERVAL_MS, () => {
-    if (signal.aborted) return;
-    getElement("change-rows").replaceChildren(...changes.map(createRow));
-    showLiveState(`${formatCount(changeCount)} received`);
-  });
-  const addChange = ({ commit_time: time, txid }, change) => {
-    const row = { time, txid, op: change.op, key: change.key, preview: formatPreview(change) };
-    if (changes.unshift(row) > MAX_ROWS) changes.pop();
-    changeCount++;
-    onChange(change);
-  };
-  let [after, isConnected] = [afterTxid, false];
-  do {
-    try {
-      for await (const event of readWatchEvents(tenant, { prefix, after }, signal)) {
-        after = event.resumeTxid;
-        event.data.changes?.forEach((change) => addChange(event.data, change));
-        if (event.type === "transaction" || !isConnected) scheduleRender();
-        isConnected = true;
+export class ChangeFeed {
+  /** Whether a change would arrive now. */
+  isConnected = false;
+  lastChangeTxid = 0;
+  #route;
+  #onTransaction;
+  #onRender;
+  #signal = AbortSignal.abort();
+  #resumeTxid = null;
+  /** Newest first. */
+  #changes = [];
+  #changeCount = 0;
+  #scheduleRender = throttleCalls(RENDER_INTERVAL_MS, () => this.isFollowing && this.#renderFeed());
+
+  constructor(route, onTransaction, onRender) {
+    [this.#route, this.#onTransaction] = [route, onTransaction];
+    this.#renderFeed();
+    this.#onRender = onRender;
+  }
+
+  get isFollowing() {
+    return !this.#signal.aborted;
+  }
+
+  /** Follows until `signal` aborts: from where the previous call ended, or else after `afterTxid`. */
+  async followChanges(afterTxid, signal) {
+    this.#signal = signal;
+    this.#resumeTxid ??= afterTxid;
+    signal.addEventListener("abort", () => this.#setConnected(false));
+    do {
+      try {
+        await this.#readEvents(signal);
+      } catch (error) {
+        if (signal.aborted) return;
+        if (!error.isTransient) [this.#signal, this.#resumeTxid] = [AbortSignal.abort(), null];
+        this.#setConnected(false);
+        if (!error.isTransient) throw error;
       }
-    } catch (error) {
-      if (signal.aborted) return;
-      if (error instanceof ApiError && !TRANSIENT_CODES.includes(error.code)) throw error;
-      isConnected = false;
-      showLiveState("Reconnecting");
-    }
-  } while (await sleepUnlessAborted(RETRY_DELAY_MS, signal));
-}
+    } while (await sleepUnlessAborted(RETRY_DELAY_MS, signal));
+  }
 
-export function showLiveState(text) {
-  getElement("live-state").textContent = text;
+  async #readEvents(signal) {
+    const { tenant, prefix } = this.#route;
+    for await (const event of readWatchEvents(
+      tenant,
+      { prefix, after: this.#resumeTxid },
+      signal,
+    )) {
+      this.#resumeTxid = event.resumeTxid;
+      if (event.type === "transaction") this.#addTransaction(event.data);
+      if (!this.isConnected) this.#setConnected(true);
+    }
+  }
+
+  #addTransaction(transaction) {
+    const { commit_time: time, txid, changes } = transaction;
+    for (const change of changes) {
+      const row = { time, txid, op: change.op, key: change.key, preview: formatPreview(change) };
+      if (this.#changes.unshift(row) > MAX_ROWS) this.#changes.pop();
+    }
+    this.#changeCount += changes.length;
+    this.lastChangeTxid = txid;
+    this.#onTransaction(transaction);
+    this.#scheduleRender();
+  }
+
+  #setConnected(isConnected) {
+    this.isConnected = isConnected;
+    this.#renderFeed();
+  }
+
+  #renderFeed() {
+    const idleState = this.isFollowing ? "Reconnecting" : "Stopped";
+    const state = this.isConnected ? `${formatCount(this.#changeCount)} received` : idleState;
+    getElement("live-state").textContent = state;
+    getElement("change-rows").replaceChildren(...this.#changes.map(createRow));
+    this.#onRender?.();
+  }
 }
 
 function createRow({ time, txid, op, key, preview }) {
   return createElement(
     "tr",
     {},
-    createElement("td", { class: "muted", title: `txid ${txid} at ${time}` }, time.slice(11, 23)),
+    createElement("td", { class: "muted", title: `txid ${txid} at ${time}` }, time.slice(11, -1)),
     createElement("td", {}, createElement("span", { class: `badge ${op}` }, op)),
     createElement("td", {}, createKeyLink(key, { key, asOf: "" })),
     createElement("td", { class: "muted" }, createElement("code", {}, createVisibleText(preview))),

@@ -1,10 +1,11 @@
 // Signs in, and shows the page that the route names.
 
-import { getToken, setToken } from "./api.js";
 import { hideClusterPage, showClusterPage } from "./cluster-page.js";
 import { hideDataPage, showDataPage } from "./data-page.js";
 import { getElement, showError } from "./dom.js";
+import { monitorNode } from "./http.js";
 import { createLink, getRoute } from "./route.js";
+import { getToken, setToken } from "./token.js";
 
 const PAGES = {
   data: { showPage: showDataPage, hidePage: hideDataPage },
@@ -51,3 +52,4 @@ getElement("sign-out").addEventListener("click", () => {
 addEventListener("unauthenticated", (event) => changeToken(null, event.detail));
 addEventListener("hashchange", renderRoute);
 renderRoute();
+monitorNode();

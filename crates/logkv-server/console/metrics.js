@@ -1,13 +1,13 @@
 // Latency quantiles from the Prometheus histogram of the node that served the page.
 
-import { sendRequest } from "./api.js";
+import { fetchText } from "./http.js";
 
 const BUCKET_LINE =
   /^logkv_request_duration_seconds_bucket\{operation="(\w+)",le="(.+)"\} (\S+)$/gm;
 
 /** Returns the cumulative buckets, each `{operation, upperBound, count}`, in increasing order. */
 export async function fetchLatencyBuckets(signal) {
-  const text = await (await sendRequest("/metrics", {}, signal)).text();
+  const text = await fetchText("/metrics", {}, signal);
   return [...text.matchAll(BUCKET_LINE)].map(([, operation, bound, count]) => ({
     operation,
     upperBound: bound === "+Inf" ? Infinity : Number(bound),

@@ -1,25 +1,26 @@
 // The versions of one key, newest first, each with its difference from the previous one.
 
 import { readEntry, readHistory } from "./api.js";
-import { diffLines, omitUnchangedLines } from "./diff.js";
-import { createElement, createVisibleText, getElement, updateChildren } from "./dom.js";
-import { formatCount, formatLines, formatTime, hasValue } from "./format.js";
+import { createElement, getElement, updateChildren } from "./dom.js";
+import { formatTime, hasValue } from "./format.js";
+import { retryOperation } from "./http.js";
 import { createLink } from "./route.js";
+import { sleepUnlessAborted } from "./tasks.js";
+import { createDiffElements, createValueElements } from "./values.js";
 
 const PAGE_VERSIONS = 20;
 const INITIAL_WINDOW_TXIDS = 4096;
 const WINDOW_GROWTH_FACTOR = 16;
-const CONTEXT_LINE_COUNT = 2;
-const MAX_SHOWN_LINES = 2000;
-const TAGS_BY_KIND = { added: "ins", removed: "del", same: "span", omitted: "span" };
 
 export class VersionList {
   pageCount = 0;
+  isLoading = false;
   #tenant;
   key;
   #signal;
   /** Newest first. */
   #versions = [];
+  #items = [];
   /** The version before the oldest loaded one: null if there is none, undefined if it expired. */
   #predecessor;
   /** The highest txid that has not been searched, or 0 once the retention floor is reached. */
@@ -31,13 +32,24 @@ export class VersionList {
     this.#throughTxid = this.#snapshotTxid = snapshotTxid;
   }
 
-  /** A replay runs oldest first, so this searches backward in growing windows of txids. */
   async loadPage() {
+    this.isLoading = true;
+    try {
+      await this.#loadVersions();
+      await this.#renderVersions();
+    } finally {
+      this.isLoading = false;
+    }
+  }
+
+  /** A replay runs oldest first, so this searches backward in growing windows of txids. */
+  async #loadVersions() {
     const expectedCount = ++this.pageCount * PAGE_VERSIONS;
     let windowTxids = INITIAL_WINDOW_TXIDS;
     while (this.#throughTxid > 0 && this.#versions.length < expectedCount) {
       const after = Math.max(0, this.#throughTxid - windowTxids);
-      await this.#loadWindow(after, expectedCount - this.#versions.length);
+      const limit = expectedCount - this.#versions.length;
+      await retryOperation(() => this.#loadWindow(after, limit), this.#signal);
       windowTxids *= WINDOW_GROWTH_FACTOR;
     }
     const txid = this.#versions.length ? this.#versions.at(-1).txid - 1 : this.#snapshotTxid;
@@ -46,7 +58,6 @@ export class VersionList {
         if (error.code !== "history_expired") throw error;
       },
     );
-    this.renderVersions();
   }
 
   /** Adds the newest `limit` versions above `after`, or above the floor if `after` is null. */
@@ -69,19 +80,17 @@ export class VersionList {
     this.#versions.push(...versions);
   }
 
-  renderVersions() {
+  async #renderVersions() {
     const isComplete = this.#throughTxid === 0;
     const versions = [...this.#versions, this.#predecessor];
     // A version from before the retention floor is readable, but it is not in the history.
     const shownVersions = isComplete && this.#predecessor ? versions : this.#versions;
-    const items = shownVersions.map((version, index) =>
-      createElement(
-        "li",
-        {},
-        createHeader(version),
-        createDiff(versions[index + 1], version, index),
-      ),
-    );
+    const items = this.#items;
+    for (let index = items.length; index < shownVersions.length; index++) {
+      items.push(createItem(versions[index + 1], versions[index], index === 0));
+      // The browser handles input between two comparisons of large values.
+      if (!(await sleepUnlessAborted(0, this.#signal))) return;
+    }
     showVersionItems(
       items,
       items.length ? "" : `The key has no version at txid ${this.#snapshotTxid}.`,
@@ -113,25 +122,16 @@ function createHeader({ txid, op = "put", commit_time: time, writer, request_id:
   );
 }
 
-/** The version at `index` 0 is shown whole, and the others only around their changes. */
-function createDiff(previous, version, index) {
+/** Shows the whole value if it `isNewest`, or if `previous` has expired and so is undefined. */
+function createItem(previous, version, isNewest) {
   const shouldIndent = getElement("indent-json").checked;
-  const newLines = formatLines(version, shouldIndent);
-  const oldLines = previous === undefined ? newLines : formatLines(previous, shouldIndent);
-  let lines = diffLines(oldLines, newLines);
-  if (lines.length === 0) {
-    return createElement("p", { class: "muted" }, hasValue(version) ? "Empty value." : "No value.");
-  }
-  if (index > 0 && previous !== undefined) lines = omitUnchangedLines(lines, CONTEXT_LINE_COUNT);
-  if (lines.length > MAX_SHOWN_LINES) {
-    const text = `⋯ ${formatCount(lines.length - MAX_SHOWN_LINES)} more lines; export to read them`;
-    lines = [...lines.slice(0, MAX_SHOWN_LINES), { kind: "omitted", text }];
-  }
-  const createLine = ({ kind, text }) =>
-    createElement(
-      TAGS_BY_KIND[kind],
-      kind === "omitted" ? { class: "muted" } : {},
-      createVisibleText(text),
-    );
-  return createElement("pre", { class: "diff" }, ...lines.map(createLine));
+  const isComparable = previous !== undefined;
+  const shouldShowValue = hasValue(version) && (isNewest || !isComparable);
+  return createElement(
+    "li",
+    { "data-key": version.key },
+    createHeader(version),
+    ...(isComparable ? createDiffElements(previous, version, shouldIndent) : []),
+    ...(shouldShowValue ? createValueElements(version, shouldIndent) : []),
+  );
 }
