@@ -131,14 +131,19 @@ async fn generators_share_a_cluster_without_process_ids() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("on this machine"));
 }
 
-/// Starts a long run that pauses a node. Returns its process, and the IDs of its compute nodes.
-async fn start_long_run(directory: &Path) -> (Process, Vec<u32>) {
-    let fault =
-        r#"faults = [{ at = "0s", action = "pause", target = "compute_node", duration = "1h" }]"#;
-    let (workload, data) = (write_workload(directory, fault), directory.join("data"));
-    let arguments =
-        ["bench", "--workload", &workload, "--duration=1h", "--data-dir", data.to_str().unwrap()];
-    let bench = Process::start(&mut create_command(&arguments), &directory.join("output"));
+/// Starts a long run that pauses `target` and opens its watches afterwards. Returns its process, and
+/// the IDs of its compute nodes.
+async fn start_long_run(directory: &Path, target: &str) -> (Process, Vec<u32>) {
+    let fault = format!(
+        "faults = [{{ at = '0s', action = 'pause', target = '{target}', duration = '1h' }}]"
+    );
+    let (workload, data) = (directory.join("workload.toml"), directory.join("data"));
+    let text = WORKLOAD.replace("{ count = 20,", "{ count = 20, from = '1s',") + &fault;
+    std::fs::write(&workload, text).unwrap();
+    let mut command = create_command(&["bench", "--duration=1h"]);
+    command.arg("--workload").arg(workload).arg("--data-dir").arg(&data);
+    command.arg("--history").arg(directory.join("history.jsonl"));
+    let bench = Process::start(&mut command, &directory.join("output"));
     wait_until("the run has started", async || bench.read_output().contains("run: ")).await;
     let file = ClusterFile::read(&data.join("cluster.json")).unwrap();
     (bench, file.compute_nodes.iter().map(|node| node.pid.unwrap()).collect())
@@ -147,7 +152,7 @@ async fn start_long_run(directory: &Path) -> (Process, Vec<u32>) {
 #[tokio::test]
 async fn signal_stops_the_run_and_its_paused_cluster() {
     let directory = tempfile::tempdir().unwrap();
-    let (mut bench, node_ids) = start_long_run(directory.path()).await;
+    let (mut bench, node_ids) = start_long_run(directory.path(), "compute_node").await;
     send_signal(bench.get_id(), Signal::TERM);
     assert_eq!(bench.wait_for_exit().await.code(), Some(1));
     assert!(
@@ -159,9 +164,41 @@ async fn signal_stops_the_run_and_its_paused_cluster() {
 }
 
 #[tokio::test]
+async fn stopped_run_collects_its_logs() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut bench, _) = start_long_run(directory.path(), "standby_sequencer").await;
+    send_signal(bench.get_id(), Signal::TERM);
+    bench.wait_for_exit().await;
+    let history = directory.path().join("history.jsonl").display().to_string();
+    let check = parse_passed_report(&run_logkv(&["check", &history, "--json"]).await);
+    assert_eq!(check["tenant_count"], 20);
+}
+
+#[tokio::test]
+async fn stopped_run_completes_the_records_of_unanswered_requests_and_watches() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut bench, _) = start_long_run(directory.path(), "all_compute_nodes").await;
+    let has_opened_watches = async || bench.read_output().matches("run: ").count() > 1;
+    wait_until("the run has lasted for one period of its progress lines", has_opened_watches).await;
+    send_signal(bench.get_id(), Signal::TERM);
+    bench.wait_for_exit().await;
+    let history = std::fs::read_to_string(directory.path().join("history.jsonl")).unwrap();
+    let mut unanswered_watch_count = 0;
+    for line in history.lines() {
+        let record: Value = serde_json::from_str(line).unwrap();
+        assert!(record["complete_us"].is_u64(), "{line}");
+        if record["op"] == "watch" {
+            assert!(record["after_txid"].is_u64() && record["resume_txid"].is_u64(), "{line}");
+            unanswered_watch_count += usize::from(record["outcome"] != "ok");
+        }
+    }
+    assert!(unanswered_watch_count > 0);
+}
+
+#[tokio::test]
 async fn cluster_does_not_outlive_a_killed_run() {
     let directory = tempfile::tempdir().unwrap();
-    let (bench, node_ids) = start_long_run(directory.path()).await;
+    let (bench, node_ids) = start_long_run(directory.path(), "compute_node").await;
     send_signal(bench.get_id(), Signal::KILL);
     let has_exited = async || !node_ids.iter().copied().any(support::is_running);
     wait_until("the nodes have exited", has_exited).await;

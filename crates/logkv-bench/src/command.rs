@@ -136,6 +136,6 @@ async fn require_unused_tenants(cluster: &Cluster, plan: &Plan) -> Result<()> {
         ensure!(is_empty, "tenant {} of the trace already has keys in this cluster", tenant.name);
         Ok(())
     };
-    let tenants = futures::stream::iter(plan.threads.iter().flat_map(|thread| &thread.tenants));
+    let tenants = futures::stream::iter(plan.tenants.iter());
     tenants.map(Ok).try_for_each_concurrent(CONCURRENT_SCAN_COUNT, check_tenant).await
 }

@@ -3,8 +3,9 @@
 //! A run has these parts:
 //!
 //! - `workload` is the TOML file, and `plan` turns it, or a trace, into each thread's schedule.
-//! - `generator` runs one thread per disjoint set of tenants. A thread has its own runtime, client
-//!   and model, so the path of a request takes no lock that another thread uses.
+//! - `generator` runs the threads. Each has its own runtime and client, and the models of a disjoint
+//!   set of tenants, so the path of a request takes no lock that another thread uses. Several threads
+//!   send the requests of a hot tenant, and pass the outcomes to the one that has its model.
 //! - `verifier` compares every read and event with the acknowledged writes.
 //! - `cluster` starts the processes, samples them and injects faults.
 //! - `report` applies the workload's limits to the `measurement`.

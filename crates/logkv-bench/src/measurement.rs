@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::SECOND_US;
 use crate::cluster::{ClusterMeasurement, FaultEvent};
+use crate::dataset::Activity;
 use crate::workload::{TenantGroup, Workload};
 
 /// The resolution of the time until recovery.
@@ -126,6 +127,8 @@ pub struct Totals {
     pub latencies: Latencies,
     /// By error code.
     pub failure_counts: BTreeMap<Cow<'static, str>, u64>,
+    /// The highest scheduled time of a failure.
+    pub last_failure_us: Option<u64>,
     /// Of the values written or received.
     pub size_bytes: u64,
 }
@@ -134,6 +137,7 @@ impl Totals {
     fn merge_from(&mut self, other: &Self) {
         self.latencies.0.add(&other.latencies.0).expect("the histogram resizes itself");
         self.size_bytes += other.size_bytes;
+        self.last_failure_us = self.last_failure_us.max(other.last_failure_us);
         for (code, count) in &other.failure_counts {
             *self.failure_counts.entry(code.clone()).or_default() += count;
         }
@@ -160,8 +164,8 @@ impl Totals {
 /// The operations of one metric that were scheduled in one second.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Interval {
-    /// Of the more active half of the tenants, then of the least active half.
-    totals: [Totals; 2],
+    /// By [`Activity`].
+    totals: [Totals; 3],
     /// By the slot of the scheduled time, the earliest success, in milliseconds of the run.
     first_success_ms: Vec<u32>,
 }
@@ -176,7 +180,7 @@ impl Default for Interval {
 #[derive(Clone, Copy)]
 pub struct Origin {
     pub metric: Metric,
-    pub is_least_active: bool,
+    pub activity: Activity,
     /// The offset from the start of the run.
     pub scheduled_us: u64,
 }
@@ -198,9 +202,9 @@ impl Timeline {
     }
 
     pub fn record_success(&mut self, origin: Origin, latency_us: u64, size_bytes: usize) {
-        let Origin { metric, is_least_active, scheduled_us } = origin;
+        let Origin { metric, activity, scheduled_us } = origin;
         let interval = self.get_interval((scheduled_us / SECOND_US) as usize, metric.0.into());
-        let totals = &mut interval.totals[usize::from(is_least_active)];
+        let totals = &mut interval.totals[activity as usize];
         totals.latencies.record_latency(latency_us, 1);
         totals.size_bytes += size_bytes as u64;
         let first_ms =
@@ -209,10 +213,11 @@ impl Timeline {
     }
 
     pub fn record_failure(&mut self, origin: Origin, code: &'static str) {
-        let Origin { metric, is_least_active, scheduled_us } = origin;
+        let Origin { metric, activity, scheduled_us } = origin;
         let interval = self.get_interval((scheduled_us / SECOND_US) as usize, metric.0.into());
-        let totals = &mut interval.totals[usize::from(is_least_active)];
+        let totals = &mut interval.totals[activity as usize];
         *totals.failure_counts.entry(code.into()).or_default() += 1;
+        totals.last_failure_us = totals.last_failure_us.max(Some(scheduled_us));
     }
 
     pub fn merge_from(&mut self, other: &Self) {
@@ -239,12 +244,26 @@ impl Timeline {
         seconds: std::ops::Range<usize>,
     ) -> Totals {
         let mut sum = Totals::default();
-        let first_group = usize::from(tenants == TenantGroup::LeastActiveHalf);
+        let first_activity = match tenants {
+            TenantGroup::All => Activity::Hot,
+            TenantGroup::Others => Activity::Normal,
+            TenantGroup::LeastActiveHalf => Activity::LeastActiveHalf,
+        };
         (seconds.start..seconds.end.min(self.0.len()))
             .filter_map(|second| self.find_interval(second, metric))
-            .flat_map(|interval| &interval.totals[first_group..])
+            .flat_map(|interval| &interval.totals[first_activity as usize..])
             .for_each(|totals| sum.merge_from(totals));
         sum
+    }
+
+    /// Returns the totals of each of `seconds`.
+    pub fn list_totals(
+        &self,
+        metric: Metric,
+        tenants: TenantGroup,
+        seconds: std::ops::Range<usize>,
+    ) -> impl Iterator<Item = Totals> {
+        seconds.map(move |second| self.sum_totals(metric, tenants, second..second + 1))
     }
 
     /// Returns the longest time, from any instant in the window after `fault_us`, until the first
@@ -393,7 +412,7 @@ mod tests {
             let is_blocked = (1_500_000..2_400_000).contains(&scheduled_us);
             let latency_us = if is_blocked { 2_400_000 - scheduled_us } else { 2000 };
             timeline.record_success(
-                Origin { metric, is_least_active: false, scheduled_us },
+                Origin { metric, activity: Activity::Normal, scheduled_us },
                 latency_us,
                 0,
             );

@@ -13,11 +13,12 @@ use crate::LoadArguments;
 use crate::clock::{Clock, SECOND_US, convert_to_us};
 use crate::cluster::{Cluster, FaultInjector, Monitor, ResourceGuard, measure_cpu_time};
 use crate::generator::{CpuTimes, Settings, Shared, StreamRuntime, ThreadResult, spawn_thread};
-use crate::history::HistoryThread;
+use crate::history::{HistorySender, HistoryThread};
 use crate::measurement::{Findings, GeneratorUsage, HistoryCoverage, Measurement};
 use crate::plan::Plan;
 use crate::progress::Progress;
 use crate::store::Connector;
+use crate::verifier::Peers;
 use crate::workload::Workload;
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
@@ -74,9 +75,7 @@ impl<'a> Run<'a> {
         let (history, sender) = HistoryThread::start(self.arguments.history.as_deref())?;
         let replay_runtime = StreamRuntime::start(self.plan.threads.len())?;
         let settings = self.create_settings(&target, &replay_runtime);
-        let threads = (std::mem::take(&mut self.plan.threads).into_iter())
-            .map(|plan| spawn_thread(plan, settings.clone(), self.shared.clone(), sender.clone()))
-            .collect::<Result<Vec<_>>>();
+        let threads = self.spawn_threads(&settings, &sender);
         let threads = threads.inspect_err(|_| self.shared.stop_run("a thread did not start"))?;
         drop(sender);
         let mut usage = GeneratorUsage {
@@ -88,7 +87,15 @@ impl<'a> Run<'a> {
         let control =
             self.control_run(&mut usage, monitor.as_mut(), injector.as_ref(), &target.process_ids);
         self.supervise_threads(&threads, guard, control).await;
-        let mut measurement = self.collect_results(threads, usage)?;
+        let mut measurement = match self.collect_results(threads, usage) {
+            Ok(measurement) => measurement,
+            // The history file must not end within a record.
+            Err(error) => {
+                return tokio::task::spawn_blocking(|| history.finish_check())
+                    .await?
+                    .and(Err(error));
+            }
+        };
         if let (Some(monitor), Some(injector)) = (monitor, injector) {
             measurement.cluster = Some(monitor.collect_measurement().await);
             measurement.faults = injector.collect_events().await;
@@ -100,10 +107,27 @@ impl<'a> Run<'a> {
         Ok(measurement)
     }
 
+    fn spawn_threads(
+        &mut self,
+        settings: &Arc<Settings>,
+        history: &HistorySender,
+    ) -> Result<Vec<JoinHandle<ThreadResult>>> {
+        let Plan { threads, hot_threads, .. } = &mut self.plan;
+        let owned_tenants: Vec<_> =
+            threads[hot_threads.clone()].iter().map(|plan| plan.owned_tenants.clone()).collect();
+        let mut hot_peers = Peers::connect_threads(&owned_tenants).into_iter();
+        let spawn = |(index, plan)| {
+            let peers = if hot_threads.contains(&index) { hot_peers.next() } else { None };
+            spawn_thread(plan, peers, settings.clone(), self.shared.clone(), history.clone())
+        };
+        threads.drain(..).enumerate().map(spawn).collect()
+    }
+
     fn create_settings(&self, target: &Target, replay_runtime: &StreamRuntime) -> Arc<Settings> {
         Arc::new(Settings {
             clock: self.clock,
             connector: target.connector.clone(),
+            tenants: self.plan.tenants.clone(),
             replay_runtime: replay_runtime.get_handle(),
             seed: self.seed,
             thread_count: self.plan.threads.len(),

@@ -28,6 +28,8 @@ const POLL_PERIOD: Duration = Duration::from_millis(20);
 pub struct FaultEvent {
     /// The time at which it had taken effect, from the start of the run.
     pub offset_us: u64,
+    /// The time at which its cause was gone.
+    pub end_us: u64,
     pub action: FaultAction,
     pub target: Option<ProcessTarget>,
     pub addresses: Vec<String>,
@@ -127,6 +129,7 @@ impl FaultInjector {
             let addresses = targets.iter().map(|target| target.entry.url.clone()).collect();
             self.events.lock().push(FaultEvent {
                 offset_us,
+                end_us: offset_us.saturating_add(convert_to_us(fault.get_length())),
                 action: fault.action,
                 target: fault.target,
                 addresses,

@@ -1,5 +1,7 @@
 //! The mapping between a tenant's keys and their indexes.
 
+use foldhash::fast::RandomState;
+use indexmap::IndexSet;
 use logkv_client::KeySelector;
 use smallvec::SmallVec;
 
@@ -14,11 +16,20 @@ const DIRECTORY_SIZE_BYTES: usize = 8;
 pub enum KeySpace {
     /// Key 255 is the shared prefix, `0000001/7f-`, and random hexadecimal digits.
     Generated { shared_prefix_bytes: usize, size_bytes: usize },
-    /// The keys of a trace, sorted and distinct.
-    Listed(Vec<String>),
+    /// The keys of a trace, sorted.
+    Listed(Box<IndexSet<Box<str>, RandomState>>),
 }
 
 impl KeySpace {
+    /// Returns the space of the distinct `keys`, and the index of each of them.
+    pub fn sort_keys(keys: impl IntoIterator<Item = Box<str>>) -> (Self, Vec<u32>) {
+        let mut keys: Vec<(Box<str>, usize)> = keys.into_iter().zip(0..).collect();
+        keys.sort_unstable();
+        let mut indexes = vec![0; keys.len()];
+        keys.iter().zip(0..).for_each(|((_, position), index)| indexes[*position] = index);
+        (Self::Listed(Box::new(keys.into_iter().map(|(key, _)| key).collect())), indexes)
+    }
+
     pub fn get_key(&self, index: u32) -> String {
         match *self {
             Self::Generated { shared_prefix_bytes, size_bytes } => {
@@ -27,7 +38,7 @@ impl KeySpace {
                 write_path(index, &mut key[shared_prefix_bytes..]);
                 str::from_utf8(&key).expect("a generated key is ASCII").into()
             }
-            Self::Listed(ref keys) => keys[index as usize].clone(),
+            Self::Listed(ref keys) => keys[index as usize].as_ref().into(),
         }
     }
 
@@ -44,9 +55,7 @@ impl KeySpace {
                 let has_prefix = prefix.bytes().all(|byte| byte == SHARED_PREFIX_BYTE);
                 (has_prefix && *expected == *path.as_bytes()).then_some(index)
             }
-            Self::Listed(keys) => {
-                keys.binary_search_by(|other| other.as_str().cmp(key)).ok().map(|i| i as u32)
-            }
+            Self::Listed(keys) => keys.get_index_of(key).map(|index| index as u32),
         }
     }
 

@@ -10,12 +10,26 @@ use logkv_client::KeySelector;
 use values::decode_value;
 pub use values::{ValueEncoder, ValueId, ValueSizes};
 
+/// The classes of tenants whose results are kept apart, the most active first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Activity {
+    Hot,
+    Normal,
+    LeastActiveHalf,
+}
+
+impl Activity {
+    pub fn from_rank(rank: usize, tenant_count: usize) -> Self {
+        if rank < tenant_count.div_ceil(2) { Self::Normal } else { Self::LeastActiveHalf }
+    }
+}
+
 pub struct Tenant {
     pub name: String,
     pub keys: KeySpace,
     /// Makes the values of this tenant and run differ from all others.
     pub salt: u64,
-    pub is_least_active: bool,
+    pub activity: Activity,
     /// Whether its history is recorded.
     pub is_sampled: bool,
 }

@@ -39,15 +39,24 @@ impl ValueId {
     }
 }
 
-#[derive(Default)]
 pub struct ValueEncoder {
     last_id: u32,
+    /// The distance between two of its IDs.
+    id_step: u32,
 }
 
 impl ValueEncoder {
+    /// Creates encoder `index` of `count` that write the same keys. No two of them share an ID.
+    pub fn new(index: usize, count: usize) -> Self {
+        Self { last_id: index as u32, id_step: count as u32 }
+    }
+
     /// Creates a new value for the key `key` of the tenant with `salt`.
     pub fn encode_value(&mut self, salt: u64, key: u32, size_bytes: usize) -> (ValueId, Vec<u8>) {
-        self.last_id = self.last_id % ValueId::MAX_UNIQUE + 1;
+        if self.last_id > ValueId::MAX_UNIQUE - self.id_step {
+            self.last_id %= self.id_step;
+        }
+        self.last_id += self.id_step;
         let id = ValueId::for_short_value(size_bytes).unwrap_or(ValueId(self.last_id));
         let key_hash = mix_bits(salt ^ u64::from(key));
         let mut mask = compute_mask(key_hash, id, size_bytes);
@@ -124,7 +133,7 @@ mod tests {
 
     #[test]
     fn every_alteration_is_detected() {
-        let mut encoder = ValueEncoder::default();
+        let mut encoder = ValueEncoder::new(0, 1);
         for size_bytes in [0, 1, 7, 8, 9, 16, 100, 4103, 4104, 4105, 9000] {
             let (id, mut value) = encoder.encode_value(5, 9, size_bytes);
             assert_eq!((value.len(), decode_value(5, 9, &value)), (size_bytes, Some(id)));
@@ -142,8 +151,9 @@ mod tests {
 
     #[test]
     fn values_repeat_no_word() {
-        let mut encoder = ValueEncoder::default();
-        let bytes: Vec<u8> = (0..100).flat_map(|_| encoder.encode_value(1, 1, 16_000).1).collect();
+        let mut encoders = [0, 1, 2].map(|index| ValueEncoder::new(index, 3));
+        let bytes: Vec<u8> =
+            (0..100).flat_map(|index| encoders[index % 3].encode_value(1, 1, 16_000).1).collect();
         assert_eq!(bytes.chunks(8).collect::<HashSet<_>>().len(), bytes.len() / 8);
     }
 

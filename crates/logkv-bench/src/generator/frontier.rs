@@ -1,6 +1,7 @@
 //! The highest txid that clients had seen, now and in the past.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::clock::SECOND_US;
@@ -12,29 +13,46 @@ const VERIFICATION_WINDOW_US: u64 = 20 * SECOND_US;
 pub struct Frontier {
     /// No latest read that begins now may be older, and every new write must be newer.
     pub visible_txid: u64,
+    /// The highest txid that any thread has seen acknowledged, read or delivered.
+    shared_txid: Arc<AtomicU64>,
+    /// A txid that was committed before the first request.
+    pub initial_txid: u64,
     /// Times and the `visible_txid` then. Invariant: not empty; both increase.
     samples: VecDeque<(u64, u64)>,
     window_us: u64,
 }
 
 impl Frontier {
-    pub fn new(initial_txid: u64, max_age_us: u64) -> Self {
+    pub fn new(initial_txid: u64, max_age_us: u64, shared_txid: Arc<AtomicU64>) -> Self {
         let window_us = max_age_us.saturating_add(VERIFICATION_WINDOW_US);
-        Self { visible_txid: initial_txid, samples: [(0, initial_txid)].into(), window_us }
+        Self {
+            visible_txid: initial_txid,
+            shared_txid,
+            initial_txid,
+            samples: [(0, initial_txid)].into(),
+            window_us,
+        }
     }
 
+    /// Publishes `txid` at once, since another thread may send the next request of the same tenant.
     pub fn observe_txid(&mut self, txid: u64) {
-        self.visible_txid = self.visible_txid.max(txid);
+        if txid > self.visible_txid {
+            self.visible_txid = txid.max(self.shared_txid.fetch_max(txid, Ordering::AcqRel));
+        }
     }
 
-    /// Exchanges `visible_txid` with the other threads, and samples it.
-    pub fn synchronize_txid(&mut self, shared_txid: &AtomicU64, now_us: u64) {
-        self.observe_txid(shared_txid.fetch_max(self.visible_txid, Ordering::AcqRel));
+    /// Adds what the other threads have seen to `visible_txid`, and samples it.
+    pub fn synchronize_txid(&mut self, now_us: u64) {
+        self.visible_txid = self.visible_txid.max(self.shared_txid.load(Ordering::Acquire));
         let (last_us, last_txid) = self.samples[self.samples.len() - 1];
         if self.visible_txid > last_txid && now_us >= last_us + RESOLUTION_US {
             self.samples.push_back((now_us, self.visible_txid));
         }
-        while self.samples.get(1).is_some_and(|&(time_us, _)| now_us - time_us > self.window_us) {
+        while self
+            .samples
+            .get(1)
+            .is_some_and(|&(time_us, _)| now_us.saturating_sub(time_us) > self.window_us)
+        {
             self.samples.pop_front();
         }
     }

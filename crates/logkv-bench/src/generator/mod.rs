@@ -13,27 +13,31 @@ mod subscription;
 mod ticker;
 mod watch_group;
 
+use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
+use futures::FutureExt;
 use logkv_runtime::{ThreadPool, claim_request_core};
 use parking_lot::Mutex;
 pub use recorder::Recorder;
 
 use crate::clock::Clock;
-use crate::dataset::ValueSizes;
+use crate::dataset::{Tenant, ValueSizes};
 use crate::history::HistorySender;
 use crate::measurement::{Findings, Timeline};
 use crate::plan::ThreadPlan;
 use crate::store::Connector;
+use crate::verifier::Peers;
 
 /// What does not change during a run.
 pub struct Settings {
     pub clock: Clock,
     pub connector: Connector,
+    pub tenants: Arc<[Tenant]>,
     /// Runs the replays, whose large batches would delay a thread's requests.
     pub replay_runtime: tokio::runtime::Handle,
     pub seed: u64,
@@ -48,15 +52,17 @@ pub struct Settings {
     pub replay_period: Duration,
 }
 
-/// What the threads and the coordinator exchange. A thread touches it at most once per tick.
+/// What the threads and the coordinator exchange.
 #[derive(Default)]
 pub struct Shared {
     /// The highest txid that any thread has seen acknowledged, read or delivered.
-    visible_txid: AtomicU64,
+    visible_txid: Arc<AtomicU64>,
     pub loaded_key_count: AtomicU64,
     pub loaded_thread_count: AtomicUsize,
     /// The threads that have loaded their data and opened their watches.
     pub ready_thread_count: AtomicUsize,
+    /// The threads that have completed their history records.
+    finished_thread_count: AtomicUsize,
     pub violation_count: AtomicU64,
     /// When the run starts. It is set once every thread is ready.
     pub start_us: OnceLock<u64>,
@@ -112,6 +118,7 @@ impl Drop for StreamRuntime {
 /// Starts the thread that runs `plan`. An error of the thread stops the run.
 pub fn spawn_thread(
     plan: ThreadPlan,
+    peers: Option<Peers>,
     settings: Arc<Settings>,
     shared: Arc<Shared>,
     history: HistorySender,
@@ -120,7 +127,10 @@ pub fn spawn_thread(
     let run_thread = move || {
         ThreadPool::Request.schedule_current_thread();
         claim_request_core();
-        let result = runtime.block_on(phases::run_phases(plan, settings, shared.clone(), history));
+        let run = phases::run_phases(plan, peers, settings, shared.clone(), history);
+        // The other threads would wait for this one without end.
+        let result = runtime.block_on(AssertUnwindSafe(run).catch_unwind());
+        let result = result.unwrap_or_else(|_| Err(anyhow!("a generator thread panicked")));
         result.unwrap_or_else(|error| {
             shared.stop_run(format!("{error:#}"));
             ThreadResult::default()

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
+use foldhash::HashMap;
 use logkv_client::{ErrorCode, ResponseSink};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
@@ -14,10 +16,10 @@ use super::streams::StreamRunner;
 use super::ticker::Ticker;
 use super::{CpuTimes, Settings, Shared, StreamRuntime, ThreadResult};
 use crate::clock::SECOND_US;
-use crate::dataset::Tenant;
-use crate::history::{HistorySender, LogCollector};
+use crate::history::{HistorySender, LogCollector, abandon_record};
 use crate::measurement::Metric;
 use crate::plan::{ReplayLoop, Schedule, Steps, StreamPlan, ThreadPlan};
+use crate::verifier::{ChangeRetention, Peers};
 
 /// What all threads together have in flight during the load phase.
 const LOAD_WINDOW_KEY_COUNT: usize = 200_000;
@@ -38,6 +40,8 @@ const MAX_OPENING_COUNT: usize = 1000;
 const WATCHES_PER_TENANT_AND_CLIENT: usize = 2500;
 const DELIVERY_CHECK_PERIOD_US: u64 = SECOND_US / 10;
 const PUBLISH_PERIOD_US: u64 = SECOND_US / 2;
+/// How long a stopped run may take to collect the rest of the sampled tenants' logs.
+const STOPPED_REPLAY_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct Driver {
     settings: Arc<Settings>,
@@ -47,7 +51,7 @@ struct Driver {
     /// See [`WATCHES_PER_TENANT_AND_CLIENT`].
     watch_runners: Vec<(StreamRunner, StreamRuntime)>,
     /// By tenant.
-    watch_counts: Vec<usize>,
+    watch_counts: HashMap<u32, usize>,
     sink: Arc<dyn ResponseSink>,
     history: HistorySender,
     ticker: Ticker,
@@ -58,22 +62,27 @@ struct Driver {
 
 pub async fn run_phases(
     plan: ThreadPlan,
+    peers: Option<Peers>,
     settings: Arc<Settings>,
     shared: Arc<Shared>,
     history: HistorySender,
 ) -> Result<ThreadResult> {
-    let ThreadPlan { tenants, load_stages, schedule, streams, replay_loops } = plan;
-    let (tenants, store): (Arc<[Tenant]>, _) = (tenants.into(), (settings.connector)()?);
-    let mut state = ThreadState::new(tenants.clone(), &settings, store.has_txids());
+    let ThreadPlan { owned_tenants, load_stages, schedule, streams, replay_loops } = plan;
+    let tenants = &settings.tenants[owned_tenants.start as usize..owned_tenants.end as usize];
+    let store = (settings.connector)()?;
+    let mut state = ThreadState::new(owned_tenants, peers, &settings, &shared, store.has_txids());
     for stream in replay_loops.iter().flat_map(|replays| &replays.replays).chain(&streams) {
-        state.verifier.models[stream.tenant as usize].is_followed = true;
+        state.verifier.models[stream.tenant].change_retention = ChangeRetention::Recent;
     }
-    let thread = Arc::new(ThreadHandle::new(state));
+    for stream in streams.iter().filter(|stream| !stream.is_live()) {
+        state.verifier.models[stream.tenant].change_retention = ChangeRetention::All;
+    }
+    let thread = Arc::new(ThreadHandle::new(state, &shared));
     let replay_store = {
         let _context = settings.replay_runtime.enter();
         (settings.connector)()?
     };
-    let collector = LogCollector::start(&tenants, replay_store.clone(), &settings, history.clone());
+    let collector = LogCollector::start(tenants, replay_store.clone(), &settings, history.clone());
     let runner = StreamRunner {
         thread: thread.clone(),
         store,
@@ -85,7 +94,7 @@ pub async fn run_phases(
         replay_runner: StreamRunner { store: replay_store, ..runner.clone() },
         runner,
         watch_runners: Vec::new(),
-        watch_counts: vec![0; tenants.len()],
+        watch_counts: HashMap::default(),
         sink: thread,
         history,
         ticker: Ticker::start(settings.tick)?,
@@ -109,7 +118,12 @@ pub async fn run_phases(
     let mut thread_result = driver.finish_run().await;
     match result {
         Ok(()) => thread_result.replay_error = collector.collect_rest().await.err(),
-        Err(error) => driver.runner.shared.stop_run(format!("{error:#}")),
+        Err(error) => {
+            driver.runner.shared.stop_run(format!("{error:#}"));
+            // The check reports the histories that remain incomplete.
+            let collect = driver.collect_stopped_logs(collector);
+            tokio::time::timeout(STOPPED_REPLAY_TIMEOUT, collect).await.ok();
+        }
     }
     Ok(thread_result)
 }
@@ -129,7 +143,7 @@ impl Driver {
             let now_us = clock.get_time_us();
             let (is_complete, requests) = {
                 let state = &mut *thread.lock_state();
-                state.frontier.synchronize_txid(&shared.visible_txid, now_us);
+                state.frontier.synchronize_txid(now_us);
                 let is_complete = is_complete(state, now_us)?;
                 let next_outbox = Vec::with_capacity(state.outbox.len() * 5 / 4);
                 (is_complete, std::mem::replace(&mut state.outbox, next_outbox))
@@ -138,8 +152,7 @@ impl Driver {
             // The client sends before the verification takes the thread.
             tokio::task::yield_now().await;
             let state = &mut *thread.lock_state();
-            state.apply_acknowledgements();
-            state.verifier.verify_rounds(&mut state.recorder);
+            state.verify_answers();
             if now_us >= self.next_publish_us {
                 self.next_publish_us = now_us + PUBLISH_PERIOD_US;
                 state.publish_results(shared, &self.history, false);
@@ -151,8 +164,7 @@ impl Driver {
     }
 
     /// Sends `steps` as fast as a bounded window allows, and repeats the writes that fail.
-    async fn load_data(&mut self, steps: Steps) -> Result<()> {
-        let mut steps = steps.peekable();
+    async fn load_data(&mut self, mut steps: Steps) -> Result<()> {
         let (start_us, thread_count) =
             (self.runner.clock.get_time_us(), self.settings.thread_count);
         self.tick_until(|state, now_us| {
@@ -167,12 +179,14 @@ impl Driver {
             while state.load.pending_key_count < LOAD_WINDOW_KEY_COUNT / thread_count
                 && state.load.pending_size_bytes < LOAD_WINDOW_BYTES / thread_count
                 && state.outbox.len() < MAX_LOAD_BATCH_COUNT
-                && let Some(step) = (state.load.retries.pop())
-                    .or_else(|| steps.next_if(|step| start_us + step.scheduled_us <= now_us))
+                && let Some(step) = match state.load.retries.pop() {
+                    None => steps.take_step(now_us - start_us)?,
+                    retry => retry,
+                }
             {
                 state.begin_load_step(step, now_us);
             }
-            Ok(state.pending.is_empty() && steps.peek().is_none())
+            Ok(state.pending.is_empty() && steps.has_ended())
         })
         .await
     }
@@ -214,7 +228,7 @@ impl Driver {
     }
 
     fn select_watch_runner(&mut self, tenant: u32) -> Result<(StreamRunner, Handle)> {
-        let watch_count = &mut self.watch_counts[tenant as usize];
+        let watch_count = self.watch_counts.entry(tenant).or_default();
         let index = *watch_count / WATCHES_PER_TENANT_AND_CLIENT;
         *watch_count += 1;
         if index == self.watch_runners.len() {
@@ -263,7 +277,7 @@ impl Driver {
             let Some(elapsed_us) = now_us.checked_sub(start_us) else { return Ok(false) };
             while sent_us < elapsed_us.min(duration_us) && steps.len() < max_step_count {
                 sent_us = elapsed_us.min(duration_us).min(sent_us + SLICE_US);
-                schedule.take_steps(sent_us, &mut steps);
+                schedule.take_steps(sent_us, &mut steps)?;
             }
             state.prefetch_tenants(&steps);
             steps.drain(..).for_each(|step| state.begin_run_step(step, now_us));
@@ -282,6 +296,8 @@ impl Driver {
     /// Waits for every response, then for the live watches to deliver every acknowledged change.
     async fn drain_requests(&mut self) -> Result<()> {
         self.tick_until(|state, _| Ok(state.pending.is_empty())).await?;
+        self.runner.thread.lock_state().verifier.has_finished_requests = true;
+        self.tick_until(|state, _| Ok(state.verifier.has_verified_closed_rounds())).await?;
         let mut next_check_us = self.runner.clock.get_time_us();
         let deadline_us = next_check_us + STREAM_TIMEOUT_US;
         self.tick_until(|state, now_us| {
@@ -306,6 +322,15 @@ impl Driver {
         .await
     }
 
+    /// Waits for the other threads, since any of them may have records of a hot tenant.
+    async fn collect_stopped_logs(&self, collector: LogCollector) -> logkv_client::Result<()> {
+        let finished_count = &self.runner.shared.finished_thread_count;
+        while finished_count.load(Ordering::Acquire) < self.settings.thread_count {
+            tokio::time::sleep(self.settings.tick).await;
+        }
+        collector.collect_rest().await
+    }
+
     /// Closes the streams. Requests are still pending only if the run was stopped.
     async fn finish_run(&mut self) -> ThreadResult {
         self.streams.shutdown().await;
@@ -314,12 +339,15 @@ impl Driver {
             state.apply_acknowledgements();
         }
         let records =
-            state.pending.iterate_values().filter_map(|(_, request)| request.record.clone());
-        state.recorder.history.extend(records.map(|record| *record));
-        while state.pending.is_empty() && !state.verifier.is_idle() {
-            state.verifier.verify_rounds(&mut state.recorder);
+            state.pending.iterate_values().filter_map(|(_, request)| request.record.as_ref());
+        let now_us = state.clock.get_time_us();
+        state.recorder.history.extend(records.map(|record| abandon_record(record, now_us)));
+        state.verify_answers();
+        while state.verifier.can_verify_round() {
+            state.verify_answers();
         }
         state.publish_results(&self.runner.shared, &self.history, true);
+        self.runner.shared.finished_thread_count.fetch_add(1, Ordering::AcqRel);
         ThreadResult {
             findings: std::mem::take(&mut state.recorder.findings),
             load_request_count: state.load.request_count,

@@ -33,11 +33,7 @@ impl Recorder {
 
     pub fn create_origin(&self, metric: Metric, tenant: u32, time_us: u64) -> Origin {
         let scheduled_us = time_us.saturating_sub(self.start_us).min(self.duration_us - 1);
-        Origin {
-            metric,
-            is_least_active: self.tenants[tenant as usize].is_least_active,
-            scheduled_us,
-        }
+        Origin { metric, activity: self.tenants[tenant as usize].activity, scheduled_us }
     }
 
     pub fn record_error(&mut self, origin: Origin, error: &Error) {

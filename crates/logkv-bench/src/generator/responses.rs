@@ -137,7 +137,7 @@ impl ThreadState {
         self.check_snapshot(tenant, snapshot, read_txid);
         let value = self.identify_value(tenant, key, response.value.as_deref(), Rule::WrongGet)?;
         let version = Version { txid: response.txid, value };
-        self.observe_read(Observation::Read { tenant, key, read_txid, version });
+        self.observe_read(tenant, Observation::Read { tenant, key, read_txid, version });
         Some(version)
     }
 
@@ -158,9 +158,9 @@ impl ThreadState {
         }
     }
 
-    pub fn observe_read(&mut self, observation: Observation) {
+    pub fn observe_read(&mut self, tenant: u32, observation: Observation) {
         if self.has_txids {
-            self.verifier.add_observation(observation);
+            self.verifier.add_read(tenant, observation);
         } else {
             self.recorder.findings.unverified_count += 1;
         }
@@ -181,8 +181,9 @@ impl ThreadState {
             Ok(0) => {}
             Ok(txid) => self.apply_write(call, pending, *txid, now_us),
             Err(error) if error.get_code() == ErrorCode::OutcomeUnknown => {
-                let model = &mut self.verifier.models[call.tenant as usize];
-                list_values(pending).for_each(|(key, value)| model.add_unknown_write(key, value));
+                for (key, value) in list_values(pending) {
+                    self.verifier.add_unknown_write(call.tenant, key, value);
+                }
             }
             Err(_) => {}
         }
@@ -202,14 +203,20 @@ impl ThreadState {
             );
             self.recorder.add_violation(Rule::TxidOrder, tenant, &message);
         }
-        let model = &mut self.verifier.models[tenant as usize];
-        for (key, value) in list_values(pending) {
-            let change = Change { txid, key, value, scheduled_us, acknowledged_us: now_us };
-            model.add_change(change, self.frontier.get_oldest_txid());
-        }
+        let changes = list_values(pending).map(|(key, value)| Change {
+            txid,
+            key,
+            value,
+            scheduled_us,
+            acknowledged_us: now_us,
+        });
+        self.verifier.add_write(tenant, changes, self.frontier.get_oldest_txid());
         if let Some(version) = pending.condition {
             let key = pending.write.first_key;
-            self.observe_read(Observation::Read { tenant, key, read_txid: txid - 1, version });
+            self.observe_read(
+                tenant,
+                Observation::Read { tenant, key, read_txid: txid - 1, version },
+            );
         }
     }
 
@@ -233,7 +240,7 @@ impl ThreadState {
     }
 }
 
-fn list_values(pending: &PendingWrite) -> impl Iterator<Item = (u32, ValueId)> {
+fn list_values(pending: &PendingWrite) -> impl Iterator<Item = (u32, ValueId)> + Clone {
     (pending.write.first_key..).zip(pending.values.iter().copied())
 }
 

@@ -63,7 +63,10 @@ impl ThreadState {
         }
         scan.remaining_row_count = scan.remaining_row_count.saturating_sub(items.len());
         if next_cursor.is_empty() {
-            self.observe_read(Observation::Gap { tenant, keys: scan.keys.clone(), read_txid });
+            self.observe_read(
+                tenant,
+                Observation::Gap { tenant, keys: scan.keys.clone(), read_txid },
+            );
         }
         (scan.remaining_row_count > 0 && !next_cursor.is_empty()).then(|| {
             Operation::Scan(v1::ScanRequest {
@@ -83,13 +86,16 @@ impl ThreadState {
             return self.recorder.add_violation(Rule::WrongScan, tenant, &message);
         };
         if key > scan.keys.start {
-            self.observe_read(Observation::Gap { tenant, keys: scan.keys.start..key, read_txid });
+            self.observe_read(
+                tenant,
+                Observation::Gap { tenant, keys: scan.keys.start..key, read_txid },
+            );
         }
         scan.keys.start = key + 1;
         scan.size_bytes += row.value.len();
         if let Some(value) = self.identify_value(tenant, key, Some(&row.value), Rule::WrongScan) {
             let version = Version { txid: row.txid, value };
-            self.observe_read(Observation::Read { tenant, key, read_txid, version });
+            self.observe_read(tenant, Observation::Read { tenant, key, read_txid, version });
         }
     }
 }

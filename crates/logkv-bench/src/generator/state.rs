@@ -1,7 +1,8 @@
 //! The state of one thread, which its tasks share.
 
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use logkv_check::{Record, Rule};
@@ -16,7 +17,6 @@ use rand::rngs::SmallRng;
 use smallvec::SmallVec;
 
 use super::frontier::Frontier;
-use super::inbox::StreamMessage;
 use super::scans::ScanProgress;
 use super::{Recorder, Settings, Shared};
 use crate::clock::Clock;
@@ -24,7 +24,7 @@ use crate::dataset::{Tenant, ValueEncoder, ValueId, ValueSizes};
 use crate::history::HistorySender;
 use crate::measurement::Metric;
 use crate::plan::{Step, Write};
-use crate::verifier::{Verifier, Version};
+use crate::verifier::{Observation, Peers, Verifier, Version};
 
 /// An operation, which may take several requests.
 #[derive(Clone, Copy)]
@@ -109,22 +109,28 @@ pub struct ThreadState {
 /// Besides its own thread, only a stream that starts or ends locks the state.
 pub struct ThreadHandle {
     state: Mutex<ThreadState>,
-    pub inbox: Sender<StreamMessage>,
-    messages: Mutex<Receiver<StreamMessage>>,
+    /// See [`Shared::visible_txid`].
+    pub visible_txid: Arc<AtomicU64>,
+    pub inbox: Sender<Vec<Observation>>,
+    messages: Mutex<Receiver<Vec<Observation>>>,
 }
 
 impl ThreadHandle {
-    pub fn new(state: ThreadState) -> Self {
+    pub fn new(state: ThreadState, shared: &Shared) -> Self {
         let (inbox, messages) = channel();
-        Self { state: Mutex::new(state), inbox, messages: Mutex::new(messages) }
+        Self {
+            state: Mutex::new(state),
+            visible_txid: shared.visible_txid.clone(),
+            inbox,
+            messages: Mutex::new(messages),
+        }
     }
 
     /// Locks the state, with every message of the inbox and every response to a read applied.
     pub fn lock_state(&self) -> MutexGuard<'_, ThreadState> {
         let mut state = self.state.lock();
         state.apply_responses();
-        for StreamMessage { observations, visible_txid } in self.messages.lock().try_iter() {
-            state.frontier.observe_txid(visible_txid);
+        for observations in self.messages.lock().try_iter() {
             state.verifier.add_observations(observations);
         }
         state
@@ -138,15 +144,29 @@ impl ResponseSink for ThreadHandle {
 }
 
 impl ThreadState {
-    pub fn new(tenants: Arc<[Tenant]>, settings: &Settings, has_txids: bool) -> Self {
+    pub fn new(
+        owned_tenants: Range<u32>,
+        peers: Option<Peers>,
+        settings: &Settings,
+        shared: &Shared,
+        has_txids: bool,
+    ) -> Self {
+        let tenants = settings.tenants.clone();
+        let (peer_index, peer_count) =
+            peers.as_ref().map_or((0, 1), |peers| (peers.own_index, peers.count_threads()));
+        let thread_id = u64::from(owned_tenants.start) << 32 | peer_index as u64;
         Self {
             clock: settings.clock,
             has_txids,
-            encoder: ValueEncoder::default(),
+            encoder: ValueEncoder::new(peer_index, peer_count),
             value_sizes: settings.value_sizes,
-            random: SmallRng::seed_from_u64(settings.seed ^ tenants[0].salt),
-            frontier: Frontier::new(settings.initial_txid, settings.max_age_us),
-            verifier: Verifier::new(tenants.clone()),
+            random: SmallRng::seed_from_u64(settings.seed ^ thread_id),
+            frontier: Frontier::new(
+                settings.initial_txid,
+                settings.max_age_us,
+                shared.visible_txid.clone(),
+            ),
+            verifier: Verifier::new(tenants.clone(), owned_tenants, peers, settings.clock),
             recorder: Recorder::new(tenants.clone(), settings.duration_us),
             tenants,
             pending: SlotTable::default(),
@@ -158,6 +178,13 @@ impl ThreadState {
             awaited_stream_count: 0,
             published_violation_count: 0,
         }
+    }
+
+    /// Does one tick's part of the comparison of the answers with the acknowledged writes.
+    pub fn verify_answers(&mut self) {
+        self.apply_acknowledgements();
+        self.verifier.exchange_outcomes(self.frontier.get_oldest_txid());
+        self.verifier.verify_rounds(&mut self.recorder);
     }
 
     /// Hands the results over to the coordinator, without waiting for it unless `is_final`.

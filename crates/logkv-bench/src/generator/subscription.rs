@@ -50,12 +50,13 @@ impl Subscription {
         let is_watch = plan.replay_metric.is_none();
         let cursor = Cursor::new(plan.tenant, plan.selection.keys.clone(), is_watch);
         let cursor = state.verifier.cursors.insert(cursor) as u32;
+        let now_us = state.clock.get_time_us();
+        state.frontier.synchronize_txid(now_us);
         // A replay without an age starts where the model does.
-        let age_us = plan.age_us.or((!is_watch).then_some(u64::MAX));
-        let after_txid = age_us.map(|age_us| state.frontier.find_txid(scheduled_us, age_us));
+        let after_txid = (plan.age_us.map(|age_us| state.frontier.find_txid(scheduled_us, age_us)))
+            .or((!is_watch).then_some(state.frontier.initial_txid));
         let tenant = &state.tenants[plan.tenant as usize];
         let record = tenant.is_sampled.then(|| {
-            let now_us = state.clock.get_time_us();
             let name = format!("{cursor}-{now_us}");
             Box::new(history::begin_stream(tenant, &plan, name, after_txid, now_us))
         });
@@ -214,7 +215,7 @@ impl Subscription {
                 match event {
                     &Ok((key, version)) => {
                         let (cursor, received_us) = (self.cursor, now_us);
-                        output.message.observations.push(Observation::Event {
+                        output.observations.push(Observation::Event {
                             cursor,
                             key,
                             version,
@@ -235,11 +236,11 @@ impl Subscription {
             let message = format!("resume_txid {txid} came after txid {position_txid}");
             output.lock_state().recorder.add_violation(Rule::StreamOrder, tenant, &message);
         } else if txid > position_txid || batch.through_txid.is_some() {
-            output.message.observations.push(Observation::Progress { cursor: self.cursor, txid });
+            output.observations.push(Observation::Progress { cursor: self.cursor, txid });
         }
         self.position_txid = Some(position_txid.max(txid));
         if self.plan.replay_metric.is_none() {
-            output.message.visible_txid = output.message.visible_txid.max(txid);
+            output.visible_txid = output.visible_txid.max(txid);
         }
         if self.catch_up_txid.take_if(|catch_up_txid| *catch_up_txid <= txid).is_some() {
             self.finish_catch_up(&mut output.lock_state(), now_us);
@@ -320,7 +321,7 @@ impl Drop for Subscription {
         self.stop_awaiting(state);
         state.verifier.add_observation(Observation::End { cursor: self.cursor });
         if let Some(mut record) = self.record.take() {
-            record.complete_us = Some(state.clock.get_time_us());
+            history::complete_stream(&mut record, self.visible_txid, state.clock.get_time_us());
             state.recorder.history.push(*record);
         }
     }
@@ -328,7 +329,7 @@ impl Drop for Subscription {
 
 /// Returns the txid of the last acknowledged change above `after_txid` that `plan` selects, or 0.
 fn find_catch_up_txid(state: &ThreadState, plan: &StreamPlan, after_txid: Option<u64>) -> u64 {
-    (state.verifier.models[plan.tenant as usize].changes.iter().rev())
+    (state.verifier.models[plan.tenant].changes.iter().rev())
         .take_while(|change| after_txid.is_some_and(|after_txid| change.txid > after_txid))
         .find(|change| plan.selection.keys.contains(&change.key))
         .map_or(0, |change| change.txid)

@@ -12,7 +12,10 @@ use std::thread::JoinHandle;
 use anyhow::{Context, Result, anyhow};
 pub use collector::LogCollector;
 use logkv_check::{Checker, Record};
-pub use records::{append_batch, begin_record, begin_stream, complete_record, end_stream};
+pub use records::{
+    abandon_record, append_batch, begin_record, begin_stream, complete_record, complete_stream,
+    end_stream,
+};
 
 #[derive(Clone)]
 pub struct HistorySender(mpsc::Sender<Vec<Record>>);

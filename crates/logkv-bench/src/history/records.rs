@@ -156,6 +156,19 @@ pub fn append_batch(record: &mut Record, batch: &v1::ChangeBatch, received_us: u
     (stream.resume_txid, stream.through_txid) = (Some(batch.resume_txid), batch.through_txid);
 }
 
+/// Completes the record of a stream that was opened after `visible_txid` had been seen. A watch of the
+/// latest txid that received no batch has no start of its own, and claims nothing beyond that txid.
+pub fn complete_stream(record: &mut Record, visible_txid: u64, complete_us: u64) {
+    record.complete_us = Some(complete_us);
+    let stream = get_stream(record);
+    stream.resume_txid.get_or_insert(*stream.after_txid.get_or_insert(visible_txid));
+}
+
+/// Returns the record of a request that was pending, or had pages left, when the run was stopped.
+pub fn abandon_record(record: &Record, complete_us: u64) -> Record {
+    Record { outcome: Outcome::Unknown, complete_us: Some(complete_us), ..record.clone() }
+}
+
 /// Records how a stream ended by itself.
 pub fn end_stream(record: &mut Record, error: Option<&Error>) {
     get_stream(record).end = Some(match error.map(Error::get_code) {

@@ -1,5 +1,10 @@
 //! Draws the requests of a workload's operation groups.
 
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
 use logkv_runtime::prefetch_value;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -18,13 +23,13 @@ const KEY_STRIDE: u64 = 2_654_435_761;
 /// Tenants are drawn this many at a time, so that their cache misses overlap.
 const TENANTS_PER_DRAW: usize = 32;
 
-/// The keys of one tenant.
+/// The keys of one tenant, which the threads that send its requests share.
 pub struct KeyPopulation {
     ranks: Zipf<f64>,
     loaded_count: u32,
     /// Includes the keys that were added since the load phase.
-    key_count: u32,
-    oldest_key: u32,
+    key_count: AtomicU32,
+    oldest_key: AtomicU32,
     /// The most popular key.
     offset: u32,
 }
@@ -34,37 +39,82 @@ impl KeyPopulation {
         Self {
             ranks: Zipf::new(key_count.into(), skew).expect("the workload is valid"),
             loaded_count: key_count,
-            key_count,
-            oldest_key: deleted_count,
+            key_count: key_count.into(),
+            oldest_key: deleted_count.into(),
             offset: random.random_range(0..key_count),
         }
     }
 
+    fn count_keys(&self) -> u32 {
+        self.key_count.load(Relaxed)
+    }
+
     /// Returns the first of `count` consecutive keys. `shift` moves the popular keys.
-    fn choose_key(
-        &mut self,
-        choice: KeyChoice,
-        count: u32,
-        shift: u32,
-        random: &mut SmallRng,
-    ) -> u32 {
+    fn choose_key(&self, choice: KeyChoice, count: u32, shift: u32, random: &mut SmallRng) -> u32 {
         let mut sample_rank = || (self.ranks.sample(random) as u32).clamp(1, self.loaded_count) - 1;
+        let get_key = |rank: u32| {
+            let key = u64::from(rank) * KEY_STRIDE + u64::from(self.offset) + u64::from(shift);
+            (key % u64::from(self.loaded_count)) as u32
+        };
         match choice {
-            KeyChoice::Zipf => {
-                let key = u64::from(sample_rank()) * KEY_STRIDE + u64::from(self.offset);
-                ((key + u64::from(shift)) % u64::from(self.loaded_count)) as u32
-            }
-            KeyChoice::Recent => self.key_count - 1 - sample_rank(),
-            KeyChoice::Uniform | KeyChoice::Absent => random.random_range(0..self.key_count),
+            KeyChoice::Zipf => get_key(sample_rank()),
+            KeyChoice::Hottest(key_count) => get_key(random.random_range(0..key_count)),
+            KeyChoice::Recent => self.count_keys() - 1 - sample_rank(),
+            KeyChoice::Uniform | KeyChoice::Absent => random.random_range(0..self.count_keys()),
             KeyChoice::First => 0,
-            KeyChoice::New => {
-                self.key_count += count;
-                self.key_count - count
-            }
+            KeyChoice::New => self.key_count.fetch_add(count, Relaxed),
             KeyChoice::Oldest => {
-                let key = self.oldest_key;
-                self.oldest_key = self.key_count.min(key + count);
-                key
+                self.oldest_key.update(Relaxed, Relaxed, |key| self.count_keys().min(key + count))
+            }
+            KeyChoice::Deleted => random.random_range(0..self.oldest_key.load(Relaxed).max(1)),
+        }
+    }
+}
+
+/// Chooses the tenant of each request.
+pub enum TenantSource {
+    Weighted {
+        first_tenant: u32,
+        offsets: WeightedAliasIndex<f64>,
+        next_tenants: Vec<u32>,
+    },
+    /// Each of `tenants` in turn, for `period_us`. Another generator's tenant is `None`.
+    Rotating {
+        tenants: Vec<Option<u32>>,
+        period_us: u64,
+    },
+}
+
+impl TenantSource {
+    /// `weights` are those of consecutive tenants. Returns `None` if all are zero.
+    pub fn from_weights(first_tenant: u32, weights: Vec<f64>) -> Option<Self> {
+        let offsets = WeightedAliasIndex::new(weights).ok()?;
+        Some(Self::Weighted { first_tenant, offsets, next_tenants: Vec::new() })
+    }
+
+    pub fn has_tenants(&self) -> bool {
+        !matches!(self, Self::Rotating { tenants, .. } if tenants.iter().all(Option::is_none))
+    }
+
+    fn choose_tenant(
+        &mut self,
+        scheduled_us: u64,
+        populations: &[KeyPopulation],
+        random: &mut SmallRng,
+    ) -> Option<u32> {
+        match self {
+            Self::Weighted { first_tenant, offsets, next_tenants } => {
+                if next_tenants.is_empty() {
+                    let draw_tenant = |_| *first_tenant + offsets.sample(random) as u32;
+                    next_tenants.extend((0..TENANTS_PER_DRAW).map(draw_tenant));
+                    for &tenant in next_tenants.iter() {
+                        prefetch_value(&populations[tenant as usize]);
+                    }
+                }
+                next_tenants.pop()
+            }
+            Self::Rotating { tenants, period_us } => {
+                tenants[(scheduled_us / *period_us) as usize % tenants.len()]
             }
         }
     }
@@ -74,8 +124,7 @@ impl KeyPopulation {
 struct Source {
     group: OperationGroup,
     metric: Metric,
-    tenants: WeightedAliasIndex<f64>,
-    next_tenants: Vec<usize>,
+    tenants: TenantSource,
     mean_gap_us: f64,
     next_us: f64,
     end_us: f64,
@@ -109,33 +158,30 @@ impl Source {
 
 pub struct Arrivals {
     sources: Vec<Source>,
-    populations: Vec<KeyPopulation>,
+    /// By tenant.
+    populations: Arc<[KeyPopulation]>,
     keys: KeySpace,
     random: SmallRng,
 }
 
 impl Arrivals {
-    pub fn new(populations: Vec<KeyPopulation>, data: &Data, seed: u64) -> Self {
+    pub fn new(populations: Arc<[KeyPopulation]>, data: &Data, seed: u64) -> Self {
         let (keys, random) = (create_key_space(data), SmallRng::seed_from_u64(seed));
         Self { sources: Vec::new(), populations, keys, random }
     }
 
-    /// `shares` has each tenant's fraction of the group's rate.
+    /// `rate_per_s` is this thread's part of the group's rate.
     pub fn add_group(
         &mut self,
         group: &OperationGroup,
         metric: Metric,
-        multiple: f64,
-        shares: Vec<f64>,
+        rate_per_s: f64,
+        tenants: TenantSource,
     ) {
-        let rate_per_s = group.rate_per_s * multiple * shares.iter().sum::<f64>();
-        // It fails if all shares are zero.
-        let Ok(tenants) = WeightedAliasIndex::new(shares) else { return };
         let mut source = Source {
             group: group.clone(),
             metric,
             tenants,
-            next_tenants: Vec::new(),
             mean_gap_us: 1e6 / rate_per_s,
             next_us: convert_to_us(group.from) as f64,
             end_us: group.until.map_or(f64::INFINITY, |until| convert_to_us(until) as f64),
@@ -145,16 +191,12 @@ impl Arrivals {
         self.sources.push(source);
     }
 
-    fn draw_step(&mut self, source_index: usize) -> Step {
+    fn draw_step(&mut self, source_index: usize) -> Option<Step> {
         let Self { sources, populations, keys, .. } = self;
-        let Source { group, metric, tenants, next_tenants, next_us, random, .. } =
-            &mut sources[source_index];
-        if next_tenants.is_empty() {
-            next_tenants.extend((0..TENANTS_PER_DRAW).map(|_| tenants.sample(random)));
-            next_tenants.iter().for_each(|tenant| prefetch_value(&populations[*tenant]));
-        }
-        let (tenant, scheduled_us) = (next_tenants.pop().expect("it was filled"), *next_us as u64);
-        let population = &mut populations[tenant];
+        let Source { group, metric, tenants, next_us, random, .. } = &mut sources[source_index];
+        let scheduled_us = *next_us as u64;
+        let tenant = tenants.choose_tenant(scheduled_us, populations, random)?;
+        let population = &populations[tenant as usize];
         let key_count = (group.max_key_count)
             .map_or(group.key_count, |max_count| random.random_range(group.key_count..=max_count));
         let shift = (group.hot_set_period)
@@ -167,7 +209,7 @@ impl Arrivals {
             OperationKind::Write => {
                 let is_delete = random.random::<f64>() < group.delete_fraction;
                 let value = if is_delete { Value::Deleted } else { Value::Sampled };
-                let first_key = key.min(population.key_count.saturating_sub(key_count));
+                let first_key = key.min(population.count_keys().saturating_sub(key_count));
                 Action::Write(Write { first_key, key_count, value })
             }
             OperationKind::Get if group.keys == KeyChoice::Absent => {
@@ -183,7 +225,7 @@ impl Arrivals {
             OperationKind::Update => Action::Update { key, is_conditional: false },
             OperationKind::ConditionalUpdate => Action::Update { key, is_conditional: true },
         };
-        Step { scheduled_us, tenant: tenant as u32, metric: *metric, action }
+        Some(Step { scheduled_us, tenant, metric: *metric, action })
     }
 }
 
@@ -196,19 +238,20 @@ fn select_rows(
     row_count: u32,
 ) -> (Selection, u32) {
     let span = row_count + row_count / 4;
-    let first_key = key.min(population.key_count.saturating_sub(span));
+    let first_key = key.min(population.count_keys().saturating_sub(span));
     let fits_directory = first_key % DIRECTORY_KEY_COUNT + span <= DIRECTORY_KEY_COUNT;
     (if fits_directory { keys.select_directory(first_key) } else { Selection::ALL }, first_key)
 }
 
 impl Schedule for Arrivals {
-    fn take_steps(&mut self, until_us: u64, steps: &mut Vec<Step>) {
+    fn take_steps(&mut self, until_us: u64, steps: &mut Vec<Step>) -> io::Result<()> {
         for index in 0..self.sources.len() {
             let end_us = self.sources[index].end_us.min(until_us as f64);
             while self.sources[index].next_us < end_us {
-                steps.push(self.draw_step(index));
+                steps.extend(self.draw_step(index));
                 self.sources[index].draw_arrival();
             }
         }
+        Ok(())
     }
 }

@@ -1,23 +1,23 @@
-//! What each generator thread does and when. Tenants are indexes into the thread's own list.
+//! What each generator thread does and when. Tenants are indexes into [`Plan::tenants`].
 
 mod arrivals;
+mod layout;
 mod synthetic;
 mod trace;
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::io;
+use std::iter::Peekable;
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+pub use layout::find_owner;
 use tokio::sync::Semaphore;
 
 use crate::LoadArguments;
-use crate::dataset::{Selection, Tenant, ValueSizes};
+use crate::dataset::{Selection, Tenant, ValueSizes, mix_bits};
 use crate::measurement::{Metric, MetricNames};
 use crate::workload::Workload;
-
-/// The requests and events a second for which one more thread is started.
-const THREAD_RATE_PER_S: f64 = 130_000.0;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Step {
@@ -76,15 +76,35 @@ pub struct Scan {
 /// A source of steps. Those of one call may be in any order.
 pub trait Schedule: Send {
     /// Appends the steps that are due at `until_us` and have not been returned yet.
-    fn take_steps(&mut self, until_us: u64, steps: &mut Vec<Step>);
+    fn take_steps(&mut self, until_us: u64, steps: &mut Vec<Step>) -> io::Result<()>;
 }
 
 /// Steps in the order of their scheduled times.
-pub type Steps = Box<dyn Iterator<Item = Step> + Send>;
+pub struct Steps(Peekable<Box<dyn Iterator<Item = io::Result<Step>> + Send>>);
 
-impl Schedule for std::iter::Peekable<Steps> {
-    fn take_steps(&mut self, until_us: u64, steps: &mut Vec<Step>) {
-        steps.extend(std::iter::from_fn(|| self.next_if(|step| step.scheduled_us <= until_us)));
+impl Steps {
+    fn new(steps: impl Iterator<Item = io::Result<Step>> + Send + 'static) -> Self {
+        let steps: Box<dyn Iterator<Item = _> + Send> = Box::new(steps);
+        Self(steps.peekable())
+    }
+
+    pub fn has_ended(&mut self) -> bool {
+        self.0.peek().is_none()
+    }
+
+    /// Returns the next step if it is due at `until_us`.
+    pub fn take_step(&mut self, until_us: u64) -> io::Result<Option<Step>> {
+        let is_later = |step: &Step| step.scheduled_us > until_us;
+        self.0.next_if(|step| !step.as_ref().is_ok_and(is_later)).transpose()
+    }
+}
+
+impl Schedule for Steps {
+    fn take_steps(&mut self, until_us: u64, steps: &mut Vec<Step>) -> io::Result<()> {
+        while let Some(step) = self.take_step(until_us)? {
+            steps.push(step);
+        }
+        Ok(())
     }
 }
 
@@ -102,6 +122,13 @@ pub struct StreamPlan {
     pub resume_us: Option<u64>,
 }
 
+impl StreamPlan {
+    /// Returns whether it is a watch that starts at the latest txid and keeps up.
+    pub fn is_live(&self) -> bool {
+        self.replay_metric.is_none() && self.age_us.is_none() && self.consume_per_s.is_none()
+    }
+}
+
 /// Replays that run in turn, each while it holds a permit that all threads compete for.
 #[derive(Clone)]
 pub struct ReplayLoop {
@@ -110,7 +137,8 @@ pub struct ReplayLoop {
 }
 
 pub struct ThreadPlan {
-    pub tenants: Vec<Tenant>,
+    /// The tenants whose models, load phase and streams it has.
+    pub owned_tenants: Range<u32>,
     /// Each stage starts when the previous one is complete.
     pub load_stages: Vec<Steps>,
     pub schedule: Box<dyn Schedule>,
@@ -119,7 +147,11 @@ pub struct ThreadPlan {
 }
 
 pub struct Plan {
+    /// This generator's share.
+    pub tenants: Arc<[Tenant]>,
     pub threads: Vec<ThreadPlan>,
+    /// The indexes of the threads that send requests of one another's tenants.
+    pub hot_threads: Range<usize>,
     pub metric_names: MetricNames,
     pub value_sizes: ValueSizes,
     /// The writes of single keys in the load phase.
@@ -157,42 +189,6 @@ impl Plan {
     }
 }
 
-/// Divides the tenants, whose `weights` decrease, among the generators and then among the threads
-/// of this one. Returns each thread's ranks; no thread is empty.
-fn assign_tenants(weights: &[f64], rate_per_s: f64, arguments: &LoadArguments) -> Vec<Vec<usize>> {
-    let generator_count = usize::from(arguments.generator_count);
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let needed_count = (rate_per_s / generator_count as f64 / THREAD_RATE_PER_S).ceil() as usize;
-    // A thread can take twice its rate, which leaves a local cluster three quarters of the cores.
-    let default_count = needed_count
-        .min(core_count / 4)
-        .max(needed_count.div_ceil(2))
-        .clamp(1, core_count.div_ceil(2));
-    let mut generators = balance_weights(weights, 0..weights.len(), generator_count);
-    let ranks = generators.swap_remove(arguments.generator_index.into());
-    let thread_count = arguments.threads.map_or(default_count, usize::from);
-    let mut threads = balance_weights(weights, ranks, thread_count);
-    threads.retain(|ranks| !ranks.is_empty());
-    threads
-}
-
-/// Puts each rank into the part that has the least weight so far.
-fn balance_weights(
-    weights: &[f64],
-    ranks: impl IntoIterator<Item = usize>,
-    part_count: usize,
-) -> Vec<Vec<usize>> {
-    let mut parts = vec![Vec::new(); part_count];
-    // The bits of non-negative floats have the order of their values.
-    let mut loads: BinaryHeap<_> = (0..part_count).map(|index| Reverse((0, index))).collect();
-    for rank in ranks {
-        let Reverse((bits, index)) = &mut *loads.peek_mut().expect("part_count is positive");
-        parts[*index].push(rank);
-        *bits = (f64::from_bits(*bits) + weights[rank]).to_bits();
-    }
-    parts
-}
-
 /// Returns whether each rank's history is recorded. The sample is spaced geometrically and omits
 /// the busiest 1%, whose records would cost more than the rest of the generator.
 fn sample_tenants(tenant_count: usize, sample_count: u32) -> Vec<bool> {
@@ -210,13 +206,48 @@ fn sample_tenants(tenant_count: usize, sample_count: u32) -> Vec<bool> {
     is_sampled
 }
 
-fn is_least_active(rank: usize, tenant_count: usize) -> bool {
-    rank >= tenant_count.div_ceil(2)
+fn compute_salt(seed: u64, rank: usize) -> u64 {
+    mix_bits(mix_bits(seed) ^ rank as u64)
 }
 
 #[cfg(test)]
 mod tests {
+    use clap::{Args, FromArgMatches};
+    use itertools::Itertools;
+
     use super::*;
+
+    #[test]
+    fn moving_hot_tenant_is_spread_over_threads_that_no_other_tenant_uses() {
+        let path =
+            concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/uneven/moving_hot_tenant.toml");
+        let matches = LoadArguments::augment_args(clap::Command::new("bench")).get_matches_from([
+            "bench",
+            "--workload",
+            path,
+            "--threads=8",
+            "--multiple=0.01",
+        ]);
+        let arguments = LoadArguments::from_arg_matches(&matches).unwrap();
+        let mut workload = Workload::from_arguments(&arguments).unwrap();
+        let plan = Plan::build(&mut workload, &arguments, 1).unwrap();
+        assert_eq!(plan.hot_threads, 3..8);
+        let hot_get = plan.metric_names.find_metric("hot_get").unwrap();
+        for (index, mut thread) in plan.threads.into_iter().enumerate() {
+            let (mut steps, is_hot) = (Vec::new(), plan.hot_threads.contains(&index));
+            thread.schedule.take_steps(21_000_000, &mut steps).unwrap();
+            let mut activities =
+                steps.iter().map(|step| plan.tenants[step.tenant as usize].activity);
+            assert!(
+                activities.all(|activity| (activity == crate::dataset::Activity::Hot) == is_hot)
+            );
+            let counts =
+                steps.iter().filter(|step| step.metric == hot_get).counts_by(|step| step.tenant);
+            assert_eq!(counts.len(), if is_hot { 4 } else { 0 });
+            // A fifth of 3,300 gets a second, for 3 s.
+            assert!(counts.values().all(|count| (1700..2300).contains(count)), "{counts:?}");
+        }
+    }
 
     #[test]
     fn sample_has_the_requested_size() {
@@ -224,16 +255,6 @@ mod tests {
             let sample = sample_tenants(tenant_count, sample_count);
             let count = sample.iter().filter(|&&is_sampled| is_sampled).count();
             assert_eq!(count, tenant_count.min(sample_count as usize));
-        }
-    }
-
-    #[test]
-    fn skewed_weights_are_balanced() {
-        let weights: Vec<f64> = (1..=40_000).map(|rank| f64::from(rank).powf(-0.9)).collect();
-        let mean = weights.iter().sum::<f64>() / 16.0;
-        for ranks in balance_weights(&weights, 0..weights.len(), 16) {
-            let weight: f64 = ranks.iter().map(|&rank| weights[rank]).sum();
-            assert!((weight / mean - 1.0).abs() < 0.001, "weight {weight}, mean {mean}");
         }
     }
 }

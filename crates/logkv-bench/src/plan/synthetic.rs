@@ -1,5 +1,7 @@
 //! Plans a workload file.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use logkv_client::KeySelector;
@@ -10,13 +12,14 @@ use rand_distr::Distribution;
 use rand_distr::weighted::WeightedAliasIndex;
 use tokio::sync::Semaphore;
 
-use super::arrivals::{Arrivals, KeyPopulation};
+use super::arrivals::{Arrivals, KeyPopulation, TenantSource};
+use super::layout::{self, Layout, TenantSet};
 use super::{Action, Plan, ReplayLoop, Step, Steps, StreamPlan, ThreadPlan, Value, Write};
 use crate::LoadArguments;
 use crate::clock::convert_to_us;
-use crate::dataset::{KeySpace, Selection, Tenant, ValueSizes, mix_bits};
+use crate::dataset::{Activity, KeySpace, Selection, Tenant, ValueSizes, mix_bits};
 use crate::measurement::{Metric, MetricNames};
-use crate::workload::{Data, OperationKind, SelectorKind, TenantChoice, Workload};
+use crate::workload::{Data, OperationGroup, OperationKind, SelectorKind, TenantChoice, Workload};
 
 /// The load phase writes transactions of about this size, except for sampled tenants.
 const LOAD_TRANSACTION_BYTES: u32 = 64 << 10;
@@ -37,6 +40,8 @@ struct Planner<'a> {
     weights: Vec<f64>,
     key_counts: Vec<u32>,
     is_sampled: Vec<bool>,
+    /// The tenants that the workload singles out.
+    named_ranks: BTreeSet<usize>,
     /// By watch group, then by rank.
     watch_counts: Vec<Vec<u32>>,
     /// By replay group: the permits, and their number.
@@ -44,20 +49,20 @@ struct Planner<'a> {
     metric_names: MetricNames,
 }
 
+/// The tenants of this generator.
+struct TenantTable {
+    layout: Layout,
+    /// By tenant index.
+    populations: Arc<[KeyPopulation]>,
+}
+
 pub fn plan_workload(workload: &Workload, arguments: &LoadArguments, seed: u64) -> Plan {
-    let mut planner = Planner::new(workload, arguments, seed);
-    let mut assignment =
-        super::assign_tenants(&planner.weights, planner.estimate_rate(), arguments);
-    // A tenant with requests of its own gets a thread and a client of its own. Otherwise its flood
-    // would delay other tenants in the generator, whatever the cluster does.
-    if workload.operations.iter().any(|group| group.tenants == TenantChoice::Largest)
-        && let Some(ranks) = assignment.iter_mut().find(|ranks| ranks[0] == 0 && ranks.len() > 1)
-    {
-        ranks.remove(0);
-        assignment.push(vec![0]);
-    }
-    let data = &workload.data;
-    let load_key_count = (assignment.iter().flatten())
+    let planner = Planner::new(workload, arguments, seed);
+    let layout = planner.plan_layout(arguments);
+    let populations = layout.ranks.iter().map(|&rank| planner.create_population(rank)).collect();
+    let table = TenantTable { layout, populations };
+    let (data, layout) = (&workload.data, &table.layout);
+    let load_key_count = (layout.ranks.iter())
         .map(|&rank| planner.key_counts[rank])
         .map(|count| {
             u64::from(count) * u64::from(data.version_count) + u64::from(count_deleted(data, count))
@@ -66,8 +71,14 @@ pub fn plan_workload(workload: &Workload, arguments: &LoadArguments, seed: u64) 
     let ages = (workload.operations.iter().map(|group| group.max_age.or(group.age)))
         .chain(workload.watches.iter().map(|group| group.age))
         .chain(workload.replays.iter().map(|group| Some(group.age)));
+    let plan_thread = |thread: usize| {
+        let thread_id = u64::from(arguments.generator_index) << 32 | thread as u64;
+        planner.plan_thread(&table, thread, mix_bits(seed) ^ thread_id)
+    };
     Plan {
-        threads: assignment.iter().map(|ranks| planner.plan_thread(ranks)).collect(),
+        tenants: layout.ranks.iter().map(|&rank| planner.create_tenant(rank)).collect(),
+        threads: (0..layout.owned_tenants.len()).map(plan_thread).collect(),
+        hot_threads: layout.hot_threads.clone(),
         metric_names: planner.metric_names,
         value_sizes: ValueSizes::new(data.value_size_bytes, data.value_size_sigma),
         load_key_count,
@@ -94,6 +105,7 @@ impl<'a> Planner<'a> {
             run_id: rand::random(),
             key_counts: divide_total(workload.data.key_count, &weights),
             is_sampled: super::sample_tenants(weights.len(), workload.history_tenant_count),
+            named_ranks: list_named_ranks(workload),
             weights,
             watch_counts: Vec::new(),
             replay_permits: replay_permits.collect(),
@@ -115,61 +127,130 @@ impl<'a> Planner<'a> {
         let get_share = |rank: usize| match choice {
             TenantChoice::Weighted => self.weights[rank],
             TenantChoice::LeastActiveHalf if tenant_count > 1 => {
-                f64::from(super::is_least_active(rank, tenant_count)) / (tenant_count / 2) as f64
+                let activity = Activity::from_rank(rank, tenant_count);
+                f64::from(activity == Activity::LeastActiveHalf) / (tenant_count / 2) as f64
             }
             TenantChoice::FirstShard | TenantChoice::OtherShards => {
                 let hash = TenantHash::from_name(self.format_name(rank).as_bytes());
                 let is_selected = (hash <= FIRST_SHARD_END) == (choice == TenantChoice::FirstShard);
                 f64::from(is_selected) * self.weights[rank]
             }
+            TenantChoice::Others => {
+                f64::from(!self.named_ranks.contains(&rank)) * self.weights[rank]
+            }
             TenantChoice::Uniform => 1.0 / tenant_count as f64,
             TenantChoice::Largest | TenantChoice::LeastActiveHalf => f64::from(rank == 0),
+            TenantChoice::Rank(_) => f64::from(choice.get_rank(tenant_count) == Some(rank)),
         };
         ranks.map(get_share).collect()
     }
 
-    /// Counts each write twice if there are watches, and a scan by its rows.
-    fn estimate_rate(&self) -> f64 {
-        let costs = self.workload.operations.iter().map(|group| {
-            let cost = match group.kind {
-                OperationKind::Get => 1.0,
-                OperationKind::Scan => 1.0 + f64::from(group.key_count) / 8.0,
-                _ if self.workload.watches.is_empty() => 1.5,
-                _ => 2.5,
-            };
-            group.rate_per_s * cost
-        });
+    /// Returns the cost of one request of `group` in gets, with the events that it causes.
+    fn estimate_cost(&self, group: &OperationGroup) -> f64 {
+        let cost = match group.kind {
+            OperationKind::Get => 1.0,
+            OperationKind::Scan => layout::estimate_scan_cost(group.key_count),
+            _ if self.workload.watches.is_empty() => 1.0 + 0.5 * f64::from(group.key_count),
+            _ => 1.5 + f64::from(group.key_count),
+        };
         // A request to a random node has a message of its own.
-        let message_factor = if self.workload.uses_random_nodes { 4.0 } else { 1.0 };
-        costs.sum::<f64>() * self.multiple * message_factor
+        if self.workload.uses_random_nodes { 4.0 * cost } else { cost }
     }
 
-    fn plan_thread(&mut self, ranks: &[usize]) -> ThreadPlan {
-        let mut random = SmallRng::seed_from_u64(mix_bits(self.seed) ^ ranks[0] as u64);
-        let data = &self.workload.data;
-        let tenants: Vec<_> = ranks.iter().map(|&rank| self.create_tenant(rank)).collect();
-        let populations = ranks.iter().map(|&rank| {
-            let key_count = self.key_counts[rank];
-            KeyPopulation::new(
-                key_count,
-                count_deleted(data, key_count),
-                data.key_skew,
-                &mut random,
-            )
-        });
-        let mut arrivals = Arrivals::new(populations.collect(), data, random.random());
-        for group in &self.workload.operations {
-            let shares = self.list_shares(group.tenants, ranks.iter().copied());
-            let metric = self.metric_names.register_name(group.get_name());
-            arrivals.add_group(group, metric, self.multiple, shares);
-        }
+    /// Returns the highest total cost a second of the requests of `ranks`, which increase.
+    fn estimate_rate(&self, ranks: &[usize]) -> f64 {
+        let groups = &self.workload.operations;
+        let estimate_group = |group: &OperationGroup| {
+            let share: f64 = match group.list_ranks(self.weights.len()).as_slice() {
+                [] => self.list_shares(group.tenants, ranks.iter().copied()).iter().sum(),
+                named => named.iter().any(|rank| ranks.binary_search(rank).is_ok()).into(),
+            };
+            let factor = self.multiple * group.burst.map_or(1.0, |burst| burst.factor);
+            group.rate_per_s * factor * share * self.estimate_cost(group)
+        };
+        let rates: Vec<f64> = groups.iter().map(estimate_group).collect();
+        let sum_rates = |time| {
+            let is_active = |group: &OperationGroup| {
+                group.from <= time && group.until.is_none_or(|until| time < until)
+            };
+            let active = groups.iter().zip(&rates).filter(|(group, _)| is_active(group));
+            active.map(|(_, rate)| rate).sum()
+        };
+        groups.iter().map(|group| sum_rates(group.from)).fold(0.0, f64::max)
+    }
+
+    /// A tenant is hot if the workload singles it out, or if it has more than one thread's share.
+    fn plan_layout(&self, arguments: &LoadArguments) -> Layout {
+        let ranks = layout::select_ranks(&self.weights, arguments);
+        let rate_per_s = self.estimate_rate(&ranks);
+        let thread_rate_per_s = rate_per_s / layout::count_threads(rate_per_s, arguments) as f64;
+        let (mut hot, mut others): (Vec<_>, Vec<_>) =
+            ranks.into_iter().partition(|rank| self.named_ranks.contains(rank));
+        let is_large = |rank: &&usize| self.estimate_rate(&[**rank]) > thread_rate_per_s;
+        let large_count = others.iter().take_while(is_large).count();
+        hot.extend(others.drain(..large_count));
+        hot.sort_unstable();
+        let [others, hot] =
+            [others, hot].map(|ranks| TenantSet { rate_per_s: self.estimate_rate(&ranks), ranks });
+        Layout::new(&self.weights, &others, &hot, arguments)
+    }
+
+    fn plan_thread(&self, table: &TenantTable, thread: usize, seed: u64) -> ThreadPlan {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let owned_tenants = table.layout.owned_tenants[thread].clone();
+        let (first_tenant, ranks) = (owned_tenants.start, table.layout.get_ranks(&owned_tenants));
+        let Layout { hot_threads, hot_tenants, .. } = &table.layout;
+        let (tenants, fraction) = match hot_threads.contains(&thread) {
+            true => (hot_tenants, 1.0 / hot_threads.len() as f64),
+            false => (&owned_tenants, 1.0),
+        };
         ThreadPlan {
-            load_stages: self.plan_load(ranks),
-            schedule: Box::new(arrivals),
-            streams: self.plan_watches(ranks, &tenants, &mut random),
-            replay_loops: self.plan_replays(ranks, &tenants, &mut random),
-            tenants,
+            load_stages: self.plan_load(first_tenant, ranks),
+            schedule: Box::new(self.plan_arrivals(table, tenants, fraction, random.random())),
+            streams: self.plan_watches(first_tenant, ranks, &mut random),
+            replay_loops: self.plan_replays(first_tenant, ranks, &mut random),
+            owned_tenants,
         }
+    }
+
+    /// Plans `fraction` of the requests of `tenants`.
+    fn plan_arrivals(
+        &self,
+        table: &TenantTable,
+        tenants: &Range<u32>,
+        fraction: f64,
+        seed: u64,
+    ) -> Arrivals {
+        let ranks = table.layout.get_ranks(tenants);
+        let find_tenant =
+            |rank| Some(tenants.start + ranks.iter().position(|&other| other == rank)? as u32);
+        let mut arrivals = Arrivals::new(table.populations.clone(), &self.workload.data, seed);
+        for group in &self.workload.operations {
+            let (share, source) = match group.list_ranks(self.weights.len()).as_slice() {
+                [] => {
+                    let shares = self.list_shares(group.tenants, ranks.iter().copied());
+                    (shares.iter().sum(), TenantSource::from_weights(tenants.start, shares))
+                }
+                named_ranks => {
+                    let tenants = named_ranks.iter().copied().map(find_tenant).collect();
+                    let period_us =
+                        group.rotation.map_or(u64::MAX, |rotation| convert_to_us(rotation.period));
+                    (1.0, Some(TenantSource::Rotating { tenants, period_us }))
+                }
+            };
+            let metric = self.metric_names.find_metric(group.get_name()).expect("it is registered");
+            if let Some(source) = source.filter(TenantSource::has_tenants) {
+                let rate_per_s = group.rate_per_s * self.multiple * fraction * share;
+                arrivals.add_group(group, metric, rate_per_s, source);
+            }
+        }
+        arrivals
+    }
+
+    fn create_population(&self, rank: usize) -> KeyPopulation {
+        let (data, key_count) = (&self.workload.data, self.key_counts[rank]);
+        let random = &mut SmallRng::seed_from_u64(super::compute_salt(self.seed, rank));
+        KeyPopulation::new(key_count, count_deleted(data, key_count), data.key_skew, random)
     }
 
     fn format_name(&self, rank: usize) -> String {
@@ -177,17 +258,19 @@ impl<'a> Planner<'a> {
     }
 
     fn create_tenant(&self, rank: usize) -> Tenant {
-        let salt = mix_bits(mix_bits(self.seed) ^ rank as u64);
         Tenant {
             name: self.format_name(rank),
             keys: create_key_space(&self.workload.data),
-            salt,
-            is_least_active: super::is_least_active(rank, self.weights.len()),
+            salt: super::compute_salt(self.seed, rank),
+            activity: match self.named_ranks.contains(&rank) {
+                true => Activity::Hot,
+                false => Activity::from_rank(rank, self.weights.len()),
+            },
             is_sampled: self.is_sampled[rank],
         }
     }
 
-    fn plan_load(&self, ranks: &[usize]) -> Vec<Steps> {
+    fn plan_load(&self, first_tenant: u32, ranks: &[usize]) -> Vec<Steps> {
         let data = &self.workload.data;
         let row_size_bytes = data.value_size_bytes + data.key_size_bytes as u32;
         let batch_size =
@@ -202,23 +285,23 @@ impl<'a> Planner<'a> {
                 };
                 (key_count, if self.is_sampled[rank] { 1 } else { batch_size })
             });
-            create_load_steps(tenants.collect(), value, pass_count)
+            create_load_steps(first_tenant, tenants.collect(), value, pass_count)
         };
         vec![plan_stage(Value::Sampled, data.version_count), plan_stage(Value::Deleted, 1)]
     }
 
     fn plan_watches(
         &self,
+        first_tenant: u32,
         ranks: &[usize],
-        tenants: &[Tenant],
         random: &mut SmallRng,
     ) -> Vec<StreamPlan> {
         let mut watches = Vec::new();
         for (group, counts) in self.workload.watches.iter().zip(&self.watch_counts) {
             for (index, &rank) in ranks.iter().enumerate() {
                 watches.extend((0..counts[rank]).map(|_| StreamPlan {
-                    tenant: index as u32,
-                    selection: self.select_keys(group.selector, rank, &tenants[index], random),
+                    tenant: first_tenant + index as u32,
+                    selection: self.select_keys(group.selector, rank, random),
                     replay_metric: None,
                     start_us: group.from.map(convert_to_us),
                     age_us: group.age.map(convert_to_us),
@@ -232,8 +315,8 @@ impl<'a> Planner<'a> {
 
     fn plan_replays(
         &self,
+        first_tenant: u32,
         ranks: &[usize],
-        tenants: &[Tenant],
         random: &mut SmallRng,
     ) -> Vec<ReplayLoop> {
         let mut loops = Vec::new();
@@ -243,13 +326,8 @@ impl<'a> Planner<'a> {
             let mut plan_replay = |_| {
                 let index = indexes.sample(random);
                 StreamPlan {
-                    tenant: index as u32,
-                    selection: self.select_keys(
-                        group.selector,
-                        ranks[index],
-                        &tenants[index],
-                        random,
-                    ),
+                    tenant: first_tenant + index as u32,
+                    selection: self.select_keys(group.selector, ranks[index], random),
                     replay_metric: self.metric_names.find_metric(group.get_name()),
                     start_us: None,
                     age_us: Some(convert_to_us(group.age)),
@@ -265,18 +343,13 @@ impl<'a> Planner<'a> {
         loops
     }
 
-    fn select_keys(
-        &self,
-        kind: SelectorKind,
-        rank: usize,
-        tenant: &Tenant,
-        random: &mut SmallRng,
-    ) -> Selection {
+    fn select_keys(&self, kind: SelectorKind, rank: usize, random: &mut SmallRng) -> Selection {
         let key = random.random_range(0..self.key_counts[rank]);
+        let keys = create_key_space(&self.workload.data);
         match kind {
             SelectorKind::Tenant => Selection::ALL,
-            SelectorKind::Directory => tenant.keys.select_directory(key),
-            SelectorKind::Key => tenant.keys.select_key(key),
+            SelectorKind::Directory => keys.select_directory(key),
+            SelectorKind::Key => keys.select_key(key),
             SelectorKind::Idle => {
                 Selection { selector: KeySelector::Prefix(format!("idle/{key}/")), keys: 0..0 }
             }
@@ -287,6 +360,16 @@ impl<'a> Planner<'a> {
 pub fn create_key_space(data: &Data) -> KeySpace {
     let Data { shared_prefix_bytes, key_size_bytes, .. } = *data;
     KeySpace::Generated { shared_prefix_bytes, size_bytes: key_size_bytes }
+}
+
+fn list_named_ranks(workload: &Workload) -> BTreeSet<usize> {
+    let tenant_count = workload.data.tenant_count as usize;
+    (workload.watches.iter().map(|group| group.tenants))
+        .chain(workload.replays.iter().map(|group| group.tenants))
+        .filter_map(|choice| choice.get_rank(tenant_count))
+        .chain(workload.operations.iter().flat_map(|group| group.list_ranks(tenant_count)))
+        .chain(workload.data.largest_tenant_share.map(|_| 0))
+        .collect()
 }
 
 fn compute_weights(data: &Data) -> Vec<f64> {
@@ -316,7 +399,12 @@ fn count_deleted(data: &Data, key_count: u32) -> u32 {
 
 /// `tenants` has each tenant's key count and transaction size. The tenants advance in proportion
 /// to their sizes, so that the load is spread over the shards from start to end.
-fn create_load_steps(tenants: Vec<(u32, u32)>, value: Value, pass_count: u32) -> Steps {
+fn create_load_steps(
+    first_tenant: u32,
+    tenants: Vec<(u32, u32)>,
+    value: Value,
+    pass_count: u32,
+) -> Steps {
     const ROUND_COUNT: u64 = 64;
     let list_round = move |(round, tenant): (u64, usize), tenants: &[(u32, u32)]| {
         let (key_count, batch_size) = tenants[tenant];
@@ -327,10 +415,15 @@ fn create_load_steps(tenants: Vec<(u32, u32)>, value: Value, pass_count: u32) ->
             let write =
                 Write { first_key, key_count: batch_size.min(key_count - first_key), value };
             let action = Action::Write(write);
-            Step { scheduled_us: 0, tenant: tenant as u32, metric: Metric::LOAD, action }
+            Step {
+                scheduled_us: 0,
+                tenant: first_tenant + tenant as u32,
+                metric: Metric::LOAD,
+                action,
+            }
         })
     };
     let tenant_count = tenants.len();
     let turns = (0..ROUND_COUNT).flat_map(move |round| (0..tenant_count).map(move |i| (round, i)));
-    Box::new(turns.flat_map(move |turn| list_round(turn, &tenants)))
+    Steps::new(turns.flat_map(move |turn| list_round(turn, &tenants)).map(Ok))
 }

@@ -1,11 +1,13 @@
 //! Compares a measurement with its workload's limits.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::Serialize;
 
+use crate::clock::SECOND_US;
 use crate::cluster::Sample;
-use crate::measurement::{Measurement, Metric};
+use crate::measurement::{Measurement, Metric, Totals};
 use crate::workload::{Limit, TenantGroup};
 
 /// A quantity is level if its mean over the last quarter of the run exceeds that over the third
@@ -42,6 +44,9 @@ pub enum Bound {
 pub struct LimitResult {
     pub name: String,
     pub measured: Option<f64>,
+    /// The second that `measured` is of, if the limit applies to each.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub worst_second: Option<usize>,
     #[serde(flatten)]
     pub bound: Bound,
     pub verdict: Verdict,
@@ -55,24 +60,21 @@ impl LimitResult {
             (Some(value), Bound::Max(max)) if value <= max => Verdict::Met,
             _ => Verdict::Missed,
         };
-        Self { name, measured, bound, verdict }
-    }
-
-    pub fn is_missed(&self) -> bool {
-        self.verdict == Verdict::Missed
+        Self { name, measured, worst_second: None, bound, verdict }
     }
 }
 
 pub fn evaluate_limits(measurement: &Measurement) -> Vec<LimitResult> {
     let mut results = Vec::new();
     for limit in &measurement.workload.limits {
-        for (metric, name) in measurement.metric_names.list_operations() {
-            if limit.operation == name || limit.operation == "*" {
-                for tenants in [TenantGroup::All, TenantGroup::LeastActiveHalf] {
-                    evaluate_operation(measurement, limit, (metric, name), tenants, &mut results);
-                }
-                evaluate_recovery(measurement, limit, (metric, name), &mut results);
-            }
+        let operations: Vec<_> = (measurement.metric_names.list_operations())
+            .filter(|(_, name)| limit.operation == *name || limit.operation == "*")
+            .collect();
+        for period in list_periods(measurement, limit) {
+            results.extend(evaluate_period(measurement, limit, &operations, &period));
+        }
+        for operation in operations {
+            evaluate_recovery(measurement, limit, operation, &mut results);
         }
     }
     evaluate_cluster(measurement, &mut results);
@@ -83,53 +85,122 @@ fn get_max_ms(duration: Duration) -> Bound {
     Bound::Max(duration.as_secs_f64() * 1e3)
 }
 
-fn evaluate_operation(
+/// The seconds of the run that a limit applies to.
+struct Period {
+    seconds: Range<usize>,
+    /// The end of the results' names.
+    description: String,
+}
+
+fn list_periods(measurement: &Measurement, limit: &Limit) -> Vec<Period> {
+    let start = limit.from.as_secs() as usize;
+    let end = limit.until.map(|until| until.as_secs() as usize);
+    let mut description = String::from_iter((start > 0).then(|| format!(", from {start} s")));
+    description.extend(end.map(|end| format!(", until {end} s")));
+    description.extend(limit.every_second.then_some(", every second"));
+    let end = end.unwrap_or(usize::MAX).min(measurement.count_seconds());
+    let Some(delay) = limit.after_fault else {
+        return vec![Period { seconds: start..end, description }];
+    };
+    description += &format!(", from {} s after", delay.as_secs_f64());
+    let mut periods = Vec::new();
+    for event in &measurement.faults {
+        let select_seconds = |delay| {
+            let seconds = measurement.select_seconds_after(event, delay);
+            seconds.start.max(start)..seconds.end.min(end)
+        };
+        // Overlapping faults are one outage, which ends with the last of them.
+        if !select_seconds(Duration::ZERO).is_empty() {
+            let description =
+                format!("{description} the fault at {} s", event.offset_us / SECOND_US);
+            periods.push(Period { seconds: select_seconds(delay), description });
+        }
+    }
+    if periods.is_empty() {
+        periods.push(Period { seconds: 0..0, description: description + " a fault" });
+    }
+    periods
+}
+
+/// A limit covers operations and groups that a run need not have: `*` names every operation, and a
+/// single tenant has no least active half. So it is not evaluated only if it measured none of them.
+fn evaluate_period(
     measurement: &Measurement,
     limit: &Limit,
-    (metric, name): (Metric, &str),
-    tenants: TenantGroup,
-    results: &mut Vec<LimitResult>,
-) {
-    if limit.tenants.is_some_and(|group| group != tenants) {
-        return;
+    operations: &[(Metric, &str)],
+    period: &Period,
+) -> Vec<LimitResult> {
+    let default_groups = vec![TenantGroup::All, TenantGroup::LeastActiveHalf];
+    let groups = limit.tenants.map_or(default_groups, |group| vec![group]);
+    let mut results = Vec::new();
+    for (figure_name, figure, bound) in list_bounds(measurement, limit) {
+        let create_result = |name: &str, tenants, value: Option<(usize, f64)>| {
+            let group_name = match tenants {
+                TenantGroup::All => "",
+                TenantGroup::Others => ", other tenants",
+                TenantGroup::LeastActiveHalf => ", least active half",
+            };
+            let name = format!("{name} {figure_name}{group_name}{}", period.description);
+            let (second, measured) = value.unzip();
+            let worst_second = second.filter(|_| limit.every_second);
+            LimitResult { worst_second, ..LimitResult::new(name, measured, bound) }
+        };
+        let first_index = results.len();
+        let groups = if figure == Figure::Rate { &groups[..1] } else { &groups[..] };
+        for (&(metric, name), &tenants) in itertools::iproduct!(operations, groups) {
+            let length = if limit.every_second { 1 } else { period.seconds.len().max(1) };
+            let values = period.seconds.clone().step_by(length).filter_map(|start| {
+                let totals =
+                    measurement.timeline.sum_totals(metric, tenants, start..start + length);
+                let duration_s = (measurement.duration_s - start as f64).min(length as f64);
+                Some((start, figure.measure_totals(&totals, duration_s)?))
+            });
+            let worst = match bound {
+                Bound::Min(_) => values.min_by(|left, right| left.1.total_cmp(&right.1)),
+                Bound::Max(_) => values.max_by(|left, right| left.1.total_cmp(&right.1)),
+            };
+            results.extend(worst.map(|_| create_result(name, tenants, worst)));
+        }
+        if results.len() == first_index && !limit.optional {
+            results.push(create_result(&limit.operation, groups[0], None));
+        }
     }
-    let seconds = limit.from.as_secs()..limit.until.map_or(u64::MAX, |until| until.as_secs());
-    let totals = measurement.timeline.sum_totals(
-        metric,
-        tenants,
-        seconds.start as usize..seconds.end as usize,
-    );
-    let mut scope =
-        if tenants == TenantGroup::All { String::new() } else { ", least active half".into() };
-    scope.extend((seconds.start > 0).then(|| format!(", from {} s", seconds.start)));
-    scope.extend(limit.until.map(|_| format!(", until {} s", seconds.end)));
-    let mut add_result = |figure: &str, measured: Option<f64>, bound| {
-        results.push(LimitResult::new(format!("{name} {figure}{scope}"), measured, bound));
-    };
-    let duration_s = measurement.duration_s.min(seconds.end as f64) - seconds.start as f64;
-    if let Some(rate_per_s) = limit.min_rate_per_s.filter(|_| tenants == TenantGroup::All) {
-        let share = measurement.generators.len() as f64 / f64::from(measurement.generator_count);
-        let measured = (duration_s > 0.0).then(|| totals.count_successes() as f64 / duration_s);
-        add_result("rate_per_s", measured, Bound::Min(rate_per_s * measurement.multiple * share));
+    results
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Figure {
+    Rate,
+    SuccessRatio,
+    Latency { quantile: f64 },
+}
+
+impl Figure {
+    fn measure_totals(self, totals: &Totals, duration_s: f64) -> Option<f64> {
+        match self {
+            Self::Rate => Some(totals.count_successes() as f64 / duration_s),
+            _ if totals.is_empty() => None,
+            Self::SuccessRatio => Some(totals.get_success_ratio()),
+            Self::Latency { .. } if totals.count_successes() == 0 => Some(f64::INFINITY),
+            Self::Latency { quantile } => Some(totals.latencies.get_quantile_ms(quantile)),
+        }
     }
-    // A trace's limits name operations that it may not have, and a single tenant has no half.
-    let is_expected = duration_s <= 0.0 && limit.operation != "*" && tenants == TenantGroup::All;
-    if totals.is_empty() && !is_expected {
-        return;
-    }
-    if let Some(ratio) = limit.min_success_ratio {
-        let measured = (!totals.is_empty()).then(|| totals.get_success_ratio());
-        add_result("success_ratio", measured, Bound::Min(ratio));
-    }
-    for (figure, quantile, latency) in
-        [("p50_ms", 0.5, limit.p50), ("p99_ms", 0.99, limit.p99), ("max_ms", 1.0, limit.max)]
-    {
-        let measured = (!totals.is_empty()).then(|| match totals.count_successes() {
-            0 => f64::INFINITY,
-            _ => totals.latencies.get_quantile_ms(quantile),
-        });
-        latency.into_iter().for_each(|latency| add_result(figure, measured, get_max_ms(latency)));
-    }
+}
+
+fn list_bounds(
+    measurement: &Measurement,
+    limit: &Limit,
+) -> impl Iterator<Item = (&'static str, Figure, Bound)> {
+    let share = measurement.generators.len() as f64 / f64::from(measurement.generator_count);
+    let rate_per_s = limit.min_rate_per_s.map(|rate| rate * measurement.multiple * share);
+    let bounds = [
+        ("rate_per_s", Figure::Rate, rate_per_s.map(Bound::Min)),
+        ("success_ratio", Figure::SuccessRatio, limit.min_success_ratio.map(Bound::Min)),
+        ("p50_ms", Figure::Latency { quantile: 0.5 }, limit.p50.map(get_max_ms)),
+        ("p99_ms", Figure::Latency { quantile: 0.99 }, limit.p99.map(get_max_ms)),
+        ("max_ms", Figure::Latency { quantile: 1.0 }, limit.max.map(get_max_ms)),
+    ];
+    bounds.into_iter().filter_map(|(name, figure, bound)| Some((name, figure, bound?)))
 }
 
 fn evaluate_recovery(

@@ -1,25 +1,29 @@
 //! The report of a run.
 
+mod faults;
 mod limits;
 mod resources;
 mod summary;
+#[cfg(test)]
+mod tests;
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use limits::LimitResult;
+use faults::FaultReport;
+use limits::{LimitResult, Verdict};
 use resources::{ClusterReport, GeneratorReport};
 use serde::Serialize;
 
-use crate::cluster::FaultEvent;
 use crate::measurement::{Findings, HistoryCoverage, Measurement, Metric, Totals};
 use crate::workload::{TenantGroup, Workload};
 
 /// The report of a run. It serializes to the JSON report and displays as the summary.
 #[derive(Serialize)]
 pub struct Report {
-    /// Whether there is no violation and no problem, and every limit is met.
+    /// Whether there is no violation, no problem and no missed limit.
     pub passed: bool,
+    verdict: RunVerdict,
     /// The answers that broke a guarantee. One in a sampled tenant may be counted twice.
     pub violation_count: u64,
     multiple: f64,
@@ -41,7 +45,16 @@ pub struct Report {
     workload: Workload,
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum RunVerdict {
+    /// Every limit was evaluated and met.
+    Passed,
+    PassedWithUnevaluatedLimits,
+    Failed,
+}
+
+#[derive(PartialEq, Serialize)]
 struct Figures {
     /// Of the successes, as the latencies are.
     rate_per_s: f64,
@@ -77,6 +90,9 @@ impl Figures {
 struct OperationReport {
     #[serde(flatten)]
     all: Figures,
+    /// Absent unless a hot tenant had this operation too.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    others: Option<Figures>,
     least_active_half: Option<Figures>,
 }
 
@@ -89,15 +105,11 @@ struct Series {
     p999_ms: Vec<f64>,
 }
 
-#[derive(Serialize)]
-struct FaultReport {
-    #[serde(flatten)]
-    event: FaultEvent,
-    /// By operation, the longest time without a success of a new request; null if none followed.
-    recovery_ms: BTreeMap<String, Option<u64>>,
-}
-
 impl Measurement {
+    fn count_seconds(&self) -> usize {
+        self.duration_s.ceil() as usize
+    }
+
     fn compute_figures(&self, metric: Metric, tenants: TenantGroup) -> Option<Figures> {
         let totals = self.timeline.sum_totals(metric, tenants, 0..usize::MAX);
         (!totals.is_empty()).then(|| Figures::from_totals(totals, self.duration_s))
@@ -105,8 +117,7 @@ impl Measurement {
 
     fn compute_series(&self, metric: Metric) -> Series {
         let mut series = Series::default();
-        for second in 0..self.duration_s.ceil() as usize {
-            let totals = self.timeline.sum_totals(metric, TenantGroup::All, second..second + 1);
+        for totals in self.timeline.list_totals(metric, TenantGroup::All, 0..self.count_seconds()) {
             series.success_count.push(totals.count_successes());
             series.failure_count.push(totals.count_failures());
             series.p50_ms.push(totals.latencies.get_quantile_ms(0.5));
@@ -114,19 +125,6 @@ impl Measurement {
             series.p999_ms.push(totals.latencies.get_quantile_ms(0.999));
         }
         series
-    }
-
-    fn report_fault(
-        &self,
-        event: &FaultEvent,
-        operations: &BTreeMap<String, OperationReport>,
-    ) -> FaultReport {
-        let recovery_ms = (self.metric_names.list_operations())
-            .filter(|&(metric, name)| metric.is_request() && operations.contains_key(name))
-            .map(|(metric, name)| {
-                (name.into(), self.timeline.find_recovery_ms(metric, event.offset_us))
-            });
-        FaultReport { event: event.clone(), recovery_ms: recovery_ms.collect() }
     }
 }
 
@@ -139,7 +137,9 @@ impl Report {
             let least_active_half =
                 measurement.compute_figures(metric, TenantGroup::LeastActiveHalf);
             total_rate_per_s += if metric.is_request() { all.rate_per_s } else { 0.0 };
-            operations.insert(name.to_owned(), OperationReport { all, least_active_half });
+            let others = (measurement.compute_figures(metric, TenantGroup::Others))
+                .filter(|others| *others != all);
+            operations.insert(name.to_owned(), OperationReport { all, others, least_active_half });
             series.insert(name.to_owned(), measurement.compute_series(metric));
         }
         series.insert("generator_lag".into(), measurement.compute_series(Metric::GENERATOR_LAG));
@@ -149,10 +149,20 @@ impl Report {
         if operations.is_empty() {
             problems.push("the run had no operation".into());
         }
+        let has_limit = |verdict| limits.iter().any(|limit| limit.verdict == verdict);
+        let verdict = if violation_count > 0 || !problems.is_empty() || has_limit(Verdict::Missed) {
+            RunVerdict::Failed
+        } else if has_limit(Verdict::NotEvaluated) {
+            RunVerdict::PassedWithUnevaluatedLimits
+        } else {
+            RunVerdict::Passed
+        };
+        let metrics: Vec<_> = (measurement.metric_names.list_operations())
+            .filter(|(_, name)| operations.contains_key(*name))
+            .collect();
         Self {
-            passed: violation_count == 0
-                && problems.is_empty()
-                && !limits.iter().any(LimitResult::is_missed),
+            passed: verdict != RunVerdict::Failed,
+            verdict,
             violation_count,
             multiple: measurement.multiple,
             duration_s: measurement.duration_s,
@@ -161,7 +171,7 @@ impl Report {
             faults: measurement
                 .faults
                 .iter()
-                .map(|event| measurement.report_fault(event, &operations))
+                .map(|event| measurement.report_fault(event, &metrics))
                 .collect(),
             operations,
             limits,

@@ -5,9 +5,10 @@ use std::fmt::{Display, Formatter, Result};
 use bytesize::ByteSize;
 use indicatif::HumanCount;
 
+use super::faults::{FaultReport, RecoveryReport};
 use super::limits::{Bound, LimitResult, Verdict};
 use super::resources::ClusterReport;
-use super::{FaultReport, Report};
+use super::{Report, RunVerdict};
 
 impl Display for Report {
     fn fmt(&self, output: &mut Formatter<'_>) -> Result {
@@ -25,7 +26,11 @@ impl Display for Report {
         write!(
             output,
             "\n{}: {} violations; {} limits met, {} missed, {} not evaluated",
-            if self.passed { "PASSED" } else { "FAILED" },
+            match self.verdict {
+                RunVerdict::Passed => "PASSED",
+                RunVerdict::PassedWithUnevaluatedLimits => "PASSED WITH UNEVALUATED LIMITS",
+                RunVerdict::Failed => "FAILED",
+            },
             self.violation_count,
             count_limits(Verdict::Met),
             count_limits(Verdict::Missed),
@@ -146,7 +151,7 @@ impl Report {
 
 fn write_fault(
     output: &mut Formatter<'_>,
-    FaultReport { event, recovery_ms }: &FaultReport,
+    FaultReport { event, recovery_ms, after_end }: &FaultReport,
 ) -> Result {
     write!(output, "fault      {:.1} s: {:?}", event.offset_us as f64 / 1e6, event.action)?;
     event.target.iter().try_for_each(|target| write!(output, " {target:?}"))?;
@@ -155,7 +160,19 @@ fn write_fault(
         None => format!("{name} never"),
     };
     let times: Vec<_> = recovery_ms.iter().map(describe).collect();
-    writeln!(output, "; recovery: {}", times.join(", "))
+    writeln!(output, "; recovery: {}", times.join(", "))?;
+    after_end.iter().try_for_each(|(name, report)| write_recovery(output, name, report))
+}
+
+fn write_recovery(output: &mut Formatter<'_>, name: &str, report: &RecoveryReport) -> Result {
+    let format_time = |time_ms: u64| format!("{:.1} s", time_ms as f64 / 1e3);
+    let latency = match report.normal_latency_ms {
+        Some(0) if report.last_failure_ms == 0 => return Ok(()),
+        Some(time_ms) => format!("normal latency after {}", format_time(time_ms)),
+        None => "no return to normal latency".into(),
+    };
+    let failure_time = format_time(report.last_failure_ms);
+    writeln!(output, "           {name} after its end: failures for {failure_time}, {latency}")
 }
 
 fn write_cluster(output: &mut Formatter<'_>, cluster: &ClusterReport) -> Result {
@@ -204,7 +221,7 @@ fn write_limit(output: &mut Formatter<'_>, limit: &LimitResult) -> Result {
     let Some(measured) = limit.measured else {
         return writeln!(
             output,
-            "skipped    {}: the run is too short or cannot observe it",
+            "SKIPPED    {}: the run is too short, lacks the operation or cannot observe it",
             limit.name
         );
     };
@@ -217,9 +234,10 @@ fn write_limit(output: &mut Formatter<'_>, limit: &LimitResult) -> Result {
     };
     writeln!(
         output,
-        "MISSED     {} is {}; expected {relation} {}",
+        "MISSED     {} is {}{}; expected {relation} {}",
         limit.name,
         round(measured),
+        limit.worst_second.map(|second| format!(" in second {second}")).unwrap_or_default(),
         round(bound)
     )
 }

@@ -12,7 +12,9 @@
 //! round 9: A is acknowledged with txid 88, so round 7 is verified: the get must have returned A
 //! ```
 
+mod lifetimes;
 mod model;
+mod peers;
 mod streams;
 
 use std::collections::VecDeque;
@@ -21,10 +23,13 @@ use std::sync::Arc;
 
 use logkv_check::Rule;
 use logkv_runtime::{prefetch_memory, prefetch_value};
-pub use model::{Change, TenantModel, Version};
+pub use model::{Change, ChangeRetention, Version};
+use model::{Models, TenantModel};
+pub use peers::Peers;
 use slab::Slab;
 pub use streams::Cursor;
 
+use crate::clock::Clock;
 use crate::dataset::{Tenant, ValueId};
 use crate::generator::Recorder;
 
@@ -70,13 +75,22 @@ pub enum Observation {
 
 #[derive(Default)]
 struct Round {
+    /// Its writes began, and its observations were added, from the first time through the second.
+    start_us: u64,
+    end_us: u64,
     pending_write_count: u32,
     observations: Vec<Observation>,
 }
 
 pub struct Verifier {
     tenants: Arc<[Tenant]>,
-    pub models: Vec<TenantModel>,
+    clock: Clock,
+    /// Of the tenants that this thread owns.
+    pub models: Models,
+    /// `Some` on a hot thread.
+    peers: Option<Peers>,
+    /// Set once the last request of this thread has completed.
+    pub has_finished_requests: bool,
     pub cursors: Slab<Cursor>,
     /// The closed rounds that are not verified yet, oldest first.
     rounds: VecDeque<Round>,
@@ -87,9 +101,17 @@ pub struct Verifier {
 }
 
 impl Verifier {
-    pub fn new(tenants: Arc<[Tenant]>) -> Self {
+    pub fn new(
+        tenants: Arc<[Tenant]>,
+        owned_tenants: Range<u32>,
+        peers: Option<Peers>,
+        clock: Clock,
+    ) -> Self {
         Self {
-            models: tenants.iter().map(|_| TenantModel::default()).collect(),
+            clock,
+            models: Models::new(owned_tenants),
+            peers,
+            has_finished_requests: false,
             tenants,
             cursors: Slab::new(),
             rounds: VecDeque::new(),
@@ -105,10 +127,40 @@ impl Verifier {
         self.verified_round_count + self.rounds.len() as u64
     }
 
-    /// The caller has added the write's outcome to its tenant's model.
+    /// The caller has added the write's outcome.
     pub fn finish_write(&mut self, round: u64) {
         let round = self.rounds.get_mut((round - self.verified_round_count) as usize);
         round.unwrap_or(&mut self.current_round).pending_write_count -= 1;
+    }
+
+    /// Adds the `changes` of one acknowledged write, in key order.
+    pub fn add_write(
+        &mut self,
+        tenant: u32,
+        changes: impl Iterator<Item = Change> + Clone,
+        oldest_txid: u64,
+    ) {
+        match &mut self.peers {
+            Some(peers) => {
+                peers.get_outbox(tenant).changes.extend(changes.map(|change| (tenant, change)))
+            }
+            None => self.models[tenant].add_changes(changes, oldest_txid),
+        }
+    }
+
+    pub fn add_unknown_write(&mut self, tenant: u32, key: u32, value: ValueId) {
+        match &mut self.peers {
+            Some(peers) => peers.get_outbox(tenant).unknown_writes.push((tenant, key, value)),
+            None => self.models[tenant].add_unknown_write(key, value),
+        }
+    }
+
+    /// Adds an observation of `tenant`, which another thread may own.
+    pub fn add_read(&mut self, tenant: u32, observation: Observation) {
+        match &mut self.peers {
+            Some(peers) => peers.get_outbox(tenant).observations.push(observation),
+            None => self.add_observation(observation),
+        }
     }
 
     pub fn add_observation(&mut self, observation: Observation) {
@@ -119,12 +171,43 @@ impl Verifier {
         self.current_round.observations.append(&mut observations);
     }
 
+    /// Returns whether the peers have finished their requests, and every closed round is verified.
     pub fn has_verified_closed_rounds(&self) -> bool {
-        self.rounds.is_empty()
+        self.rounds.is_empty() && self.get_peer_completed_us() == u64::MAX
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.rounds.is_empty() && self.current_round.observations.is_empty()
+    /// Returns whether the oldest closed round waits for no write.
+    pub fn can_verify_round(&self) -> bool {
+        self.rounds.front().is_some_and(|round| {
+            round.pending_write_count == 0 && round.end_us < self.get_peer_completed_us()
+        })
+    }
+
+    fn get_peer_completed_us(&self) -> u64 {
+        self.peers.as_ref().map_or(u64::MAX, Peers::get_completed_us)
+    }
+
+    /// Sends this thread's outcomes to their owners, and applies those of its own tenants.
+    pub fn exchange_outcomes(&mut self, oldest_txid: u64) {
+        let Some(peers) = &mut self.peers else { return };
+        let pending_round = self.rounds.iter().find(|round| round.pending_write_count > 0);
+        let completed_us = pending_round.unwrap_or(&self.current_round).start_us;
+        peers.send_outcomes(if self.has_finished_requests { u64::MAX } else { completed_us });
+        let mut changes = Vec::new();
+        while let Some(mut outcomes) = peers.receive_outcomes() {
+            changes.append(&mut outcomes.changes);
+            self.current_round.observations.append(&mut outcomes.observations);
+            for (tenant, key, value) in outcomes.unknown_writes {
+                self.models[tenant].add_unknown_write(key, value);
+            }
+        }
+        // The threads' shares of one commit interleave, so they are merged in one pass.
+        changes.sort_by_key(|(tenant, change)| (*tenant, change.get_position()));
+        for changes in changes.chunk_by(|left, right| left.0 == right.0) {
+            self.prefetch_keys(changes.iter().map(|(tenant, change)| (*tenant, change.key)));
+            let model = &mut self.models[changes[0].0];
+            model.add_changes(changes.iter().map(|(_, change)| *change), oldest_txid);
+        }
     }
 
     /// Closes the current round and verifies the rounds that no pending write precedes.
@@ -133,11 +216,14 @@ impl Verifier {
         let added_count = self.recent_observation_count / AVERAGED_TICK_COUNT;
         self.recent_observation_count -= added_count;
         let observations = Vec::with_capacity(added_count * 5 / 4);
-        let next_round = Round { pending_write_count: 0, observations };
+        let now_us = self.clock.get_time_us();
+        self.current_round.end_us = now_us;
+        let next_round = Round { start_us: now_us, observations, ..Default::default() };
         self.rounds.push_back(std::mem::replace(&mut self.current_round, next_round));
         let mut count = 0;
         while count < added_count * 3 / 2 + EXTRA_TICK_OBSERVATION_COUNT
-            && let Some(round) = self.rounds.pop_front_if(|round| round.pending_write_count == 0)
+            && self.can_verify_round()
+            && let Some(round) = self.rounds.pop_front()
         {
             self.verified_round_count += 1;
             count += round.observations.len();
@@ -159,13 +245,17 @@ impl Verifier {
 
     /// Starts loading what a change of each tenant and key touches.
     pub fn prefetch_writes(&self, keys: impl Iterator<Item = (u32, u32)> + Clone) {
+        // A hot thread's changes go to their owners, which prefetch for themselves.
+        if self.peers.is_some() {
+            return;
+        }
         self.prefetch_keys(keys.clone());
-        keys.filter_map(|(tenant, _)| self.models[tenant as usize].changes.back())
+        keys.filter_map(|(tenant, _)| self.models[tenant].changes.back())
             .for_each(|last| prefetch_memory(last, 2 * size_of::<Change>()));
     }
 
     fn prefetch_keys(&self, keys: impl Iterator<Item = (u32, u32)> + Clone) {
-        let keys = keys.map(|(tenant, key)| (&self.models[tenant as usize], key));
+        let keys = keys.map(|(tenant, key)| (&self.models[tenant], key));
         keys.clone().for_each(|(model, _)| prefetch_value(model));
         keys.clone().for_each(|(model, key)| model.prefetch_key(key));
         keys.for_each(|(model, key)| model.prefetch_last_version(key));
@@ -177,11 +267,7 @@ impl Verifier {
                 self.verify_read(tenant, key, read_txid, version, recorder);
             }
             Observation::Gap { tenant, keys, read_txid } => {
-                let model = &mut self.models[tenant as usize];
-                let keys = model.skip_deleted_keys(keys, read_txid);
-                for key in keys.start..keys.end.min(model.count_keys()) {
-                    self.verify_read(tenant, key, read_txid, Version::INITIAL, recorder);
-                }
+                self.verify_gap(tenant, keys, read_txid, recorder);
             }
             Observation::Start { cursor, txid } => self.start_cursor(cursor, txid),
             Observation::Event { cursor, key, version, received_us } => {
@@ -194,6 +280,23 @@ impl Verifier {
         }
     }
 
+    fn verify_gap(
+        &mut self,
+        tenant: u32,
+        mut keys: Range<u32>,
+        read_txid: u64,
+        recorder: &mut Recorder,
+    ) {
+        match self.models[tenant].has_versions_at(read_txid) {
+            true => recorder.findings.verified_count += 1,
+            false => recorder.findings.unverified_count += 1,
+        }
+        while let Some(key) = self.models[tenant].skip_absent_keys(keys.clone(), read_txid) {
+            self.verify_read(tenant, key, read_txid, Version::INITIAL, recorder);
+            keys.start = key + 1;
+        }
+    }
+
     fn verify_read(
         &self,
         tenant: u32,
@@ -202,7 +305,7 @@ impl Verifier {
         actual: Version,
         recorder: &mut Recorder,
     ) {
-        let model = &self.models[tenant as usize];
+        let model = &self.models[tenant];
         let Some(expected) = model.find_version(key, read_txid) else {
             recorder.findings.unverified_count += 1;
             return;

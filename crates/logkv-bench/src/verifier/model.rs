@@ -1,12 +1,14 @@
 //! One tenant's acknowledged writes, by key and in log order.
 
 use std::collections::VecDeque;
-use std::ops::Range;
+use std::ops::{Index, IndexMut, Range};
 
 use foldhash::HashMap;
+use itertools::Itertools;
 use logkv_runtime::prefetch_value;
 use smallvec::SmallVec;
 
+use super::lifetimes::LifetimeTree;
 use crate::dataset::ValueId;
 
 /// A tenant keeps this many changes whatever their age, for its watches that are rarely sent one.
@@ -22,6 +24,9 @@ impl Version {
     pub const INITIAL: Self = Self { txid: 0, value: ValueId::ABSENT };
 }
 
+/// Those of one key, in txid order.
+pub type Versions = SmallVec<[Version; 1]>;
+
 #[derive(Clone, Copy)]
 pub struct Change {
     pub txid: u64,
@@ -31,37 +36,91 @@ pub struct Change {
     pub acknowledged_us: u64,
 }
 
+impl Change {
+    /// Returns its position in the order of a stream.
+    pub fn get_position(&self) -> (u64, u32) {
+        (self.txid, self.key)
+    }
+}
+
+/// Which of a tenant's changes are kept in log order, for its watches and replays.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum ChangeRetention {
+    #[default]
+    None,
+    /// Those that a read may still name.
+    Recent,
+    /// For a stream that may fall behind without bound.
+    All,
+}
+
+/// The models of consecutive tenants, by tenant.
+pub struct Models {
+    first_tenant: u32,
+    models: Vec<TenantModel>,
+}
+
+impl Models {
+    pub fn new(tenants: Range<u32>) -> Self {
+        Self {
+            first_tenant: tenants.start,
+            models: tenants.map(|_| TenantModel::default()).collect(),
+        }
+    }
+}
+
+impl Index<u32> for Models {
+    type Output = TenantModel;
+
+    fn index(&self, tenant: u32) -> &TenantModel {
+        &self.models[(tenant - self.first_tenant) as usize]
+    }
+}
+
+impl IndexMut<u32> for Models {
+    fn index_mut(&mut self, tenant: u32) -> &mut TenantModel {
+        &mut self.models[(tenant - self.first_tenant) as usize]
+    }
+}
+
 #[derive(Default)]
 pub struct TenantModel {
-    /// By key, each in txid order.
-    versions: Vec<SmallVec<[Version; 1]>>,
+    /// By key.
+    versions: Vec<Versions>,
+    lifetimes: LifetimeTree,
     /// A key's versions below this txid may have been dropped, except for the last of them.
     dropped_version_txid: u64,
-    /// Sorted by txid and key. Empty unless a watch or a replay follows the tenant.
+    /// Sorted by position.
     pub changes: VecDeque<Change>,
     /// The position of `changes[0]` among all changes.
     pub dropped_change_count: u64,
     /// The txid of the last change that was dropped.
     pub dropped_change_txid: u64,
-    pub is_followed: bool,
+    pub change_retention: ChangeRetention,
     /// By key, the writes that may have been applied, under any txid.
     unknown_writes: HashMap<u32, Vec<ValueId>>,
-    /// Invariant: the last version of each of these keys is a delete at or below `deleted_txid`.
-    deleted_keys: Range<u32>,
-    deleted_txid: u64,
 }
 
 impl TenantModel {
-    /// Adds `change`, and may drop what no answer at or above `oldest_txid` depends on.
-    pub fn add_change(&mut self, change: Change, oldest_txid: u64) {
-        self.add_version(change, oldest_txid);
-        if !self.is_followed {
-            return;
+    /// Adds `changes`, which are sorted by position, and may drop what no answer at or above
+    /// `oldest_txid` depends on.
+    pub fn add_changes(&mut self, changes: impl Iterator<Item = Change> + Clone, oldest_txid: u64) {
+        changes.clone().for_each(|change| self.add_version(change, oldest_txid));
+        let first =
+            changes.clone().next().filter(|_| self.change_retention != ChangeRetention::None);
+        let Some(first) = first else { return };
+        let is_later = |other: &&Change| other.get_position() > first.get_position();
+        match self.changes.iter().rev().take_while(is_later).count() {
+            0 => self.changes.extend(changes),
+            later_count => {
+                let later = self.changes.split_off(self.changes.len() - later_count);
+                let is_ordered =
+                    |left: &Change, right: &Change| left.get_position() <= right.get_position();
+                self.changes.extend(later.into_iter().merge_by(changes, is_ordered));
+            }
         }
-        let is_later = |other: &&Change| (other.txid, other.key) > (change.txid, change.key);
-        let later_count = self.changes.iter().rev().take_while(is_later).count();
-        self.changes.insert(self.changes.len() - later_count, change);
-        while self.changes.len() > MIN_CHANGE_COUNT
+        while self.change_retention == ChangeRetention::Recent
+            && self.changes.len() > MIN_CHANGE_COUNT
             && let Some(dropped) = self.changes.pop_front_if(|first| first.txid < oldest_txid)
         {
             self.dropped_change_count += 1;
@@ -73,9 +132,7 @@ impl TenantModel {
         if self.versions.len() <= key as usize {
             self.versions.resize(key as usize + 1, SmallVec::new());
         }
-        if self.deleted_keys.contains(&key) {
-            self.deleted_keys.end = key;
-        }
+        self.lifetimes.invalidate_key(key);
         let versions = &mut self.versions[key as usize];
         if versions.len() == versions.capacity() {
             let old_count = versions.partition_point(|version| version.txid <= oldest_txid);
@@ -85,8 +142,7 @@ impl TenantModel {
                 self.dropped_version_txid = oldest_txid;
             }
         }
-        let later_count = versions.iter().rev().take_while(|other| other.txid > txid).count();
-        versions.insert(versions.len() - later_count, Version { txid, value });
+        versions.insert(count_versions(versions, txid), Version { txid, value });
     }
 
     /// Starts loading the list of a key's versions.
@@ -108,58 +164,32 @@ impl TenantModel {
         self.unknown_writes.get(&key).is_some_and(|values| values.contains(&value))
     }
 
-    /// Returns one more than the highest key that has an acknowledged write.
-    pub fn count_keys(&self) -> u32 {
-        self.versions.len() as u32
+    /// Returns whether no key's version at `txid` has been dropped.
+    pub fn has_versions_at(&self, txid: u64) -> bool {
+        txid >= self.dropped_version_txid
     }
 
-    /// Returns `keys` without the first ones that are known to be deleted at `txid`. The longest such
-    /// range is remembered, so that each scan of a queue does not check every consumed key again.
-    pub fn skip_deleted_keys(&mut self, keys: Range<u32>, txid: u64) -> Range<u32> {
-        if !self.deleted_keys.contains(&keys.start) {
-            if keys.len() <= self.deleted_keys.len() {
-                return keys;
-            }
-            (self.deleted_keys, self.deleted_txid) = (keys.start..keys.start, 0);
-        }
-        while let Some(versions) = self.versions.get(self.deleted_keys.end as usize)
-            && let Some(last) = versions.last()
-            && (last.value == ValueId::ABSENT && last.txid <= txid)
-        {
-            self.deleted_keys.end += 1;
-            self.deleted_txid = self.deleted_txid.max(last.txid);
-        }
-        if txid < self.deleted_txid { keys } else { self.deleted_keys.end.min(keys.end)..keys.end }
+    /// Returns the first of `keys` that may have a value at `txid`, by the versions that are kept.
+    pub fn skip_absent_keys(&mut self, keys: Range<u32>, txid: u64) -> Option<u32> {
+        self.lifetimes.find_key(&self.versions, keys, txid)
     }
 
     /// Returns the last acknowledged version at or below `txid`, or `None` if it may be dropped.
     pub fn find_version(&self, key: u32, txid: u64) -> Option<Version> {
         let versions = self.versions.get(key as usize).map_or(&[][..], SmallVec::as_slice);
-        // A latest read is at most a few versions behind, so the search starts with the last ones.
-        let mut starts = (0..).map(|exponent| versions.len().saturating_sub(1 << (2 * exponent)));
-        let start = starts.find(|&start| start == 0 || versions[start].txid <= txid)?;
-        match start + versions[start..].partition_point(|version| version.txid <= txid) {
-            0 => (versions.is_empty() || txid >= self.dropped_version_txid)
-                .then_some(Version::INITIAL),
+        match count_versions(versions, txid) {
+            0 => (versions.is_empty() || self.has_versions_at(txid)).then_some(Version::INITIAL),
             count => Some(versions[count - 1]),
         }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_keys_that_are_deleted_at_the_txid_are_skipped() {
-        let mut model = TenantModel::default();
-        let create_change =
-            |txid, key, value| Change { txid, key, value, scheduled_us: 0, acknowledged_us: 0 };
-        (0..10).for_each(|key| model.add_change(create_change(1, key, ValueId(7)), 0));
-        (0..8).for_each(|key| model.add_change(create_change(2, key, ValueId::ABSENT), 0));
-        assert_eq!(model.skip_deleted_keys(0..10, 2), 8..10);
-        assert_eq!(model.skip_deleted_keys(0..10, 1), 0..10);
-        model.add_change(create_change(3, 5, ValueId(8)), 0);
-        assert_eq!(model.skip_deleted_keys(0..10, 3), 5..10);
+/// Returns the number of `versions` at or below `txid`.
+fn count_versions(versions: &[Version], txid: u64) -> usize {
+    // A latest read or a write is at most a few versions behind, so the search starts with the last ones.
+    let mut start = versions.len().saturating_sub(1);
+    while start > 0 && versions[start].txid > txid {
+        start = versions.len().saturating_sub(4 * (versions.len() - start));
     }
+    start + versions[start..].partition_point(|version| version.txid <= txid)
 }

@@ -43,18 +43,18 @@ impl Verifier {
         });
         let cursors: Vec<_> = cursors.take(MAX_PREFETCHED_CURSORS).collect();
         for cursor in &cursors {
-            prefetch_value(&self.models[cursor.tenant as usize]);
+            prefetch_value(&self.models[cursor.tenant]);
             prefetch_value(&self.tenants[cursor.tenant as usize]);
         }
         for cursor in cursors {
-            let model = &self.models[cursor.tenant as usize];
+            let model = &self.models[cursor.tenant];
             cursor.get_index(model).and_then(|index| model.changes.get(index)).map(prefetch_value);
         }
     }
 
     pub(super) fn start_cursor(&mut self, cursor: u32, txid: u64) {
         let cursor = &mut self.cursors[cursor as usize];
-        let model = &self.models[cursor.tenant as usize];
+        let model = &self.models[cursor.tenant];
         let index = model.changes.partition_point(|change| change.txid <= txid);
         cursor.position = Some(model.dropped_change_count + index as u64);
     }
@@ -67,10 +67,9 @@ impl Verifier {
         recorder: &mut Recorder,
     ) -> Option<Change> {
         let cursor = &mut self.cursors[cursor as usize];
-        let model = &self.models[cursor.tenant as usize];
+        let model = &self.models[cursor.tenant];
         let mut index = cursor.get_index(model)?;
-        while let Some(change) = model.changes.get(index).filter(|next| (next.txid, next.key) < end)
-        {
+        while let Some(change) = model.changes.get(index).filter(|next| next.get_position() < end) {
             if cursor.keys.contains(&change.key) {
                 let tenant = &self.tenants[cursor.tenant as usize];
                 let message = format!(
@@ -96,9 +95,9 @@ impl Verifier {
         recorder: &mut Recorder,
     ) {
         let next = self.advance_cursor(cursor, (version.txid, key), recorder);
-        let change = next.filter(|change| (change.txid, change.key) == (version.txid, key));
+        let change = next.filter(|change| change.get_position() == (version.txid, key));
         let cursor = &mut self.cursors[cursor as usize];
-        let (model, tenant) = (&self.models[cursor.tenant as usize], cursor.tenant as usize);
+        let (model, tenant) = (&self.models[cursor.tenant], cursor.tenant as usize);
         if change.is_none() && version.txid <= model.dropped_change_txid {
             recorder.findings.unverified_count += 1;
             if cursor.is_watch && cursor.live_since_us != u64::MAX {
@@ -133,7 +132,7 @@ impl Verifier {
     pub fn list_undelivered(&self) -> impl Iterator<Item = (u32, &Change)> {
         let cursors = self.cursors.iter().map(|(_, cursor)| cursor);
         cursors.filter(|cursor| cursor.live_since_us != u64::MAX).flat_map(|cursor| {
-            let model = &self.models[cursor.tenant as usize];
+            let model = &self.models[cursor.tenant];
             let changes =
                 model.changes.range(cursor.get_index(model).unwrap_or(model.changes.len())..);
             let matches = changes.filter(|change| cursor.keys.contains(&change.key));

@@ -15,7 +15,8 @@ pub struct Fault {
     pub every: Option<Duration>,
     pub action: FaultAction,
     pub target: Option<ProcessTarget>,
-    /// The length of a pause or of bucket faults, or the gap between the steps of a rolling restart.
+    /// The length of a pause, of bucket faults or of an external fault, or the gap between the steps of a
+    /// rolling restart.
     #[serde(default, with = "humantime_serde")]
     pub duration: Duration,
     /// The body of the bucket's `PUT /_control/faults`.
@@ -60,6 +61,14 @@ pub enum ProcessTarget {
 impl Fault {
     pub fn needs_target(&self) -> bool {
         !matches!(self.action, FaultAction::Handoff | FaultAction::Bucket | FaultAction::External)
+    }
+
+    /// Returns how long the fault is in effect. `logkv up` restarts a process at once.
+    pub fn get_length(&self) -> Duration {
+        match self.action {
+            FaultAction::Pause | FaultAction::Bucket | FaultAction::External => self.duration,
+            _ => Duration::ZERO,
+        }
     }
 
     /// Returns the offsets at which the fault occurs in a run of `run_duration`.

@@ -10,12 +10,19 @@ use serde::{Deserialize, Serialize};
 pub struct Limit {
     /// A name in the report, or `*` for each.
     pub operation: String,
-    /// By default the limits apply to both groups.
+    /// By default the limits apply to all tenants and to the least active half.
     pub tenants: Option<TenantGroup>,
     #[serde(with = "humantime_serde")]
     pub from: Duration,
     #[serde(with = "humantime_serde")]
     pub until: Option<Duration>,
+    /// Applies the limits once for each fault, from this long after its end until the next fault.
+    #[serde(with = "humantime_serde")]
+    pub after_fault: Option<Duration>,
+    /// Applies the limits to each second by itself.
+    pub every_second: bool,
+    /// Omits the limits if the run has no such operation. Otherwise they are not evaluated.
+    pub optional: bool,
     #[serde(with = "humantime_serde")]
     pub p50: Option<Duration>,
     #[serde(with = "humantime_serde")]
@@ -23,7 +30,7 @@ pub struct Limit {
     #[serde(with = "humantime_serde")]
     pub max: Option<Duration>,
     pub min_success_ratio: Option<f64>,
-    /// Successes of all tenants, at multiple 1.
+    /// Successes at multiple 1, by default of all tenants only.
     pub min_rate_per_s: Option<f64>,
     /// The longest time after a fault in which no new operation succeeds.
     #[serde(with = "humantime_serde")]
@@ -36,6 +43,8 @@ pub struct Limit {
 #[serde(rename_all = "snake_case")]
 pub enum TenantGroup {
     All,
+    /// All but the hot tenants.
+    Others,
     LeastActiveHalf,
 }
 

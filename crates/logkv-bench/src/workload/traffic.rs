@@ -14,6 +14,8 @@ pub struct OperationGroup {
     /// At multiple 1.
     pub rate_per_s: f64,
     pub tenants: TenantChoice,
+    /// Needs `tenants` to name one tenant.
+    pub rotation: Option<Rotation>,
     pub keys: KeyChoice,
     /// The fraction of the writes that are deletes.
     pub delete_fraction: f64,
@@ -44,6 +46,7 @@ impl Default for OperationGroup {
             kind: OperationKind::Get,
             rate_per_s: 0.0,
             tenants: TenantChoice::default(),
+            rotation: None,
             keys: KeyChoice::Zipf,
             delete_fraction: 0.0,
             key_count: 1,
@@ -59,6 +62,13 @@ impl Default for OperationGroup {
 }
 
 impl OperationGroup {
+    /// Returns the ranks that get all of the requests in turn, or none if the requests are spread.
+    pub fn list_ranks(&self, tenant_count: usize) -> Vec<usize> {
+        let Some(first_rank) = self.tenants.get_rank(tenant_count) else { return Vec::new() };
+        let count = self.rotation.map_or(1, |rotation| rotation.tenant_count as usize);
+        (first_rank..first_rank + count).map(|rank| rank % tenant_count).collect()
+    }
+
     pub fn get_name(&self) -> &str {
         self.name.as_deref().unwrap_or(match (self.kind, self.age) {
             (OperationKind::Write, _) => "write",
@@ -84,6 +94,15 @@ pub enum OperationKind {
     ConditionalUpdate,
 }
 
+/// Moves the requests to the tenant of the next rank every `period`, among `tenant_count` tenants.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rotation {
+    #[serde(with = "humantime_serde")]
+    pub period: Duration,
+    pub tenant_count: u32,
+}
+
 /// Multiplies the rate by `factor` during the last `duration` of every `period`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -104,6 +123,10 @@ pub enum TenantChoice {
     /// Watches take the tenants in turn, so that each has the same number.
     Uniform,
     Largest,
+    /// One tenant, by decreasing size from 0, modulo the number of tenants.
+    Rank(u32),
+    /// The part of [`Self::Weighted`] traffic that goes to the tenants that no group singles out.
+    Others,
     /// Uniformly among the smaller half.
     LeastActiveHalf,
     /// The part of [`Self::Weighted`] traffic that goes to the first shard of a new store with 16.
@@ -112,11 +135,24 @@ pub enum TenantChoice {
     OtherShards,
 }
 
+impl TenantChoice {
+    /// Returns `None` unless it names one tenant.
+    pub fn get_rank(self, tenant_count: usize) -> Option<usize> {
+        match self {
+            Self::Largest => Some(0),
+            Self::Rank(rank) => Some(rank as usize % tenant_count),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum KeyChoice {
     Zipf,
     Uniform,
+    /// Uniformly among this many of the most popular keys.
+    Hottest(u32),
     /// The tenant's first key. A scan starts there.
     First,
     /// Keys that are never written, between those that are.
@@ -127,6 +163,8 @@ pub enum KeyChoice {
     Recent,
     /// The first key that neither the load phase nor an earlier request of this kind deleted.
     Oldest,
+    /// Uniformly among the keys before [`Self::Oldest`].
+    Deleted,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

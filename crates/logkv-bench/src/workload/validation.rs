@@ -67,6 +67,15 @@ impl OperationGroup {
             _ => true,
         };
         ensure!(is_valid_choice, "{} cannot be {:?} for this kind", get_field("keys"), self.keys);
+        if let KeyChoice::Hottest(count) = self.keys {
+            check_range(&get_field("keys.hottest"), count, 1..=u32::MAX)?;
+        }
+        if let Some(rotation) = self.rotation {
+            let has_one_tenant = self.tenants.get_rank(usize::MAX).is_some();
+            ensure!(has_one_tenant, "{} needs tenants to name one tenant", get_field("rotation"));
+            check_range(&get_field("rotation.period"), rotation.period, PERIODS)?;
+            check_range(&get_field("rotation.tenant_count"), rotation.tenant_count, 1..=10_000)?;
+        }
         if let Some(period) = self.hot_set_period {
             check_range(&get_field("hot_set_period"), period, PERIODS)?;
         }

@@ -38,6 +38,15 @@ key_count = 160
 value_size_bytes = 64
 "#;
 
+/// Returns [`WORKLOAD`] with two tenants that get all requests in turn. Each thread owns one of them,
+/// and sends requests of both.
+fn create_hot_workload() -> String {
+    let fields =
+        r#"{ tenants = "largest", rotation = { period = "200ms", tenant_count = 2 }, kind"#;
+    (WORKLOAD.replace("{ kind", fields).replace("= 160", "= 80"))
+        .replace("tenant_count = 4", "tenant_count = 2")
+}
+
 #[derive(Parser)]
 struct Command {
     #[command(flatten)]
@@ -110,7 +119,33 @@ async fn failures_miss_the_success_limit_without_a_violation() {
 }
 
 #[tokio::test]
+async fn hot_tenants_on_several_threads_have_no_false_violation() {
+    // The second thread of a single tenant owns none.
+    for workload in
+        [create_hot_workload(), WORKLOAD.replace("tenant_count = 4", "tenant_count = 1")]
+    {
+        for defect in [Defect::None, Defect::UnknownOutcome] {
+            let report = run_text(&workload, "--workload", defect, &["--history-tenants=2"]);
+            let report = report.await.unwrap();
+            assert_eq!([&report["checks"]["violations"], &report["problems"]], [&json!([]); 2]);
+            assert_eq!(report["generator"]["processes"][0]["thread_count"], 2);
+            assert_eq!(report["checks"]["unverified_count"], 0);
+            assert!((280..520).contains(&count_operations(&report, "write")));
+        }
+    }
+}
+
+#[tokio::test]
 async fn every_defect_is_found_without_a_history() {
+    assert_defects_are_found(WORKLOAD).await;
+}
+
+#[tokio::test]
+async fn every_defect_is_found_in_hot_tenants() {
+    assert_defects_are_found(&create_hot_workload()).await;
+}
+
+async fn assert_defects_are_found(workload: &str) {
     for (defect, rule) in [
         (Defect::LostWrite, "stream_gap"),
         (Defect::RefusedWriteApplied, "wrong_event"),
@@ -123,7 +158,7 @@ async fn every_defect_is_found_without_a_history() {
         (Defect::MissingEvent, "stream_gap"),
         (Defect::RepeatedEvent, "stream_order"),
     ] {
-        let report = run_workload(defect, &[]).await;
+        let report = run_text(workload, "--workload", defect, &[]).await.unwrap();
         let counts = &report["checks"]["violation_counts"];
         assert!(
             counts[rule].as_u64() > Some(0) && report["passed"] == false,
@@ -159,13 +194,35 @@ async fn seed_repeats_the_requests() {
     assert!(counts[0] == counts[1] && counts[0] != counts[2], "{counts:?}");
 }
 
+fn create_line(phase: &str, at_ms: u64, op: &str, mut fields: Value) -> String {
+    let common = json!({"phase": phase, "at_us": at_ms * 1000, "op": op, "tenant": "acme"});
+    fields.as_object_mut().unwrap().extend(common.as_object().unwrap().clone());
+    format!("{fields}\r\n")
+}
+
+#[tokio::test]
+async fn every_answer_of_a_queue_trace_is_verified_on_several_threads() {
+    let create_key = |index: u64| json!({"key": format!("queue/{index:04}"), "value_size": 8});
+    let mut trace = String::new();
+    for index in (0..400).rev() {
+        trace += &create_line("run", 2 * index, "put", create_key(index));
+        trace += &create_line("run", 2 * index + 20, "delete", create_key(index));
+        trace += &create_line("run", 2 * index + 1, "get", create_key(index));
+    }
+    let run_trace = async |trace: &str, defect| {
+        run_text(trace, "--trace", defect, &["--history-tenants=0"]).await.unwrap()
+    };
+    let report = run_trace(&trace, Defect::None).await;
+    assert_eq!([&report["checks"]["verified_count"], &report["violation_count"]], [400, 0]);
+    assert_eq!(report["generator"]["processes"][0]["thread_count"], 2);
+    // Each of these scans crosses more than 256 deleted keys.
+    trace.extend((600..900).map(|at_ms| create_line("run", at_ms, "scan", json!({}))));
+    assert_eq!(run_trace(&trace, Defect::None).await["violation_count"], 0);
+    assert_ne!(run_trace(&trace, Defect::MissingRow).await["violation_count"], 0);
+}
+
 #[tokio::test]
 async fn trace_is_replayed_exactly() {
-    let create_line = |phase, at_ms: u64, op, mut fields: Value| {
-        let common = json!({"phase": phase, "at_us": at_ms * 1000, "op": op, "tenant": "acme"});
-        fields.as_object_mut().unwrap().extend(common.as_object().unwrap().clone());
-        format!("{fields}\r\n")
-    };
     let mut trace = String::from("\u{feff}");
     for index in 0..150 {
         trace += &create_line(
@@ -211,6 +268,12 @@ async fn invalid_input_is_an_error_that_names_the_value() {
             WORKLOAD.replace("operation = \"write\"", "operation = \"put\""),
             "operation \"put\"",
         ),
+        (
+            "--workload",
+            create_hot_workload().replace("largest", "uniform"),
+            "rotation of operation \"write\" needs tenants to name one tenant",
+        ),
+        ("--workload", WORKLOAD.replace("\"first\"", "{ hottest = 0 }"), "keys.hottest"),
         ("--workload", "faults = [{ at = \"1s\", action = \"kill\" }]".into(), "needs a target"),
         (
             "--trace",

@@ -1,0 +1,93 @@
+use serde_json::{Value, json};
+
+use super::Report;
+use crate::clock::SECOND_US;
+use crate::cluster::FaultEvent;
+use crate::dataset::Activity;
+use crate::measurement::{Measurement, Origin};
+use crate::workload::FaultAction;
+
+/// Reports 30 s of gets that take 1 ms, or 100 ms for the hot tenant. A pause from 5 s to 10 s fails
+/// them until 12.5 s, and slows them until 14 s. A second pause fails them from 24.9 s.
+fn build_report(workload: &str) -> Value {
+    let mut measurement = Measurement {
+        workload: toml::from_str(workload).unwrap(),
+        duration_s: 30.0,
+        ..Default::default()
+    };
+    let metric = measurement.metric_names.register_name("get");
+    for time_ms in 0..30_000 {
+        let origin = Origin { metric, activity: Activity::Normal, scheduled_us: time_ms * 1000 };
+        let timeline = &mut measurement.timeline;
+        match time_ms {
+            5000..=12_500 | 24_900.. => timeline.record_failure(origin, "unavailable"),
+            12_501..12_600 | 13_950..14_000 => timeline.record_success(origin, 50_000, 0),
+            _ => timeline.record_success(origin, 1000, 0),
+        }
+        if time_ms % 500 == 0 {
+            timeline.record_success(Origin { activity: Activity::Hot, ..origin }, 100_000, 0);
+        }
+    }
+    measurement.faults.extend([(5, 10), (25, 30)].map(|(start_s, end_s)| FaultEvent {
+        offset_us: start_s * SECOND_US,
+        end_us: end_s * SECOND_US,
+        action: FaultAction::Pause,
+        target: None,
+        addresses: Vec::new(),
+    }));
+    let report = Report::build(&measurement);
+    let mut value = serde_json::to_value(&report).unwrap();
+    value["summary"] = report.to_string().into();
+    value
+}
+
+fn evaluate_limit(fields: &str) -> Value {
+    build_report(&format!("limits = [{{ operation = 'get', {fields} }}]"))["limits"][0].take()
+}
+
+#[test]
+fn verdict_names_unevaluated_limits() {
+    let met_limit = "{ operation = 'get', until = '4s', p99 = '2ms' }";
+    let optional_limit = "{ operation = 'watch_delivery', p99 = '1s', optional = true }";
+    let report = build_report(&format!("limits = [{met_limit}, {optional_limit}]"));
+    assert_eq!(report["verdict"], "passed");
+    for workload in [
+        "cluster_limits = { level_after = '1m' }",
+        "limits = [{ operation = 'watch_delivery', p99 = '1s' }]",
+        "limits = [{ operation = '*', from = '1m', min_success_ratio = 1 }]",
+        "limits = [{ operation = 'get', tenants = 'least_active_half', p99 = '1s' }]",
+        "limits = [{ operation = 'get', after_fault = '20s', p99 = '1s' }]",
+    ] {
+        let report = build_report(workload);
+        assert_eq!(report["verdict"], "passed_with_unevaluated_limits", "{workload}");
+        assert!(report["summary"].as_str().unwrap().contains("PASSED WITH UNEVALUATED LIMITS"));
+        assert_eq!(report["passed"], true);
+    }
+}
+
+#[test]
+fn limit_of_other_tenants_omits_the_hot_tenant() {
+    assert_eq!(evaluate_limit("until = '4s', max = '2ms'")["verdict"], "missed");
+    assert_eq!(evaluate_limit("until = '4s', max = '2ms', tenants = 'others'")["verdict"], "met");
+}
+
+#[test]
+fn limit_on_every_second_finds_the_worst() {
+    let fields = "from = '13s', until = '24s', p99 = '5ms'";
+    assert_eq!(evaluate_limit(fields)["verdict"], "met");
+    let result = evaluate_limit(&format!("{fields}, every_second = true"));
+    assert_eq!((&result["verdict"], &result["worst_second"]), (&json!("missed"), &json!(13)));
+}
+
+#[test]
+fn recovery_is_measured_from_the_end_of_a_fault_until_the_next() {
+    assert_eq!(evaluate_limit("after_fault = '2s', min_success_ratio = 1")["verdict"], "missed");
+    assert_eq!(evaluate_limit("after_fault = '3s', min_success_ratio = 1")["verdict"], "met");
+    let report = build_report("");
+    let recovery = &report["faults"][0]["after_end"]["get"];
+    assert_eq!([&recovery["last_failure_ms"], &recovery["normal_latency_ms"]], [2500, 4000]);
+    let periods = recovery["periods"].as_array().unwrap().iter();
+    let failure_counts: Vec<_> = periods.map(|period| &period["failure_count"]).collect();
+    assert_eq!(failure_counts, [2501, 1501, 0, 0, 0]);
+    assert_eq!(report["faults"][1]["after_end"], json!({}));
+}
