@@ -12,9 +12,10 @@ pub const DIRECTORY_KEY_COUNT: u32 = 128;
 pub const MIN_KEY_SIZE_BYTES: usize = 11;
 const SHARED_PREFIX_BYTE: u8 = b'p';
 const DIRECTORY_SIZE_BYTES: usize = 8;
+const ONES: u64 = 0x0101_0101_0101_0101;
 
 pub enum KeySpace {
-    /// Key 255 is the shared prefix, `0000001/7f-`, and random hexadecimal digits.
+    /// Key 255 is the shared prefix, `0000001/7f-`, and random letters from `a` to `p`.
     Generated { shared_prefix_bytes: usize, size_bytes: usize },
     /// The keys of a trace, sorted.
     Listed(Box<IndexSet<Box<str>, RandomState>>),
@@ -84,17 +85,19 @@ fn write_path(index: u32, path: &mut [u8]) {
     name[..7].copy_from_slice(&encode_hex(index / DIRECTORY_KEY_COUNT)[1..]);
     name[8..10].copy_from_slice(&encode_hex(index % DIRECTORY_KEY_COUNT)[6..]);
     (name[7], name[10]) = (b'/', b'-');
-    let get_digits = |position: usize| {
-        encode_hex(mix_bits(u64::from(index) << 16 | position as u64 | 1 << 63) as u32)
+    let get_letters = |position: usize| {
+        let bits = mix_bits(u64::from(index) << 16 | position as u64 | 1 << 63);
+        let [low, high] =
+            [bits, bits >> 4].map(|bits| (bits & (ONES * 0x0f)) + ONES * u64::from(b'a'));
+        (u128::from(high) << 64 | u128::from(low)).to_le_bytes()
     };
-    let (words, rest) = suffix.as_chunks_mut();
-    words.iter_mut().enumerate().for_each(|(position, word)| *word = get_digits(position));
-    rest.iter_mut().zip(get_digits(words.len())).for_each(|(byte, digit)| *byte = digit);
+    let (chunks, rest) = suffix.as_chunks_mut();
+    chunks.iter_mut().enumerate().for_each(|(position, chunk)| *chunk = get_letters(position));
+    rest.copy_from_slice(&get_letters(chunks.len())[..rest.len()]);
 }
 
 /// Returns the eight digits of `bits`, computed in one register.
 fn encode_hex(bits: u32) -> [u8; 8] {
-    const ONES: u64 = 0x0101_0101_0101_0101;
     let mut digits = u64::from(bits);
     digits = (digits | digits << 16) & 0x0000_ffff_0000_ffff;
     digits = (digits | digits << 8) & 0x00ff_00ff_00ff_00ff;
@@ -121,7 +124,7 @@ mod tests {
     #[test]
     fn altered_key_has_no_index() {
         let key = KEYS.get_key(300);
-        for altered in [&key[..47], &format!("{}g", &key[..47]), "", "pppé000001/7f"] {
+        for altered in [&key[..47], &format!("{}z", &key[..47]), "", "pppé000001/7f"] {
             assert_eq!(KEYS.find_index(altered), None);
         }
     }

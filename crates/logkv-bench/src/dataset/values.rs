@@ -81,15 +81,21 @@ pub fn decode_value(salt: u64, key: u32, value: &[u8]) -> Option<ValueId> {
     let id = ValueId::for_short_value(value.len())
         .or_else(|| Some(ValueId(u32::from_le_bytes(*value.first_chunk()?) ^ key_hash as u32)))?;
     let mut mask = compute_mask(key_hash, id, value.len());
-    let mut is_intact =
-        compute_first_word(key_hash, id, mask).to_le_bytes().starts_with(first_bytes);
+    let first_word = compute_first_word(key_hash, id, mask);
+    let mut is_intact = match first_bytes.first_chunk() {
+        Some(bytes) => u64::from_le_bytes(*bytes) == first_word,
+        None => first_word.to_le_bytes().starts_with(first_bytes),
+    };
     for chunk in rest.chunks(PATTERN_WORD_COUNT * 8) {
         mask = mix_bits(mask);
         let (words, last_bytes) = chunk.as_chunks();
         let difference = (words.iter().zip(&PATTERN))
             .fold(0, |bits, (word, pattern)| bits | u64::from_le_bytes(*word) ^ pattern ^ mask);
         let last_word = PATTERN[words.len() % PATTERN_WORD_COUNT] ^ mask;
-        is_intact &= difference == 0 && last_word.to_le_bytes().starts_with(last_bytes);
+        // A partial word ends the value, so one load has its bytes, with no branch on their number.
+        let unused_bits = 64 - 8 * last_bytes.len() as u32;
+        let actual_word = u64::from_le_bytes(*value.last_chunk()?).unbounded_shr(unused_bits);
+        is_intact &= difference | (actual_word ^ last_word).unbounded_shl(unused_bits) == 0;
     }
     is_intact.then_some(id)
 }

@@ -145,8 +145,7 @@ impl Driver {
                 let state = &mut *thread.lock_state();
                 state.frontier.synchronize_txid(now_us);
                 let is_complete = is_complete(state, now_us)?;
-                let next_outbox = Vec::with_capacity(state.outbox.len() * 5 / 4);
-                (is_complete, std::mem::replace(&mut state.outbox, next_outbox))
+                (is_complete, std::mem::take(&mut state.outbox))
             };
             store.submit_requests(requests, &self.sink);
             // The client sends before the verification takes the thread.
@@ -280,6 +279,7 @@ impl Driver {
                 schedule.take_steps(sent_us, &mut steps)?;
             }
             state.prefetch_tenants(&steps);
+            state.outbox.reserve(steps.len());
             steps.drain(..).for_each(|step| state.begin_run_step(step, now_us));
             Ok(sent_us == duration_us)
         });

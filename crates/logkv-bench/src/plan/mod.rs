@@ -4,6 +4,7 @@ mod arrivals;
 mod layout;
 mod synthetic;
 mod trace;
+mod zipf;
 
 use std::io;
 use std::iter::Peekable;
@@ -178,7 +179,7 @@ impl Plan {
         };
         for limit in &workload.limits {
             let (name, names) = (&limit.operation, &plan.metric_names);
-            let is_known = name == "*" || names.find_metric(name).is_some();
+            let is_known = name == "*" || limit.optional || names.find_metric(name).is_some();
             ensure!(
                 is_known,
                 "a limit names operation {name:?}; expected * or one of {:?}",
