@@ -31,7 +31,8 @@ const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 #[derive(Args)]
 #[command(after_help = "\
 Environment variables without a flag:
-  LOGKV_ADMIN_TOKEN  the token that may do everything, of at least 16 bytes; without it, only tenant tokens are accepted")]
+  LOGKV_ADMIN_TOKEN            the token that may do everything, of at least 16 bytes; without it, only tenant tokens are accepted
+  LOGKV_SECONDARY_ADMIN_TOKEN  a second admin token, for a rotation")]
 pub struct ComputeArguments {
     #[command(flatten)]
     storage: StorageArguments,
@@ -51,6 +52,10 @@ pub struct ComputeArguments {
     /// Web origins that may call the HTTP interface, such as https://app.example.com, or * for all
     #[arg(long, env = "LOGKV_CORS_ORIGINS", value_name = "ORIGIN", value_delimiter = ',')]
     cors_origins: Vec<AllowedOrigin>,
+
+    /// Accept the tenant tokens of the store that this copy replaces, whose ID their error names
+    #[arg(long, env = "LOGKV_ACCEPTED_TOKEN_ISSUERS", value_name = "ID", value_delimiter = ',', value_parser = parse_issuer_id)]
+    accepted_token_issuers: Vec<String>,
 
     /// Connections beyond which requests are refused [default: 10000]
     #[arg(long, env = "LOGKV_MAX_CONNECTIONS", value_name = "N")]
@@ -118,14 +123,24 @@ fn create_config(arguments: &ComputeArguments, url: String) -> Result<NodeConfig
     };
     let mut config = NodeConfig::new(url, cache);
     config.index.memory_size_bytes = index_size_bytes;
-    config.admin_token = std::env::var("LOGKV_ADMIN_TOKEN")
-        .ok()
-        .map(|token| token.trim().to_owned())
-        .filter(|token| !token.is_empty());
-    if let Some(token) = &config.admin_token {
-        logkv_compute::validate_admin_token("LOGKV_ADMIN_TOKEN", token)?;
-    }
+    config.admin_token = read_admin_token("LOGKV_ADMIN_TOKEN")?;
+    config.secondary_admin_token = read_admin_token("LOGKV_SECONDARY_ADMIN_TOKEN")?;
+    config.accepted_token_issuers.clone_from(&arguments.accepted_token_issuers);
     Ok(config)
+}
+
+fn read_admin_token(variable_name: &str) -> Result<Option<String>> {
+    let text = std::env::var(variable_name).unwrap_or_default();
+    let Some(token) = Some(text.trim()).filter(|token| !token.is_empty()) else { return Ok(None) };
+    logkv_compute::validate_admin_token(variable_name, token)?;
+    Ok(Some(token.to_owned()))
+}
+
+fn parse_issuer_id(text: &str) -> Result<String> {
+    let id = text.trim().to_ascii_lowercase();
+    let is_valid = id.len() == 16 && id.bytes().all(|byte| byte.is_ascii_hexdigit());
+    anyhow::ensure!(is_valid, "expected the 16 hexadecimal digits in the error of a refused token");
+    Ok(id)
 }
 
 async fn announce_when_ready(node: Node, url: String) {

@@ -12,5 +12,6 @@ mod stand_in;
 #[path = "../support/mod.rs"]
 mod support;
 mod tls;
+mod tokens;
 mod transactions;
 mod watches;

@@ -22,6 +22,8 @@ pub struct Cluster {
     bucket: Arc<MemoryBucket>,
     wall_offset_s: i64,
     cache_directory: TempDir,
+    /// The bucket is a copy, whose nodes accept the tokens of the original only with this.
+    pub accepted_token_issuers: Vec<String>,
 }
 
 impl Cluster {
@@ -35,7 +37,13 @@ impl Cluster {
         for (name, bytes) in objects {
             bucket.create(name, bytes.clone().into()).await.unwrap();
         }
-        Self { network, bucket, wall_offset_s, cache_directory: TempDir::new().unwrap() }
+        Self {
+            network,
+            bucket,
+            wall_offset_s,
+            cache_directory: TempDir::new().unwrap(),
+            accepted_token_issuers: Vec::new(),
+        }
     }
 
     pub async fn read_objects(&self) -> Objects {
@@ -70,6 +78,7 @@ impl Cluster {
     pub async fn start_node(&self) -> Result<Node> {
         let mut config = NodeConfig::new("http://node:7480".into(), self.create_cache_config());
         config.admin_token = Some(ADMIN_TOKEN.into());
+        config.accepted_token_issuers.clone_from(&self.accepted_token_issuers);
         config.index = IndexConfig {
             block_size_bytes: 256,
             max_inline_file_count: 1,

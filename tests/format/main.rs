@@ -73,8 +73,9 @@ async fn check_fixture(fixture: &Fixture) {
     for part in NAME_PARTS {
         assert!(fixture.objects.keys().any(|name| name.contains(part)), "no name has {part}");
     }
-    let (cluster, expected) =
+    let (mut cluster, expected) =
         (Cluster::create(&fixture.objects, WALL_OFFSET_S).await, &fixture.expected);
+    cluster.accepted_token_issuers = expected.list_token_issuers();
     assert_eq!(cluster.list_problems().await, [""; 0]);
     let _sequencer = cluster.start_sequencer("sequencer");
     let (node, admin) = cluster.start_ready_node().await;

@@ -11,7 +11,7 @@ use logkv_protocol::validation::{parse_page_limit, validate_key_part};
 use logkv_protocol::{Error, Result, Tenant, TenantHash};
 
 use crate::Session;
-use crate::access::{Claims, MAX_TOKEN_TTL, Principal};
+use crate::access::{Claims, MAX_TOKEN_TTL, Principal, RELEASE_0_1_TOKENS_ID};
 
 const DEFAULT_TOKEN_TTL: Duration = Duration::from_secs(90 * 24 * 3600);
 const TOKEN_ID_DIGITS: usize = 16;
@@ -123,6 +123,7 @@ impl Session {
             token_id: format!("{:0TOKEN_ID_DIGITS$x}", state.environment.get_random_u64()),
             expiry_time_s: (state.get_time() + ttl).0.div_ceil(1_000_000),
             may_write: request.scope() == Scope::Write,
+            has_issuer: true,
             tenant: request.tenant,
             prefix: request.prefix,
         };
@@ -138,8 +139,8 @@ impl Session {
     ) -> Result<v1::Acknowledgement> {
         self.authorize_admin()?;
         let (state, token) = (self.get_state(), request.token.trim());
-        let is_id =
-            token.len() == TOKEN_ID_DIGITS && token.bytes().all(|byte| byte.is_ascii_hexdigit());
+        let is_id = token == RELEASE_0_1_TOKENS_ID
+            || token.len() == TOKEN_ID_DIGITS && token.bytes().all(|byte| byte.is_ascii_hexdigit());
         let (token_id, expiry_time) = match state.tokens.verify_token(token) {
             Ok(Principal::Tenant(claims)) => (claims.token_id.clone(), claims.get_expiry_time()),
             Err(_) if is_id => (token.to_ascii_lowercase(), state.get_time() + MAX_TOKEN_TTL),

@@ -5,16 +5,20 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use logkv_index::{IndexConfig, IndexContext};
+use logkv_log::audit::RetainedLog;
 use logkv_log::feed::{LogClient, create_timeout_error};
 use logkv_log::format::StoreDescriptor;
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::{Error, Result, Timestamp, Txid};
 use logkv_runtime::{Backoff, Environment, Task, ThreadPool};
-use logkv_storage::{BucketClient, BucketError, CacheConfig, ObjectCache};
+use logkv_storage::{BucketClient, BucketError, CacheConfig, ObjectCache, Priority};
 use tokio_util::sync::CancellationToken;
 
 use crate::Session;
-use crate::access::{Admission, TokenAuthority, run_admission_controller, validate_admin_token};
+use crate::access::{
+    Admission, RevocationLease, TokenAuthority, read_issuer_ids, run_admission_controller,
+    run_lease_renewal, validate_admin_token,
+};
 use crate::changes::ChangeResources;
 use crate::replica::run_replica_manager;
 use crate::routing::Routing;
@@ -38,6 +42,10 @@ pub struct NodeConfig {
     pub index: IndexConfig,
     /// The token that may do everything. Without one, only tenant tokens are accepted.
     pub admin_token: Option<String>,
+    /// A second admin token, which is accepted during a rotation.
+    pub secondary_admin_token: Option<String>,
+    /// The issuer IDs of other copies of the store, whose tenant tokens are accepted.
+    pub accepted_token_issuers: Vec<String>,
     /// A live watch whose undelivered transactions exceed this size is cut off.
     pub watch_buffer_bytes: usize,
     /// The pipelined requests that may have a task of their own, to wait for the bucket or the sequencer.
@@ -53,9 +61,15 @@ impl NodeConfig {
             cache,
             index: IndexConfig::default(),
             admin_token: None,
+            secondary_admin_token: None,
+            accepted_token_issuers: Vec::new(),
             watch_buffer_bytes: 16 << 20,
             max_waiting_requests: 64 << 10,
         }
+    }
+
+    pub(crate) fn iterate_admin_tokens(&self) -> impl Iterator<Item = &String> {
+        self.admin_token.iter().chain(&self.secondary_admin_token)
     }
 }
 
@@ -65,6 +79,7 @@ pub(crate) struct NodeState {
     pub cache: Arc<ObjectCache>,
     pub index_context: Arc<IndexContext>,
     pub tokens: TokenAuthority,
+    pub revocations: RevocationLease,
     pub routing: Routing,
     pub admission: Admission,
     pub changes: ChangeResources,
@@ -94,27 +109,29 @@ pub struct Node(Arc<RunningNode>);
 
 struct RunningNode {
     state: Arc<NodeState>,
-    _tasks: [Task; 2],
+    _tasks: [Task; 3],
 }
 
 impl Node {
     /// Starts a node, once a sequencer has created the store in `bucket`.
     pub async fn start(bucket: BucketClient, mut config: NodeConfig) -> Result<Self> {
         config
-            .admin_token
-            .iter()
+            .iterate_admin_tokens()
             .try_for_each(|token| validate_admin_token("admin_token", token))?;
         let environment = bucket.get_environment().clone();
-        let store = wait_for_store(&bucket).await?;
+        let (store, issuer_ids) = wait_for_store(&bucket).await?;
         config.cache.directory.push(format!("{:032x}", store.store_id));
         let cache = ObjectCache::open(bucket.clone(), config.cache.clone());
-        let tokens = TokenAuthority::new(&store, config.admin_token.as_deref());
+        let tokens = TokenAuthority::new(&store, issuer_ids, &config);
+        let retained_log =
+            RetainedLog::new(bucket.with_priority(Priority::CatchUp), store.store_id);
         let state = Arc::new(NodeState {
             routing: Routing::new(&environment, &config, &tokens)?,
             log: Arc::new(LogClient::start(bucket.clone(), &store, config.url)),
             index_context: IndexContext::new(bucket, cache.clone(), config.index),
             admission: Admission::new(config.max_waiting_requests),
             changes: ChangeResources::new(config.watch_buffer_bytes),
+            revocations: RevocationLease::new(environment.get_instant()),
             statistics: Statistics::default(),
             shutdown: CancellationToken::new(),
             environment: environment.clone(),
@@ -126,6 +143,9 @@ impl Node {
                 .with_pool(ThreadPool::Stream)
                 .spawn_task(run_replica_manager(state.clone())),
             environment.spawn_task(run_admission_controller(state.clone())),
+            environment
+                .with_pool(ThreadPool::Stream)
+                .spawn_task(run_lease_renewal(state.clone(), retained_log)),
         ];
         Ok(Self(Arc::new(RunningNode { state, _tasks })))
     }
@@ -182,10 +202,13 @@ impl Node {
     }
 }
 
-async fn wait_for_store(bucket: &BucketClient) -> Result<StoreDescriptor> {
+/// Returns the descriptor and the issuer IDs of the store.
+async fn wait_for_store(bucket: &BucketClient) -> Result<(StoreDescriptor, Vec<String>)> {
     let mut backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
     loop {
-        match StoreDescriptor::read(bucket).await {
+        let read =
+            async { Ok((StoreDescriptor::read(bucket).await?, read_issuer_ids(bucket).await?)) };
+        match read.await {
             Ok(store) => return Ok(store),
             Err(BucketError::NotFound(_)) => tracing::debug!("no sequencer has created the store"),
             Err(error @ BucketError::Transient(_)) => {

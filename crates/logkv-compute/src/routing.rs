@@ -99,13 +99,13 @@ impl Routing {
             // Between busy nodes a round trip can take 200 ms, in which a large tenant writes megabytes.
             extra_watch_credit_bytes: 4 << 20,
             replica_replacement_timeout: REPLICA_REPLACEMENT_TIMEOUT,
-            ..ClientConfig::new(vec![config.url.clone()], tokens.get_node_token().to_owned())
+            ..ClientConfig::new(vec![config.url.clone()], tokens.create_node_token(false))
         };
         Ok(Self {
             table: ArcSwap::default(),
             table_changes: watch::Sender::default(),
             peers: Client::connect(environment.clone(), peer_config.clone())?,
-            gateway: Gateway::new(environment, &peer_config, tokens.get_gateway_token())?,
+            gateway: Gateway::new(environment, &peer_config, &tokens.create_node_token(true))?,
             peer_config,
             peer_topology_version: Mutex::default(),
             demands: Mutex::default(),

@@ -10,7 +10,7 @@ use crate::format::{
     StoreDescriptor, TIME_INDEX_PREFIX,
 };
 use crate::reader::LogReader;
-use crate::state::{Checkpoint, ControlState, TimeChunk, TimeEntry};
+use crate::state::{Checkpoint, ControlState, LogState, TimeChunk, TimeEntry};
 
 const CONCURRENT_SEGMENT_READS: usize = 64;
 /// A running sequencer deletes a checkpoint when it writes the next.
@@ -32,7 +32,12 @@ impl RetainedLog {
     /// Opens the store in `bucket`.
     pub async fn open(bucket: BucketClient) -> Result<Self, BucketError> {
         let store_id = StoreDescriptor::read(&bucket).await?.store_id;
-        Ok(Self { reader: LogReader::new(bucket.clone(), store_id), bucket })
+        Ok(Self::new(bucket, store_id))
+    }
+
+    /// Like [`Self::open`], for a caller that knows `store_id`.
+    pub fn new(bucket: BucketClient, store_id: u128) -> Self {
+        Self { reader: LogReader::new(bucket.clone(), store_id), bucket }
     }
 
     /// Returns the state at the end of the durable log.
@@ -47,10 +52,18 @@ impl RetainedLog {
     }
 
     async fn read_state_once(&self) -> Result<Checkpoint, BucketError> {
-        let mut state = self.reader.load_state(None, false).await?;
+        Ok(self.update_state(None).await?.committed)
+    }
+
+    /// Returns the state at the end of the durable log, reading only what `known_state` lacks.
+    pub async fn update_state(
+        &self,
+        known_state: Option<LogState>,
+    ) -> Result<LogState, BucketError> {
+        let mut state = self.reader.load_state(known_state, false).await?;
         let end = self.find_end(state.committed.head.end).await?;
         self.reader.advance_state(&mut state, end).await?;
-        Ok(state.committed)
+        Ok(state)
     }
 
     /// Returns the end of the durable log, which is known to reach `start`.

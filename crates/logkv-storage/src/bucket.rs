@@ -86,6 +86,11 @@ pub trait Bucket: Send + Sync {
         ""
     }
 
+    /// Returns whether no other store can have the URL. Two servers may use the same bucket name.
+    fn is_url_unique(&self) -> bool {
+        false
+    }
+
     /// Stores `payload` if `name` is absent. Of concurrent calls, at most one succeeds.
     async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError>;
 

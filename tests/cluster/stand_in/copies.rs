@@ -2,6 +2,7 @@
 
 use std::process::Command;
 
+use logkv_client::v1;
 use rustix::process::Signal;
 
 use crate::support::{Cluster, create_get_request, send_signal, sleep_ms};
@@ -31,6 +32,15 @@ async fn cluster_on_a_copy_does_not_join_the_running_original() {
     copy.create_client().put("acme", "key", "copy").await.unwrap();
     assert_eq!(read_value(&original).await, "original");
     assert_eq!(read_value(&copy).await, "copy");
+
+    for (issuer, other) in [(&original, &copy), (&copy, &original)] {
+        let (tenant, scope) = ("acme".into(), v1::Scope::Read.into());
+        let request = v1::CreateTokenRequest { tenant, scope, ..<_>::default() };
+        let token = issuer.create_client().create_token(request).await.unwrap().token;
+        let arguments = ["get", "key", "--tenant=acme", "--token", &token];
+        issuer.check_command(&arguments).await;
+        other.assert_failure(&mut other.create_command(&arguments), "another copy").await;
+    }
 }
 
 #[tokio::test]

@@ -1,7 +1,9 @@
 //! Who may do what, and how much of it.
 
 mod admission;
+mod issuers;
 mod overload;
+mod revocations;
 mod tokens;
 mod usage;
 
@@ -11,9 +13,13 @@ use logkv_protocol::v1::Scope;
 use logkv_protocol::{Error, ErrorCode, Result, Tenant};
 
 pub(crate) use self::admission::{Admission, WatchPermit, run_admission_controller};
+pub(crate) use self::issuers::read_issuer_ids;
 pub(crate) use self::overload::OverloadDetector;
+pub(crate) use self::revocations::{RevocationLease, run_lease_renewal};
 pub use self::tokens::validate_admin_token;
-pub(crate) use self::tokens::{Claims, MAX_TOKEN_TTL, Principal, TokenAuthority};
+pub(crate) use self::tokens::{
+    Claims, MAX_TOKEN_TTL, Principal, RELEASE_0_1_TOKENS_ID, TokenAuthority,
+};
 pub(crate) use self::usage::UsageLimit;
 use crate::Node;
 use crate::node::NodeState;
@@ -67,21 +73,20 @@ impl Session {
         }
     }
 
-    /// Fails once the token has expired or was revoked. A stream repeats this for each message.
+    /// Fails once the token has expired or may be revoked. A stream repeats this for each message.
     pub(crate) fn check_token(&self) -> Result<()> {
         let Principal::Tenant(claims) = &self.principal else { return Ok(()) };
         let (id, expiry_time) = (&claims.token_id, claims.get_expiry_time());
-        let view = self.get_state().log.get_view();
-        let message = if expiry_time <= self.get_state().get_time() {
-            format!("token {id} expired at {expiry_time}")
-        } else if view.settings.revoked_tokens.contains_key(id) {
-            format!("token {id} was revoked")
-        } else if view.shards.is_empty() {
-            return Err(Error::unavailable("the node has not loaded the revoked tokens"));
-        } else {
-            return Ok(());
-        };
-        Err(Error::new(ErrorCode::Unauthenticated, message))
+        let state = self.get_state();
+        if expiry_time <= state.get_time() {
+            let message = format!("token {id} expired at {expiry_time}");
+            return Err(Error::new(ErrorCode::Unauthenticated, message));
+        }
+        let (now, view) = (state.environment.get_instant(), state.log.get_view());
+        if !claims.has_issuer {
+            state.revocations.check_token(RELEASE_0_1_TOKENS_ID, &view, now)?;
+        }
+        state.revocations.check_token(id, &view, now)
     }
 
     /// Parses `tenant`, and requires `scope` on each key or prefix in `keys`.

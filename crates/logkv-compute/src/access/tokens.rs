@@ -1,18 +1,23 @@
 //! Bearer tokens. A tenant token is a JWT signed with a key derived from the store's secret, so every
-//! node verifies it without a lookup, and the log records only revocations.
+//! node verifies it without a lookup, and the log records only revocations. A node's own token has the same form.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use blake3::Hash;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use logkv_log::ProtocolVersion;
 use logkv_log::format::StoreDescriptor;
 use logkv_protocol::{Error, ErrorCode, Result, Timestamp};
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
+use crate::NodeConfig;
+
 /// Bounds how long a revocation must be remembered.
 pub(crate) const MAX_TOKEN_TTL: Duration = Duration::from_secs(3650 * 24 * 3600);
+/// Revoking this ID revokes every token that names no issuer, and so is valid on every copy of the store.
+pub(crate) const RELEASE_0_1_TOKENS_ID: &str = "release-0.1";
 /// As random hexadecimal digits, these are 64 bits, which no rate of requests can guess.
 const MIN_ADMIN_TOKEN_BYTES: usize = 16;
 /// Verifying a signature costs more than a read, and a unary call does it each time.
@@ -29,6 +34,8 @@ pub(crate) struct Claims {
     pub expiry_time_s: u64,
     pub may_write: bool,
     pub prefix: String,
+    #[serde(skip)]
+    pub has_issuer: bool,
 }
 
 impl Claims {
@@ -60,70 +67,118 @@ pub fn validate_admin_token(name: &str, token: &str) -> Result<()> {
     Err(Error::invalid_argument(format!("{name} {problem}. `openssl rand -hex 32` generates one")))
 }
 
+/// The contents of a node's token.
+#[derive(Serialize, Deserialize)]
+struct NodeClaims {
+    protocol_version: ProtocolVersion,
+    is_gateway_client: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum AnyClaims {
+    Tenant(Claims),
+    Node(NodeClaims),
+}
+
+/// The payload of a JWT.
+#[derive(Serialize, Deserialize)]
+struct Payload<T> {
+    #[serde(flatten)]
+    claims: T,
+    /// The issuer IDs of the store that signed it. Release 0.1 named none.
+    #[serde(default)]
+    issuers: Vec<String>,
+}
+
+fn create_refusal(message: impl Into<String>) -> Error {
+    Error::new(ErrorCode::Unauthenticated, message.into())
+}
+
 pub(crate) struct TokenAuthority {
     signing_key: [u8; 32],
-    node_token: String,
-    gateway_token: String,
+    issuer_ids: Vec<String>,
+    accepted_issuer_ids: Vec<String>,
     /// Tokens are compared by their hashes, whose equality takes constant time.
-    node_token_hash: Hash,
-    gateway_token_hash: Hash,
-    admin_token_hash: Option<Hash>,
-    verified_claims: Cache<Hash, Arc<Claims>>,
+    admin_token_hashes: Vec<Hash>,
+    /// Identifies a node of release 0.1, which is refused.
+    unversioned_node_token_hash: Hash,
+    verified_tokens: Cache<Hash, Principal>,
 }
 
 impl TokenAuthority {
-    pub fn new(store: &StoreDescriptor, admin_token: Option<&str>) -> Self {
-        let node_token = Hash::from(store.derive_key("logkv node token")).to_string();
-        let gateway_token = Hash::from(store.derive_key("logkv gateway token")).to_string();
+    pub fn new(store: &StoreDescriptor, issuer_ids: Vec<String>, config: &NodeConfig) -> Self {
+        let hash_token = |token: &String| blake3::hash(token.as_bytes());
+        let unversioned_node_token = Hash::from(store.derive_key("logkv node token")).to_string();
         Self {
             signing_key: store.derive_key("logkv tenant token"),
-            node_token_hash: blake3::hash(node_token.as_bytes()),
-            gateway_token_hash: blake3::hash(gateway_token.as_bytes()),
-            admin_token_hash: admin_token.map(|token| blake3::hash(token.as_bytes())),
-            verified_claims: Cache::new(CACHED_TOKEN_COUNT),
-            node_token,
-            gateway_token,
+            issuer_ids,
+            accepted_issuer_ids: config.accepted_token_issuers.clone(),
+            admin_token_hashes: config.iterate_admin_tokens().map(hash_token).collect(),
+            unversioned_node_token_hash: hash_token(&unversioned_node_token),
+            verified_tokens: Cache::new(CACHED_TOKEN_COUNT),
         }
     }
 
-    pub fn get_node_token(&self) -> &str {
-        &self.node_token
+    /// Returns the token of a [`Principal::GatewayClient`], or else of a [`Principal::Node`].
+    pub fn create_node_token(&self, is_gateway_client: bool) -> String {
+        let protocol_version = ProtocolVersion::CURRENT;
+        self.sign_claims(&NodeClaims { protocol_version, is_gateway_client })
     }
 
-    pub fn get_gateway_token(&self) -> &str {
-        &self.gateway_token
-    }
-
-    pub fn sign_claims(&self, claims: &Claims) -> String {
+    pub fn sign_claims(&self, claims: &impl Serialize) -> String {
+        let payload = Payload { claims, issuers: self.issuer_ids.clone() };
         EncodingKey::from_secret(&self.signing_key)
-            .and_then(|key| jsonwebtoken::encode(&Header::new(Algorithm::HS256), claims, &key))
+            .and_then(|key| jsonwebtoken::encode(&Header::new(Algorithm::HS256), &payload, &key))
             .expect("claims are serializable and the key suits the algorithm")
     }
 
-    /// Checks the signature only. Expiry and revocation are checked at each use.
+    /// Checks the signature and the issuer. Expiry and revocation are checked at each use.
     pub fn verify_token(&self, token: &str) -> Result<Principal> {
         let hash = blake3::hash(token.as_bytes());
-        if Some(hash) == self.admin_token_hash {
+        if self.admin_token_hashes.contains(&hash) {
             return Ok(Principal::Admin);
         }
-        if hash == self.node_token_hash {
-            return Ok(Principal::Node);
+        if hash == self.unversioned_node_token_hash {
+            require_current_protocol(ProtocolVersion::UNNAMED)?;
         }
-        if hash == self.gateway_token_hash {
-            return Ok(Principal::GatewayClient);
-        }
-        let claims = self.verified_claims.get_or_insert_with(&hash, || self.decode_claims(token));
-        claims.map(Principal::Tenant)
+        self.verified_tokens.get_or_insert_with(&hash, || self.decode_token(token))
     }
 
-    fn decode_claims(&self, token: &str) -> Result<Arc<Claims>> {
+    fn decode_token(&self, token: &str) -> Result<Principal> {
         let mut validation = Validation::new(Algorithm::HS256);
         validation.validate_exp = false;
-        DecodingKey::from_secret(&self.signing_key)
+        validation.required_spec_claims.clear();
+        let Payload { claims, issuers } = DecodingKey::from_secret(&self.signing_key)
             .and_then(|key| jsonwebtoken::decode(token, &key, &validation))
-            .map(|data| Arc::new(data.claims))
-            .map_err(|_| {
-                Error::new(ErrorCode::Unauthenticated, "the token is not valid for this store")
-            })
+            .map_err(|_| create_refusal("the token is not valid for this store"))?
+            .claims;
+        let is_issued_by = |ids: &[String]| issuers.iter().any(|issuer| ids.contains(issuer));
+        let is_own = is_issued_by(&self.issuer_ids);
+        match (claims, issuers.first()) {
+            (AnyClaims::Node(_), _) if !is_own => {
+                Err(Error::unavailable("the forwarding node belongs to a copy of this store"))
+            }
+            (AnyClaims::Node(NodeClaims { protocol_version, is_gateway_client }), _) => {
+                require_current_protocol(protocol_version)?;
+                Ok(if is_gateway_client { Principal::GatewayClient } else { Principal::Node })
+            }
+            (AnyClaims::Tenant(_), Some(issuer))
+                if !is_own && !is_issued_by(&self.accepted_issuer_ids) =>
+            {
+                Err(create_refusal(format!(
+                    "another copy of this store issued the token; if this store replaces that one, \
+                     its nodes need LOGKV_ACCEPTED_TOKEN_ISSUERS={issuer}"
+                )))
+            }
+            (AnyClaims::Tenant(claims), issuer) => {
+                Ok(Principal::Tenant(Arc::new(Claims { has_issuer: issuer.is_some(), ..claims })))
+            }
+        }
     }
+}
+
+/// The error is `unavailable`, because the forwarding node passes it to a client whose token is valid.
+fn require_current_protocol(version: ProtocolVersion) -> Result<()> {
+    version.require_current("the forwarding node").map_err(Error::unavailable)
 }

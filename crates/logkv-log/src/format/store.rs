@@ -7,7 +7,6 @@ use logkv_storage::envelope::{FormatVersion, Stored};
 use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
 
-const DESCRIPTOR_NAME: &str = "store";
 const PROBE_OBJECT_COUNT: usize = 4;
 const CREATES_PER_PROBE_OBJECT: u8 = 6;
 
@@ -33,11 +32,14 @@ impl Stored for StoreDescriptor {
 }
 
 impl StoreDescriptor {
+    /// The name of the object.
+    pub const OBJECT_NAME: &str = "store";
+
     /// Reads the descriptor.
     pub async fn read(bucket: &BucketClient) -> Result<Self, BucketError> {
         let (descriptor, object) = futures::join!(
-            bucket.get_stored::<Self>(DESCRIPTOR_NAME),
-            bucket.head(DESCRIPTOR_NAME)
+            bucket.get_stored::<Self>(Self::OBJECT_NAME),
+            bucket.head(Self::OBJECT_NAME)
         );
         // The GET's error comes first, because it names the cause.
         let (descriptor, creation_time) = (descriptor?, Timestamp::from(object?.last_modified));
@@ -56,7 +58,7 @@ impl StoreDescriptor {
             let [store_id, secret @ ..] =
                 [(); 3].map(|()| bucket.get_environment().get_random_u128());
             let descriptor = Self { store_id, secret, location: String::new() };
-            bucket.create(DESCRIPTOR_NAME, descriptor.encode().into()).await?;
+            bucket.create(Self::OBJECT_NAME, descriptor.encode().into()).await?;
         }
         Self::read(bucket).await
     }

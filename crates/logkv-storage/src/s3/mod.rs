@@ -32,6 +32,8 @@ pub struct S3Bucket {
     store: AmazonS3,
     /// Equal for all spellings of one location.
     url: String,
+    /// Whether the bucket is in Amazon S3, whose bucket names are global.
+    has_default_endpoint: bool,
     /// Empty, or ends with `/`.
     root: String,
     runtime: Handle,
@@ -41,6 +43,9 @@ impl S3Bucket {
     /// Opens `s3://bucket/root` with the endpoint and the credentials of `builder`.
     pub fn new(url: &str, builder: AmazonS3Builder, runtime: Handle) -> Result<Self, BucketError> {
         let (bucket_name, root) = parse_url(url)?;
+        let has_default_endpoint = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint]
+            .iter()
+            .all(|key| builder.get_config_value(key).is_none());
         // Without a checksum, S3 would acknowledge a segment that was damaged in transit.
         let builder = match builder.get_config_value(&AmazonS3ConfigKey::Checksum) {
             Some(_) => builder,
@@ -58,7 +63,13 @@ impl S3Bucket {
             .with_unsigned_payload(true)
             .build()
             .map_err(|error| BucketError::Refused(error.to_string()))?;
-        Ok(Self { store, url: format!("s3://{bucket_name}/{root}"), root, runtime })
+        Ok(Self {
+            store,
+            url: format!("s3://{bucket_name}/{root}"),
+            has_default_endpoint,
+            root,
+            runtime,
+        })
     }
 
     fn get_path(&self, name: &str) -> Path {
@@ -112,6 +123,10 @@ fn parse_url(url: &str) -> Result<(&str, String), BucketError> {
 impl Bucket for S3Bucket {
     fn get_url(&self) -> &str {
         &self.url
+    }
+
+    fn is_url_unique(&self) -> bool {
+        self.has_default_endpoint
     }
 
     async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError> {

@@ -1,0 +1,183 @@
+//! Where a token is valid, and how soon its revocation takes effect, on a simulated clock.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use logkv_compute::{Node, NodeConfig, Session};
+use logkv_log::sequencer::{SequencerConfig, run_sequencer};
+use logkv_protocol::ErrorCode::{self, Unauthenticated, Unavailable};
+use logkv_protocol::{Txid, v1};
+use logkv_runtime::testing::TestNetwork;
+use logkv_storage::testing::{Fault, TestBucket};
+use logkv_storage::{Bucket, BucketClient, CacheConfig, MemoryBucket};
+use tempfile::TempDir;
+
+const ADMIN_TOKEN: &str = "admin-token-of-the-token-tests";
+/// The bound that `docs/security.md` states.
+const MAX_REVOCATION_DELAY_S: u64 = 20;
+
+struct Store {
+    network: Arc<TestNetwork>,
+    objects: Arc<MemoryBucket>,
+    directory: TempDir,
+}
+
+async fn sleep_s(duration_s: u64) {
+    tokio::time::sleep(Duration::from_secs(duration_s)).await;
+}
+
+impl Store {
+    /// Starts a sequencer on an empty bucket, or on a copy of the bucket of `original`.
+    async fn start(original: Option<&Self>) -> Self {
+        let network = original.map_or_else(|| TestNetwork::new(1), |store| store.network.clone());
+        let name = if original.is_some() { "sequencer-of-the-copy" } else { "sequencer" };
+        let environment = network.create_host(name).get_environment();
+        let objects = Arc::new(MemoryBucket::new(environment.clone()));
+        if let Some(Self { objects: source, .. }) = original {
+            for object in source.list("", "", usize::MAX).await.unwrap() {
+                let bytes = source.get(&object.name, None).await.unwrap();
+                objects.create(&object.name, bytes).await.unwrap();
+            }
+        }
+        let listener = environment.get_network().listen(name).await.unwrap();
+        let (bucket, config) =
+            (BucketClient::new(environment, objects.clone()), SequencerConfig::new(name.into()));
+        tokio::spawn(run_sequencer(bucket, listener, config, Default::default()));
+        Self { network, objects, directory: TempDir::new().unwrap() }
+    }
+
+    async fn start_node(
+        &self,
+        name: &str,
+        configure: impl FnOnce(&mut NodeConfig),
+    ) -> (Node, Arc<TestBucket>) {
+        let environment = self.network.create_host(name).get_environment();
+        let bucket = Arc::new(TestBucket::new(environment.clone(), self.objects.clone(), true));
+        let cache = CacheConfig {
+            directory: self.directory.path().join(name),
+            capacity_bytes: 16 << 20,
+            memory_capacity_bytes: 1 << 20,
+            chunk_size_bytes: 4 << 10,
+        };
+        let mut config = NodeConfig::new(format!("http://{name}:1"), cache);
+        config.admin_token = Some(ADMIN_TOKEN.into());
+        configure(&mut config);
+        let node = Node::start(BucketClient::new(environment, bucket.clone()), config).await;
+        sleep_s(10).await;
+        (node.unwrap(), bucket)
+    }
+}
+
+async fn create_token(node: &Node) -> String {
+    let (tenant, scope) = ("acme".into(), v1::Scope::Read.into());
+    let request = v1::CreateTokenRequest { tenant, scope, ..Default::default() };
+    node.open_session(ADMIN_TOKEN).unwrap().create_token(request).await.unwrap().token
+}
+
+async fn revoke_token(node: &Node, token: &str) {
+    let request = v1::RevokeTokenRequest { token: token.into() };
+    node.open_session(ADMIN_TOKEN).unwrap().revoke_token(request).await.unwrap();
+}
+
+/// Reads at a txid, which needs no sequencer.
+async fn read_key(session: &Session) -> Result<(), ErrorCode> {
+    let as_of = Some(Txid::ZERO.into());
+    let request = v1::GetRequest { tenant: "acme".into(), key: "key".into(), as_of };
+    session.get(request).await.map(drop).map_err(|error| error.get_code())
+}
+
+async fn use_token(node: &Node, token: &str) -> Result<(), ErrorCode> {
+    read_key(&node.open_session(token).map_err(|error| error.get_code())?).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn revocation_reaches_a_node_that_is_cut_off_within_the_bound() {
+    for (has_bucket, revoked_code, valid_outcome) in
+        [(true, Unauthenticated, Ok(())), (false, Unavailable, Err(Unavailable))]
+    {
+        let store = Store::start(None).await;
+        let (connected, _) = store.start_node("connected", |_| {}).await;
+        let (cut_off, bucket) = store.start_node("cut-off", |_| {}).await;
+        let (revoked, valid) = (create_token(&connected).await, create_token(&connected).await);
+        let session = cut_off.open_session(&revoked).unwrap();
+        let through = Some(Txid::ZERO.into());
+        let request = v1::HistoryRequest { tenant: "acme".into(), through, ..Default::default() };
+        let mut replay = session.history(request).await.unwrap();
+
+        store.network.partition_hosts("cut-off", "sequencer");
+        bucket.set_faults(move |_| (!has_bucket).then_some(Fault::Fail));
+        revoke_token(&connected, &revoked).await;
+        assert_eq!(read_key(&session).await, Ok(()), "the node is not cut off");
+        for _ in 0..MAX_REVOCATION_DELAY_S {
+            assert!(!has_bucket || cut_off.open_session(&valid).is_ok());
+            sleep_s(1).await;
+        }
+        assert_eq!(read_key(&session).await, Err(revoked_code));
+        assert_eq!(replay.next().await.unwrap().err().unwrap().get_code(), revoked_code);
+        sleep_s(60).await;
+        assert_eq!(use_token(&cut_off, &valid).await, valid_outcome);
+
+        store.network.heal_partitions();
+        bucket.set_faults(|_| None);
+        for _ in 0..100 {
+            assert!(cut_off.open_session(&revoked).is_err());
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        assert_eq!(use_token(&cut_off, &revoked).await, Err(Unauthenticated));
+        assert!(cut_off.open_session(&valid).is_ok());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_never_reaches_a_sequencer_reads_the_revocations_from_the_bucket() {
+    let store = Store::start(None).await;
+    let (connected, _) = store.start_node("connected", |_| {}).await;
+    let (revoked, valid) = (create_token(&connected).await, create_token(&connected).await);
+    revoke_token(&connected, &revoked).await;
+    store.network.partition_hosts("cut-off", "sequencer");
+    let (cut_off, _) = store.start_node("cut-off", |_| {}).await;
+    assert_eq!(use_token(&cut_off, &revoked).await, Err(Unavailable));
+    sleep_s(5).await;
+    assert_eq!(use_token(&cut_off, &revoked).await, Err(Unauthenticated));
+    assert_eq!(use_token(&cut_off, &valid).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn token_is_valid_on_another_copy_only_if_its_issuer_is_accepted() {
+    let original_store = Store::start(None).await;
+    let (original, _) = original_store.start_node("original", |_| {}).await;
+    let original_token = create_token(&original).await;
+    let copied_store = Store::start(Some(&original_store)).await;
+    let (copy, _) = copied_store.start_node("copy", |_| {}).await;
+    let copy_token = create_token(&copy).await;
+    assert_eq!(use_token(&copy, &copy_token).await, Ok(()));
+    assert_eq!(use_token(&original, &copy_token).await, Err(Unauthenticated));
+
+    let error = copy.open_session(&original_token).err().unwrap();
+    assert_eq!(error.get_code(), Unauthenticated);
+    let (_, issuer) = error.message.split_once("LOGKV_ACCEPTED_TOKEN_ISSUERS=").unwrap();
+    let configure = |config: &mut NodeConfig| config.accepted_token_issuers = vec![issuer.into()];
+    let (replacement, _) = copied_store.start_node("replacement", configure).await;
+    assert_eq!(use_token(&replacement, &original_token).await, Ok(()));
+    assert_eq!(use_token(&original, &create_token(&replacement).await).await, Err(Unauthenticated));
+    revoke_token(&replacement, &original_token).await;
+    assert_eq!(use_token(&replacement, &original_token).await, Err(Unauthenticated));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rewriting_one_object_invalidates_no_token() {
+    for name in ["store", "epochs/0000000001"] {
+        let store = Store::start(None).await;
+        let (earlier, _) = store.start_node("earlier", |_| {}).await;
+        let bytes = store.objects.get(name, None).await.unwrap();
+        store.objects.delete(&[name.into()]).await.unwrap();
+        store.objects.create(name, bytes).await.unwrap();
+        let (later, _) = store.start_node("later", |_| {}).await;
+        let token = create_token(&earlier).await;
+        drop(later.open_session(&token));
+        sleep_s(5).await;
+        assert_eq!(use_token(&later, &token).await, Ok(()), "{name}");
+        assert_eq!(use_token(&earlier, &create_token(&later).await).await, Ok(()), "{name}");
+    }
+}
