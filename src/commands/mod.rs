@@ -5,6 +5,7 @@ mod bulk;
 mod changes;
 mod connection;
 mod failure;
+mod format;
 mod input;
 mod keys;
 mod output;
@@ -73,6 +74,8 @@ pub enum ClientCommand {
     /// Show or change how long history is kept
     #[command(after_help = admin::RETENTION_EXAMPLES)]
     Retention(Invocation<admin::RetentionArguments>),
+    /// Make the store write a newer format, after which earlier releases cannot open it
+    UpgradeFormat(Invocation<format::UpgradeFormatArguments>),
 }
 
 /// A command's own arguments, and those that all client commands share.
@@ -120,5 +123,6 @@ pub fn run_client_command(command: ClientCommand) -> ExitCode {
         ClientCommand::Status(invocation) => invocation.run_with(status::print_status),
         ClientCommand::Handoff(invocation) => invocation.run_with(admin::request_handoff),
         ClientCommand::Retention(invocation) => invocation.run_with(admin::manage_retention),
+        ClientCommand::UpgradeFormat(invocation) => invocation.run_with(format::upgrade_format),
     }
 }

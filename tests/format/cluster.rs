@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use logkv_compute::{Node, NodeConfig, Session};
 use logkv_index::{IndexConfig, IndexContext, verify_store};
+use logkv_log::audit::RetainedLog;
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
 use logkv_protocol::Result;
 use logkv_runtime::testing::{TestHost, TestNetwork};
@@ -104,6 +105,11 @@ impl Cluster {
         let context = IndexContext::new(bucket, cache, IndexConfig::default());
         let outcome = verify_store(&context, &|_, _, _| {}).await;
         outcome.map_or_else(|error| vec![error.to_string()], |report| report.problems)
+    }
+
+    /// Runs the first step of `logkv rebuild-index`.
+    pub async fn delete_corrupt_checkpoints(&self) -> Result<usize, BucketError> {
+        RetainedLog::open(self.create_host("rebuild").1).await?.delete_corrupt_checkpoints().await
     }
 
     fn create_host(&self, name: &str) -> (TestHost, BucketClient) {

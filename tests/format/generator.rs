@@ -18,7 +18,7 @@ const ROUND_INTERVAL: Duration = Duration::from_secs(7);
 const FLUSHES_PER_MERGE: usize = 4;
 const RETENTION: Duration = Duration::from_secs(1800);
 /// Longer than the snapshot interval at [`RETENTION`], and than a request ID is valid.
-const IDLE_DURATION: Duration = Duration::from_secs(140);
+pub const IDLE_DURATION: Duration = Duration::from_secs(140);
 
 pub async fn generate_fixture() -> Fixture {
     let (cluster, mut commits) = (Cluster::create(&<_>::default(), 0).await, Vec::new());
@@ -62,14 +62,14 @@ pub async fn generate_fixture() -> Fixture {
     Fixture { objects: cluster.read_objects().await, expected }
 }
 
-async fn create_token(admin: &Session) -> String {
+pub async fn create_token(admin: &Session) -> String {
     let (tenant, scope) = (TENANTS[0].into(), v1::Scope::Read.into());
     let request = v1::CreateTokenRequest { tenant, scope, ..<_>::default() };
     admin.create_token(request).await.unwrap().token
 }
 
 /// Commits one transaction for each tenant, concurrently.
-async fn write_round(admin: &Session, commits: &mut Vec<Commit>) {
+pub async fn write_round(admin: &Session, commits: &mut Vec<Commit>) {
     let round = commits.len() / TENANTS.len();
     let write_transaction = async |tenant: &str| {
         let changes = create_mutations(tenant, round);

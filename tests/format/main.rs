@@ -1,4 +1,4 @@
-//! Opens the store in `tests/fixtures`, which the first release of its format version wrote.
+//! Opens the stores in `tests/fixtures`, each of which the first release of its format version wrote.
 //!
 //! Everything runs on a simulated clock, so the fixture's history and tokens never expire.
 
@@ -10,12 +10,13 @@ use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
 use logkv_compute::Session;
+use logkv_log::state::Checkpoint;
 use logkv_protocol::{ErrorCode, Result, Timestamp, Txid, v1};
-use logkv_storage::envelope::FormatVersion;
+use logkv_storage::envelope::{FormatVersion, Stored};
 
 use self::cluster::Cluster;
 use self::fixture::{Commit, Expected, Fixture, find_envelope};
-use self::generator::{TENANTS, generate_fixture};
+use self::generator::{IDLE_DURATION, TENANTS, create_token, generate_fixture, write_round};
 
 /// Later than the fixture's last write, and within its retention.
 const WALL_OFFSET_S: i64 = 1200;
@@ -29,8 +30,69 @@ const NAME_PARTS: [&str; 6] =
 type Snapshot = BTreeMap<String, (String, u64)>;
 
 #[tokio::test(start_paused = true)]
-async fn stored_fixture_opens_whole() {
-    check_fixture(&Fixture::read_files(FormatVersion::V1)).await;
+async fn stored_fixture_of_every_version_opens_whole() {
+    for version in (1..=FormatVersion::NEWEST.0).map(FormatVersion) {
+        check_fixture(&Fixture::read_files(version)).await;
+    }
+}
+
+#[test]
+fn checkpoint_of_format_1_keeps_its_bytes() {
+    let objects = Fixture::read_files(FormatVersion::V1).objects;
+    let (name, bytes) = objects.iter().find(|(_, bytes)| bytes.starts_with(b"LKCP")).unwrap();
+    assert_eq!(&Checkpoint::decode(name, bytes).unwrap().encode(), bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn existing_store_writes_format_1_until_it_is_upgraded() {
+    let fixture = Fixture::read_files(FormatVersion::V1);
+    let cluster = Cluster::create(&fixture.objects, WALL_OFFSET_S).await;
+    let (sequencer, _) = cluster.start_sequencer("sequencer");
+    let (_node, admin) = cluster.start_ready_node().await;
+    let write_and_list_newer_magics = async || {
+        write_round(&admin, &mut Vec::new()).await;
+        tokio::time::sleep(IDLE_DURATION).await;
+        let objects = cluster.read_objects().await;
+        let is_newer = |bytes: &[u8], magic| {
+            find_envelope(bytes, magic).is_some_and(|offset| bytes[offset + magic.len()] != 1)
+        };
+        let has_newer_object =
+            |magic: &&'static str| objects.values().any(|bytes| is_newer(bytes, magic));
+        MAGICS.into_iter().filter(has_newer_object).collect::<Vec<_>>()
+    };
+    let upgrade_format =
+        |format_version| admin.upgrade_format(v1::UpgradeFormatRequest { format_version });
+    for version in [0, 1, FormatVersion::NEWEST.0 + 1] {
+        assert_eq!(
+            upgrade_format(version).await.unwrap_err().get_code(),
+            ErrorCode::InvalidArgument
+        );
+    }
+    assert_eq!(write_and_list_newer_magics().await, [""; 0]);
+
+    // The call may be repeated, but not undone.
+    upgrade_format(2).await.unwrap();
+    upgrade_format(2).await.unwrap();
+    upgrade_format(1).await.unwrap_err();
+    let magics = write_and_list_newer_magics().await;
+    assert!(magics.contains(&"LKSG") && magics.contains(&"LKCP"), "{magics:?}");
+    sequencer.kill_process();
+    let _successor = cluster.start_sequencer("successor");
+    assert_eq!(admin.get_status(v1::GetStatusRequest {}).await.unwrap().format_version, 2);
+    assert_eq!(cluster.list_problems().await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tokens_of_release_0_1_can_be_revoked_together() {
+    let Fixture { objects, expected } = Fixture::read_files(FormatVersion::V1);
+    let cluster = Cluster::create(&objects, WALL_OFFSET_S).await;
+    let _sequencer = cluster.start_sequencer("sequencer");
+    let (node, admin) = cluster.start_ready_node().await;
+    let new_token = create_token(&admin).await;
+    admin.revoke_token(v1::RevokeTokenRequest { token: "release-0.1".into() }).await.unwrap();
+    let error = node.open_session(&expected.valid_token).err().unwrap();
+    assert_eq!(error.get_code(), ErrorCode::Unauthenticated, "{error}");
+    assert!(node.open_session(&new_token).is_ok());
 }
 
 #[tokio::test(start_paused = true)]
@@ -61,7 +123,21 @@ async fn unknown_format_version_is_refused_by_name() {
             assert!(is_refusal(&sequencer.await.unwrap().unwrap_err().to_string()));
             assert!(is_refusal(&cluster.start_node().await.err().unwrap().to_string()));
         }
+        if ["LKCP", "LKTI"].contains(&magic) {
+            assert!(is_refusal(
+                &cluster.delete_corrupt_checkpoints().await.unwrap_err().to_string()
+            ));
+        }
         assert!(cluster.read_objects().await == fixture.objects, "{magic}: the bucket changed");
+        if ["LKEP", "LKSG", "LKCP"].contains(&magic) {
+            let (sequencer, _) = cluster.start_sequencer("sequencer");
+            tokio::time::sleep(IDLE_DURATION).await;
+            sequencer.kill_process();
+            let objects = cluster.read_objects().await;
+            let claim_count = objects.keys().filter(|name| name.starts_with("epochs/")).count();
+            assert!(claim_count as u64 <= fixture.expected.epoch + 1, "{magic}: it claims again");
+            assert!(fixture.objects.keys().all(|name| objects.contains_key(name)), "{magic}");
+        }
     }
 }
 

@@ -66,6 +66,15 @@ impl Client {
         .map(drop)
     }
 
+    /// Makes the store write a newer format, which earlier releases cannot open.
+    pub async fn upgrade_format(&self, request: v1::UpgradeFormatRequest) -> Result<()> {
+        self.call_admin(Effect::Idempotent, request, |mut admin, request| async move {
+            admin.upgrade_format(request).await
+        })
+        .await
+        .map(drop)
+    }
+
     /// Creates a token for one tenant. The cluster stores nothing for it.
     pub async fn create_token(
         &self,

@@ -9,6 +9,7 @@ use logkv_protocol::limits::MIN_RETENTION;
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::{parse_page_limit, validate_key_part};
 use logkv_protocol::{Error, Result, Tenant, TenantHash};
+use logkv_storage::envelope::FormatVersion;
 
 use crate::Session;
 use crate::access::{Claims, MAX_TOKEN_TTL, Principal, RELEASE_0_1_TOKENS_ID};
@@ -151,6 +152,16 @@ impl Session {
             }
         };
         self.change_settings(SettingsChange::RevokeToken { token_id, expiry_time }).await
+    }
+
+    /// Makes the store write a newer format, which earlier releases cannot open.
+    pub async fn upgrade_format(
+        &self,
+        request: v1::UpgradeFormatRequest,
+    ) -> Result<v1::Acknowledgement> {
+        self.authorize_admin()?;
+        let version = FormatVersion(request.format_version);
+        self.change_settings(SettingsChange::UpgradeFormat(version)).await
     }
 
     async fn change_settings(&self, change: SettingsChange) -> Result<v1::Acknowledgement> {

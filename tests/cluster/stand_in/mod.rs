@@ -9,3 +9,4 @@ mod damaged_objects;
 mod request_counts;
 mod stripes;
 mod supervisor;
+mod upgrade;

@@ -104,6 +104,7 @@ fn get_status(active: &ActiveSequencer) -> Status {
         tail_record_count: state.get_tail_size().record_count,
         tail_size_bytes: state.get_tail_size().size_bytes,
         retention_ms: state.committed.control.settings.retention.as_millis() as u64,
+        format_version: state.committed.control.settings.format_version.0,
         store_id: format!("{:032x}", active.process.store_id),
         standby_addresses: cluster.view.sequencer_addresses[1..].to_vec(),
         problems: active.process.environment.list_problems(),

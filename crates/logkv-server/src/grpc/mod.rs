@@ -29,7 +29,7 @@ use crate::telemetry::count_call;
 const MAX_PUBLIC_MESSAGE_BYTES: usize = 4 << 10;
 
 /// The methods of `logkv.v1`, and their names in metrics.
-const OPERATIONS: [(&str, &str); 19] = [
+const OPERATIONS: [(&str, &str); 20] = [
     ("Get", "get"),
     ("Put", "put"),
     ("Delete", "delete"),
@@ -48,6 +48,7 @@ const OPERATIONS: [(&str, &str); 19] = [
     ("CreateToken", "create_token"),
     ("RevokeToken", "revoke_token"),
     ("SetRetention", "set_retention"),
+    ("UpgradeFormat", "upgrade_format"),
     ("Handoff", "handoff"),
 ];
 

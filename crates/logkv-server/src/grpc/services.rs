@@ -114,6 +114,13 @@ impl Admin for SessionService {
         Ok(self.0.revoke_token(request.into_inner()).await?.into())
     }
 
+    async fn upgrade_format(
+        &self,
+        request: Request<v1::UpgradeFormatRequest>,
+    ) -> Reply<v1::Acknowledgement> {
+        Ok(self.0.upgrade_format(request.into_inner()).await?.into())
+    }
+
     async fn set_retention(
         &self,
         request: Request<v1::SetRetentionRequest>,

@@ -50,6 +50,12 @@ struct RetentionBody {
     destroy_history: bool,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FormatBody {
+    format_version: u32,
+}
+
 pub(super) async fn get_status(call: Call) -> Result<Response> {
     call.query.reject_unknown()?;
     Ok(create_json_response(&call.session.get_status(v1::GetStatusRequest {}).await?))
@@ -115,6 +121,13 @@ pub(super) async fn set_retention(call: Call) -> Result<Response> {
         call.payload.read_json(MAX_BODY_BYTES).await?;
     let request = v1::SetRetentionRequest { retention_ms, destroy_history };
     call.session.set_retention(request).await.map(acknowledge_call)
+}
+
+pub(super) async fn upgrade_format(call: Call) -> Result<Response> {
+    call.query.reject_unknown()?;
+    let FormatBody { format_version } = call.payload.read_json(MAX_BODY_BYTES).await?;
+    let request = v1::UpgradeFormatRequest { format_version };
+    call.session.upgrade_format(request).await.map(acknowledge_call)
 }
 
 pub(super) async fn request_handoff(call: Call) -> Result<Response> {

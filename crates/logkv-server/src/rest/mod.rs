@@ -82,6 +82,7 @@ fn create_router(context: Arc<Context>, config: &ServerConfig) -> Router {
         .route("/v1/topology", get(Operation("get_topology", admin::get_topology)))
         .route("/v1/tokens", post(Operation("create_token", admin::create_token)))
         .route("/v1/tokens/revoke", post(Operation("revoke_token", admin::revoke_token)))
+        .route("/v1/format", put(Operation("upgrade_format", admin::upgrade_format)))
         .route("/v1/retention", put(Operation("set_retention", admin::set_retention)))
         .route("/v1/handoff", post(Operation("handoff", admin::request_handoff)))
         .route("/livez", get("ok\n"))
