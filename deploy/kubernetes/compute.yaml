@@ -56,6 +56,8 @@ spec:
               value: $(POD_NAME).nodes.$(POD_NAMESPACE).svc:7480
             - name: LOGKV_ADMIN_TOKEN
               valueFrom: { secretKeyRef: { name: logkv-admin, key: token } }
+            - name: LOGKV_SECONDARY_ADMIN_TOKEN
+              valueFrom: { secretKeyRef: { name: logkv-admin, key: secondary-token, optional: true } }
             - name: LOGKV_THREADS
               value: "8"
             - name: LOGKV_MEMORY_SIZE
