@@ -8,6 +8,8 @@ import { createLink } from "./route.js";
 
 const PAGE_ROWS = 100;
 const DELIMITER = "/";
+/** It has one body for each page. */
+const table = getElement("key-rows");
 
 /** The rows of one snapshot under a prefix, loaded a page at a time. */
 export class KeyList {
@@ -47,14 +49,13 @@ export class KeyList {
     );
     if (isFirstPage)
       showKeyRows(rows, rows.length ? "" : `No key has this prefix at txid ${this.readTxid}.`);
-    else getElement("key-rows").append(...rows);
+    else table.createTBody().append(...rows);
     getElement("more-keys").hidden = !this.#hasMore;
   }
 
   selectKey(key) {
-    const body = getElement("key-rows");
-    body.querySelector(".selected")?.classList.remove("selected");
-    body.children[this.#keys.indexOf(key)]?.classList.add("selected");
+    table.querySelector(".selected")?.classList.remove("selected");
+    table.querySelectorAll("tbody tr")[this.#keys.indexOf(key)]?.classList.add("selected");
   }
 
   #createRow(name, changes, className, preview, txid) {
@@ -81,7 +82,9 @@ function compareKeys(left, right) {
 }
 
 export function showKeyRows(rows, message) {
-  updateChildren(getElement("key-rows"), rows);
+  const [firstBody, ...otherBodies] = table.tBodies;
+  otherBodies.forEach((body) => body.remove());
+  updateChildren(firstBody, rows);
   getElement("keys-message").textContent = message;
   getElement("more-keys").hidden = true;
 }

@@ -207,6 +207,20 @@ async fn partition_between_the_sequencers_causes_one_takeover_in_20_s() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn disconnected_node_considers_the_log_halted_only_until_it_grows() {
+    let store = Store::new(1);
+    let _sequencer = store.start_sequencer("a");
+    let (writer, node) = (store.start_node("writer").await, store.start_node("node").await);
+    node.put_keys("k", 1).await;
+    assert!(!node.client.is_log_halted());
+    store.network.partition_hosts("a", "node");
+    wait_until(15, || node.client.is_log_halted()).await;
+    writer.put_keys("k", 1).await;
+    wait_until(5, || !node.client.is_log_halted()).await;
+    assert!(!node.client.is_connected());
+}
+
+#[tokio::test(start_paused = true)]
 async fn repeated_silence_between_running_sequencers_causes_one_takeover() {
     let store = Store::new(1);
     let (_active, standby, node) = store.start_cluster().await;
