@@ -50,7 +50,7 @@ async fn main() -> Result<()> {
     let Arguments { repository, revision, endpoint, token, tenant } = Arguments::parse();
     let config = ClientConfig::new(vec![endpoint], token);
     let client = Client::connect(Environment::from_system(), config)?;
-    let print_commit = |commit: &str, txid| println!("{commit} {txid}");
+    let print_commit = |commit: &str, txid| drop(writeln!(std::io::stdout(), "{commit} {txid}"));
     import_repository(&client, &tenant, &repository, &revision, print_commit).await
 }
 

@@ -7,7 +7,9 @@ use futures::stream::BoxStream;
 use logkv_protocol::{Timestamp, json, v1};
 
 use super::connection::Connection;
-use super::output::{append_line, escape_field, print_bytes, print_json, print_json_text};
+use super::output::{
+    append_line, escape_field, print_bytes, print_json, print_json_text, wait_until_output_closes,
+};
 use super::parameters::{Point, RangeArguments, SelectorArguments};
 
 pub const WATCH_EXAMPLES: &str = "Examples:
@@ -64,7 +66,10 @@ pub async fn watch_changes(connection: &Connection, arguments: WatchArguments) -
         let (tenant, txid) = (&connection.tenant, start.resume_txid);
         connection.print_notice(&format!("watching tenant {tenant} after txid {txid}"));
     }
-    print_transactions(connection, batches, arguments.limit).await.map(drop)
+    tokio::select! {
+        result = print_transactions(connection, batches, arguments.limit) => result.map(drop),
+        closed = wait_until_output_closes() => Err(closed.into()),
+    }
 }
 
 pub async fn print_history(connection: &Connection, arguments: HistoryArguments) -> Result<()> {

@@ -2,9 +2,13 @@
 
 use std::fmt::{self, Display, Write as _};
 use std::io::{self, IsTerminal, Write as _};
+use std::os::fd::AsFd;
 
 use anyhow::{Context, Result};
+use logkv_runtime::BACKGROUND_STDERR;
 use serde::Serialize;
+use tokio::io::Interest;
+use tokio::net::unix::pipe;
 
 /// The reader of standard output has closed it, as `head` does.
 #[derive(Debug, thiserror::Error)]
@@ -140,9 +144,25 @@ pub fn append_line(text: &mut String, fields: &[&dyn Display]) {
     }
 }
 
-/// Prints a line to standard error. A failure is ignored, since there is nowhere to report it.
+/// Prints a line to standard error, unless that fails or does not accept it in time.
 pub fn print_notice(text: &str) {
-    io::stderr().write_all(format!("{}\n", escape_text(text)).as_bytes()).ok();
+    BACKGROUND_STDERR.print_line(&escape_text(text).to_string());
+}
+
+/// Waits, without writing, until the reader of standard output closes it.
+pub async fn wait_until_output_closes() -> OutputClosed {
+    // A file has no reader, and cannot be polled. The unchecked conversion keeps the blocking mode.
+    let descriptor = io::stdout().as_fd().try_clone_to_owned();
+    if let Ok(stdout) = descriptor.and_then(pipe::Sender::from_owned_fd_unchecked) {
+        while let Ok(readiness) = stdout.ready(Interest::WRITABLE).await {
+            if readiness.is_write_closed() {
+                return OutputClosed;
+            }
+            // This clears the readiness until the next event.
+            stdout.try_io(|| Err::<(), _>(io::ErrorKind::WouldBlock.into())).ok();
+        }
+    }
+    std::future::pending().await
 }
 
 #[cfg(test)]

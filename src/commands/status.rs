@@ -27,23 +27,21 @@ pub struct StatusArguments {
 
 pub async fn print_status(connection: &Connection, arguments: StatusArguments) -> Result<()> {
     let status = connection.client.get_status().await.context("cannot get the status")?;
-    if connection.is_json {
-        print_json(&status)?;
-    } else {
+    let print_text = || {
         print_problems(&status.problems)?;
         print_summary(&status)?;
         print_nodes(&status.nodes)?;
         if !status.node_losses.is_empty() {
             print_node_losses(&status.node_losses)?;
         }
-        if arguments.shards {
-            print_shards(&status.shards)?;
-        }
-    }
+        if arguments.shards { print_shards(&status.shards) } else { Ok(()) }
+    };
+    let result = if connection.is_json { print_json(&status) } else { print_text() };
+    // The problems decide the exit code, even if standard output is closed.
     if arguments.check && !status.problems.is_empty() {
         return Err(Unhealthy(status.problems.len()).into());
     }
-    Ok(())
+    result
 }
 
 fn print_problems(problems: &[String]) -> Result<()> {

@@ -107,12 +107,12 @@ pub fn run_verify(arguments: &MaintenanceArguments) -> ExitCode {
         .run_command(async |store, progress| Ok(verify_store(&store.context, progress).await?));
     let outcome = outcome.and_then(|report| {
         let is_intact = report.problems.is_empty();
-        if arguments.json {
-            print_json(&report)
-        } else {
-            print_line(&format_verify_report(&report))
-        }?;
-        Ok(if is_intact { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        let result = match arguments.json {
+            true => print_json(&report),
+            false => print_line(&format_verify_report(&report)),
+        };
+        // The problems decide the exit code, even if standard output is closed.
+        if is_intact { result.map(|()| ExitCode::SUCCESS) } else { Ok(ExitCode::FAILURE) }
     });
     outcome.unwrap_or_else(|error| report_error(&error, arguments.json))
 }

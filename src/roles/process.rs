@@ -1,13 +1,16 @@
 //! What every server process does: logging, threads, signals and listening.
 
-use std::io::{IsTerminal, Write};
+use std::backtrace::{Backtrace, BacktraceStatus};
+use std::io::IsTerminal;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
-use logkv_runtime::{ThreadPool, WORKER_THREAD_NAME, start_core_placement};
+use logkv_runtime::{
+    BACKGROUND_STDERR, BACKGROUND_STDOUT, ThreadPool, WORKER_THREAD_NAME, start_core_placement,
+};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
@@ -100,7 +103,7 @@ impl ProcessArguments {
             .with_context(|| format!("invalid --log-level {:?}", self.log_level))?;
         let is_terminal = std::io::stderr().is_terminal();
         let builder =
-            tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+            tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| &BACKGROUND_STDERR);
         match (self.log_format, is_terminal) {
             (Some(LogFormat::Text), _) | (None, true) => builder.with_ansi(is_terminal).init(),
             _ => builder.json().flatten_event(true).init(),
@@ -114,6 +117,8 @@ pub fn watch_shutdown_signals() -> Result<CancellationToken> {
     let shutdown = CancellationToken::new();
     let mut interrupts = signal(SignalKind::interrupt())?;
     let mut terminations = signal(SignalKind::terminate())?;
+    // With a handler, a log file at its size limit fails the write instead of ending the process.
+    drop(signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?);
     let token = shutdown.clone();
     tokio::spawn(async move {
         for _ in 0..2 {
@@ -131,8 +136,7 @@ pub fn watch_shutdown_signals() -> Result<CancellationToken> {
 /// Prints the only line of stdout, which a parent process waits for.
 pub fn announce_readiness(role: &str, address: &str) {
     tracing::info!(role, address, version = env!("CARGO_PKG_VERSION"), "ready");
-    // Nothing may be reading.
-    drop(writeln!(std::io::stdout(), "logkv {role} is ready at {address}"));
+    BACKGROUND_STDOUT.queue_line(format!("logkv {role} is ready at {address}\n").into());
 }
 
 /// Parses `HOST:PORT`.
@@ -154,9 +158,13 @@ pub fn check_plaintext_listener(flag: &str, address: SocketAddr, is_allowed: boo
 
 /// A panic in one task would otherwise leave a process that runs without that task.
 fn abort_on_panic() {
-    let print_panic = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |information| {
-        print_panic(information);
+    std::panic::set_hook(Box::new(|information| {
+        // The default hook would block on a standard error that nobody reads.
+        let backtrace = Backtrace::capture();
+        BACKGROUND_STDERR.print_line(&match backtrace.status() {
+            BacktraceStatus::Captured => format!("{information}\n{backtrace}"),
+            _ => information.to_string(),
+        });
         std::process::abort();
     }));
 }

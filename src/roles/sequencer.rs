@@ -53,12 +53,12 @@ pub struct SequencerArguments {
 }
 
 /// The settings of the store, which `logkv up` passes on to its sequencers.
-#[derive(Args)]
+#[derive(Args, Clone)]
 #[command(next_help_heading = "Store")]
 pub struct StoreArguments {
     /// How long a new store keeps history; an existing store keeps its own retention [default: 90d]
     #[arg(long, env = "LOGKV_RETENTION", value_name = "DURATION", value_parser = parse_retention)]
-    retention: Option<Duration>,
+    pub retention: Option<Duration>,
 
     /// Compute nodes that hold each shard [default: 2]
     #[arg(long, env = "LOGKV_REPLICAS", value_name = "N")]
@@ -66,7 +66,7 @@ pub struct StoreArguments {
 
     /// Shards of a new store [default: 16]
     #[arg(long, env = "LOGKV_SHARDS", value_name = "N")]
-    shards: Option<NonZeroU16>,
+    pub shards: Option<NonZeroU16>,
 
     /// Split a shard whose current state is larger [default: 8 GiB]
     #[arg(long, env = "LOGKV_SPLIT_SIZE", value_name = "SIZE", value_parser = parse_split_size)]

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
+use logkv_client::Client;
 use logkv_client::v1::{Mutation, ScanRequest, TransactRequest};
-use logkv_client::{Client, ClientConfig, Environment};
 use rand::random_range;
 use serde_json::json;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::plan::{ClusterPlan, Role};
+use super::plan::ClusterPlan;
 
 pub const EXAMPLE_COMMANDS: &[&str] = &[
     "scan --tenant shop --prefix products/",
@@ -51,10 +51,7 @@ static TENANTS: [DemoTenant; 3] = [
 
 /// Seeds the tenants that are empty, and writes to all until the returned tasks are dropped.
 pub async fn start_demo(plan: &ClusterPlan) -> Result<Vec<AbortOnDropHandle<()>>> {
-    let endpoints = plan.get_processes(Role::Compute).map(|node| node.get_url()).collect();
-    let config = ClientConfig::new(endpoints, plan.admin_token.clone());
-    let client = Client::connect(Environment::from_system(), config)
-        .context("--demo needs a compute node")?;
+    let client = plan.connect_client().context("--demo needs a compute node")?;
     try_join_all(TENANTS.iter().map(|tenant| tenant.seed_history(&client)))
         .await
         .context("cannot seed the demo")?;

@@ -6,7 +6,6 @@ mod plan;
 mod supervisor;
 
 use std::fs::DirBuilder;
-use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -15,6 +14,7 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::{Args, value_parser};
 use logkv_bucket::Profile;
+use logkv_runtime::BACKGROUND_STDOUT;
 
 pub use self::cluster_file::is_cluster_stopped;
 use self::plan::{ClusterPlan, Role};
@@ -110,26 +110,53 @@ pub fn run_up(arguments: UpArguments) -> Result<ExitCode> {
         let plan = ClusterPlan::new(&arguments, directory)?;
         let mut supervisor = Supervisor::default();
         let result =
-            shutdown.run_until_cancelled(run_cluster(&plan, &mut supervisor, arguments.demo)).await;
+            shutdown.run_until_cancelled(run_cluster(&plan, &mut supervisor, &arguments)).await;
         supervisor.stop_processes().await;
         result.transpose().map(|_| ExitCode::SUCCESS)
     })
 }
 
 /// Starts the processes, and keeps `cluster.json` current. Returns only on failure.
-async fn run_cluster(plan: &ClusterPlan, supervisor: &mut Supervisor, is_demo: bool) -> Result<()> {
+async fn run_cluster(
+    plan: &ClusterPlan,
+    supervisor: &mut Supervisor,
+    arguments: &UpArguments,
+) -> Result<()> {
+    let is_demo = arguments.demo;
     let (buckets, others) = plan.processes.iter().partition(|process| process.role == Role::Bucket);
     supervisor.start_processes(buckets).await?;
     supervisor.start_processes(others).await?;
     let _demo_traffic = if is_demo { Some(demo::start_demo(plan).await?) } else { None };
     cluster_file::write_cluster_file(plan, &supervisor.take_process_ids())?;
-    // A closed stdout must not stop the cluster.
-    drop(std::io::stdout().write_all(describe_cluster(plan, is_demo)?.as_bytes()));
+    BACKGROUND_STDOUT.queue_line(describe_cluster(plan, is_demo)?.into());
+    if let Ok(client) = plan.connect_client() {
+        tokio::spawn(report_unused_options(client, arguments.store.clone()));
+    }
     loop {
         supervisor.wait_for_restart().await;
         if let Err(error) = cluster_file::write_cluster_file(plan, &supervisor.take_process_ids()) {
             supervisor::print_warning(&format!("{error:#}"));
         }
+    }
+}
+
+/// Refusing these options would keep an unchanged command from starting the cluster again after
+/// `logkv retention` or a split.
+async fn report_unused_options(client: logkv_client::Client, store: StoreArguments) {
+    if store.retention.is_none() && store.shards.is_none() {
+        return;
+    }
+    let Ok(status) = client.get_status().await else { return };
+    if store.retention.is_some_and(|retention| retention.as_millis() != status.retention_ms.into())
+    {
+        supervisor::print_warning(
+            "--retention applies only to a new store; `logkv retention` shows and changes this one's",
+        );
+    }
+    let shard_count = status.shards.len();
+    if store.shards.is_some_and(|count| usize::from(count.get()) != shard_count) {
+        let message = format!("--shards applies only to a new store; this one has {shard_count}");
+        supervisor::print_warning(&message);
     }
 }
 

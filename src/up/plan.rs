@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use logkv_client::{Client, ClientConfig, Environment};
 use logkv_log::feed::MAX_SMALL_CLUSTER_NODES;
 use logkv_runtime::{ClusterCores, bind_socket};
 use tokio::net::TcpSocket;
@@ -116,6 +117,13 @@ impl ClusterPlan {
 
     pub fn get_processes(&self, role: Role) -> impl Iterator<Item = &ProcessPlan> {
         self.processes.iter().filter(move |process| process.role == role)
+    }
+
+    /// Returns a client with the admin token. Fails if the cluster has no compute node.
+    pub fn connect_client(&self) -> logkv_client::Result<Client> {
+        let endpoints = self.get_processes(Role::Compute).map(|node| node.get_url()).collect();
+        let config = ClientConfig::new(endpoints, self.admin_token.clone());
+        Client::connect(Environment::from_system(), config)
     }
 
     fn assign_cores(&mut self, cores: &ClusterCores) {

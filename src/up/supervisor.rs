@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::fs::File;
-use std::io::Write;
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::Stdio;
@@ -11,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
+use logkv_runtime::BACKGROUND_STDERR;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, ChildStdin, Command};
@@ -186,9 +186,9 @@ fn describe_log(plan: &ProcessPlan) -> String {
     format!("{} ends with:\n{last_lines}", plan.log_path.display())
 }
 
-/// Prints to stderr, which may be closed.
+/// Prints to stderr, without waiting for its reader.
 pub fn print_warning(message: &str) {
-    drop(writeln!(std::io::stderr(), "warning: {message}"));
+    BACKGROUND_STDERR.queue_line(format!("warning: {message}\n").into());
 }
 
 /// Returns this program's path. After a rebuild has replaced the file, Linux still has the original.

@@ -52,7 +52,7 @@ impl Progress {
         if let Some(next_line_us) = self.next_line_us.as_mut().filter(|next_us| **next_us <= now_us)
         {
             *next_line_us = now_us + LINE_PERIOD_US;
-            eprintln!("{phase}: {message}");
+            logkv_runtime::BACKGROUND_STDERR.queue_line(format!("{phase}: {message}\n").into());
         }
         self.bar.set_prefix(phase);
         self.bar.set_length(length);

@@ -5,6 +5,7 @@
 //! virtual time, so that the same components run deterministically and can be paused, killed or
 //! given a faulty clock.
 
+mod background_output;
 mod backoff;
 mod core_wait;
 mod cores;
@@ -26,6 +27,7 @@ mod threads;
 mod time;
 mod tls;
 
+pub use background_output::{BACKGROUND_STDERR, BACKGROUND_STDOUT, BackgroundOutput};
 pub use backoff::Backoff;
 pub use core_wait::read_core_wait;
 pub use cores::{
