@@ -5,10 +5,13 @@ mod commands;
 mod maintenance;
 mod roles;
 mod up;
+mod usage;
 
 use std::process::ExitCode;
 
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use logkv_runtime::BACKGROUND_STDERR;
+use rustix::fs::Mode;
 
 /// A versioned key-value store on one ordered write log in object storage.
 #[derive(Parser)]
@@ -81,11 +84,26 @@ fn set_huge_pages(is_enabled: bool) {
     rustix::thread::disable_transparent_huge_pages(!is_enabled).ok();
 }
 
+fn parse_command() -> Result<Command, clap::Error> {
+    let mut definition = Arguments::command();
+    let matches = definition.try_get_matches_from_mut(std::env::args_os())?;
+    usage::validate_matches(&mut definition, &matches)?;
+    Ok(Arguments::from_arg_matches(&matches)?.command)
+}
+
 fn main() -> ExitCode {
     set_huge_pages(false);
-    let command = Arguments::parse().command;
+    // Every file and directory that a command creates may hold keys, values or secrets.
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
+    let command = match parse_command() {
+        Ok(command) => command,
+        Err(error) if error.use_stderr() => return commands::report_usage_error(&error),
+        Err(help) => help.exit(),
+    };
     set_huge_pages(!matches!(command, Command::Client(_)));
-    run_command(command).unwrap_or_else(|error| commands::report_error(&error, false))
+    let result = run_command(command);
+    BACKGROUND_STDERR.flush_lines();
+    result.unwrap_or_else(|error| commands::report_error(&error, false))
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use logkv_protocol::limits::MAX_PAGE_ROWS;
 use logkv_protocol::{Error, Timestamp, v1};
 use serde_json::json;
 
-use super::connection::Connection;
+use super::connection::{Connection, TENANT_VARIABLE, TenantOption};
 use super::input::Input;
 use super::output::{print_json, print_table};
 
@@ -41,10 +41,12 @@ enum TokenCommand {
     /// Create a token for the tenant, and print only the token
     #[command(after_help = TOKEN_EXAMPLES)]
     Create {
+        #[command(flatten)]
+        option: TenantOption,
         /// What the token allows; write includes read
         #[arg(long, ignore_case = true)]
         scope: Scope,
-        /// Allow only the keys that start with this text
+        /// Allow only the keys that start with this text [default: all keys]
         #[arg(long)]
         prefix: Option<String>,
         /// How long the token is valid, such as 12h [default: 90d]
@@ -67,8 +69,8 @@ enum Scope {
 
 pub async fn manage_tokens(connection: &Connection, arguments: TokenArguments) -> Result<()> {
     match arguments.command {
-        TokenCommand::Create { scope, prefix, ttl } => {
-            create_token(connection, scope, prefix.unwrap_or_default(), ttl).await
+        TokenCommand::Create { option, scope, prefix, ttl } => {
+            create_token(&connection.select_tenant(option.tenant)?, scope, prefix, ttl).await
         }
         TokenCommand::Revoke { revoked_token } => revoke_token(connection, revoked_token).await,
     }
@@ -77,7 +79,7 @@ pub async fn manage_tokens(connection: &Connection, arguments: TokenArguments) -
 async fn create_token(
     connection: &Connection,
     scope: Scope,
-    prefix: String,
+    prefix: Option<String>,
     ttl: Option<Duration>,
 ) -> Result<()> {
     let scope = match scope {
@@ -130,6 +132,9 @@ enum TenantCommand {
 struct LimitArguments {
     /// The same as --tenant
     name: Option<String>,
+    /// The tenant whose limits are shown or changed
+    #[arg(long, env = TENANT_VARIABLE, value_name = "NAME")]
+    tenant: Option<String>,
     /// Writes per second, or `unlimited`
     #[arg(long, value_name = "LIMIT", value_parser = parse_limit)]
     writes_per_s: Option<Limit>,
@@ -200,8 +205,7 @@ async fn print_tenants(connection: &Connection) -> Result<()> {
 
 /// The call replaces all three limits, so those that are not given are read first.
 async fn update_limits(connection: &Connection, arguments: LimitArguments) -> Result<()> {
-    let explicit_tenant = connection.has_explicit_tenant.then(|| connection.tenant.clone());
-    let tenant = arguments.name.or(explicit_tenant).ok_or_else(|| {
+    let tenant = arguments.name.or(arguments.tenant).ok_or_else(|| {
         Error::invalid_argument("the tenant is missing; give NAME or --tenant NAME")
     })?;
     let request = v1::GetTenantLimitsRequest { tenant: tenant.clone() };
@@ -237,6 +241,13 @@ pub async fn manage_retention(
     arguments: RetentionArguments,
 ) -> Result<()> {
     let RetentionArguments { duration, destroy_history } = arguments;
+    if destroy_history && let Some(tenant) = std::env::var_os(TENANT_VARIABLE) {
+        return Err(Error::invalid_argument(format!(
+            "{TENANT_VARIABLE} is {tenant:?}, but --destroy-history deletes the history of every \
+             tenant; unset the variable to do that"
+        ))
+        .into());
+    }
     if let Some(retention_ms) = duration.map(convert_to_milliseconds) {
         let request = v1::SetRetentionRequest { retention_ms, destroy_history };
         connection.client.set_retention(request).await?;

@@ -14,6 +14,16 @@ use super::output::{print_json, print_line, print_notice};
 use crate::up::{DEFAULT_CLUSTER_PATH, is_cluster_stopped};
 
 const DEFAULT_TENANT: &str = "default";
+pub const TENANT_VARIABLE: &str = "LOGKV_TENANT";
+const CA_CERTIFICATE_VARIABLE: &str = "LOGKV_CA_CERTIFICATE";
+
+/// Only the commands whose effect is limited to the tenant have this option.
+#[derive(Args)]
+pub struct TenantOption {
+    /// The tenant whose keys are read and written [default: default]
+    #[arg(long, env = TENANT_VARIABLE, value_name = "NAME")]
+    pub tenant: Option<String>,
+}
 
 #[derive(Args)]
 #[command(next_help_heading = "Common options")]
@@ -25,15 +35,12 @@ pub struct ConnectionArguments {
     #[arg(long, global = true, env = "LOGKV_TOKEN", hide_env_values = true)]
     #[arg(allow_hyphen_values = true)]
     token: Option<String>,
-    /// The tenant whose keys are read and written [default: default]
-    #[arg(long, global = true, env = "LOGKV_TENANT", value_name = "NAME")]
-    tenant: Option<String>,
     /// The file of `logkv up` that supplies the endpoint and the token
     #[arg(long, global = true, env = "LOGKV_CLUSTER", value_name = "FILE")]
     #[arg(default_value = DEFAULT_CLUSTER_PATH)]
     cluster: PathBuf,
     /// The PEM certificates that an https endpoint is verified with, instead of the system's
-    #[arg(long, global = true, env = "LOGKV_CA_CERTIFICATE", value_name = "FILE")]
+    #[arg(long, global = true, env = CA_CERTIFICATE_VARIABLE, value_name = "FILE")]
     ca_certificate: Option<PathBuf>,
     /// The limit on one request with its retries
     #[arg(long, global = true, env = "LOGKV_TIMEOUT", value_name = "DURATION")]
@@ -58,6 +65,14 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// Returns this connection for `tenant`, or for the default tenant.
+    pub fn select_tenant(&self, tenant: Option<String>) -> Result<Self> {
+        let has_explicit_tenant = tenant.is_some();
+        let tenant = tenant.unwrap_or_else(|| DEFAULT_TENANT.to_owned());
+        Tenant::parse(&tenant)?;
+        Ok(Self { client: self.client.clone(), tenant, has_explicit_tenant, is_json: self.is_json })
+    }
+
     /// Prints `json` with `--json`, and otherwise `text`, which is already escaped.
     pub fn print_result(&self, json: &impl Serialize, text: &str) -> Result<()> {
         if self.is_json { print_json(json) } else { print_line(text) }
@@ -79,12 +94,25 @@ impl ConnectionArguments {
         if let Some(path) = &self.ca_certificate {
             let context = || format!("cannot read --ca-certificate {}", path.display());
             config.ca_certificate_pem = Some(std::fs::read(path).with_context(context)?);
+            require_tls_endpoint(&config.endpoints, path)?;
         }
-        let has_explicit_tenant = self.tenant.is_some();
-        let tenant = self.tenant.unwrap_or_else(|| DEFAULT_TENANT.to_owned());
-        Tenant::parse(&tenant)?;
+        let tenant = DEFAULT_TENANT.to_owned();
         let client = Client::connect(Environment::from_system(), config)?;
-        Ok(Connection { client, tenant, has_explicit_tenant, is_json: self.json })
+        Ok(Connection { client, tenant, has_explicit_tenant: false, is_json: self.json })
+    }
+}
+
+/// A user who types `--ca-certificate` expects TLS. The variable may be meant for other clusters.
+fn require_tls_endpoint(endpoints: &[String], certificate_path: &Path) -> Result<(), Error> {
+    let is_inherited =
+        std::env::var_os(CA_CERTIFICATE_VARIABLE).is_some_and(|path| path == certificate_path);
+    let has_tls = |url: &String| url.trim().to_ascii_lowercase().starts_with("https://");
+    match is_inherited || endpoints.iter().any(has_tls) {
+        true => Ok(()),
+        false => Err(Error::invalid_argument(format!(
+            "--ca-certificate has no effect on {}; expected an https endpoint",
+            endpoints.join(",")
+        ))),
     }
 }
 

@@ -51,3 +51,9 @@ pub fn report_error(error: &anyhow::Error, is_json: bool) -> ExitCode {
         false => get_exit_code(details.get_code()).into(),
     }
 }
+
+/// Prints the parser's `error` to standard error and returns its exit code.
+pub fn report_usage_error(error: &clap::Error) -> ExitCode {
+    print_notice(error.to_string().trim_end());
+    get_exit_code(ErrorCode::InvalidArgument).into()
+}

@@ -30,7 +30,8 @@ pub const DELETE_EXAMPLES: &str = "Examples:
   logkv delete --prefix cache/ --dry-run
   logkv delete --prefix cache/
 
---prefix writes ordinary transactions. If it is interrupted, run it again.";
+--prefix writes ordinary transactions. If it is interrupted, run it again.
+A key that is written meanwhile is kept and listed, and the exit code is 4.";
 
 pub const TRANSACTION_EXAMPLES: &str = r#"Examples:
   logkv txn --if accounts/a 42 --put accounts/a 90 --put accounts/b 110 --delete holds/a
@@ -81,12 +82,15 @@ pub struct GetArguments {
 #[derive(Args)]
 pub struct DeleteArguments {
     /// The key to delete
-    #[arg(required_unless_present = "prefix")]
+    #[arg(required_unless_present_any = ["prefix", "all_keys"])]
     key: Option<String>,
     /// Delete every key that starts with this text
     #[arg(long, conflicts_with_all = ["key", "if_txid", "request_id"])]
     prefix: Option<String>,
-    /// With --prefix: list the keys and delete nothing
+    /// Delete every key of the tenant
+    #[arg(long, conflicts_with_all = ["key", "prefix", "if_txid", "request_id"])]
+    all_keys: bool,
+    /// With --prefix or --all-keys: list the keys and delete nothing
     #[arg(long, conflicts_with = "key")]
     dry_run: bool,
     #[command(flatten)]
@@ -128,7 +132,10 @@ pub async fn delete_keys(connection: &Connection, arguments: DeleteArguments) ->
     match (arguments.key, arguments.prefix) {
         (Some(key), _) => write_key(connection, v1::Mutation::delete(key), arguments.write).await,
         (None, Some(prefix)) => delete_prefix(connection, prefix, arguments.dry_run).await,
-        (None, None) => unreachable!("the parser requires KEY or --prefix"),
+        (None, None) => {
+            assert!(arguments.all_keys, "the parser requires KEY, --prefix or --all-keys");
+            delete_prefix(connection, String::new(), arguments.dry_run).await
+        }
     }
 }
 

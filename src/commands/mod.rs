@@ -17,8 +17,8 @@ use std::process::ExitCode;
 
 pub use bulk::create_progress;
 use clap::{Args, Subcommand};
-use connection::{Connection, ConnectionArguments};
-pub use failure::report_error;
+use connection::{Connection, ConnectionArguments, TenantOption};
+pub use failure::{report_error, report_usage_error};
 pub use output::{escape_text, print_bytes, print_json, print_line};
 
 /// The threads that run the client's connections. The command itself runs on the main thread, so
@@ -29,37 +29,37 @@ const WORKER_THREAD_COUNT: usize = 2;
 pub enum ClientCommand {
     /// Write one key
     #[command(after_help = keys::PUT_EXAMPLES)]
-    Put(Invocation<keys::PutArguments>),
+    Put(TenantInvocation<keys::PutArguments>),
     /// Read one key, now or in the past
     #[command(after_help = keys::GET_EXAMPLES)]
-    Get(Invocation<keys::GetArguments>),
+    Get(TenantInvocation<keys::GetArguments>),
     /// Delete one key, or every key under a prefix
     #[command(after_help = keys::DELETE_EXAMPLES)]
-    Delete(Invocation<keys::DeleteArguments>),
+    Delete(TenantInvocation<keys::DeleteArguments>),
     /// Write several keys atomically, if every condition holds
     #[command(after_help = keys::TRANSACTION_EXAMPLES)]
-    Txn(Invocation<keys::TransactionArguments>),
+    Txn(TenantInvocation<keys::TransactionArguments>),
     /// List the keys under a prefix, now or in the past
     #[command(after_help = pages::SCAN_EXAMPLES)]
-    Scan(Invocation<pages::ScanArguments>),
+    Scan(TenantInvocation<pages::ScanArguments>),
     /// List the keys whose values differ between two points
     #[command(after_help = pages::DIFF_EXAMPLES)]
-    Diff(Invocation<pages::DiffArguments>),
+    Diff(TenantInvocation<pages::DiffArguments>),
     /// Follow the changes of a key or a prefix
     #[command(after_help = changes::WATCH_EXAMPLES)]
-    Watch(Invocation<changes::WatchArguments>),
+    Watch(TenantInvocation<changes::WatchArguments>),
     /// List the past changes of a key or a prefix
     #[command(after_help = changes::HISTORY_EXAMPLES)]
-    History(Invocation<changes::HistoryArguments>),
-    /// Write the keys and values of a JSON Lines file
+    History(TenantInvocation<changes::HistoryArguments>),
+    /// Write the keys and values of a JSON file, or of a Consul or etcd dump
     #[command(after_help = bulk::import::EXAMPLES)]
-    Import(Invocation<bulk::import::ImportArguments>),
+    Import(TenantInvocation<bulk::import::ImportArguments>),
     /// Save a snapshot or the history as JSON Lines
     #[command(after_help = bulk::export::EXAMPLES)]
-    Export(Invocation<bulk::export::ExportArguments>),
+    Export(TenantInvocation<bulk::export::ExportArguments>),
     /// Return the keys under a prefix to an earlier state
     #[command(after_help = bulk::restore::EXAMPLES)]
-    Restore(Invocation<bulk::restore::RestoreArguments>),
+    Restore(TenantInvocation<bulk::restore::RestoreArguments>),
     /// Create or revoke a tenant's tokens
     #[command(after_help = admin::TOKEN_EXAMPLES)]
     Token(Invocation<admin::TokenArguments>),
@@ -101,6 +101,24 @@ impl<T: Args> Invocation<T> {
             result
         };
         run_command().map_or_else(|error| report_error(&error, is_json), |()| ExitCode::SUCCESS)
+    }
+}
+
+/// The arguments of a command that works on one tenant's keys.
+#[derive(Args)]
+pub struct TenantInvocation<T: Args> {
+    #[command(flatten)]
+    invocation: Invocation<T>,
+    #[command(flatten)]
+    option: TenantOption,
+}
+
+impl<T: Args> TenantInvocation<T> {
+    fn run_with(self, command: impl AsyncFnOnce(&Connection, T) -> anyhow::Result<()>) -> ExitCode {
+        let Self { invocation, option } = self;
+        invocation.run_with(async move |connection, arguments| {
+            command(&connection.select_tenant(option.tenant)?, arguments).await
+        })
     }
 }
 

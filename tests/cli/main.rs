@@ -9,5 +9,7 @@ mod listings;
 mod output;
 mod restore;
 mod runner;
+mod streams;
 #[path = "../support/mod.rs"]
 mod support;
+mod usage;

@@ -94,7 +94,8 @@ async fn cluster_file_supplies_only_its_own_nodes() {
     let (url, token) = (&cli.get_node_urls()[0], cli.cluster.read_description().admin_token);
     cli.commit_write("put a default");
     cli.commit_write(&format!("put a acme --endpoint {url}/ --tenant acme"));
-    let mut command = cli.create_command("get a --cluster absent.json");
+    let mut command = cli.create_command("get a");
+    command.env("LOGKV_CLUSTER", "absent.json");
     command.envs([("LOGKV_ENDPOINT", &**url), ("LOGKV_TOKEN", &token), ("LOGKV_TENANT", "acme")]);
     assert_eq!(RunningCommand::start(&mut command).wait_for_exit().expect_success(), "acme");
     cli.run("get a --cluster absent.json")

@@ -1,9 +1,12 @@
 //! `restore` and `delete --prefix`.
 
+use std::io::{BufRead, BufReader};
+
+use rustix::process::Signal;
 use serde_json::json;
 
 use crate::runner::{Cli, create_rows, format_rows};
-use crate::support::wait_until;
+use crate::support::{send_signal, wait_until};
 
 #[tokio::test]
 async fn restore_reverts_a_prefix_and_can_be_undone() {
@@ -66,6 +69,43 @@ async fn killed_commands_continue_with_the_remaining_keys() {
         interrupt_command(&cli, command).await;
         let remaining_count = cli.run(command).parse_json()[count_field].as_u64().unwrap();
         assert!((1..ROW_COUNT as u64).contains(&remaining_count), "{command}: {remaining_count}");
+        assert!(cli.read_text("scan") == expected, "{command}");
+    }
+}
+
+#[tokio::test]
+async fn concurrent_writes_are_kept_and_reported() {
+    // A command sends 4,000 keys before its first commit, so no request has the last keys yet.
+    const ROW_COUNT: usize = 5000;
+    let cli = Cli::start().await;
+    let txid = cli.import_rows(create_rows(0..ROW_COUNT, "old"))["last_txid"].clone();
+    for (command, equal_write, remaining_rows) in [
+        (
+            format!("restore --as-of {txid}"),
+            "--put row/0004997 old4997",
+            format_rows(0..4998, "old"),
+        ),
+        ("delete".to_owned(), "--delete row/0004997", String::new()),
+    ] {
+        cli.import_rows(create_rows(0..ROW_COUNT, "new"));
+        if !remaining_rows.is_empty() {
+            cli.commit_write("delete row/0004999");
+        }
+        // The command prints its notice after it has chosen its snapshot, and cannot commit yet.
+        cli.run("tenant limits default --writes-per-s 0").expect_success();
+        let mut child = cli.spawn(&format!("{command} --prefix row/"));
+        BufReader::new(child.stderr.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+        send_signal(child.id(), Signal::STOP);
+        cli.run("tenant limits default --writes-per-s unlimited").expect_success();
+        let own_writes = "--put row/0004998 own4998 --put row/0004999 own4999";
+        cli.commit_write(&format!("txn {own_writes} {equal_write}"));
+        send_signal(child.id(), Signal::CONT);
+        let outcome = child.wait_for_exit();
+        outcome.expect_failure(4, "2 key(s)");
+        assert!(
+            outcome.stdout.starts_with(b"conflict\trow/0004998\nconflict\trow/0004999\nwrote ")
+        );
+        let expected = remaining_rows + &format_rows(4998..ROW_COUNT, "own");
         assert!(cli.read_text("scan") == expected, "{command}");
     }
 }

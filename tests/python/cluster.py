@@ -112,8 +112,8 @@ class Cluster:
     def send_request(self, method, path, body=None, url=None):
         return send_request(method, (url or self.urls[0]) + path, self.admin_token, body)
 
-    def create_token(self, tenant, scope, prefix=""):
-        body = {"tenant": tenant, "scope": scope, "prefix": prefix}
+    def create_token(self, tenant, scope, prefix=None):
+        body = {"tenant": tenant, "scope": scope} | ({"prefix": prefix} if prefix else {})
         return json.loads(self.send_request("POST", "/v1/tokens", body))["token"]
 
     def kill_node(self, index):

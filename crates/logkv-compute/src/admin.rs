@@ -108,7 +108,12 @@ impl Session {
     ) -> Result<v1::CreateTokenResponse> {
         self.authorize_admin()?;
         Tenant::parse(&request.tenant)?;
-        validate_key_part("prefix", &request.prefix)?;
+        if request.prefix.as_deref() == Some("") {
+            return Err(Error::invalid_argument(
+                "prefix is empty; omit it for a token that covers the whole tenant",
+            ));
+        }
+        validate_key_part("prefix", request.prefix())?;
         if request.scope() == Scope::Unspecified {
             return Err(Error::invalid_argument("scope is absent; expected read or write"));
         }
@@ -126,7 +131,7 @@ impl Session {
             may_write: request.scope() == Scope::Write,
             has_issuer: true,
             tenant: request.tenant,
-            prefix: request.prefix,
+            prefix: request.prefix.unwrap_or_default(),
         };
         let (token, expiry_time_us) =
             (state.tokens.sign_claims(&claims), claims.get_expiry_time().0);

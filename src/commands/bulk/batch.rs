@@ -2,17 +2,32 @@
 
 use foldhash::HashMap;
 use logkv_protocol::limits::MAX_TRANSACTION_OPERATIONS;
-use logkv_protocol::v1::Mutation;
+use logkv_protocol::v1::{Condition, Mutation};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 /// Larger transactions save no time, and delay the other requests on their connections.
 const MAX_BATCH_BYTES: usize = 1 << 20;
 
 /// The mutations of one transaction. Invariant: there is at least one, and their keys differ.
+#[derive(Default)]
 pub struct Batch {
+    /// Invariant: empty, or one for each mutation and in the same order.
+    pub conditions: Vec<Condition>,
     pub mutations: Vec<Mutation>,
     /// Of the keys and the values.
     pub size_bytes: usize,
+}
+
+/// A mutation, and the version that its key must have, if any. Txid 0 is an absent key.
+pub struct Change {
+    pub mutation: Mutation,
+    pub if_txid: Option<u64>,
+}
+
+impl From<Mutation> for Change {
+    fn from(mutation: Mutation) -> Self {
+        Self { mutation, if_txid: None }
+    }
 }
 
 pub fn get_size_bytes(mutation: &Mutation) -> usize {
@@ -38,21 +53,24 @@ impl Batch {
     }
 }
 
-/// Divides `mutations`, whose keys differ, into batches in the same order.
-pub fn split_batches(mutations: impl IntoIterator<Item = Mutation>) -> Vec<Batch> {
+/// Divides `changes`, whose keys differ, into batches in the same order.
+pub fn split_batches(changes: impl IntoIterator<Item = impl Into<Change>>) -> Vec<Batch> {
     let mut batches: Vec<Batch> = Vec::new();
-    for mutation in mutations {
+    for Change { mutation, if_txid } in changes.into_iter().map(Into::into) {
         let size_bytes = get_size_bytes(&mutation);
-        match batches.last_mut() {
+        let operations_per_change = 1 + usize::from(if_txid.is_some());
+        let batch = match batches.last_mut() {
             Some(batch)
-                if batch.mutations.len() < MAX_TRANSACTION_OPERATIONS
+                if batch.mutations.len() < MAX_TRANSACTION_OPERATIONS / operations_per_change
                     && batch.size_bytes + size_bytes <= MAX_BATCH_BYTES =>
             {
-                batch.size_bytes += size_bytes;
-                batch.mutations.push(mutation);
+                batch
             }
-            _ => batches.push(Batch { mutations: vec![mutation], size_bytes }),
-        }
+            _ => batches.push_mut(Batch::default()),
+        };
+        batch.size_bytes += size_bytes;
+        batch.conditions.extend(if_txid.map(|txid| Condition { key: mutation.key.clone(), txid }));
+        batch.mutations.push(mutation);
     }
     batches
 }

@@ -5,7 +5,7 @@
 
 use std::fs::{self, File, Permissions, TryLockError};
 use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -13,6 +13,7 @@ use anyhow::{Context, Result, bail};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+const FILE_MODE: u32 = 0o600;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
@@ -43,15 +44,13 @@ impl ExportFile {
             bail!("--output {} is not a regular file; use standard output", path.display());
         }
         let partial_path = path.with_added_extension("partial");
-        let file = File::options().append(true).create(true).open(&partial_path);
+        let file = File::options().append(true).create(true).mode(FILE_MODE).open(&partial_path);
         let file = file.with_context(|| format!("cannot create {}", partial_path.display()))?;
         if let Err(TryLockError::WouldBlock) = file.try_lock() {
             bail!("another export is writing {}", partial_path.display());
         }
-        // The rows must not be readable by more users than those of the file that they replace.
-        if let Ok(replaced) = fs::metadata(&path) {
-            file.set_permissions(Permissions::from_mode(replaced.permissions().mode() | 0o200))?;
-        }
+        // The file may have existed with another mode.
+        file.set_permissions(Permissions::from_mode(FILE_MODE))?;
         let (resume_path, file_size_bytes) =
             (path.with_added_extension("resume"), file.metadata()?.len());
         let resume = read_resume_file::<C>(&resume_path)
@@ -89,12 +88,9 @@ impl ExportFile {
         Ok(())
     }
 
-    /// Gives the complete file its name, and the permissions of the file that it replaces.
+    /// Gives the complete file its name.
     pub fn publish_file(self) -> Result<()> {
         let publish = || {
-            if let Ok(replaced) = fs::metadata(&self.path) {
-                self.file.set_permissions(replaced.permissions())?;
-            }
             self.file.sync_data()?;
             fs::rename(self.path.with_added_extension("partial"), &self.path)?;
             remove_if_present(&self.path.with_added_extension("resume"))

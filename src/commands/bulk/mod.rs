@@ -1,6 +1,7 @@
 //! The commands that move many keys. Each may be killed at any instant and run again.
 
 mod batch;
+mod conflicts;
 pub mod export;
 mod export_file;
 pub mod import;

@@ -1,22 +1,23 @@
 //! `restore` and `delete --prefix`.
 //!
 //! Both list what remains to be done at one snapshot and write it as ordinary transactions. They
-//! keep no state: what an interrupted run has committed is not in the next run's list.
+//! keep no state: what an interrupted run has committed is not in the next run's list. Each write
+//! requires its key's version at that snapshot, so a concurrent write is kept and reported.
 
 use anyhow::{Context, Result};
 use clap::Args;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use logkv_protocol::limits::MAX_PAGE_ROWS;
-use logkv_protocol::{json, v1};
+use logkv_protocol::{Error, ErrorCode, json, v1};
 use serde::Serialize;
 
-use super::batch::split_batches;
+use super::batch::{Change, split_batches};
 use super::writer::{BulkWriter, WriteSummary};
 use super::{create_progress, prefetch_items};
 use crate::commands::changes::append_mutation;
 use crate::commands::connection::Connection;
-use crate::commands::output::{print_bytes, print_json_text};
+use crate::commands::output::{escape_field, print_bytes, print_json_text};
 use crate::commands::parameters::Point;
 
 pub const EXAMPLES: &str = "Examples:
@@ -24,13 +25,17 @@ pub const EXAMPLES: &str = "Examples:
   logkv restore --prefix config/ --as-of 42
 
 It writes ordinary transactions, so the history is kept and another restore undoes it.
-If it is interrupted, run it again with the txid that it printed.";
+If it is interrupted, run it again with the txid that it printed.
+A key that is written meanwhile is kept and listed, and the exit code is 4.";
 
 #[derive(Args)]
 pub struct RestoreArguments {
-    /// Restore the keys that start with this text; '' is the whole tenant
-    #[arg(long)]
-    prefix: String,
+    /// Restore the keys that start with this text
+    #[arg(long, required_unless_present = "all_keys")]
+    prefix: Option<String>,
+    /// Restore every key of the tenant
+    #[arg(long, conflicts_with = "prefix")]
+    all_keys: bool,
     /// The state to return to: a txid, an RFC 3339 time or a relative time such as -15m
     #[arg(long, value_name = "POINT", allow_hyphen_values = true)]
     as_of: Point,
@@ -49,28 +54,31 @@ struct Snapshots {
     as_of_txid: Option<u64>,
 }
 
-type ChangePages = BoxStream<'static, logkv_client::Result<(Snapshots, Vec<v1::Mutation>)>>;
+type ChangePages = BoxStream<'static, logkv_client::Result<(Snapshots, Vec<Change>)>>;
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 struct ChangeResult {
     #[serde(flatten)]
     snapshots: Snapshots,
     #[serde(flatten)]
     written: WriteSummary,
+    /// The keys that another writer changed after `read_txid`, in key order. They were not written.
+    conflicts: Vec<String>,
     dry_run: bool,
 }
 
 pub async fn restore_prefix(connection: &Connection, arguments: RestoreArguments) -> Result<()> {
+    assert!(arguments.all_keys != arguments.prefix.is_some(), "the parser requires exactly one");
     let pages = connection.client.diff_all(v1::DiffRequest {
         tenant: connection.tenant.clone(),
-        prefix: arguments.prefix,
+        prefix: arguments.prefix.unwrap_or_default(),
         from: Some(arguments.as_of.into()),
         limit: Some(MAX_PAGE_ROWS),
         ..Default::default()
     });
-    let revert_difference = |v1::Difference { key, from, .. }| v1::Mutation {
-        key,
-        value: from.map(|version| version.value),
+    let revert_difference = |v1::Difference { key, from, to }| Change {
+        mutation: v1::Mutation { key, value: from.map(|version| version.value) },
+        if_txid: Some(to.map_or(0, |version| version.txid)),
     };
     let convert_page = move |page: v1::DiffResponse| {
         let snapshots = Snapshots { read_txid: page.to_txid, as_of_txid: Some(page.from_txid) };
@@ -89,17 +97,22 @@ pub async fn delete_prefix(connection: &Connection, prefix: String, dry_run: boo
     });
     let convert_page = |page: v1::ScanResponse| {
         let snapshots = Snapshots { read_txid: page.read_txid, as_of_txid: None };
-        (snapshots, page.items.into_iter().map(|entry| v1::Mutation::delete(entry.key)).collect())
+        let delete_entry = |v1::Entry { key, txid, .. }| Change {
+            mutation: v1::Mutation::delete(key),
+            if_txid: Some(txid),
+        };
+        (snapshots, page.items.into_iter().map(delete_entry).collect())
     };
     apply_changes(connection, pages.map_ok(convert_page).boxed(), dry_run).await
 }
 
 async fn apply_changes(connection: &Connection, pages: ChangePages, dry_run: bool) -> Result<()> {
     let pages = prefetch_items(pages);
-    let (snapshots, written) = match dry_run {
+    let result = match dry_run {
         true => list_changes(connection, pages).await?,
         false => write_changes(connection, pages).await?,
     };
+    let ChangeResult { snapshots, written, conflicts, .. } = &result;
     let WriteSummary { put_count, delete_count, .. } = written;
     let counts = match snapshots.as_of_txid {
         Some(txid) => {
@@ -111,17 +124,23 @@ async fn apply_changes(connection: &Connection, pages: ChangePages, dry_run: boo
         true => format!("dry run: would write {counts}"),
         false => format!("wrote {counts} in {}", written.format_transactions()),
     };
-    connection.print_result(&ChangeResult { snapshots, written, dry_run }, &text)
+    let lines = conflicts.iter().map(|key| format!("conflict\t{}\n", escape_field(key)));
+    let printed = connection.print_result(&result, &(lines.collect::<String>() + &text));
+    let Some(first_key) = conflicts.first() else { return printed };
+    let (conflict_count, read_txid) = (conflicts.len(), snapshots.read_txid);
+    let message = format!(
+        "{conflict_count} key(s), such as {first_key:?}, were written after txid {read_txid} and \
+         keep those writes; a new run, or an undo with --as-of {read_txid}, overwrites them"
+    );
+    Err(Error::new(ErrorCode::ConditionFailed, message).into())
 }
 
-async fn list_changes(
-    connection: &Connection,
-    mut pages: ChangePages,
-) -> Result<(Snapshots, WriteSummary)> {
-    let (mut snapshots, mut summary) = Default::default();
-    while let Some((page_snapshots, mutations)) = pages.try_next().await? {
-        snapshots = page_snapshots;
-        WriteSummary::count_mutations(&mut summary, &mutations);
+async fn list_changes(connection: &Connection, mut pages: ChangePages) -> Result<ChangeResult> {
+    let mut result = ChangeResult { dry_run: true, ..Default::default() };
+    while let Some((snapshots, changes)) = pages.try_next().await? {
+        let mutations: Vec<_> = changes.into_iter().map(|change| change.mutation).collect();
+        result.snapshots = snapshots;
+        result.written.count_mutations(&mutations);
         if connection.is_json {
             print_json_text(&json::encode_lines(&mutations))?;
         } else {
@@ -130,30 +149,31 @@ async fn list_changes(
             print_bytes(text.as_bytes())?;
         }
     }
-    Ok((snapshots, summary))
+    Ok(result)
 }
 
-async fn write_changes(
-    connection: &Connection,
-    mut pages: ChangePages,
-) -> Result<(Snapshots, WriteSummary)> {
-    let (snapshots, mut mutations) = pages.try_next().await?.unwrap_or_default();
+async fn write_changes(connection: &Connection, mut pages: ChangePages) -> Result<ChangeResult> {
+    let (snapshots, mut changes) = pages.try_next().await?.unwrap_or_default();
     let target = snapshots.as_of_txid.map(|txid| format!("restoring --as-of {txid}; "));
     let (target, read_txid) = (target.unwrap_or_default(), snapshots.read_txid);
-    connection.print_notice(&format!("{target}to undo, restore the prefix --as-of {read_txid}"));
+    connection.print_notice(&format!(
+        "{target}restore --as-of {read_txid} undoes this and every later write to the prefix"
+    ));
     let progress = create_progress(None, "{msg}").with_message("0 keys");
     let mut writer = BulkWriter::new(connection, progress, None);
     let write_pages = async {
         loop {
-            for batch in split_batches(mutations) {
+            for batch in split_batches(changes) {
                 writer.write_batch(batch).await?;
             }
             match pages.try_next().await? {
-                Some((_, next_mutations)) => mutations = next_mutations,
+                Some((_, next_changes)) => changes = next_changes,
                 None => return writer.flush_batches().await,
             }
         }
     };
-    let summary = write_pages.await.context("the change is incomplete; a new run continues it")?;
-    Ok((snapshots, summary))
+    let written = write_pages.await.context("the change is incomplete; a new run continues it")?;
+    let mut conflicts = writer.conflicting_keys;
+    conflicts.sort_unstable();
+    Ok(ChangeResult { snapshots, written, conflicts, dry_run: false })
 }

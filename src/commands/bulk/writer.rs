@@ -10,6 +10,7 @@ use serde::Serialize;
 use tokio::task::JoinSet;
 
 use super::batch::{Batch, hash_key};
+use super::conflicts::remove_conflicts;
 use super::journal::Journal;
 use super::window::SendWindow;
 use crate::commands::connection::Connection;
@@ -53,12 +54,16 @@ struct PendingBatch {
     /// The position among this writer's batches.
     index: usize,
     batch: Batch,
+    /// Of the batch as it was first sent, like `size_bytes`.
     key_hashes: Vec<u64>,
+    size_bytes: usize,
 }
 
 struct Response {
     pending: PendingBatch,
-    result: logkv_client::Result<v1::WriteResponse>,
+    /// The txid, or `None` if no mutation remained.
+    result: logkv_client::Result<Option<u64>>,
+    conflicting_keys: Vec<String>,
     latency: Duration,
 }
 
@@ -73,6 +78,8 @@ pub struct BulkWriter<'a> {
     in_flight_key_hashes: HashSet<u64>,
     batch_count: usize,
     summary: WriteSummary,
+    /// The keys of conditional batches that were not written, because another writer changed them.
+    pub conflicting_keys: Vec<String>,
 }
 
 impl<'a> BulkWriter<'a> {
@@ -90,6 +97,7 @@ impl<'a> BulkWriter<'a> {
             in_flight_key_hashes: HashSet::default(),
             batch_count: 0,
             summary: WriteSummary::default(),
+            conflicting_keys: Vec::new(),
         }
     }
 
@@ -114,7 +122,7 @@ impl<'a> BulkWriter<'a> {
         }
         self.window.add_batch(batch.size_bytes);
         self.in_flight_key_hashes.extend(&key_hashes);
-        let pending = PendingBatch { index, batch, key_hashes };
+        let pending = PendingBatch { index, size_bytes: batch.size_bytes, batch, key_hashes };
         self.send_batch(pending, attempt.map(|attempt| attempt.request_id))
     }
 
@@ -126,7 +134,11 @@ impl<'a> BulkWriter<'a> {
         Ok(self.summary)
     }
 
-    fn send_batch(&mut self, pending: PendingBatch, request_id: Option<RequestId>) -> Result<()> {
+    fn send_batch(
+        &mut self,
+        mut pending: PendingBatch,
+        request_id: Option<RequestId>,
+    ) -> Result<()> {
         let client = self.connection.client.clone();
         let request_id = request_id.unwrap_or_else(|| client.create_request_id());
         if let Some(journal) = &mut self.journal {
@@ -134,29 +146,35 @@ impl<'a> BulkWriter<'a> {
         }
         let tenant = self.connection.tenant.clone();
         self.in_flight.spawn(async move {
-            let start = Instant::now();
-            let result = commit_batch(&client, &tenant, &pending.batch, request_id).await;
-            Response { pending, result, latency: start.elapsed() }
+            let (start, mut conflicting_keys) = (Instant::now(), Vec::new());
+            let batch = &mut pending.batch;
+            let result =
+                commit_unchanged_keys(&client, &tenant, batch, request_id, &mut conflicting_keys)
+                    .await;
+            Response { pending, result, conflicting_keys, latency: start.elapsed() }
         });
         Ok(())
     }
 
     async fn wait_for_response(&mut self) -> Result<()> {
-        let Response { pending, result, latency } =
+        let Response { pending, result, conflicting_keys, latency } =
             self.in_flight.join_next().await.expect("a batch is in flight")?;
+        self.conflicting_keys.extend(conflicting_keys);
         let txid = match result {
             // No attempt with the old ID can commit any more, and later versions of these keys are
             // still waiting, so a new ID at worst writes the same values twice in a row.
             Err(error) if error.get_code() == ErrorCode::RequestIdExpired => {
                 return self.send_batch(pending, None);
             }
-            result => result?.txid,
+            result => result?,
         };
-        self.window.remove_batch(pending.batch.size_bytes, latency);
+        self.window.remove_batch(pending.size_bytes, latency);
         for hash in &pending.key_hashes {
             self.in_flight_key_hashes.remove(hash);
         }
-        self.count_commit(&pending.batch, txid);
+        if let Some(txid) = txid {
+            self.count_commit(&pending.batch, txid);
+        }
         Ok(())
     }
 
@@ -167,22 +185,49 @@ impl<'a> BulkWriter<'a> {
     }
 }
 
-/// Waits for as long as the cluster answers `throttled`.
+/// Commits `batch`, less the keys whose conditions fail. Returns the txid, if any key remained.
+async fn commit_unchanged_keys(
+    client: &Client,
+    tenant: &str,
+    batch: &mut Batch,
+    mut request_id: RequestId,
+    conflicting_keys: &mut Vec<String>,
+) -> logkv_client::Result<Option<u64>> {
+    while !batch.mutations.is_empty() {
+        match commit_batch(client, tenant, batch, request_id).await {
+            Err(error) if error.get_code() == ErrorCode::ConditionFailed => {
+                *batch = remove_conflicts(client, tenant, std::mem::take(batch), conflicting_keys)
+                    .await?;
+                request_id = client.create_request_id();
+            }
+            result => return Ok(Some(result?.txid)),
+        }
+    }
+    Ok(None)
+}
+
 async fn commit_batch(
     client: &Client,
     tenant: &str,
     batch: &Batch,
     request_id: RequestId,
 ) -> logkv_client::Result<v1::WriteResponse> {
+    let create_request = || v1::TransactRequest {
+        tenant: tenant.to_owned(),
+        conditions: batch.conditions.clone(),
+        mutations: batch.mutations.clone(),
+        request_id: request_id.to_bytes(),
+    };
+    retry_request(|| client.transact(create_request())).await
+}
+
+/// Waits for as long as the cluster answers `throttled`.
+pub async fn retry_request<T, F: Future<Output = logkv_client::Result<T>>>(
+    send_request: impl Fn() -> F,
+) -> logkv_client::Result<T> {
     let mut failure_count = 0;
     loop {
-        let request = v1::TransactRequest {
-            tenant: tenant.to_owned(),
-            conditions: Vec::new(),
-            mutations: batch.mutations.clone(),
-            request_id: request_id.to_bytes(),
-        };
-        let error = match client.transact(request).await {
+        let error = match send_request().await {
             Ok(response) => return Ok(response),
             Err(error) => error,
         };

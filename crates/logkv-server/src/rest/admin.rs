@@ -31,9 +31,16 @@ enum Scope {
 struct TokenBody {
     tenant: String,
     scope: Scope,
-    #[serde(default)]
-    prefix: String,
+    #[serde(default, deserialize_with = "deserialize_prefix")]
+    prefix: Option<String>,
     ttl_ms: Option<u64>,
+}
+
+/// Treats `null` like the empty string, which is refused, and not like an omitted prefix.
+fn deserialize_prefix<'a, D: serde::Deserializer<'a>>(
+    input: D,
+) -> Result<Option<String>, D::Error> {
+    Ok(Some(Option::deserialize(input)?.unwrap_or_default()))
 }
 
 #[derive(Deserialize)]

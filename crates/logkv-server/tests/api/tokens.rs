@@ -16,7 +16,8 @@ async fn create_token(
     prefix: &str,
     ttl_ms: Option<u64>,
 ) -> v1::CreateTokenResponse {
-    let (tenant, scope, prefix) = ("acme".into(), scope.into(), prefix.into());
+    let (tenant, scope) = ("acme".into(), scope.into());
+    let prefix = (!prefix.is_empty()).then(|| prefix.into());
     cluster
         .admin
         .create_token(v1::CreateTokenRequest { tenant, scope, prefix, ttl_ms })
