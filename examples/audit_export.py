@@ -1,54 +1,72 @@
-"""Rebuilds a tenant's state from its exported history, and compares it with the store.
+"""Compares exported transactions with the store's, and the state that they build with its state.
 
 Usage: logkv export --history --output history.jsonl
        python examples/audit_export.py history.jsonl
 with LOGKV_ENDPOINT, LOGKV_TOKEN and LOGKV_TENANT set. If the tenant is older than the retention,
 first name a snapshot export: python examples/audit_export.py snapshot.jsonl history.jsonl
+
+It holds the files in memory. `logkv audit` compares one file of any size.
 """
 
 import base64
 import json
 import sys
+from datetime import datetime
+from itertools import zip_longest
 from typing import Any
+from uuid import UUID
 
 import logkv
 
 
-def rebuild_state(paths: list[str]) -> tuple[dict[str, logkv.Entry], int]:
-    """Applies the exported rows in order, and returns the entries and their txid."""
-    entries: dict[str, logkv.Entry] = {}
-    for path in paths:
-        through_txid = None
-        with open(path, "rb") as file:
-            for row in map(json.loads, filter(bytes.strip, file)):
-                through_txid = row.get("through_txid")
-                # A snapshot's row has the fields of one put.
-                for change in [row] if "key" in row else row.get("changes", []):
-                    key = change["key"]
-                    if change.get("op") == "delete":
-                        entries.pop(key, None)
-                    else:
-                        entries[key] = logkv.Entry(key, decode_value(change), row["txid"])
-    if through_txid is None:
-        raise SystemExit(f"{path} does not end with through_txid; expected a complete history")
-    return entries, through_txid
-
-
-def decode_value(change: dict[str, Any]) -> bytes:
-    """Returns the bytes of `value` or `value_base64`."""
+def decode_change(change: dict[str, Any]) -> logkv.Change:
+    """Converts a put, a delete or a snapshot's row."""
+    if change.get("op") == "delete":
+        return logkv.Change(change["key"], None)
     if "value" in change:
-        return str(change["value"]).encode()
-    return base64.b64decode(change["value_base64"])
+        return logkv.Change(change["key"], change["value"].encode())
+    return logkv.Change(change["key"], base64.b64decode(change["value_base64"]))
+
+
+def decode_transaction(row: dict[str, Any]) -> logkv.Transaction:
+    """Converts a history's row."""
+    commit_time, request_id = datetime.fromisoformat(row["commit_time"]), UUID(row["request_id"])
+    changes = [decode_change(change) for change in row["changes"]]
+    return logkv.Transaction(row["txid"], commit_time, request_id, row["writer"], changes)
+
+
+def audit_files(client: logkv.Client, paths: list[str]) -> int:
+    """Prints each file's first differing transaction and each differing key. Returns the count."""
+    entries: dict[str, logkv.Entry] = {}
+    mismatches: list[tuple[object, object]] = []
+    for path in paths:
+        with open(path, "rb") as file:
+            rows = [json.loads(line) for line in file if line.strip()] or [{}]
+        start, txid = rows[0].get("export", {}), rows[-1].get("through_txid")
+        prefix = start.get("prefix", "")
+        exported = [decode_transaction(row) for row in rows if "changes" in row]
+        if txid is not None:
+            stored = client.history(prefix, after=start.get("after_txid"), through=txid)
+            mismatches += [pair for pair in zip_longest(exported, stored) if pair[0] != pair[1]][:1]
+        elif exported or path == paths[-1]:
+            raise SystemExit(f"{path} does not end with through_txid; expected a complete history")
+        for row in rows:
+            for change in map(decode_change, [row] if "key" in row else row.get("changes", [])):
+                if change.value is None:
+                    entries.pop(change.key, None)
+                else:
+                    entries[change.key] = logkv.Entry(change.key, change.value, row["txid"])
+    actual = {entry.key: entry for entry in client.scan(prefix, as_of=txid)}
+    keys = [key for key in sorted(entries | actual) if entries.get(key) != actual.get(key)]
+    mismatches += [(entries.get(key), actual.get(key)) for key in keys]
+    for exported_item, stored_item in mismatches:
+        print(f"mismatch: the export has {exported_item}; the store has {stored_item}")
+    print(f"txid {txid}: {len(actual)} keys, {len(mismatches)} mismatches")
+    return len(mismatches)
 
 
 if __name__ == "__main__":
     if len(sys.argv) < 2:
         raise SystemExit(__doc__)
-    expected, txid = rebuild_state(sys.argv[1:])
     with logkv.Client() as client:
-        actual = {entry.key: entry for entry in client.scan(as_of=txid)}
-    keys = [key for key in sorted(expected | actual) if expected.get(key) != actual.get(key)]
-    for key in keys:
-        print(f"mismatch: the export has {expected.get(key)}; the store has {actual.get(key)}")
-    print(f"txid {txid}: {len(actual)} keys, {len(keys)} mismatches")
-    sys.exit(1 if keys else 0)
+        sys.exit(1 if audit_files(client, sys.argv[1:]) else 0)

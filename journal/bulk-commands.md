@@ -27,6 +27,23 @@ the kill, a request of the killed run can still commit late.
 
 `restore` and `delete --prefix` need no journal, because the next diff or scan no longer lists what was committed.
 
+## Concurrent writes during a restore
+
+The first `restore` and `delete --prefix` wrote without conditions, and overwrote 17 of 30 concurrent writes without a word. Reading the history
+afterwards would name those writes but not keep them. Now each key is conditional on its listed version, which halves a transaction to 500 keys.
+When one is refused, the command reads its keys, drops those that changed, and sends the rest. Stopping at the first conflict would never finish
+under a busy prefix. A key that already has the target value is no conflict, or a new run would report the late commits of a killed one.
+
+Of 30 writes during a restore of 200,000 keys, all were kept; 16 preceded their transaction and were reported. Seconds for 200,000 keys, alternating on an idle
+machine against a 0.1.0 cluster with `--threads 8`. The conditional command was a debug build, so the difference is an upper bound:
+
+| Writes | `delete --prefix` | `restore` |
+|---|---|---|
+| Unconditional | 0.83, 0.98, 1.30 | 1.34, 1.31, 1.22 |
+| Conditional | 1.72, 1.34, 1.39 | 1.23, 1.49, 1.33 |
+
+A condition costs the node one read of the key and its value. I did not measure that with cold caches.
+
 ## Repeated keys
 
 Concurrent requests have no order, so two versions of a key cost two commit latencies. In the test file with Zipf-distributed
@@ -86,6 +103,11 @@ on the pipeline; unary calls gain too little for a second client. `diff` and `re
 A four-row file was imported in 43 machine-made spellings, and each result was exported again. None was misread: line endings, byte order marks
 and blank lines gave the same keys, and changed values arrived byte for byte. Seven were refused with the line and the cause, before any write:
 bare CR line ends, a Markdown fence, a JSON array, a trailing comma, a comment, a null value and an absent one.
+
+Ignoring unknown fields later turned out to store Base64 text from Consul and etcd rows. Detecting the encoding cannot work: `test` is valid Base64, and a user may have
+decoded the values with `jq` and kept the other fields. So those fields are refused by name, and `--format` decodes. Arrays are now read too.
+103 spellings of a plain file, an export and real dumps of both programs then found an etcd response with sorted fields refused, `"flags": 0.0` and
+`"count": "4"` refused, and an empty file accepted ([export-manifest.md](export-manifest.md)). All are fixed.
 
 ## Small commands
 

@@ -17,6 +17,7 @@ const EMPTY_ARGUMENTS: &[(&str, &[&str])] = &[
     ("watch", &["prefix", "positional_prefix"]),
     ("history", &["prefix", "positional_prefix"]),
     ("export", &["prefix"]),
+    ("audit", &["prefix"]),
 ];
 
 /// In `commands`, the options that `is_unused` selects have no effect once all of `overriding_ids`

@@ -57,6 +57,9 @@ pub enum ClientCommand {
     /// Save a snapshot or the history as JSON Lines
     #[command(after_help = bulk::export::EXAMPLES)]
     Export(TenantInvocation<bulk::export::ExportArguments>),
+    /// Compare every transaction or key of an export with the store
+    #[command(after_help = bulk::audit::EXAMPLES)]
+    Audit(TenantInvocation<bulk::audit::AuditArguments>),
     /// Return the keys under a prefix to an earlier state
     #[command(after_help = bulk::restore::EXAMPLES)]
     Restore(TenantInvocation<bulk::restore::RestoreArguments>),
@@ -135,6 +138,7 @@ pub fn run_client_command(command: ClientCommand) -> ExitCode {
         ClientCommand::History(invocation) => invocation.run_with(changes::print_history),
         ClientCommand::Import(invocation) => invocation.run_with(bulk::import::import_rows),
         ClientCommand::Export(invocation) => invocation.run_with(bulk::export::export_rows),
+        ClientCommand::Audit(invocation) => invocation.run_with(bulk::audit::audit_export),
         ClientCommand::Restore(invocation) => invocation.run_with(bulk::restore::restore_prefix),
         ClientCommand::Token(invocation) => invocation.run_with(admin::manage_tokens),
         ClientCommand::Tenant(invocation) => invocation.run_with(admin::manage_tenants),

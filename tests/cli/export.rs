@@ -4,9 +4,18 @@ use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::{Resource, Rlimit, prlimit};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::runner::{Cli, create_rows};
+
+/// Returns the lines of an export without the fields that describe it.
+fn read_rows(cli: &Cli, command: &str) -> Vec<Value> {
+    let mut lines = cli.run(command).parse_json_lines();
+    for (index, name) in [(0, "export"), (lines.len() - 1, "export_end")] {
+        lines[index].as_object_mut().unwrap().remove(name).unwrap();
+    }
+    lines
+}
 
 #[tokio::test]
 async fn snapshot_export_imports_into_an_equal_tenant() {
@@ -19,8 +28,40 @@ async fn snapshot_export_imports_into_an_equal_tenant() {
     let exported = cli.read_text(&format!("export --as-of {txid}"));
     cli.run_with_input("import --tenant copy", exported).expect_success();
     assert!(cli.read_text("scan --tenant copy") == expected);
-    let lines = cli.run("export --prefix e").parse_json_lines();
-    assert_eq!(lines, [json!({"key": "empty", "value": "", "txid": txid})]);
+    let lines = cli.run(&format!("export --prefix e --as-of {txid}")).parse_json_lines();
+    let crc32 = crc32fast::hash(
+        format!("{{\"key\":\"empty\",\"value\":\"\",\"txid\":{txid}}}\n").as_bytes(),
+    );
+    let expected = json!({
+        "key": "empty", "value": "", "txid": txid,
+        "export": {"tenant": "default", "prefix": "e", "as_of_txid": txid},
+        "export_end": {"row_count": 1, "digest": format!("crc32:{crc32:08x}")},
+    });
+    assert_eq!(lines, [expected]);
+}
+
+#[tokio::test]
+async fn incomplete_or_edited_export_is_not_imported() {
+    let cli = Cli::start().await;
+    cli.import_rows(create_rows(0..60_000, "v"));
+    let text = cli.read_text("export");
+    let lines: Vec<&str> = text.split_inclusive('\n').collect();
+    for (input, expected) in [
+        (lines[..1].concat(), "truncated after 1 row"),
+        (lines[..50_000].concat(), "truncated after 50000 row"),
+        (lines[..59_999].concat(), "truncated after 59999 row"),
+        (lines[..2].concat() + &text, "truncated after 2 row"),
+        (lines[59_000..].concat(), "lacks its first line"),
+        (text.replace(lines[7], ""), "has 59999 row(s)"),
+        (text.replace("\"v7\"", "\"v8\""), "has 60000 row(s) with digest"),
+    ] {
+        cli.write_file("edited.jsonl", input);
+        cli.run("import edited.jsonl --tenant copy").expect_failure(2, expected);
+        assert_eq!(cli.read_text("scan --tenant copy"), "");
+        cli.run("import edited.jsonl --allow-edited --dry-run").expect_success();
+    }
+    let respelled = text.replace('\n', "\r\n\n").replace("\":", "\": ").replace('/', "\\/");
+    assert_eq!(cli.import_rows(respelled + &text)["row_count"], 120_000);
 }
 
 #[tokio::test]
@@ -30,7 +71,7 @@ async fn export_equals_a_scan_across_ranges_pages_and_deleted_keys() {
     for prefix in ["row/001", "row/004"] {
         cli.run(&format!("delete --prefix {prefix}")).expect_success();
     }
-    let lines = cli.run("export").parse_json_lines();
+    let lines = read_rows(&cli, "export");
     assert_eq!(lines.len(), 30_000);
     // With --limit, a scan follows cursors instead of reading ranges.
     for command in ["scan --json --limit 45000", "scan --json"] {
@@ -43,11 +84,11 @@ async fn history_export_equals_the_history() {
     let cli = Cli::start().await;
     let [first, second, _] =
         ["put a 1", "delete a", "put b 2"].map(|command| cli.commit_write(command));
-    assert_eq!(cli.read_text("export --history"), cli.read_text("history --json"));
+    assert_eq!(read_rows(&cli, "export --history"), cli.run("history --json").parse_json_lines());
     let range = format!("--after {first} --through {second}");
     assert_eq!(
-        cli.read_text(&format!("export {range}")),
-        cli.read_text(&format!("history {range} --json"))
+        read_rows(&cli, &format!("export {range}")),
+        cli.run(&format!("history {range} --json")).parse_json_lines()
     );
     cli.run(&format!("export {range} --as-of 1")).expect_failure(2, "--as-of");
 }
@@ -59,6 +100,7 @@ async fn failed_export_keeps_the_previous_file() {
     cli.run("export -o out.jsonl --as-of 999999").expect_failure(6, "future_txid");
     assert_eq!(cli.read_file("out.jsonl"), "previous");
     assert!(!cli.get_path("out.jsonl.partial").exists());
+    cli.run("export -o - --restart").expect_failure(2, "--restart has no effect");
     cli.run("export -o logkv-data").expect_failure(1, "not a regular file");
     cli.run("export -o out.jsonl").expect_success();
     assert_eq!(cli.read_file("out.jsonl"), "");
@@ -98,14 +140,16 @@ async fn interrupted_export_resumes_at_its_snapshot() {
 }
 
 #[tokio::test]
-async fn partial_export_is_as_private_as_the_file_that_it_replaces() {
+async fn export_is_private_whatever_file_it_replaces() {
     let cli = Cli::start().await;
     cli.import_rows(create_rows(0..60_000, "v"));
     cli.write_file("out.jsonl", "previous");
-    std::fs::set_permissions(cli.get_path("out.jsonl"), Permissions::from_mode(0o600)).unwrap();
+    std::fs::set_permissions(cli.get_path("out.jsonl"), Permissions::from_mode(0o644)).unwrap();
     interrupt_export(&cli, "export -o out.jsonl");
-    let metadata = cli.get_path("out.jsonl.partial").metadata().unwrap();
-    assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
+    let get_mode = |name| cli.get_path(name).metadata().unwrap().permissions().mode() & 0o777;
+    assert_eq!(["out.jsonl.partial", "out.jsonl.resume"].map(get_mode), [0o600; 2]);
+    cli.run("export -o out.jsonl").expect_success();
+    assert_eq!(get_mode("out.jsonl"), 0o600);
 }
 
 #[tokio::test]

@@ -30,7 +30,8 @@ async fn spellings_of_one_file_give_the_same_keys() {
         cli.run_with_input(&format!("import --tenant t{index}"), variant).expect_success();
         assert_eq!(cli.read_text(&format!("scan --tenant t{index}")), "b\t\\xff\né\ta\\r\\n\n");
     }
-    assert_eq!(cli.import_rows("")["row_count"], 0);
+    cli.run("import").expect_failure(2, "the input has no rows");
+    assert_eq!(cli.run("import --allow-empty --json").parse_json()["row_count"], 0);
 }
 
 #[tokio::test]

@@ -1,11 +1,13 @@
 //! Runs every client command of the real binary against `logkv up`.
 
 mod admin;
+mod audit;
 mod export;
 mod git_history;
 mod import;
 mod keys;
 mod listings;
+mod migration;
 mod output;
 mod restore;
 mod runner;

@@ -42,6 +42,7 @@ def test_dashboard_counts_the_changes_since_a_time(cluster, client):
 def test_audit_accepts_an_export_and_detects_an_edited_one(cluster, client, tmp_path):
     snapshot, recent, history = (tmp_path / name for name in ("snapshot", "recent", "history"))
     first_txid = str(client.transact({"a": "original", "b": b"\xff", "c": ""}).txid)
+    client.put("c", "overwritten")
     client.delete("c")
     cluster.run_command(client.tenant, "export", "--as-of", first_txid, "--output", snapshot)
     cluster.run_command(client.tenant, "export", "--after", first_txid, "--output", recent)
@@ -51,9 +52,17 @@ def test_audit_accepts_an_export_and_detects_an_edited_one(cluster, client, tmp_
         result = run_example(cluster, client.tenant, "audit_export.py", *paths)
         assert result.returncode == 0
         assert result.stdout.endswith(": 2 keys, 0 mismatches\n")
-    history.write_text(history.read_text().replace("original", "edited"))
-    result = run_example(cluster, client.tenant, "audit_export.py", history)
-    assert (result.returncode, result.stdout.count("mismatch: ")) == (1, 1)
+    text = history.read_text()
+    overwritten_line = text.splitlines(keepends=True)[1]
+    for old, new, expected_count in (
+        ("original", "edited", 2),
+        ("overwritten", "edited", 1),
+        (overwritten_line, "", 1),
+        ('"writer":"', '"writer":"edited', 1),
+    ):
+        history.write_text(text.replace(old, new))
+        result = run_example(cluster, client.tenant, "audit_export.py", history)
+        assert (result.returncode, result.stdout.count("mismatch: ")) == (1, expected_count)
     history.write_text(history.read_text().splitlines()[0])
     result = run_example(cluster, client.tenant, "audit_export.py", history)
     assert (result.returncode, result.stdout) == (1, "")

@@ -3,6 +3,7 @@
 import { readHistory, readScanPages } from "./api.js";
 import { downloadBlob } from "./dom.js";
 import { formatBytes } from "./format.js";
+import { addManifest } from "./manifest.js";
 
 const PAGE_ROWS = 10_000;
 /** The file is assembled in memory, so that a failed export leaves no truncated file. */
@@ -12,19 +13,24 @@ export function exportSnapshot({ tenant, prefix, txid }, signal) {
   return downloadRows(
     `${tenant}-snapshot-${txid}.jsonl`,
     readEntries(tenant, prefix, txid, signal),
+    { tenant, prefix, as_of_txid: txid },
   );
 }
 
-export function exportHistory({ tenant, prefix, txid }, signal) {
-  return downloadRows(
-    `${tenant}-history-${txid}.jsonl`,
-    readTransactions(tenant, prefix, txid, signal),
-  );
-}
-
-async function* readTransactions(tenant, prefix, txid, signal) {
-  const lastLine = yield* readHistory(tenant, { prefix, through: txid }, signal);
-  yield lastLine;
+/** The export names its start, so the retention floor is taken from the refusal of an earlier one. */
+export async function exportHistory({ tenant, prefix, txid }, signal, after = 0) {
+  try {
+    await downloadRows(
+      `${tenant}-history-${txid}.jsonl`,
+      readHistory(tenant, { prefix, after, through: txid }, signal),
+      { tenant, prefix, after_txid: after, through_txid: txid },
+      [`${JSON.stringify({ through_txid: txid })}\n`],
+    );
+  } catch (error) {
+    const floor = error.retention_floor_txid;
+    if (!(floor > after && floor <= txid)) throw error;
+    await exportHistory({ tenant, prefix, txid }, signal, floor);
+  }
 }
 
 async function* readEntries(tenant, prefix, txid, signal) {
@@ -37,7 +43,7 @@ async function* readEntries(tenant, prefix, txid, signal) {
   }
 }
 
-async function downloadRows(fileName, rows) {
+async function downloadRows(fileName, rows, start, lastLines = []) {
   const lines = [];
   let length = 0;
   for await (const row of rows) {
@@ -47,5 +53,6 @@ async function downloadRows(fileName, rows) {
       throw new Error(`The export exceeds ${formatBytes(MAX_EXPORT_LENGTH)}; use logkv export.`);
     }
   }
-  downloadBlob(fileName, new Blob(lines, { type: "application/jsonl" }));
+  const parts = addManifest(start, lines, lastLines);
+  downloadBlob(fileName, new Blob(parts, { type: "application/jsonl" }));
 }

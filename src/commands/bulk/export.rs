@@ -17,10 +17,11 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::export_file::ExportFile;
+use super::manifest::{ExportRange, ExportStart, ManifestEncoder};
 use super::snapshot::read_pages;
 use super::{create_progress, prefetch_items, set_progress_style};
 use crate::commands::connection::Connection;
-use crate::commands::output::{encode_json_line, print_json_text};
+use crate::commands::output::print_json_text;
 use crate::commands::parameters::{Point, RangeArguments, SnapshotArguments};
 
 pub const EXAMPLES: &str = "Examples:
@@ -45,60 +46,60 @@ pub struct ExportArguments {
 
 /// What is exported.
 #[derive(Args, Clone, PartialEq, Serialize, Deserialize)]
-struct Selection {
+pub struct Selection {
     /// Only the keys that start with this text
     #[arg(long, default_value = "", hide_default_value = true)]
-    prefix: String,
+    pub prefix: String,
     #[command(flatten)]
-    snapshot: SnapshotArguments,
+    pub snapshot: SnapshotArguments,
     /// Export the transactions instead of a snapshot; --after and --through imply it
     #[arg(long, conflicts_with = "as_of")]
-    history: bool,
+    pub history: bool,
     #[command(flatten)]
-    range: RangeArguments,
+    pub range: RangeArguments,
 }
 
 /// The end of the rows that have been read.
 #[derive(Clone, Serialize, Deserialize)]
-struct Position {
+pub struct Position {
     /// The snapshot, or the end of the range.
     end_txid: u64,
-    last_row: LastRow,
+    last_row: RowId,
     /// Of the last row's line.
     line_hash: u64,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-enum LastRow {
+/// What the rows of a snapshot, or of a history, are ordered by.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RowId {
     Key(String),
-    Transaction(u64),
+    Txid(u64),
 }
 
 #[derive(Serialize, Deserialize)]
 struct Checkpoint {
-    tenant: String,
+    start: ExportStart,
     selection: Selection,
-    row_count: u64,
+    encoder: ManifestEncoder,
     position: Position,
 }
 
 /// One page or batch, as JSON Lines.
-struct Chunk {
-    lines: Vec<u8>,
+pub struct Chunk {
+    pub lines: Vec<u8>,
     row_count: usize,
-    end_txid: u64,
-    /// In a history, the txid up to which it has been read.
-    resume_txid: Option<u64>,
-    last_row: Option<LastRow>,
+    /// The snapshot, or the history that remains. A history's first chunk has no rows.
+    pub range: ExportRange,
+    last_row: Option<RowId>,
 }
 
 impl Chunk {
     fn from_page(page: v1::ScanResponse) -> Self {
         Self {
             row_count: page.items.len(),
-            end_txid: page.read_txid,
-            resume_txid: None,
-            last_row: page.items.last().map(|entry| LastRow::Key(entry.key.clone())),
+            range: ExportRange::Snapshot { as_of_txid: page.read_txid },
+            last_row: page.items.last().map(|entry| RowId::Key(entry.key.clone())),
             lines: json::encode_lines(json::Entry::iterate_rows(&page.items, false)),
         }
     }
@@ -106,21 +107,23 @@ impl Chunk {
     fn from_batch(batch: v1::ChangeBatch) -> Self {
         Self {
             row_count: batch.transactions.len(),
-            end_txid: batch.through_txid.unwrap_or(batch.resume_txid),
-            resume_txid: Some(batch.resume_txid),
-            last_row: batch.transactions.last().map(|last| LastRow::Transaction(last.txid)),
+            range: ExportRange::History {
+                after_txid: batch.resume_txid,
+                through_txid: batch.through_txid.unwrap_or(batch.resume_txid),
+            },
+            last_row: batch.transactions.last().map(|last| RowId::Txid(last.txid)),
             lines: json::encode_lines(&batch.transactions),
         }
     }
 
     fn get_position(&self) -> Option<Position> {
         let last_line = self.lines.trim_ascii_end().rsplit(|byte| *byte == b'\n').next()?;
-        let (end_txid, line_hash) = (self.end_txid, xxh3_64(last_line));
+        let (end_txid, line_hash) = (self.range.get_end_txid(), xxh3_64(last_line));
         Some(Position { end_txid, last_row: self.last_row.clone()?, line_hash })
     }
 }
 
-type Chunks = BoxStream<'static, Result<Chunk>>;
+pub type Chunks = BoxStream<'static, Result<Chunk>>;
 
 fn read_snapshot(connection: &Connection, request: v1::ScanRequest) -> Chunks {
     let request = v1::ScanRequest { tenant: connection.tenant.clone(), ..request };
@@ -142,7 +145,7 @@ fn create_range(after: u64, through: u64) -> RangeArguments {
 }
 
 /// Reads the rows of `selection`, or those after `position`.
-fn read_chunks(
+pub fn read_chunks(
     connection: &Connection,
     selection: Selection,
     position: Option<Position>,
@@ -151,10 +154,10 @@ fn read_chunks(
     let (as_of, start_after) = match position {
         None if history => return read_history(connection, &prefix, range),
         None => (snapshot.into_point(), String::new()),
-        Some(Position { end_txid, last_row: LastRow::Transaction(txid), .. }) => {
+        Some(Position { end_txid, last_row: RowId::Txid(txid), .. }) => {
             return read_history(connection, &prefix, create_range(txid, end_txid));
         }
-        Some(Position { end_txid, last_row: LastRow::Key(key), .. }) => {
+        Some(Position { end_txid, last_row: RowId::Key(key), .. }) => {
             (Some(Txid(end_txid).into()), key)
         }
     };
@@ -168,14 +171,15 @@ async fn verify_checkpoint(
     selection: &Selection,
     checkpoint: &Checkpoint,
 ) -> Result<()> {
-    let is_same = checkpoint.tenant == connection.tenant && checkpoint.selection == *selection;
+    let is_same =
+        checkpoint.start.tenant == connection.tenant && checkpoint.selection == *selection;
     ensure!(is_same, "it had another tenant, prefix or point");
     let Position { end_txid, last_row, line_hash } = checkpoint.position.clone();
     let chunks = match last_row {
-        LastRow::Transaction(txid) => {
+        RowId::Txid(txid) => {
             read_history(connection, &selection.prefix, create_range(txid - 1, txid))
         }
-        LastRow::Key(key) => {
+        RowId::Key(key) => {
             let (tenant, as_of) = (connection.tenant.clone(), Some(Txid(end_txid).into()));
             let request = v1::GetRequest { tenant, key: key.clone(), as_of };
             let v1::GetResponse { value, txid, read_txid } = connection.client.get(request).await?;
@@ -190,7 +194,7 @@ async fn verify_checkpoint(
     Ok(())
 }
 
-#[derive(Default, Serialize)]
+#[derive(Serialize)]
 struct ExportResult {
     /// Keys or transactions, including `resumed_count`.
     row_count: u64,
@@ -215,6 +219,10 @@ pub async fn export_rows(connection: &Connection, arguments: ExportArguments) ->
         format!("exported {} {summary_format} {}", result.row_count, result.txid)
     };
     let Some(path) = output.filter(|path| path.as_os_str() != "-") else {
+        if restart {
+            let message = "--restart has no effect on standard output; expected --output FILE";
+            return Err(logkv_protocol::Error::invalid_argument(message).into());
+        }
         let progress = ExportProgress::new(!std::io::stdout().is_terminal());
         let result =
             copy_rows(connection, selection, None, progress, |lines, _| print_json_text(lines));
@@ -226,7 +234,10 @@ pub async fn export_rows(connection: &Connection, arguments: ExportArguments) ->
         verify_checkpoint(connection, &selection, checkpoint).await.with_context(|| {
             format!("cannot resume the export to {} (--restart discards it)", path.display())
         })?;
-        connection.print_notice(&format!("resuming after {} row(s)", checkpoint.row_count));
+        connection.print_notice(&format!(
+            "resuming after {} row(s)",
+            checkpoint.encoder.digest.row_count
+        ));
     }
     let write_lines = |lines: &[u8], checkpoint| file.append_lines(lines, checkpoint);
     let progress = ExportProgress::new(true);
@@ -235,33 +246,40 @@ pub async fn export_rows(connection: &Connection, arguments: ExportArguments) ->
     connection.print_result(&result, &format_result(&result))
 }
 
-/// Passes each chunk after `start` to `write_lines`, with the checkpoint at its end.
+/// Passes each chunk after `checkpoint` to `write_lines`, with the checkpoint at its end.
 async fn copy_rows(
     connection: &Connection,
     selection: Selection,
-    start: Option<Checkpoint>,
+    checkpoint: Option<Checkpoint>,
     mut progress: ExportProgress,
     mut write_lines: impl FnMut(&[u8], Option<Checkpoint>) -> Result<()>,
 ) -> Result<ExportResult> {
-    let resumed_count = start.as_ref().map_or(0, |start| start.row_count);
-    let mut result = ExportResult { row_count: resumed_count, resumed_count, txid: 0 };
-    let mut chunks = read_chunks(connection, selection.clone(), start.map(|start| start.position));
+    let (mut start, mut encoder, position) = match checkpoint {
+        Some(Checkpoint { start, encoder, position, .. }) => (Some(start), encoder, Some(position)),
+        None => Default::default(),
+    };
+    let resumed_count = encoder.digest.row_count;
+    let mut chunks = read_chunks(connection, selection.clone(), position);
     while let Some(chunk) = chunks.try_next().await? {
-        (result.row_count, result.txid) =
-            (result.row_count + chunk.row_count as u64, chunk.end_txid);
-        let checkpoint = chunk.get_position().map(|position| Checkpoint {
+        let start = start.get_or_insert_with(|| ExportStart {
             tenant: connection.tenant.clone(),
+            prefix: selection.prefix.clone(),
+            range: chunk.range,
+        });
+        let text = encoder.encode_rows(start, &chunk.lines, chunk.row_count)?;
+        let checkpoint = chunk.get_position().map(|position| Checkpoint {
+            start: start.clone(),
             selection: selection.clone(),
-            row_count: result.row_count,
+            encoder,
             position,
         });
-        write_lines(&chunk.lines, checkpoint)?;
-        progress.count_chunk(&chunk, result.row_count);
+        write_lines(&text, checkpoint)?;
+        progress.count_chunk(&chunk, encoder.digest.row_count);
     }
-    if selection.history {
-        write_lines(&encode_json_line(&json::HistoryEnd { through_txid: result.txid })?, None)?;
-    }
-    Ok(result)
+    let start = start.context("the cluster sent no page")?;
+    write_lines(&encoder.encode_end(&start)?, None)?;
+    let (row_count, txid) = (encoder.digest.row_count, start.range.get_end_txid());
+    Ok(ExportResult { row_count, resumed_count, txid })
 }
 
 /// A history has a bar over its txid range. The size of a snapshot is not known in advance.
@@ -280,9 +298,9 @@ impl ExportProgress {
     }
 
     fn count_chunk(&mut self, chunk: &Chunk, row_count: u64) {
-        if let Some(resume_txid) = chunk.resume_txid {
+        if let ExportRange::History { after_txid: resume_txid, through_txid } = chunk.range {
             let start_txid = *self.start_txid.get_or_insert_with(|| {
-                self.bar.set_length(chunk.end_txid.saturating_sub(resume_txid));
+                self.bar.set_length(through_txid.saturating_sub(resume_txid));
                 set_progress_style(&self.bar, "{msg}");
                 resume_txid
             });

@@ -5,12 +5,13 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::Args;
 use indicatif::ProgressBar;
-use logkv_protocol::v1;
+use logkv_protocol::{Error, v1};
 use serde::Serialize;
 
 use super::batch::{Batch, plan_batches};
 use super::create_progress;
 use super::journal::Journal;
+use super::row_format::FormatArguments;
 use super::rows::RowReader;
 use super::writer::{BulkWriter, WriteSummary};
 use crate::commands::connection::Connection;
@@ -22,14 +23,24 @@ pub const EXAMPLES: &str = r#"Examples:
   logkv import snapshot.jsonl --dry-run
   echo '{"key": "config/color", "value": "blue"}' | logkv import
   logkv export --tenant acme | logkv import --tenant acme-copy
+  consul kv export | logkv import --format consul
+  etcdctl get --prefix / -w json | logkv import --format etcd
 
 Each line is an object with "key", and "value" or "value_base64". The last line for a key wins.
 If the import is interrupted or stops at an invalid line, run it again: it resumes."#;
 
 #[derive(Args)]
 pub struct ImportArguments {
-    /// A JSON Lines file [default: standard input]
+    /// JSON Lines, a JSON array or an etcd response [default: standard input]
     file: Option<PathBuf>,
+    #[command(flatten)]
+    format: FormatArguments,
+    /// Accept an export whose rows were removed, added or changed
+    #[arg(long)]
+    allow_edited: bool,
+    /// Accept an input without rows, which is also what a failed export leaves
+    #[arg(long)]
+    allow_empty: bool,
     /// Check every line and write nothing
     #[arg(long)]
     dry_run: bool,
@@ -61,28 +72,45 @@ pub async fn import_rows(connection: &Connection, arguments: ImportArguments) ->
     let progress = create_progress(input.size_bytes, "{msg}, {bytes}, {bytes_per_sec}");
     progress.set_message("0 keys");
     input.reader = Box::new(progress.wrap_read(input.reader));
-    let mut reader = RowReader::new(input);
+    let is_regular_file = input.size_bytes.is_some();
+    let mut reader = RowReader::open(input, &arguments.format, !arguments.allow_edited)?;
+    let chunk = read_first_chunk(&arguments, &mut reader, is_regular_file);
+    let chunk = chunk.context("nothing was imported")?;
     let result = match arguments.dry_run {
-        true => check_rows(&mut reader),
-        false => write_rows(connection, &arguments, &mut reader, &progress).await,
+        true => reader.check_rows().map(|()| ImportResult { dry_run: true, ..Default::default() }),
+        false => write_rows(connection, &arguments, chunk, &mut reader, &progress).await,
     };
     progress.finish_and_clear();
     let result = ImportResult { row_count: reader.row_count, ..result? };
     connection.print_result(&result, &format_result(&result))
 }
 
-fn check_rows(reader: &mut RowReader) -> Result<ImportResult> {
-    while !reader.read_chunk()?.is_empty() {}
-    Ok(ImportResult { dry_run: true, ..Default::default() })
+/// An export's digest is at its end. A file can be read twice, so it is verified before any write.
+fn read_first_chunk(
+    arguments: &ImportArguments,
+    reader: &mut RowReader,
+    is_regular_file: bool,
+) -> Result<Vec<v1::Mutation>> {
+    let chunk = reader.read_chunk()?;
+    if chunk.is_empty() && reader.objects.has_lines() && !arguments.allow_empty {
+        let message = "the input has no rows, as after a failed export; --allow-empty accepts that";
+        return Err(Error::invalid_argument(message).into());
+    }
+    if is_regular_file && !arguments.dry_run && reader.is_inside_export() {
+        let input = Input::open(arguments.file.as_deref(), "FILE")?;
+        RowReader::open(input, &arguments.format, true)?.check_rows()?;
+    }
+    Ok(chunk)
 }
 
+/// Writes `chunk`, and then the remaining rows of `reader`.
 async fn write_rows(
     connection: &Connection,
     arguments: &ImportArguments,
-    reader: &mut RowReader,
+    chunk: Vec<v1::Mutation>,
+    reader: &mut RowReader<'_>,
     progress: &ProgressBar,
 ) -> Result<ImportResult> {
-    let chunk = reader.read_chunk().context("nothing was imported")?;
     let mut batches = plan_batches(chunk, arguments.keep_versions);
     let Some(first_batch) = batches.first() else { return Ok(ImportResult::default()) };
     let mut journal = start_journal(connection, arguments, first_batch, progress).await?;
@@ -91,13 +119,13 @@ async fn write_rows(
         for batch in batches {
             writer.write_batch(batch).await.context("the import is incomplete")?;
         }
-        let line_count = reader.line_count;
+        let (position, unit) = (reader.objects.position, reader.objects.get_position_unit());
         batches = match reader.read_chunk() {
             Ok(chunk) => plan_batches(chunk, arguments.keep_versions),
             Err(error) => {
                 writer.flush_batches().await.context("the import is incomplete")?;
                 return Err(error.context(format!(
-                    "only the first {line_count} lines were imported; a new run resumes there"
+                    "only the first {position} {unit}s were imported; a new run resumes there"
                 )));
             }
         };

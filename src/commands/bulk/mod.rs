@@ -1,12 +1,16 @@
 //! The commands that move many keys. Each may be killed at any instant and run again.
 
+pub mod audit;
 mod batch;
 mod conflicts;
 pub mod export;
 mod export_file;
 pub mod import;
 mod journal;
+mod manifest;
+mod objects;
 pub mod restore;
+mod row_format;
 mod rows;
 pub mod snapshot;
 mod window;

@@ -1,97 +1,117 @@
-//! Reads the JSON Lines that `import` takes.
+//! Reads the rows that `import` takes, and checks that each export among them is complete.
 
-use std::io::{BufRead, BufReader, Read};
-
-use anyhow::{Context, Result};
-use logkv_protocol::limits::MAX_VALUE_BYTES;
-use logkv_protocol::validation::validate_transaction;
-use logkv_protocol::{Error, json, v1};
-use serde::Deserialize;
+use anyhow::Result;
+use logkv_protocol::json::{self, AppendJson};
+use logkv_protocol::{Error, v1};
+use serde::de::DeserializeOwned;
 
 use super::batch::get_size_bytes;
-use crate::commands::input::{Input, get_max_json_bytes};
+use super::manifest::{END_FIELD, ExportEnd, ExportStart, RowDigest, START_FIELD};
+use super::objects::ObjectReader;
+use super::row_format::{FormatArguments, Row};
+use crate::commands::input::Input;
 
-const MAX_LINE_BYTES: usize = get_max_json_bytes(MAX_VALUE_BYTES);
 /// The rows that are read, checked and divided into transactions together.
 const MAX_CHUNK_ROWS: usize = 50_000;
 const MAX_CHUNK_BYTES: usize = 16 << 20;
-/// Files that are concatenated keep theirs at the start of a line.
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
-/// Other fields, such as the `txid` of an export, are ignored.
-#[derive(Deserialize)]
-struct Row {
-    key: String,
-    value: Option<String>,
-    value_base64: Option<String>,
-}
-
-pub struct RowReader {
-    name: String,
-    reader: BufReader<Box<dyn Read>>,
-    line: Vec<u8>,
-    /// The lines that have been read, blank ones included.
-    pub line_count: u64,
+pub struct RowReader<'a> {
+    pub objects: ObjectReader,
+    format: &'a FormatArguments,
+    verifies_exports: bool,
+    /// Set from an export's first row until its last.
+    export_digest: Option<RowDigest>,
+    /// The latest row as an export encodes it.
+    encoded_row: Vec<u8>,
     pub row_count: u64,
 }
 
-impl RowReader {
-    pub fn new(input: Input) -> Self {
-        let Input { name, reader, .. } = input.decode_text();
-        let reader = BufReader::with_capacity(256 << 10, reader);
-        Self { name, reader, line: Vec::new(), line_count: 0, row_count: 0 }
+impl<'a> RowReader<'a> {
+    pub fn open(input: Input, format: &'a FormatArguments, verifies_exports: bool) -> Result<Self> {
+        let (objects, encoded_row) = (ObjectReader::open(input)?, Vec::new());
+        Ok(Self {
+            objects,
+            format,
+            verifies_exports,
+            export_digest: None,
+            encoded_row,
+            row_count: 0,
+        })
+    }
+
+    /// Returns whether rows have been returned whose export has not been verified yet.
+    pub fn is_inside_export(&self) -> bool {
+        self.export_digest.is_some()
     }
 
     /// Returns the next rows as puts, or none at the end. The division depends only on the rows.
     pub fn read_chunk(&mut self) -> Result<Vec<v1::Mutation>> {
         let (mut puts, mut size_bytes) = (Vec::new(), 0);
-        while puts.len() < MAX_CHUNK_ROWS && size_bytes < MAX_CHUNK_BYTES && self.read_line()? {
-            let put = parse_line(&self.line).map_err(|mut error| {
-                let (line_number, name) = (self.line_count, &self.name);
-                error.message = format!("line {line_number} of {name}: {}", error.message);
-                error
-            })?;
-            size_bytes += put.as_ref().map_or(0, get_size_bytes);
-            puts.extend(put);
+        while puts.len() < MAX_CHUNK_ROWS
+            && size_bytes < MAX_CHUNK_BYTES
+            && let Some(put) = self.read_put()?
+        {
+            size_bytes += get_size_bytes(&put);
+            puts.push(put);
         }
-        self.row_count += puts.len() as u64;
         Ok(puts)
     }
 
-    /// Returns false at the end of the input.
-    fn read_line(&mut self) -> Result<bool> {
-        self.line.clear();
-        let mut reader = self.reader.by_ref().take(MAX_LINE_BYTES as u64 + 1);
-        let result = reader.read_until(b'\n', &mut self.line);
-        let has_line = result.with_context(|| format!("cannot read {}", self.name))? > 0;
-        self.line_count += u64::from(has_line);
-        Ok(has_line)
+    /// Reads and checks the remaining rows.
+    pub fn check_rows(&mut self) -> Result<()> {
+        while self.read_put()?.is_some() {}
+        Ok(())
+    }
+
+    fn read_put(&mut self) -> Result<Option<v1::Mutation>> {
+        let result = match self.objects.read_object()? {
+            Some(row) => self.decode_row(row).map(Some),
+            None => self.require_export_end().map(|()| None),
+        };
+        Ok(result.map_err(|error| self.objects.locate_error(error))?)
+    }
+
+    fn decode_row(&mut self, row: Row) -> Result<v1::Mutation, Error> {
+        if self.parse_field::<ExportStart>(&row, START_FIELD).is_some() {
+            self.require_export_end()?;
+            self.export_digest = Some(RowDigest::default());
+        }
+        let (end, txid) = (self.parse_field::<ExportEnd>(&row, END_FIELD), row.txid.as_u64());
+        let put = self.format.decode_row(row)?;
+        self.row_count += 1;
+        self.update_digest(&put, txid.unwrap_or(0));
+        if let Some(end) = end {
+            let message = format!("the export lacks its first line, which has {START_FIELD:?}");
+            let digest = self.export_digest.take().ok_or(Error::invalid_argument(message));
+            digest.and_then(|digest| digest.verify_end(&end)).map_err(add_remedy)?;
+        }
+        Ok(put)
+    }
+
+    /// A field of the same name and another shape is the user's own.
+    fn parse_field<T: DeserializeOwned>(&self, row: &Row, name: &str) -> Option<T> {
+        T::deserialize(row.other_fields.get(name).filter(|_| self.verifies_exports)?).ok()
+    }
+
+    fn update_digest(&mut self, put: &v1::Mutation, txid: u64) {
+        let Some(digest) = &mut self.export_digest else { return };
+        let (key, value) = (put.key.clone(), put.value.clone().unwrap_or_default());
+        let entry = &v1::Entry { key, value, txid };
+        self.encoded_row.clear();
+        json::Entry { entry, keys_only: false, read_txid: None }.append_json(&mut self.encoded_row);
+        self.encoded_row.push(b'\n');
+        digest.add_lines(&self.encoded_row, 1);
+    }
+
+    fn require_export_end(&self) -> Result<(), Error> {
+        let Some(RowDigest { row_count, .. }) = self.export_digest else { return Ok(()) };
+        Err(add_remedy(Error::invalid_argument(format!(
+            "the export is truncated after {row_count} row(s): its last line has no {END_FIELD:?}"
+        ))))
     }
 }
 
-/// Returns `None` for a blank line.
-fn parse_line(line: &[u8]) -> Result<Option<v1::Mutation>, Error> {
-    if line.len() > MAX_LINE_BYTES {
-        return Err(Error::too_large(format!("the line is longer than {MAX_LINE_BYTES} bytes")));
-    }
-    let line = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line).trim_ascii_end();
-    match line.trim_ascii_start().first() {
-        None => return Ok(None),
-        Some(b'{') => {}
-        Some(_) => {
-            let message =
-                r#"expected one JSON object per line, such as {"key": "k", "value": "v"}"#;
-            return Err(Error::invalid_argument(message));
-        }
-    }
-    let Row { key, value, value_base64 } = serde_json::from_slice(line).map_err(|error| {
-        // The parser saw only this line, so its own line number is always 1.
-        let message = error.to_string().replace(" at line 1 column ", " at column ");
-        let hint =
-            if line.contains(&b'\r') { "; lines must end with LF or CRLF, not CR" } else { "" };
-        Error::invalid_argument(message + hint)
-    })?;
-    let put = json::Mutation { op: json::Operation::Put, key, value, value_base64 }.try_into()?;
-    validate_transaction(&[], std::slice::from_ref(&put))?;
-    Ok(Some(put))
+fn add_remedy(mut error: Error) -> Error {
+    error.message += "; if it was edited on purpose, pass --allow-edited";
+    error
 }

@@ -1,0 +1,123 @@
+//! The meaning of an imported row's fields.
+//!
+//! Text such as `test` is valid Base64, so an encoding is never guessed. A field which says that the
+//! row is anything but a permanent put of its `value` is either understood or refused.
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use clap::{Args, ValueEnum};
+use logkv_protocol::validation::validate_transaction;
+use logkv_protocol::{Error, Result, json, v1};
+use serde::Deserialize;
+use serde_json::{Map, Value};
+
+use super::objects::parse_number;
+
+/// How rows are interpreted.
+#[derive(Args)]
+pub struct FormatArguments {
+    /// The program that wrote the rows
+    #[arg(long, value_enum, ignore_case = true, default_value_t)]
+    format: Format,
+    /// Import rows as if they lacked these fields, such as an expiry that cannot be kept
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    ignore_field: Vec<String>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, ValueEnum)]
+enum Format {
+    /// "key", and "value" or "value_base64"; with "base64": true, "value" is Base64
+    #[default]
+    Logkv,
+    /// `consul kv export`, whose values are Base64
+    Consul,
+    /// `etcdctl get -w json`, whose keys and values are Base64
+    Etcd,
+}
+
+#[derive(Deserialize)]
+#[serde(expecting = "an object with a key and a value")]
+pub struct Row {
+    key: String,
+    value: Option<String>,
+    value_base64: Option<String>,
+    /// An export's digest covers it.
+    #[serde(default)]
+    pub txid: Value,
+    #[serde(flatten)]
+    pub other_fields: Map<String, Value>,
+}
+
+impl FormatArguments {
+    /// Returns the put that `row` describes.
+    pub fn decode_row(&self, row: Row) -> Result<v1::Mutation> {
+        let Row { mut key, mut value, value_base64, other_fields, .. } = row;
+        let mut is_encoded = self.format != Format::Logkv;
+        for (name, field) in
+            other_fields.iter().filter(|(name, _)| !self.ignore_field.contains(name))
+        {
+            if name == "base64" && *field == true {
+                is_encoded = true;
+            } else if let Some(cause) = describe_unsupported_field(self.format, name, field) {
+                return Err(Error::invalid_argument(format!(
+                    "field {name:?} {cause}, or pass --ignore-field {name}"
+                )));
+            }
+        }
+        if self.format == Format::Etcd {
+            key = String::from_utf8(decode_base64("key", &key)?).map_err(|error| {
+                let key = error.as_bytes().escape_ascii();
+                Error::invalid_argument(format!("key \"{key}\" is not UTF-8"))
+            })?;
+            // etcd omits an empty value.
+            value.get_or_insert_default();
+        }
+        let put = match (value, value_base64) {
+            (Some(text), None) if is_encoded => {
+                v1::Mutation::put(key, decode_base64("value", &text)?)
+            }
+            (value, value_base64) => {
+                json::Mutation { op: json::Operation::Put, key, value, value_base64 }.try_into()?
+            }
+        };
+        validate_transaction(&[], std::slice::from_ref(&put))?;
+        Ok(put)
+    }
+}
+
+fn decode_base64(name: &str, text: &str) -> Result<Vec<u8>> {
+    let create_error = |error| Error::invalid_argument(format!("{name} is not Base64: {error}"));
+    STANDARD.decode(text).map_err(create_error)
+}
+
+/// Returns the cause and the remedy if ignoring the field could store the wrong data.
+fn describe_unsupported_field(format: Format, name: &str, field: &Value) -> Option<&'static str> {
+    let name = name.to_ascii_lowercase().replace(['_', '-'], "");
+    let number = parse_number(field);
+    let is_unset = field.is_null() || *field == false || number == Some(0.0) || *field == "";
+    let is_any_of = |texts: &[&str]| {
+        texts
+            .iter()
+            .any(|text| field.as_str().is_some_and(|field| field.eq_ignore_ascii_case(text)))
+    };
+    let names_encoding = ["base64", "b64", "encod"].iter().any(|part| name.contains(part));
+    let names_expiry = name == "lease" || name.starts_with("ttl") || name.starts_with("expir");
+    match &*name {
+        "flags" if format != Format::Consul && number.is_some() => {
+            Some("marks a Consul row, whose value is Base64; pass --format consul")
+        }
+        "createrevision" | "modrevision" if format != Format::Etcd => {
+            Some("marks an etcd row, whose key and value are Base64; pass --format etcd")
+        }
+        _ if is_unset => None,
+        "flags" if format == Format::Consul => Some("is not 0, and cannot be stored; remove it"),
+        "op" | "deleted" | "isdeleted" | "tombstone" if !is_any_of(&["put", "set"]) => {
+            Some("says that the row is not a put; remove the row")
+        }
+        _ if names_encoding && !is_any_of(&["utf-8", "utf8", "text"]) => {
+            Some("names an encoding; use \"value_base64\" or \"base64\": true instead")
+        }
+        _ if names_expiry => Some("names an expiry, but an imported key is permanent; remove it"),
+        _ => None,
+    }
+}
