@@ -31,6 +31,7 @@ fn get_required_arguments(path: &str) -> &'static str {
         "token create" => "--scope read",
         "token revoke" => "0123456789abcdef",
         "tenant limits" => "acme",
+        "upgrade-format" => "2",
         _ => "",
     }
 }
