@@ -76,6 +76,13 @@ pub struct StoreArguments {
     #[arg(long, env = "LOGKV_MAX_TAIL_RECORDS", value_name = "N")]
     max_tail_records: Option<NonZeroU64>,
 
+    /// Largest forward step of the bucket's clock that commit times follow at once [default: 1m]
+    ///
+    /// A larger step must first persist for a twentieth of the excess. Commit times never decrease, so
+    /// following a wrong step cannot be undone.
+    #[arg(long, env = "LOGKV_MAX_CLOCK_STEP", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    max_clock_step: Option<Duration>,
+
     /// Upload each segment twice at once: lower write latency, for twice the log's PUTs and bandwidth
     #[arg(long, env = "LOGKV_EAGER_HEDGING")]
     eager_hedging: bool,
@@ -90,6 +97,7 @@ impl StoreArguments {
             self.shards.map(|count| format!("--shards={count}")),
             self.split_size.map(|size| format!("--split-size={}", size.0)),
             self.max_tail_records.map(|count| format!("--max-tail-records={count}")),
+            self.max_clock_step.map(|step| format!("--max-clock-step={}ms", step.as_millis())),
             self.eager_hedging.then(|| "--eager-hedging".to_owned()),
         ];
         arguments.into_iter().flatten().collect()
@@ -101,6 +109,7 @@ impl StoreArguments {
             self.replicas.map_or(config.replica_count, |count| count.get().into());
         config.shard_count = self.shards.map_or(config.shard_count, |count| count.get().into());
         config.split_size_bytes = self.split_size.map_or(config.split_size_bytes, |size| size.0);
+        config.max_clock_step = self.max_clock_step.unwrap_or(config.max_clock_step);
         config.is_hedging_eager = self.eager_hedging;
         let record_count = &mut config.max_tail_size.record_count;
         *record_count = self.max_tail_records.map_or(*record_count, u64::from);

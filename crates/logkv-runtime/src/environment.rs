@@ -24,6 +24,11 @@ pub trait Platform: Send + Sync {
     /// Identifies the monotonic clock: processes that share one return the same value.
     fn get_clock_id(&self) -> String;
 
+    /// Like [`Self::get_clock_id`], if the platform has an ID that changes when the clock restarts.
+    fn get_boot_id(&self) -> Option<String> {
+        Some(self.get_clock_id())
+    }
+
     /// Returns a future that completes once the monotonic clock reaches `deadline`.
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
 
@@ -120,6 +125,11 @@ impl Environment {
     /// See [`Platform::get_clock_id`].
     pub fn get_clock_id(&self) -> String {
         self.platform.get_clock_id()
+    }
+
+    /// See [`Platform::get_boot_id`].
+    pub fn get_boot_id(&self) -> Option<String> {
+        self.platform.get_boot_id()
     }
 
     /// See [`Platform::sample_core_wait`].

@@ -58,8 +58,12 @@ impl Platform for SystemPlatform {
 
     fn get_clock_id(&self) -> String {
         // Containers on one host have different host names but share the boot ID and the clock.
-        std::fs::read_to_string("/proc/sys/kernel/random/boot_id")
-            .unwrap_or_else(|_| rustix::system::uname().nodename().to_string_lossy().into_owned())
+        self.get_boot_id()
+            .unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().into_owned())
+    }
+
+    fn get_boot_id(&self) -> Option<String> {
+        std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {

@@ -32,6 +32,17 @@ pub enum Direction {
     Both,
 }
 
+/// The wall clocks that step together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WallClocks {
+    /// Those of every sequencer and node.
+    Servers,
+    /// The bucket's.
+    Bucket,
+    /// Those of the servers and the bucket, which share a time source.
+    All,
+}
+
 /// What happens to a server.
 #[derive(Clone, Debug)]
 pub enum Fault {
@@ -90,6 +101,17 @@ impl Simulation {
             Fault::Shutdown => cluster.start_server(server, DiskState::Kept),
             Fault::WallClockJump(_) => world.set_wall_offset(host, 0),
             _ => {}
+        }
+    }
+
+    /// Sets the error of several wall clocks.
+    pub fn set_clock_offsets(&self, clocks: WallClocks, offset_ms: i64) {
+        tracing::info!(?clocks, offset_ms, "stepping the wall clocks");
+        if clocks != WallClocks::Servers {
+            self.cluster.store.set_clock_offset(offset_ms);
+        }
+        for server in self.cluster.servers.iter().filter(|_| clocks != WallClocks::Bucket) {
+            self.cluster.world.set_wall_offset(server.host, offset_ms);
         }
     }
 

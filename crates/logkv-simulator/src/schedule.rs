@@ -11,7 +11,7 @@ use futures::future::join_all;
 use logkv_client::v1::SetRetentionRequest;
 
 use crate::cluster::{DiskState, Server};
-use crate::faults::{Direction, Fault, Peers};
+use crate::faults::{Direction, Fault, Peers, WallClocks};
 use crate::world::{BucketFault, Effect, HostId, Method, RequestFilter};
 use crate::{Random, Simulation};
 
@@ -25,6 +25,7 @@ enum Kind {
     Pause,
     MonotonicClock,
     WallClock,
+    SharedWallClock,
     Partition,
     ServerBucket,
     WholeBucket,
@@ -36,7 +37,7 @@ enum Kind {
 }
 
 /// A kind is listed as often as its weight.
-const KINDS: [Kind; 18] = {
+const KINDS: [Kind; 19] = {
     use Kind::*;
     [
         Crash,
@@ -45,6 +46,7 @@ const KINDS: [Kind; 18] = {
         Pause,
         MonotonicClock,
         WallClock,
+        SharedWallClock,
         Partition,
         Partition,
         ServerBucket,
@@ -97,9 +99,12 @@ async fn inject_kind(simulation: &Simulation, kind: Kind, random: &Random) {
         Kind::MonotonicClock => {
             random.choose_item(&[Fault::Suspend, Fault::Suspend, Fault::SlowClock(200_000)])
         }
-        Kind::WallClock => {
-            let offset_ms = random.choose_item(&[1500, 8000, HOUR_MS, 100 * 24 * HOUR_MS]);
-            Fault::WallClockJump(offset_ms * random.choose_item(&[-1, 1]))
+        Kind::WallClock => Fault::WallClockJump(draw_clock_offset_ms(random)),
+        Kind::SharedWallClock => {
+            let clocks = random.choose_item(&[WallClocks::Bucket, WallClocks::All]);
+            simulation.set_clock_offsets(clocks, draw_clock_offset_ms(random));
+            cluster.world.sleep(duration).await;
+            return simulation.set_clock_offsets(clocks, 0);
         }
         Kind::Partition => draw_partition(simulation, random),
         Kind::ServerBucket => Fault::Bucket(draw_bucket_fault(random)),
@@ -130,6 +135,10 @@ async fn inject_kind(simulation: &Simulation, kind: Kind, random: &Random) {
 fn draw_fault_duration(random: &Random) -> Duration {
     let ranges_ms = [0..=400, 400..=1500, 400..=1500, 1000..=3000, 2000..=7000, 7000..=20_000];
     random.draw_duration(random.choose_item(&ranges_ms))
+}
+
+fn draw_clock_offset_ms(random: &Random) -> i64 {
+    random.choose_item(&[1500, 8000, HOUR_MS, 100 * 24 * HOUR_MS]) * random.choose_item(&[-1, 1])
 }
 
 async fn find_sequencer(simulation: &Simulation) -> Arc<Server> {

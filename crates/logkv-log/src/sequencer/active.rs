@@ -26,6 +26,7 @@ use super::replication::feed::{FeedState, SharedSegment};
 use super::replication::message_rate::MessageRate;
 use super::replication::pacing::FeedBudget;
 use super::retention::clock::CommitClock;
+use super::retention::clock_readings::propose_clock_record;
 use super::retention::times::ChunkCache;
 use crate::format::{Position, SEAL, Segment, SegmentHeader, SegmentPlan};
 use crate::reader::SegmentCache;
@@ -118,6 +119,7 @@ impl ActiveSequencer {
             process,
             term,
         });
+        propose_clock_record(&mut active.appender.lock(), &mut active.clock.lock());
         active.spawn(active.clone().run_appender(queue));
         active.spawn(run_request_loader(active.clone()));
         active

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logkv_protocol::limits::DEFAULT_RETENTION;
+use logkv_protocol::limits::{DEFAULT_RETENTION, MAX_REQUEST_ID_AGE};
 use logkv_runtime::is_loopback_address;
 
 use crate::state::TailSize;
@@ -45,6 +45,8 @@ pub struct SequencerConfig {
     pub lease: Duration,
     /// How long the active sequencer may be silent before a standby takes over.
     pub takeover_timeout: Duration,
+    /// The largest forward step of the bucket's clock that commit times follow at once.
+    pub max_clock_step: Duration,
     /// The entries in an archived chunk of the time index.
     pub time_chunk_entry_count: usize,
 }
@@ -68,6 +70,7 @@ impl SequencerConfig {
             cache_size_bytes: 2 << 30,
             lease: Duration::from_millis(550),
             takeover_timeout: Duration::from_millis(400),
+            max_clock_step: MAX_REQUEST_ID_AGE,
             time_chunk_entry_count: 8192,
         }
     }

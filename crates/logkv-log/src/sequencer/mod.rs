@@ -24,6 +24,7 @@ mod retention;
 use std::sync::Arc;
 use std::time::Duration;
 
+use logkv_protocol::Timestamp;
 use logkv_runtime::{Environment, Instant, Listener, ThreadPool};
 use logkv_storage::{BucketClient, BucketError};
 use parking_lot::Mutex;
@@ -60,6 +61,9 @@ struct Process {
     pending_claim: watch::Sender<Option<Epoch>>,
     /// When this process last started to create a claim.
     claim_start: Mutex<Instant>,
+    /// The commit clock's time at the origin of the monotonic clock, from the last epoch that this
+    /// process held or followed.
+    clock_origin_time: Mutex<Option<Timestamp>>,
     /// When a node was last seen waiting for this process to become active.
     waiting_node_instant: Mutex<Option<Instant>>,
     /// Cloned by each node's control connection, whether it waits or is served.
@@ -107,6 +111,7 @@ pub async fn run_sequencer(
         term: watch::Sender::new(None),
         pending_claim: watch::Sender::new(None),
         claim_start: Mutex::default(),
+        clock_origin_time: Mutex::default(),
         waiting_node_instant: Mutex::default(),
         node_connections: Arc::default(),
         roster: watch::Sender::default(),

@@ -9,7 +9,7 @@ use logkv_protocol::{HashRange, TenantHash, Timestamp, Txid};
 use logkv_storage::envelope::FormatVersion;
 use serde::{Deserialize, Serialize};
 
-use super::TimeEntry;
+use super::{ClockRecord, TimeEntry};
 use crate::shard::{
     Generation, IndexSummary, ManifestCommit, NodeId, ShardId, ShardState, SnapshotCoverage,
 };
@@ -74,6 +74,8 @@ pub enum ControlRecord {
     ArchiveTimes(Timestamp),
     /// Changes a setting.
     ChangeSettings(SettingsChange),
+    /// Replaces the record of the commit clock.
+    RecordClock(ClockRecord),
 }
 
 impl ControlRecord {
@@ -110,6 +112,8 @@ pub struct ControlState {
     pub(super) floors: Vec<TimeEntry>,
     /// The highest shard ID or generation so far. They share one sequence.
     pub(super) last_serial: u64,
+    /// `None` until a sequencer has written one, which needs format 2.
+    pub clock: Option<ClockRecord>,
 }
 
 impl ControlState {
@@ -174,6 +178,7 @@ impl ControlState {
             }
             ControlRecord::AdvanceFloor(floor) => self.floors.push(*floor),
             ControlRecord::ArchiveTimes(_) => {}
+            ControlRecord::RecordClock(clock) => self.clock = Some(clock.clone()),
             ControlRecord::ChangeSettings(SettingsChange::SetRetention(Duration::ZERO)) => {
                 return Err("retention is 0; expected a positive duration".into());
             }

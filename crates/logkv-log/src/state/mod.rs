@@ -3,6 +3,7 @@
 //! A segment passes through [`LogState::append_segment`] and then [`LogState::commit_segment`]. On the
 //! active sequencer, its upload lies between the two; everyone else calls [`LogState::apply_segment`].
 
+mod clock;
 mod control;
 mod format_1;
 mod requests;
@@ -19,6 +20,8 @@ use logkv_storage::BucketError;
 use logkv_storage::envelope::{FormatVersion, Stored, decode_postcard, encode_postcard};
 use serde::{Deserialize, Serialize};
 
+pub use self::clock::ClockRecord;
+pub(crate) use self::clock::IDLE_SEGMENT_INTERVAL;
 pub use self::control::{ControlRecord, ControlState, SettingsChange, StoreSettings};
 use self::format_1::Format1Checkpoint;
 pub use self::requests::{RequestMatch, RequestTable};

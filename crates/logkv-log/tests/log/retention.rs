@@ -97,26 +97,6 @@ async fn wall_clock_jumps_destroy_no_history_and_refuse_no_write() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn writes_succeed_after_the_bucket_clock_steps_forward_and_back() {
-    let store = create_store(3600);
-    let (_active, _standby, node) = store.start_cluster().await;
-    for offset_s in [600, 0, 0] {
-        store.host.set_wall_offset(offset_s);
-        // A takeover reads the bucket's clock.
-        node.client.request_handoff().await.unwrap();
-        sleep_ms(3000).await;
-        let mut write = node.create_write("acme", "k");
-        write.request_id = logkv_protocol::RequestId::new(
-            node.client.get_store_time(),
-            store.environment.get_random_u128(),
-        );
-        let outcome = node.submit_write(&write).await;
-        let WriteOutcome::Committed(commit) = outcome else { panic!("{outcome:?}") };
-        assert!(commit.time > node.get_time() + Duration::from_secs(500));
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn times_resolve_alike_from_memory_and_from_archived_chunks() {
     let mut store = create_store(3600);
     store.config.time_chunk_entry_count = 8;

@@ -13,8 +13,8 @@ use logkv_log::state::{ControlRecord, SettingsChange, TimeEntry};
 use logkv_protocol::v1::{Transaction, Version};
 use logkv_protocol::{HashRange, KeySelector, Timestamp};
 
-use crate::Summary;
 use crate::world::StoredObject;
+use crate::{Simulation, Summary};
 
 /// One advance of the retention floor.
 pub(crate) struct Floor {
@@ -35,6 +35,15 @@ pub(crate) struct CommittedLog {
     pub summary: Summary,
     requests: BTreeMap<Bytes, Transaction>,
     retention: Duration,
+}
+
+impl Simulation {
+    /// Returns the commit time that the bucket holds for `txid`.
+    pub fn find_commit_time(&self, txid: u64) -> Result<Timestamp> {
+        let log = CommittedLog::read(&self.cluster.store.copy_archive())?;
+        let link = log.links.iter().find(|link| link.last_txid.0 >= txid);
+        Ok(link.with_context(|| format!("the log ends below txid {txid}"))?.commit_time)
+    }
 }
 
 impl CommittedLog {

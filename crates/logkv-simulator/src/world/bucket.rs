@@ -11,6 +11,7 @@ use std::time::{Duration, SystemTime};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
+use logkv_protocol::Timestamp;
 use logkv_storage::{Bucket, BucketError, MemoryBucket, ObjectInfo};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -99,6 +100,8 @@ struct StoreState {
     observers: Vec<(RequestFilter, oneshot::Sender<ProcessId>)>,
     archive: BTreeMap<String, StoredObject>,
     request_count: u64,
+    /// The error of the modification times, from each true time on.
+    clock_offsets_ms: BTreeMap<SystemTime, i64>,
 }
 
 /// The one bucket of a simulation.
@@ -138,6 +141,22 @@ impl ObjectStore {
     pub(crate) fn clear_objects(&self) {
         let archive = std::mem::take(&mut self.state.lock().archive);
         self.objects.delete(&Vec::from_iter(archive.into_keys())).now_or_never();
+    }
+
+    /// Sets the error of the modification times of the objects that are stored from now on.
+    pub fn set_clock_offset(&self, offset_ms: i64) {
+        self.state.lock().clock_offsets_ms.insert(self.switch.world.get_wall_time(), offset_ms);
+    }
+
+    /// Converts a true modification time to the bucket's clock, in whole seconds as S3 reports it.
+    fn convert_time(&self, object: ObjectInfo) -> ObjectInfo {
+        let offsets_ms = &self.state.lock().clock_offsets_ms;
+        let offset_ms =
+            offsets_ms.range(..=object.last_modified).next_back().map_or(0, |entry| *entry.1);
+        let time_us =
+            Timestamp::from(object.last_modified).0.saturating_add_signed(offset_ms * 1000);
+        let last_modified = SystemTime::UNIX_EPOCH + Duration::from_secs(time_us / 1_000_000);
+        ObjectInfo { last_modified, ..object }
     }
 
     /// Returns the number of requests so far.
@@ -240,13 +259,6 @@ impl SimulatedBucket {
     }
 }
 
-/// S3 reports modification times in whole seconds.
-fn truncate_time(mut object: ObjectInfo) -> ObjectInfo {
-    let since_epoch = object.last_modified.duration_since(SystemTime::UNIX_EPOCH);
-    object.last_modified -= Duration::new(0, since_epoch.unwrap_or_default().subsec_nanos());
-    object
-}
-
 #[async_trait]
 impl Bucket for SimulatedBucket {
     async fn create(&self, name: &str, bytes: Bytes) -> Result<(), BucketError> {
@@ -272,7 +284,9 @@ impl Bucket for SimulatedBucket {
     async fn head(&self, name: &str) -> Result<ObjectInfo, BucketError> {
         let apply =
             |store: ObjectStore, name: String| async move { store.objects.head(&name).await };
-        self.send_request(Method::Head, name, apply).await.map(truncate_time)
+        self.send_request(Method::Head, name, apply)
+            .await
+            .map(|object| self.store.convert_time(object))
     }
 
     async fn list(
@@ -285,7 +299,7 @@ impl Bucket for SimulatedBucket {
         let objects = self.send_request(Method::List, prefix, |store, prefix| async move {
             store.objects.list(&prefix, &start_after, limit).await
         });
-        Ok(objects.await?.into_iter().map(truncate_time).collect())
+        Ok(objects.await?.into_iter().map(|object| self.store.convert_time(object)).collect())
     }
 
     async fn delete(&self, names: &[String]) -> Result<(), BucketError> {

@@ -19,6 +19,7 @@ pub(super) struct Clock {
     rate_ppm: u64,
     /// The error of the wall clock.
     pub wall_offset_us: i64,
+    pub reboot_count: u64,
     pub timers: BTreeMap<TimerKey, Waker>,
 }
 
@@ -29,6 +30,7 @@ impl Clock {
             anchor_reading_us: reading_us,
             rate_ppm: EXACT_RATE_PPM,
             wall_offset_us: 0,
+            reboot_count: 0,
             timers: BTreeMap::new(),
         }
     }

@@ -153,6 +153,11 @@ impl World {
         self.0.clocks.lock()[host.0].wall_offset_us = offset_ms * 1000;
     }
 
+    /// Gives a host's monotonic clock a new ID, as a reboot does.
+    pub fn replace_boot_id(&self, host: HostId) {
+        self.0.clocks.lock()[host.0].reboot_count += 1;
+    }
+
     /// Adds a process without tasks.
     pub fn create_process(&self, host: HostId, name: &str) -> ProcessId {
         let mut processes = self.0.processes.lock();

@@ -77,7 +77,7 @@ impl Platform for SimulatedPlatform {
     }
 
     fn get_clock_id(&self) -> String {
-        format!("{:?}", self.host)
+        format!("{:?}/{}", self.host, self.world.0.clocks.lock()[self.host.0].reboot_count)
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {

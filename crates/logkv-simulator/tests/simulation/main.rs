@@ -2,6 +2,7 @@
 //! safety and liveness check, so a script asserts only what is specific to it.
 
 mod at_most_once;
+mod clock_steps;
 mod drain;
 mod handoff;
 mod index;

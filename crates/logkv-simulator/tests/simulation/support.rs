@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use logkv_client::v1::Status;
 use logkv_simulator::cluster::Server;
 use logkv_simulator::world::{BucketFault, Effect, Method, RequestFilter};
 use logkv_simulator::{Settings, Simulation, Summary, install_logger, run_script};
@@ -64,6 +65,19 @@ impl Scenario {
 
     pub async fn get_epoch(&self) -> Result<u64> {
         Ok(self.cluster.find_newest_claim().await.context("no epoch is claimed")?.0.0)
+    }
+
+    /// Waits until the status has a problem that contains `text`.
+    pub async fn wait_for_problem(&self, text: &str) -> Result<()> {
+        let has_problem =
+            |status: &Status| status.problems.iter().any(|problem| problem.contains(text));
+        self.wait_for_status(&format!("a problem contains {text:?}"), has_problem).await.map(drop)
+    }
+
+    pub async fn wait_until_healthy(&self) -> Result<()> {
+        self.wait_for_status("no problem remains", |status| status.problems.is_empty())
+            .await
+            .map(drop)
     }
 
     /// Returns the active sequencer and a standby.

@@ -1,6 +1,6 @@
 //! The connection by which a standby learns that the holder of an epoch is alive.
 //!
-//! It carries nothing else, and both ends run on the request threads, so neither a backlog of headers
+//! It carries only the time, and both ends run on the request threads, so neither a backlog of headers
 //! nor the work on segments looks like a failure. A congested link delays heartbeats before it loses them, so
 //! the timeout grows with the recent gaps between them (journal/sequencer-link.md).
 
@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
+use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
 
 use super::term::Term;
@@ -28,6 +29,9 @@ const MIN_EXTENDED_SILENCE: Duration = Duration::from_secs(1);
 const MAX_EXTENDED_SILENCE: Duration = Duration::from_secs(4);
 const WAITING_NODE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// The time on the commit clock, if the sender knows it.
+pub type Heartbeat = Option<Timestamp>;
+
 /// The standby's end of the connection.
 pub type HeartbeatConnection = (Sender<u64>, Receiver);
 
@@ -35,12 +39,15 @@ pub type HeartbeatConnection = (Sender<u64>, Receiver);
 pub async fn send_heartbeats(
     process: &Process,
     term: &Term,
-    sender: Sender<u8>,
+    sender: Sender<Heartbeat>,
     receiver: Receiver,
 ) -> io::Result<()> {
     let send = async {
         loop {
-            sender.send(&0);
+            let origin_time = *process.clock_origin_time.lock();
+            sender.send(
+                &origin_time.map(|time| time + process.environment.get_instant().since_origin()),
+            );
             process.environment.sleep(HEARTBEAT_INTERVAL).await;
         }
     };
@@ -68,6 +75,15 @@ async fn receive_waiting_node_reports(
     }
 }
 
+/// Receives one heartbeat, and keeps its time for this process's next epoch.
+pub async fn receive_heartbeat(process: &Process, receiver: &mut Receiver) -> io::Result<()> {
+    if let (Some(time), _) = receiver.receive::<Heartbeat>().await? {
+        let origin_time = time - process.environment.get_instant().since_origin();
+        *process.clock_origin_time.lock() = Some(origin_time);
+    }
+    Ok(())
+}
+
 /// Receives heartbeats and reports waiting nodes. Returns how the connection ended.
 pub async fn receive_heartbeats(
     process: Arc<Process>,
@@ -84,7 +100,7 @@ pub async fn receive_heartbeats(
         });
         let message = tokio::select! {
             biased;
-            message = receiver.receive::<u8>() => message,
+            message = receive_heartbeat(&process, &mut receiver) => message,
             () = wait_for_waiting_nodes(&process), if is_silence_extended => {
                 Err(ErrorKind::TimedOut.into())
             }

@@ -10,7 +10,7 @@ use logkv_storage::BucketError;
 use tokio::sync::{Semaphore, mpsc};
 
 use super::challenges::{ANSWER_TIMEOUT, Challenger};
-use super::heartbeats::{HeartbeatConnection, receive_heartbeats};
+use super::heartbeats::{HeartbeatConnection, receive_heartbeat, receive_heartbeats};
 use crate::format::{EpochClaim, SegmentHeader};
 use crate::reader::LogReader;
 use crate::sequencer::Process;
@@ -111,8 +111,8 @@ async fn open_heartbeats(process: &Process, claim: &EpochClaim) -> io::Result<He
     let (sender, mut receiver) =
         open_connection(environment, &process.credentials, &claim.address, purpose).await?;
     receiver.set_silence_timeout(FIRST_HEARTBEAT_TIMEOUT);
-    match receiver.receive::<u8>().await {
-        Ok(_) => Ok((sender, receiver)),
+    match receive_heartbeat(process, &mut receiver).await {
+        Ok(()) => Ok((sender, receiver)),
         Err(error) if error.kind() == ErrorKind::TimedOut => Err(error),
         Err(_) => Err(ErrorKind::ConnectionRefused.into()),
     }

@@ -16,7 +16,7 @@ use crate::format::{Epoch, EpochClaim};
 use crate::sequencer::Process;
 use crate::sequencer::active::ActiveSequencer;
 use crate::sequencer::placement::coordinator;
-use crate::sequencer::retention::clock::CommitClock;
+use crate::sequencer::retention::clock_readings::create_commit_clock;
 use crate::sequencer::retention::run_maintenance;
 
 /// Allows for monotonic clocks whose rates differ.
@@ -185,10 +185,8 @@ async fn serve_epoch(
         },
         process.bucket.head(&claim_name),
     )?;
-    let clock = CommitClock::new(
-        claim_object.last_modified.into(),
-        *process.claim_start.lock()..claim_instant,
-    );
+    let claim_time = claim_object.last_modified.into();
+    let clock = create_commit_clock(process, &state.committed, claim_time, claim_instant);
     let has_shards = !state.committed.control.shards.is_empty();
     let recent_headers = takeover::list_recent_headers(&state);
     let active = ActiveSequencer::start(process.clone(), term.clone(), state, clock);

@@ -1,79 +1,220 @@
-//! The clock that commit times and the retention floor come from.
+//! The clock that commit times, the age of request IDs and the retention floor come from. It does no I/O.
 //!
-//! The host's wall clock may jump, and a jump forward would expire history. So it is trusted only
-//! within a margin of the bucket's clock, which is read from the modification time of a new object and
-//! extrapolated on the monotonic clock.
+//! Commit times never decrease, so following a wrong forward step cannot be undone. The clock therefore
+//! has a *reference time*, which advances on the monotonic clock and converges on the bucket's:
+//!
+//! - If the bucket's clock is behind, the reference runs slower, but never stops.
+//! - If it is ahead, the reference steps forward, once the step has persisted for a time that grows with
+//!   its size. The [`ClockRecord`] lists the step, so that it adds nothing to the age of history.
+//!
+//! The host's wall clock is more precise than the bucket's, and is used while it agrees with the reference.
+//! See journal/clock-steps.md.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use logkv_protocol::Timestamp;
+use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
 use logkv_runtime::Instant;
 
-/// The bucket truncates times to seconds, and stamps an object before its PUT returns.
-const BUCKET_CLOCK_MARGIN: Duration = Duration::from_secs(2);
-const BUCKET_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
+use super::bucket_clock::{BUCKET_CLOCK_RESOLUTION, BucketClock};
+use crate::state::{Checkpoint, ClockRecord};
 
-#[derive(Clone, Copy, Debug)]
+/// The bucket truncates times to seconds, and stamps an object before its PUT returns.
+pub const WALL_CLOCK_MARGIN: Duration = Duration::from_secs(2);
+/// A reference that is ahead loses at most one second in this many, which outweighs the 5% by which a
+/// monotonic clock may be fast.
+const SLEW_DIVISOR: u32 = 10;
+/// Each second for which a step persists adds this many to the size of the step that is followed.
+const STEP_CONFIRMATION_FACTOR: u32 = 20;
+
+/// What a process knows of the time when its epoch starts.
+pub struct ClockSources {
+    pub instant: Instant,
+    pub wall_time: Timestamp,
+    pub bucket: BucketClock,
+    pub boot_id: Option<String>,
+    /// An earlier epoch's reference time at the origin of this process's monotonic clock.
+    pub inherited_origin_time: Option<Timestamp>,
+}
+
+#[derive(Debug)]
 pub struct CommitClock {
-    /// The bucket's clock had reached this time at `anchor_instant`.
+    pub bucket: BucketClock,
+    /// The reference time at `anchor_instant`.
     anchor_time: Timestamp,
     anchor_instant: Instant,
-    /// How far the bucket's clock may be ahead of that, which is long if the process was paused.
-    uncertainty: Duration,
+    /// The largest forward step that is followed at once.
+    max_step: Duration,
+    /// Since when every reading of the bucket's clock has been too far ahead to follow.
+    step_instant: Option<Instant>,
+    /// Invariant: at `anchor_instant`, its `origin_time` is within the resolution of the reference.
+    pub record: ClockRecord,
 }
 
 impl CommitClock {
-    /// Starts from the modification `time` of an object that was created during `interval`.
-    pub fn new(time: Timestamp, interval: Range<Instant>) -> Self {
-        Self {
-            anchor_time: time,
-            anchor_instant: interval.end,
-            uncertainty: interval.end - interval.start,
-        }
+    /// Continues the clock of the log in `committed`.
+    pub fn new(sources: ClockSources, committed: &Checkpoint, max_step: Duration) -> Self {
+        let ClockSources { instant, wall_time, bucket, boot_id, inherited_origin_time } = sources;
+        let (bucket_time, uptime) = (bucket.get_time(instant), instant.since_origin());
+        let is_new_store = committed.control.shards.is_empty();
+        let commit_time = if is_new_store { bucket_time } else { committed.head.commit_time };
+        let mut record = committed.control.clock.clone().unwrap_or_else(|| {
+            ClockRecord::infer_from_log(committed, bucket_time.min(wall_time) + WALL_CLOCK_MARGIN)
+        });
+        let recorded_time = (boot_id.is_some() && boot_id == record.boot_id).then(|| {
+            // Clones of a virtual machine share a boot ID, so a plausible bucket time limits this one.
+            let time = record.origin_time + uptime;
+            if bucket_time >= commit_time { time.min(bucket_time) } else { time }
+        });
+        let measured_time = inherited_origin_time.map(|time| time + uptime).or(recorded_time);
+        let anchor_time =
+            measured_time.map_or(commit_time, |time| time.max(commit_time - WALL_CLOCK_MARGIN));
+        (record.boot_id, record.origin_time) = (boot_id, anchor_time - uptime);
+        // A downtime that no monotonic clock measured may have had any length.
+        let is_followed = measured_time.is_none() || bucket_time - anchor_time <= max_step;
+        let anchor_time = if is_followed { anchor_time.max(bucket_time) } else { anchor_time };
+        let step_instant = (!is_followed).then_some(instant);
+        let mut clock =
+            Self { bucket, anchor_time, anchor_instant: instant, max_step, step_instant, record };
+        clock.update_record();
+        clock
     }
 
     /// Corrects the clock with the modification `time` of an object that was created during `interval`.
-    /// A slow request says little, so the clock changes only as far as the reading contradicts it.
-    pub fn record_reading(&mut self, time: Timestamp, interval: Range<Instant>) {
-        let latest_time = time + (interval.end - interval.start) + BUCKET_CLOCK_RESOLUTION;
-        let estimate = self.get_bucket_time(interval.end);
-        let is_consistent = (time..latest_time).contains(&estimate);
-        *self = if is_consistent {
-            let uncertainty =
-                self.uncertainty.min(latest_time - BUCKET_CLOCK_RESOLUTION - estimate);
-            Self { anchor_time: estimate, anchor_instant: interval.end, uncertainty }
+    /// Returns whether `record` changed. It must then be logged no later than the next commit.
+    pub fn record_reading(
+        &mut self,
+        time: Timestamp,
+        interval: Range<Instant>,
+        now: Instant,
+    ) -> bool {
+        (self.anchor_time, self.anchor_instant) = (self.get_reference_time(now), now);
+        // A pause after the object's creation confirms nothing.
+        let max_step = self.get_max_step(interval.start);
+        self.bucket.record_reading(time, interval);
+        let step = self.bucket.get_time(now) - self.anchor_time;
+        if step <= max_step {
+            (self.anchor_time, self.step_instant) = (self.anchor_time + step, None);
         } else {
-            Self::new(time, interval)
-        };
+            self.step_instant.get_or_insert(now);
+        }
+        self.update_record()
     }
 
-    /// Returns the bucket's time, erring on the early side.
-    pub fn get_bucket_time(&self, now: Instant) -> Timestamp {
-        self.anchor_time + (now - self.anchor_instant)
+    /// Returns the reference time, which errs on the early side.
+    pub fn get_reference_time(&self, now: Instant) -> Timestamp {
+        let elapsed = now - self.anchor_instant;
+        let time = self.anchor_time + elapsed;
+        self.bucket.get_time(now).clamp(time - elapsed / SLEW_DIVISOR, time)
     }
 
-    /// Returns `wall_time`, limited to the margin around the bucket's time.
+    /// Returns `wall_time` if it agrees with the reference time, and otherwise that.
     pub fn get_time(&self, now: Instant, wall_time: Timestamp) -> Timestamp {
-        let bucket_time = self.get_bucket_time(now);
+        let time = self.get_reference_time(now);
         // A commit time that is too early would let the transaction expire too early.
-        let latest_time = bucket_time + self.uncertainty + BUCKET_CLOCK_MARGIN;
-        wall_time.clamp(bucket_time - BUCKET_CLOCK_MARGIN, latest_time)
+        let latest_time = time + self.bucket.uncertainty + WALL_CLOCK_MARGIN;
+        if (time - WALL_CLOCK_MARGIN..=latest_time).contains(&wall_time) { wall_time } else { time }
+    }
+
+    /// Describes a difference between the clocks that is too large for a request ID.
+    pub fn describe_offset(&self, now: Instant, wall_time: Timestamp) -> Option<String> {
+        let (time, bucket_time) = (self.get_reference_time(now), self.bucket.get_time(now));
+        let earliest_time = bucket_time - MAX_REQUEST_ID_LEAD;
+        let latest_time = bucket_time + self.bucket.uncertainty + MAX_REQUEST_ID_LEAD;
+        if time < earliest_time {
+            let step = bucket_time - time;
+            let delay = step.saturating_sub(self.get_max_step(now)) / STEP_CONFIRMATION_FACTOR;
+            Some(format!(
+                "the bucket's clock stepped forward by {} s, to {bucket_time}; commit times follow it \
+                 in {} s unless it is corrected, or at once on a sequencer with a larger --max-clock-step",
+                step.as_secs(),
+                delay.as_secs()
+            ))
+        } else if time > latest_time {
+            Some(format!(
+                "commit times are {} s ahead of the bucket's clock, which reads {bucket_time}; they \
+                 advance {}% slower until the two agree",
+                (time - bucket_time).as_secs(),
+                100 / SLEW_DIVISOR
+            ))
+        } else {
+            (!(earliest_time..=latest_time).contains(&wall_time)).then(|| {
+                format!(
+                    "the sequencer's wall clock reads {wall_time}; commit times follow the bucket's, \
+                     which reads {bucket_time}"
+                )
+            })
+        }
+    }
+
+    fn get_max_step(&self, now: Instant) -> Duration {
+        let step_age = now - self.step_instant.unwrap_or(now);
+        self.max_step.saturating_add(step_age * STEP_CONFIRMATION_FACTOR)
+    }
+
+    /// Restores the invariant of `record`, and returns whether that changed it.
+    fn update_record(&mut self) -> bool {
+        let origin_time = self.anchor_time - self.anchor_instant.since_origin();
+        let (step, slew) =
+            (origin_time - self.record.origin_time, self.record.origin_time - origin_time);
+        if step.max(slew) <= BUCKET_CLOCK_RESOLUTION {
+            return false;
+        }
+        self.record.add_step(self.anchor_time, step);
+        self.record.origin_time = origin_time;
+        true
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use logkv_protocol::Txid;
+
     use super::*;
+    use crate::state::ControlRecord;
+
+    const DAY_S: u64 = 86_400;
+    const RETENTION: Duration = Duration::from_secs(90 * DAY_S);
+
+    fn get_instant(seconds: u64) -> Instant {
+        Instant::from_origin(Duration::from_secs(seconds))
+    }
+
+    fn get_time(seconds: u64) -> Timestamp {
+        Timestamp(0) + Duration::from_secs(1000 * DAY_S + seconds)
+    }
+
+    /// Starts at the time 0 on a new host, with a log that has no clock record.
+    fn create_clock(commit_time_s: u64, reading_duration_s: u64) -> CommitClock {
+        let (mut committed, instant) = (Checkpoint::default(), get_instant(reading_duration_s));
+        let record = ControlRecord::CreateStore { shard_count: 1, retention: RETENTION };
+        committed.control.apply_record(&record, Timestamp(0), Txid::ZERO).unwrap();
+        committed.head.commit_time = get_time(commit_time_s);
+        let sources = ClockSources {
+            instant,
+            wall_time: get_time(reading_duration_s),
+            bucket: BucketClock::new(get_time(0), get_instant(0)..instant),
+            boot_id: None,
+            inherited_origin_time: None,
+        };
+        CommitClock::new(sources, &committed, Duration::from_secs(60))
+    }
 
     #[test]
     fn pause_during_a_reading_does_not_hold_commit_times_back() {
-        let get_instant = |seconds| Instant::from_origin(Duration::from_secs(seconds));
-        let get_time = |seconds: u64| Timestamp(0) + Duration::from_secs(1000 + seconds);
-        let mut clock = CommitClock::new(get_time(0), get_instant(0)..get_instant(30));
+        let mut clock = create_clock(0, 30);
         assert_eq!(clock.get_time(get_instant(30), get_time(30)), get_time(30));
-        assert_eq!(clock.get_bucket_time(get_instant(30)), get_time(0));
-        clock.record_reading(get_time(31), get_instant(31)..get_instant(31));
-        assert_eq!(clock.get_time(get_instant(31), get_time(500)), get_time(33));
+        assert_eq!(clock.get_reference_time(get_instant(30)), get_time(0));
+        clock.record_reading(get_time(31), get_instant(31)..get_instant(31), get_instant(31));
+        assert_eq!(clock.get_time(get_instant(31), get_time(40)), get_time(31));
+    }
+
+    #[test]
+    fn unrecorded_step_in_the_log_expires_nothing() {
+        let clock = create_clock(100 * DAY_S, 0);
+        let now = clock.get_reference_time(get_instant(0));
+        assert_eq!(now, get_time(100 * DAY_S));
+        assert_eq!(clock.record.get_expiry_time(now, RETENTION), get_time(2) - RETENTION);
     }
 }

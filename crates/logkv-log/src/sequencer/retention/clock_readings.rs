@@ -1,31 +1,80 @@
-//! Reading the bucket's clock from the modification time of a new object.
+//! The driver of the [`CommitClock`]: it reads the bucket's clock, and logs the clock's record.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use logkv_protocol::Timestamp;
+use logkv_runtime::{Backoff, Instant};
 use logkv_storage::BucketError;
 
 use super::MAINTENANCE_INTERVAL;
-use crate::sequencer::active::ActiveSequencer;
+use super::bucket_clock::BucketClock;
+use super::clock::{ClockSources, CommitClock};
+use crate::sequencer::Process;
+use crate::sequencer::active::{ActiveSequencer, Waiter};
+use crate::sequencer::commit::appender::Appender;
+use crate::state::{Checkpoint, ControlRecord};
 
 /// The bucket's clock is read again when the wall clock moves this far against the monotonic one.
 const CLOCK_STEP_THRESHOLD: Duration = Duration::from_secs(1);
+/// The intervals between readings while the clocks disagree.
+const OFFSET_BACKOFF: Backoff = Backoff::new(MAINTENANCE_INTERVAL, Duration::from_secs(60));
 
-/// Reads the bucket's clock whenever this host's clocks are in doubt. Each checkpoint reads it too.
+/// Returns the clock of a new epoch, whose claim had the modification time `claim_time` at `claim_end`.
+pub fn create_commit_clock(
+    process: &Process,
+    committed: &Checkpoint,
+    claim_time: Timestamp,
+    claim_end: Instant,
+) -> CommitClock {
+    let environment = &process.environment;
+    let sources = ClockSources {
+        instant: environment.get_instant(),
+        wall_time: environment.get_wall_time().into(),
+        bucket: BucketClock::new(claim_time, *process.claim_start.lock()..claim_end),
+        boot_id: environment.get_boot_id(),
+        inherited_origin_time: *process.clock_origin_time.lock(),
+    };
+    CommitClock::new(sources, committed, process.config.max_clock_step)
+}
+
+/// Adds the record of `clock` to the open segment. A store of format 1 rejects it.
+pub fn propose_clock_record(appender: &mut Appender<Waiter>, clock: &mut CommitClock) {
+    clock.record.remove_steps_through(appender.proposed_control.get_floor().commit_time);
+    drop(appender.propose_record(ControlRecord::RecordClock(clock.record.clone())));
+}
+
+/// Reads the bucket's clock whenever the clocks are in doubt, and reports their offset. Each checkpoint
+/// reads it too.
 pub async fn run_clock_readings(active: &ActiveSequencer) {
+    let environment = &active.process.environment;
+    let problem = environment.create_problem("clock");
     let mut wall_origin = get_wall_origin(active);
+    let (mut backoff, mut reading_instant) = (OFFSET_BACKOFF, None);
     loop {
         let step_us = get_wall_origin(active).0.abs_diff(wall_origin.0);
         // Both of this host's clocks may have stood still, which only a caller's clock reveals.
         let is_suspect = std::mem::take(&mut active.appender.lock().is_clock_suspect);
-        if is_suspect || step_us > CLOCK_STEP_THRESHOLD.as_micros() as u64 {
+        let is_due = reading_instant.take_if(|due| *due <= environment.get_instant()).is_some();
+        if is_suspect || is_due || step_us > CLOCK_STEP_THRESHOLD.as_micros() as u64 {
+            let origin = get_wall_origin(active);
             match probe_clock(active).await {
-                Ok(()) => wall_origin = get_wall_origin(active),
+                Ok(()) => wall_origin = origin,
                 Err(error) => tracing::warn!(%error, "cannot read the bucket's clock"),
             }
         }
-        active.process.environment.sleep(MAINTENANCE_INTERVAL).await;
+        let (now, wall_time) = (environment.get_instant(), environment.get_wall_time().into());
+        let origin_time = active.clock.lock().get_reference_time(now) - now.since_origin();
+        *active.process.clock_origin_time.lock() = Some(origin_time);
+        let offset = active.clock.lock().describe_offset(now, wall_time);
+        if let Some(message) = offset {
+            problem.set_message(message);
+            reading_instant.get_or_insert_with(|| now + backoff.take_delay(environment));
+        } else {
+            problem.clear_message();
+            (backoff, reading_instant) = (OFFSET_BACKOFF, None);
+        }
+        environment.sleep(MAINTENANCE_INTERVAL).await;
     }
 }
 
@@ -40,14 +89,24 @@ pub async fn create_and_read_clock(
     bucket.create(name, bytes).await?;
     let end = environment.get_instant();
     let time = bucket.head(name).await?.last_modified.into();
-    active.clock.lock().record_reading(time, start..end);
+    // Under the appender's lock, no segment is cut between a step and its record.
+    active.update_appender(|appender| {
+        let mut clock = active.clock.lock();
+        if clock.record_reading(time, start..end, environment.get_instant()) {
+            propose_clock_record(appender, &mut clock);
+        }
+    });
     Ok(())
 }
 
 async fn probe_clock(active: &ActiveSequencer) -> Result<(), BucketError> {
     let name = format!("checkpoints/probes/{:x}", active.process.environment.get_random_u64());
     create_and_read_clock(active, &name, Bytes::new()).await?;
-    active.process.bucket.delete(&[name]).await
+    // The reading is valid, and repeating it would leave one more object each time.
+    if let Err(error) = active.process.bucket.delete(&[name]).await {
+        tracing::warn!(%error, "cannot delete a probe");
+    }
+    Ok(())
 }
 
 /// Returns the wall time at the monotonic clock's origin.

@@ -1,6 +1,5 @@
-//! Advancing the retention floor.
+//! Advancing the retention floor, by the age of history on monotonic clocks.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_protocol::Timestamp;
@@ -8,48 +7,118 @@ use logkv_runtime::Instant;
 use logkv_storage::BucketError;
 
 use super::MAINTENANCE_INTERVAL;
+use super::clock_readings::propose_clock_record;
 use super::times::find_time_entry;
 use crate::sequencer::active::ActiveSequencer;
-use crate::state::ControlRecord;
+use crate::state::{ClockRecord, ControlRecord, IDLE_SEGMENT_INTERVAL, TimeEntry};
 
 /// The floor moves in steps of this share of the retention, or of the interval if that is longer.
 const FLOOR_STEP_SHARE: f64 = 0.004;
-/// Each floor record is a segment that expires in turn, so an idle store writes them only this often.
-const IDLE_FLOOR_INTERVAL: Duration = Duration::from_secs(15);
+/// A longer delay of the floor is reported. The share covers a step and an idle commit interval.
+const MAX_DELAY_SHARE: f64 = 0.01;
+const MIN_REPORTED_DELAY: Duration = Duration::from_secs(10);
 
-pub async fn run_floor(active: &Arc<ActiveSequencer>) {
-    let mut floor_instant = Instant::default();
+pub async fn run_floor(active: &ActiveSequencer) {
+    let problem = active.process.environment.create_problem("retention");
+    let (mut floor_instant, mut previous_retention) = (Instant::default(), get_retention(active));
     loop {
-        if let Err(error) = advance_floor(active, &mut floor_instant).await {
-            tracing::warn!(%error, "cannot advance the retention floor");
+        let retention = get_retention(active);
+        if retention < std::mem::replace(&mut previous_retention, retention) {
+            remove_clock_steps(active);
+        }
+        commit_idle_time(active, retention);
+        let pass = async {
+            advance_floor(active, retention, &mut floor_instant).await?;
+            find_expiry_delay(active, retention).await
+        };
+        match pass.await {
+            Ok(Some(delay)) => problem.set_message(format_args!(
+                "history expires up to {} s late, because a downtime or a clock step does not count \
+                 toward its age; shortening the retention ends this",
+                delay.as_secs()
+            )),
+            outcome => problem.record_outcome("cannot advance the retention floor", &outcome),
         }
         active.process.environment.sleep(MAINTENANCE_INTERVAL).await;
     }
 }
 
+fn get_retention(active: &ActiveSequencer) -> Duration {
+    active.appender.lock().proposed_control.settings.retention
+}
+
+fn get_floor(active: &ActiveSequencer) -> TimeEntry {
+    active.appender.lock().proposed_control.get_floor()
+}
+
+/// Returns the latest commit time that has expired.
+fn get_expiry_time(active: &ActiveSequencer, retention: Duration) -> Timestamp {
+    let now = active.get_now();
+    let clock = active.clock.lock();
+    clock.record.get_expiry_time(now.time.min(clock.get_reference_time(now.instant)), retention)
+}
+
+/// An operator who shortens the retention has confirmed the deletion of every older commit time. That
+/// is taken literally only while all clocks agree.
+fn remove_clock_steps(active: &ActiveSequencer) {
+    let environment = &active.process.environment;
+    let (now, wall_time) = (environment.get_instant(), environment.get_wall_time().into());
+    active.update_appender(|appender| {
+        let mut clock = active.clock.lock();
+        if clock.describe_offset(now, wall_time).is_none() {
+            clock.record.remove_steps_through(Timestamp(u64::MAX));
+            propose_clock_record(appender, &mut clock);
+        }
+    });
+}
+
+/// See [`ClockRecord::get_idle_commit_interval`].
+fn commit_idle_time(active: &ActiveSequencer, retention: Duration) {
+    let committed = active.head.borrow().clone();
+    let now = active.get_now().time;
+    let interval = ClockRecord::get_idle_commit_interval(retention);
+    if committed.head.floor_txid < committed.head.committed_txid
+        && now - committed.commit_time >= interval
+    {
+        active.update_appender(|appender| appender.close_time(now));
+    }
+}
+
 /// Proposes a higher floor if one is due. `floor_instant` is when that last happened.
 async fn advance_floor(
-    active: &Arc<ActiveSequencer>,
+    active: &ActiveSequencer,
+    retention: Duration,
     floor_instant: &mut Instant,
 ) -> Result<(), BucketError> {
-    let environment = &active.process.environment;
-    let now = environment.get_instant();
-    let bucket_time = active.clock.lock().get_bucket_time(now);
-    let earlier_time = bucket_time.min(environment.get_wall_time().into());
-    let (floor, retention) = {
-        let control = &active.appender.lock().proposed_control;
-        (control.get_floor(), control.settings.retention)
-    };
+    let (now, floor) = (active.process.environment.get_instant(), get_floor(active));
     // Rounding down makes the steps, and so the number of floor records, independent of the write rate.
-    let step_us = retention.mul_f64(FLOOR_STEP_SHARE).as_micros().max(1) as u64;
-    let time = Timestamp((earlier_time - retention).0 / step_us * step_us);
+    let step_us = retention.mul_f64(FLOOR_STEP_SHARE).as_micros().clamp(1, u64::MAX.into()) as u64;
+    let time = Timestamp(get_expiry_time(active, retention).0 / step_us * step_us);
     if let Some(entry) =
         find_time_entry(active, time).await?.filter(|entry| entry.position > floor.position)
-        && (entry.last_txid > floor.last_txid || now - *floor_instant >= IDLE_FLOOR_INTERVAL)
-        && active.appender.lock().proposed_control.settings.retention == retention
+        && (entry.last_txid > floor.last_txid || now - *floor_instant >= IDLE_SEGMENT_INTERVAL)
     {
         *floor_instant = now;
-        drop(active.propose_record(ControlRecord::AdvanceFloor(entry)));
+        active.update_appender(|appender| {
+            if appender.proposed_control.settings.retention == retention {
+                drop(appender.propose_record(ControlRecord::AdvanceFloor(entry)));
+            }
+        });
     }
     Ok(())
+}
+
+/// Returns by how much clock steps delay the floor, if they keep a transaction beyond the retention.
+async fn find_expiry_delay(
+    active: &ActiveSequencer,
+    retention: Duration,
+) -> Result<Option<Duration>, BucketError> {
+    let due_time = active.get_now().time - retention;
+    let delay = due_time - get_expiry_time(active, retention);
+    let max_delay = retention.mul_f64(MAX_DELAY_SHARE).max(MIN_REPORTED_DELAY);
+    if delay <= max_delay {
+        return Ok(None);
+    }
+    let overdue = find_time_entry(active, due_time - max_delay).await?;
+    Ok(overdue.filter(|entry| entry.last_txid > get_floor(active).last_txid).map(|_| delay))
 }

@@ -1,8 +1,9 @@
 //! Commit times, checkpoints, the retention floor, and deleting what has expired.
 
+mod bucket_clock;
 mod checkpoints;
 pub mod clock;
-mod clock_readings;
+pub mod clock_readings;
 mod floor;
 pub mod times;
 

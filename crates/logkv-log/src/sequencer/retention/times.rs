@@ -9,10 +9,11 @@ use logkv_storage::{BucketClient, BucketError, Priority};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use super::clock::WALL_CLOCK_MARGIN;
 use crate::sequencer::active::ActiveSequencer;
 use crate::state::{TimeChunk, TimeEntry};
 
-/// A time this far ahead of the commit clock is waited for, since it may be the caller's present.
+/// A time this far ahead of every clock may still be the caller's present.
 const MAX_CLOCK_LEAD: Duration = Duration::from_secs(1);
 /// Each has about 256 KiB.
 const MAX_CACHED_CHUNKS: usize = 256;
@@ -72,11 +73,7 @@ impl ChunkCache {
 pub async fn resolve_time(active: &Arc<ActiveSequencer>, time: Timestamp) -> Result<Txid> {
     if time > active.head.borrow().commit_time {
         let now = active.get_store_time();
-        if time > now + MAX_CLOCK_LEAD {
-            active.appender.lock().is_clock_suspect = true;
-            let message = format!("time {time} is in the future; it is now {now}");
-            return Err(Error::invalid_argument(message));
-        }
+        check_clock_lead(active, time, now)?;
         active.process.environment.sleep(time - now).await;
         active.update_appender(|appender| appender.close_time(time));
         drop(active.head.subscribe().wait_for(|head| head.commit_time >= time).await);
@@ -91,6 +88,24 @@ pub async fn resolve_time(active: &Arc<ActiveSequencer>, time: Timestamp) -> Res
             Err(Error::unavailable(error.get_public_message()))
         }
     }
+}
+
+/// Refuses a `time` that is too far ahead of the store's time `now` to wait for.
+fn check_clock_lead(active: &ActiveSequencer, time: Timestamp, now: Timestamp) -> Result<()> {
+    let environment = &active.process.environment;
+    let bucket_time = active.clock.lock().bucket.get_time(environment.get_instant());
+    if time > now.max(bucket_time).max(environment.get_wall_time().into()) + MAX_CLOCK_LEAD {
+        active.appender.lock().is_clock_suspect = true;
+        return Err(Error::invalid_argument(format!(
+            "time {time} is in the future; it is now {now}"
+        )));
+    }
+    if time > now + WALL_CLOCK_MARGIN + MAX_CLOCK_LEAD {
+        return Err(Error::unavailable(format!(
+            "time {time} is ahead of the commit time {now}, which has not followed a clock step"
+        )));
+    }
+    Ok(())
 }
 
 /// Returns the last committed segment at or before `time`, or `None` if it has expired.

@@ -63,6 +63,17 @@ impl Node {
         self.host.get_environment().get_wall_time().into()
     }
 
+    /// Returns whether the status has a problem that contains `text`.
+    pub async fn has_problem(&self, text: &str) -> bool {
+        self.client
+            .get_status()
+            .await
+            .unwrap()
+            .problems
+            .iter()
+            .any(|problem| problem.contains(text))
+    }
+
     pub fn create_write(&self, tenant: &str, key: &str) -> Write {
         let random_bits = self.host.get_environment().get_random_u128();
         let request_id = RequestId::new(self.get_time(), random_bits);

@@ -1,0 +1,52 @@
+//! An estimate of the bucket's clock. It does no I/O.
+//!
+//! The clock is read from the modification time of a new object, and extrapolated on the monotonic clock.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use logkv_protocol::Timestamp;
+use logkv_runtime::Instant;
+
+/// The bucket truncates times to seconds.
+pub const BUCKET_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug)]
+pub struct BucketClock {
+    /// The bucket's clock had reached this time at `anchor_instant`.
+    anchor_time: Timestamp,
+    anchor_instant: Instant,
+    /// How far the bucket's clock may be ahead of that, which is long if the process was paused.
+    pub uncertainty: Duration,
+}
+
+impl BucketClock {
+    /// Starts from the modification `time` of an object that was created during `interval`.
+    pub fn new(time: Timestamp, interval: Range<Instant>) -> Self {
+        Self {
+            anchor_time: time,
+            anchor_instant: interval.end,
+            uncertainty: interval.end - interval.start,
+        }
+    }
+
+    /// Corrects the clock with the modification `time` of an object that was created during `interval`.
+    /// A slow request says little, so the clock changes only as far as the reading contradicts it.
+    pub fn record_reading(&mut self, time: Timestamp, interval: Range<Instant>) {
+        let latest_time = time + (interval.end - interval.start) + BUCKET_CLOCK_RESOLUTION;
+        let estimate = self.get_time(interval.end);
+        let is_consistent = (time..latest_time).contains(&estimate);
+        *self = if is_consistent {
+            let uncertainty =
+                self.uncertainty.min(latest_time - BUCKET_CLOCK_RESOLUTION - estimate);
+            Self { anchor_time: estimate, anchor_instant: interval.end, uncertainty }
+        } else {
+            Self::new(time, interval)
+        };
+    }
+
+    /// Returns the bucket's time, erring on the early side.
+    pub fn get_time(&self, now: Instant) -> Timestamp {
+        self.anchor_time + (now - self.anchor_instant)
+    }
+}

@@ -1,0 +1,134 @@
+//! What the log records about the commit clock, so that it outlasts a sequencer.
+//!
+//! The age of history is the difference of two commit times, less the forward steps between them. No
+//! monotonic clock measured a step, so it may be an error of the wall clocks. With a retention of 90 and
+//! a step from 100 to 130, the time 200 expires the commits up to 80, and the time 220 those up to 130.
+
+use std::time::Duration;
+
+use logkv_protocol::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::Checkpoint;
+
+/// Each segment expires in turn, so an idle store writes them only this often.
+pub(crate) const IDLE_SEGMENT_INTERVAL: Duration = Duration::from_secs(15);
+/// Bounds the size of a record.
+const MAX_STEP_COUNT: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct ClockStep {
+    end_time: Timestamp,
+    duration: Duration,
+}
+
+/// The relation of the commit clock to monotonic time.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClockRecord {
+    /// The sequencer's [`logkv_runtime::Platform::get_boot_id`].
+    pub boot_id: Option<String>,
+    /// The commit clock's time at the origin of that boot's monotonic clock.
+    pub origin_time: Timestamp,
+    /// Oldest first.
+    steps: Vec<ClockStep>,
+}
+
+impl ClockRecord {
+    /// Returns how often a store with unexpired history commits a segment even if it is idle. A successor
+    /// on a new host cannot count the time since the last commit.
+    pub fn get_idle_commit_interval(retention: Duration) -> Duration {
+        (retention / 200).max(IDLE_SEGMENT_INTERVAL)
+    }
+
+    /// Estimates the steps of a log without a record, from the long intervals between its recent commits
+    /// and from the lead of its last commit over `now`.
+    pub fn infer_from_log(committed: &Checkpoint, now: Timestamp) -> Self {
+        let max_interval = 2 * Self::get_idle_commit_interval(committed.control.settings.retention);
+        let (mut record, mut lead) = (Self::default(), committed.head.commit_time - now);
+        let entries = committed.times.entries.iter().filter(|entry| **entry != Default::default());
+        let times = entries.map(|entry| entry.commit_time);
+        for (start_time, end_time) in times.clone().zip(times.skip(1)) {
+            if end_time - start_time > max_interval {
+                record.add_step(end_time, end_time - start_time);
+                lead = lead.saturating_sub(end_time - start_time);
+            }
+        }
+        record.add_step(committed.head.commit_time, lead);
+        record
+    }
+
+    /// Records that the commit clock stepped forward by `duration`, to `end_time`.
+    pub fn add_step(&mut self, end_time: Timestamp, duration: Duration) {
+        if duration.is_zero() {
+            return;
+        }
+        let shortest = (0..self.steps.len()).min_by_key(|index| self.steps[*index].duration);
+        self.steps.push(ClockStep { end_time, duration });
+        // Moving a step later only delays the expiry of the commits in between.
+        if let Some(index) = shortest.filter(|_| self.steps.len() > MAX_STEP_COUNT) {
+            let duration = self.steps.remove(index).duration;
+            self.steps[index].duration = self.steps[index].duration.saturating_add(duration);
+        }
+    }
+
+    /// Forgets the steps that ended at or before `time`.
+    pub fn remove_steps_through(&mut self, time: Timestamp) {
+        self.steps.retain(|step| step.end_time > time);
+    }
+
+    /// Returns the latest commit time whose age is at least `retention` at `now`.
+    pub fn get_expiry_time(&self, now: Timestamp, retention: Duration) -> Timestamp {
+        self.steps.iter().rev().fold(now - retention, |time, step| {
+            if time < step.end_time { time - step.duration } else { time }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::TimeEntry;
+
+    #[test]
+    fn step_delays_only_the_expiry_of_earlier_commits() {
+        let mut record = ClockRecord::default();
+        record.add_step(Timestamp(130), Duration::from_micros(30));
+        let get_expiry_us =
+            |now| record.get_expiry_time(Timestamp(now), Duration::from_micros(90)).0;
+        assert_eq!([130, 200, 219, 220, 300].map(get_expiry_us), [10, 80, 99, 130, 210]);
+    }
+
+    #[test]
+    fn long_interval_between_commits_is_inferred_as_one_step() {
+        let (mut committed, day) = (Checkpoint::default(), Duration::from_secs(86_400));
+        let get_time = |days: u32| Timestamp(0) + day * days;
+        for commit_time in [get_time(1000), get_time(1100)] {
+            committed.times.push_entry(TimeEntry { commit_time, ..TimeEntry::default() });
+            committed.head.commit_time = commit_time;
+        }
+        // During the step, and after its correction.
+        for now in [get_time(1100), get_time(1000)] {
+            let record = ClockRecord::infer_from_log(&committed, now);
+            assert_eq!(record.get_expiry_time(get_time(1100), 90 * day), get_time(910));
+        }
+    }
+
+    #[test]
+    fn merged_steps_expire_nothing_earlier() {
+        let (mut merged, mut exact) = (ClockRecord::default(), ClockRecord::default());
+        for index in 1..=500 {
+            let end_time = Timestamp(100_000 + 100 * index);
+            let duration = Duration::from_micros(index * 37 % 90);
+            merged.add_step(end_time, duration);
+            exact.steps.push(ClockStep { end_time, duration });
+        }
+        assert_eq!(merged.steps.len(), MAX_STEP_COUNT);
+        let get_expiry_times = |retention_us| {
+            let retention = Duration::from_micros(retention_us);
+            [&merged, &exact].map(|record| record.get_expiry_time(Timestamp(150_000), retention))
+        };
+        assert!((0..40_000).step_by(7).map(get_expiry_times).all(|times| times.is_sorted()));
+        let [merged_time, exact_time] = get_expiry_times(40_000);
+        assert_eq!(merged_time, exact_time);
+    }
+}
