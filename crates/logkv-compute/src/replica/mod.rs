@@ -106,7 +106,7 @@ impl ShardSink for Replica {
     }
 
     fn mark_durable(&self, txid: Txid) {
-        self.get_loaded_index().commit_through(txid);
+        self.get_loaded_index().mark_durable(txid);
         self.state.send_modify(|_| {});
     }
 

@@ -3,12 +3,12 @@
 mod dead_ranges;
 mod loader;
 mod partitions;
+mod progress;
 mod row_maintenance;
 mod sweeper;
 mod tail;
 mod view;
 
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -22,6 +22,7 @@ use tokio::sync::{Notify, watch};
 
 pub(crate) use self::dead_ranges::{DeadRange, LiveSpan};
 use self::partitions::{Contents, Partitions};
+use self::progress::FeedProgress;
 pub(crate) use self::tail::VisibleVersion;
 pub(crate) use self::view::{ReadError, View, Window};
 use crate::IndexContext;
@@ -33,7 +34,8 @@ const MANIFEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// Ends the retries of a read whose object is missing from every manifest of a busy shard.
 const MAX_READ_ATTEMPTS: usize = 4;
 
-/// The index of one shard on one node. Its write methods mirror [`logkv_log::shard::ShardSink`].
+/// The index of one shard on one node. Its write methods mirror [`logkv_log::shard::ShardSink`], and
+/// panic if a call breaks that contract.
 pub struct ShardIndex {
     pub(crate) context: Arc<IndexContext>,
     /// For the tasks that a read starts.
@@ -55,7 +57,7 @@ pub struct ShardIndex {
     pub(crate) dead_range_lock: tokio::sync::Mutex<()>,
     /// See [`RowKey`].
     seed: u64,
-    applied_txid: AtomicU64,
+    progress: FeedProgress,
     /// The loader and the sweeper.
     tasks: OnceLock<[Task; 2]>,
 }
@@ -77,7 +79,7 @@ impl ShardIndex {
             view_signal: watch::Sender::new(false),
             last_load: Mutex::default(),
             own_manifest: Mutex::default(),
-            applied_txid: state.watermark.0.into(),
+            progress: FeedProgress::new(state.watermark),
             tasks: OnceLock::new(),
             context,
         });
@@ -97,7 +99,7 @@ impl ShardIndex {
 
     /// Returns the highest txid that reads may name.
     pub fn get_applied_txid(&self) -> Txid {
-        Txid(self.applied_txid.load(Ordering::Acquire))
+        self.progress.get_applied_txid()
     }
 
     /// Returns whether the current state is on the local disk, as far as the cache has capacity.
@@ -113,17 +115,24 @@ impl ShardIndex {
 
     /// Indexes a verified slice.
     pub fn append_slice(&self, slice: Bytes) {
-        self.partitions.append_slice(&slice);
+        let last_txid = self.partitions.append_slice(&slice, self.progress.get_end_txid());
+        self.progress.record_slice(last_txid);
         self.end_rows(&slice);
     }
 
     /// Makes the transactions up to `txid` readable.
     pub fn commit_through(&self, txid: Txid) {
-        self.applied_txid.fetch_max(txid.0, Ordering::AcqRel);
+        self.progress.commit_through(txid);
+    }
+
+    /// Like [`Self::commit_through`], but `txid` may be below an earlier one.
+    pub fn mark_durable(&self, txid: Txid) {
+        self.progress.mark_durable(txid);
     }
 
     /// Removes the transactions above the applied txid.
     pub fn discard_uncommitted(&self) {
+        self.progress.discard_uncommitted();
         for partition in self.partitions.iterate_partitions() {
             partition.write_unindexed().tail.discard_after(self.get_applied_txid());
         }
@@ -132,7 +141,13 @@ impl ShardIndex {
     /// Starts switching to the manifest of `state`, unless its watermark is lower. A deposed sequencer
     /// may send such a state, and the tail does not reach back to it.
     pub fn update_state(&self, state: &ShardState) {
-        if state.watermark >= self.state.borrow().watermark {
+        let (watermark, applied_txid) = (state.watermark, self.get_applied_txid());
+        assert_eq!(state.id, self.id, "the state must be of this shard");
+        assert!(
+            watermark <= applied_txid,
+            "the watermark is {watermark}; expected at most {applied_txid}"
+        );
+        if watermark >= self.state.borrow().watermark {
             self.state.send_replace(state.clone());
         }
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use logkv_log::record::iterate_transactions;
-use logkv_protocol::{HashRange, TenantHash};
+use logkv_protocol::{HashRange, TenantHash, Txid};
 use logkv_runtime::Environment;
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
@@ -150,7 +150,7 @@ impl Partition {
 }
 
 pub(crate) struct Partitions {
-    first_hash: u64,
+    range: HashRange,
     hashes_per_partition: u64,
     /// In hash order.
     partitions: Box<[Partition]>,
@@ -164,14 +164,14 @@ impl Partitions {
             is_stalled: false.into(),
         };
         Self {
-            first_hash: range.first.0,
+            range,
             hashes_per_partition: (range.last.0 - range.first.0) / PARTITION_COUNT + 1,
             partitions: (0..PARTITION_COUNT).map(create_partition).collect(),
         }
     }
 
     fn get_index(&self, hash: TenantHash) -> usize {
-        (hash.0.saturating_sub(self.first_hash) / self.hashes_per_partition)
+        (hash.0.saturating_sub(self.range.first.0) / self.hashes_per_partition)
             .min(PARTITION_COUNT - 1) as usize
     }
 
@@ -196,12 +196,18 @@ impl Partitions {
             .for_each(|partition| partition.write_unindexed().view = Some(view.clone()));
     }
 
-    /// Appends the parts of `slice`, which is in hash order, to their partitions.
-    pub fn append_slice(&self, slice: &Bytes) {
+    /// Appends the parts of `slice` to their partitions, and returns its highest txid. Its transactions
+    /// must be in hash order, of this shard, and above `after_txid`.
+    pub fn append_slice(&self, slice: &Bytes, after_txid: Txid) -> Txid {
+        let (mut hashes, mut last_txid) = (self.range, after_txid);
         let mut transactions = iterate_transactions(slice).flatten().peekable();
         let (mut start, mut end, mut record_count) = (0, 0, 0);
         while let Some(transaction) = transactions.next() {
-            let index = self.get_index(transaction.get_tenant_hash());
+            let (hash, txid) = (transaction.get_tenant_hash(), transaction.get_txid());
+            assert!(hashes.contains(hash), "a slice has {hash:?}; expected one in {hashes:?}");
+            assert!(txid > after_txid, "a slice has txid {txid}; expected one above {after_txid}");
+            (hashes.first, last_txid) = (hash, last_txid.max(txid));
+            let index = self.get_index(hash);
             end += transaction.as_bytes().len();
             record_count += transaction.get_change_count();
             let next_index = transactions.peek().map(|next| self.get_index(next.get_tenant_hash()));
@@ -210,5 +216,7 @@ impl Partitions {
                 (start, record_count) = (end, 0);
             }
         }
+        assert_eq!(end, slice.len(), "a slice must consist of whole transactions");
+        last_txid
     }
 }

@@ -7,4 +7,5 @@ mod faults;
 mod fixture;
 mod properties;
 mod shapes;
+mod sink_contract;
 mod support;
