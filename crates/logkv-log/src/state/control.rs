@@ -144,6 +144,23 @@ impl ControlState {
             && self.shards.iter().all(|shard| shard.generation != generation)
     }
 
+    /// Checks the invariants of `shards` in a state that was decoded.
+    pub(super) fn validate_shards(&self) -> Result<(), String> {
+        let mut next_hash = Some(0).filter(|_| !self.shards.is_empty());
+        for ShardState { id, range, snapshots, .. } in &self.shards {
+            if next_hash != Some(range.first.0) || range.last < range.first {
+                return Err(format!(
+                    "shard {id} has {range:?}; expected the first hash {next_hash:?}"
+                ));
+            }
+            if snapshots.is_empty() {
+                return Err(format!("shard {id} has no snapshot"));
+            }
+            next_hash = range.last.0.checked_add(1);
+        }
+        next_hash.map_or(Ok(()), |hash| Err(format!("no shard holds the hash {hash}")))
+    }
+
     /// Records that the shard at `index` changed after `unchanged_txid`.
     pub(super) fn end_snapshot_coverage(&mut self, index: usize, unchanged_txid: Txid) {
         if let Some(newest) = self.shards[index].snapshots.last_mut() {
@@ -173,7 +190,10 @@ impl ControlState {
                 self.commit_manifest(commit, last_write_txid)?
             }
             ControlRecord::SplitShard(shard_id, hash) => self.split_shard(*shard_id, *hash)?,
-            ControlRecord::AdvanceFloor(floor) if floor.position <= self.get_floor().position => {
+            ControlRecord::AdvanceFloor(floor)
+                if floor.position <= self.get_floor().position
+                    || floor.last_txid < self.get_floor().last_txid =>
+            {
                 return Err(format!("floor {} does not advance", floor.last_txid));
             }
             ControlRecord::AdvanceFloor(floor) => self.floors.push(*floor),

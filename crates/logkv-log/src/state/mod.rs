@@ -67,10 +67,12 @@ impl Stored for Checkpoint {
     }
 
     fn decode_body(version: FormatVersion, body: &[u8]) -> Result<Self, String> {
-        match version {
-            FormatVersion::V1 => decode_postcard::<Format1Checkpoint>(body).map(Self::from),
-            _ => decode_postcard(body),
-        }
+        let checkpoint: Self = match version {
+            FormatVersion::V1 => decode_postcard::<Format1Checkpoint>(body)?.into(),
+            _ => decode_postcard(body)?,
+        };
+        checkpoint.control.validate_shards()?;
+        Ok(checkpoint)
     }
 }
 
@@ -214,6 +216,10 @@ impl LogState {
 
     /// Advances the head past an appended segment, and applies its control records.
     pub fn commit_segment(&mut self, header: &SegmentHeader) -> Result<(), String> {
+        assert_eq!(
+            header.previous, self.committed.head,
+            "a segment must continue the committed log"
+        );
         let head = header.get_link();
         for (index, tail) in self.tails.iter().enumerate() {
             if tail.find_last_txid(head.last_txid) > Some(header.previous.last_txid) {
@@ -239,6 +245,9 @@ impl LogState {
         let shard_id = match record {
             ControlRecord::CommitManifest(commit) => Some(commit.shard_id),
             ControlRecord::SplitShard(shard_id, _) => Some(*shard_id),
+            ControlRecord::AdvanceFloor(floor) if !floor.is_within(self.committed.head) => {
+                return Err(format!("the floor {floor:?} is beyond txid {last_txid}"));
+            }
             _ => None,
         };
         let control = &mut self.committed.control;
@@ -268,3 +277,6 @@ impl LogState {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;

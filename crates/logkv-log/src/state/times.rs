@@ -11,7 +11,7 @@ use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
 
-use crate::format::{Position, TIME_INDEX_PREFIX};
+use crate::format::{Position, SegmentLink, TIME_INDEX_PREFIX};
 
 /// One segment in the time index. The default stands for the empty log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,13 @@ pub struct TimeEntry {
     pub commit_time: Timestamp,
     /// The highest txid up to and including the segment.
     pub last_txid: Txid,
+}
+
+impl TimeEntry {
+    /// Returns whether the segment may be part of the log that ends at `head`.
+    pub(crate) fn is_within(self, head: SegmentLink) -> bool {
+        self.position < head.end && self.last_txid <= head.last_txid
+    }
 }
 
 /// The entries of consecutive segments. Neighboring chunks share one entry.

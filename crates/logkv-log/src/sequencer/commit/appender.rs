@@ -109,6 +109,8 @@ pub struct Appender<R> {
 impl<R> Appender<R> {
     /// Continues the log in `state`, which ends at the predecessor's seal.
     pub fn new(config: SequencerConfig, store_id: u128, epoch: Epoch, state: LogState) -> Self {
+        let end = state.committed.head.end;
+        assert!(end.epoch < epoch, "the log ends at {end:?}; expected an epoch below {epoch}");
         let mut appender = Self {
             proposed_control: state.committed.control.clone(),
             replies: Vec::new(),
@@ -265,7 +267,7 @@ impl<R> Appender<R> {
                 return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
             }
         }
-        let last_txid = Txid(self.cut_head.last_txid.0 + self.batch.len() as u64);
+        let last_txid = self.get_last_txid();
         if let Some(read_set) = &write.read_set
             && let Some(txid) = self.conflicts.find_conflict(tenant_hash, read_set, last_txid)
         {
@@ -344,9 +346,18 @@ impl<R> Appender<R> {
                 commit.watermark
             ));
         }
+        if let ControlRecord::AdvanceFloor(floor) = &record {
+            let head = self.state.committed.head;
+            assert!(floor.is_within(head), "the floor {floor:?} must be within {head:?}");
+        }
         self.proposed_control.apply_record(&record, self.min_commit_time, Txid::MAX)?;
         self.batch_records.push(record);
         Ok(())
+    }
+
+    /// Returns the highest txid that is assigned.
+    fn get_last_txid(&self) -> Txid {
+        Txid(self.cut_head.last_txid.0 + self.batch.len() as u64)
     }
 
     fn has_batch(&self) -> bool {
@@ -380,12 +391,15 @@ impl<R> Appender<R> {
         header.committed_end = self.state.committed.head.end;
         header.format_version = self.proposed_control.settings.format_version;
         header.control_records = std::mem::take(&mut self.batch_records);
+        let last_txid = self.get_last_txid();
         let next_batch = Vec::with_capacity(self.batch.len() + self.batch.len() / 4);
         let plan = SegmentPlan::new(header, std::mem::replace(&mut self.batch, next_batch));
         let (header, header_bytes) = (plan.header.clone(), plan.header_bytes.clone());
         (self.batch_size, self.is_segment_required) = (TailSize::default(), false);
         self.upload_size_bytes += header.get_segment_size();
         self.cut_head = header.get_link();
+        assert_eq!(self.cut_head.last_txid, last_txid, "a segment must hold every assigned txid");
+        assert!(header.commit_time > header.previous.commit_time, "commit times must increase");
         (self.next_position, self.last_cut_instant) = (self.cut_head.end, now.instant);
         self.state.append_segment(&header);
         self.uploads.push_segment(Upload { header, header_bytes, cut_instant: now.instant });
@@ -395,6 +409,7 @@ impl<R> Appender<R> {
 
     /// Records that the bucket holds this process's segment at `position`.
     pub fn mark_durable(&mut self, position: Position) {
+        assert_eq!(position.epoch, self.next_position.epoch, "the upload must be of this epoch");
         self.uploads.mark_durable(position.slot);
     }
 
