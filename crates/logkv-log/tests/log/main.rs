@@ -8,6 +8,7 @@ mod feed;
 mod formats;
 mod latency;
 mod placement;
+mod quotas;
 mod retention;
 mod support;
 mod writes;

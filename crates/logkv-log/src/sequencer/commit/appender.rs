@@ -246,16 +246,10 @@ impl<R> Appender<R> {
             record_count: change_count.into(),
             size_bytes: write.transaction.record.len() as u64,
         };
-        if may_delay
-            && !self.quotas.is_empty()
-            && let Err(error) = self.quotas.charge_writes(
-                write.transaction.get_view().get_tenant(),
-                size.record_count,
-                now.instant,
-            )
-        {
-            return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
-        }
+        let limiter = match self.quotas.check_write(&write.transaction, now.instant) {
+            Ok(limiter) => limiter,
+            Err(error) => return self.replies.push((write.waiter, WriteOutcome::Failed(error))),
+        };
         match self.judge_load(tenant_hash, size) {
             Verdict::Delay(delay) if may_delay && self.delayed_size_bytes < MAX_DELAYED_BYTES => {
                 return self.delay_write(write, now.instant + delay, false);
@@ -275,6 +269,9 @@ impl<R> Appender<R> {
             return self.answer_conflicts();
         }
         let txid = Txid(last_txid.0 + 1);
+        if let Some(limiter) = limiter {
+            self.quotas.charge_write(&write.transaction, limiter);
+        }
         self.conflicts.record_write(&write.transaction, txid);
         self.admission.record_write(tenant_hash, size, now.instant);
         self.state.requests.insert_request(&request, txid);

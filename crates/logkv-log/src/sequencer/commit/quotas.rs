@@ -5,6 +5,7 @@ use std::time::Duration;
 use logkv_protocol::{Error, Tenant, TenantHash};
 use logkv_runtime::{HashMap, Instant, RateLimiter};
 
+use crate::format::SummarizedTransaction;
 use crate::state::StoreSettings;
 
 /// A refused client waits this much longer than it must, so that its next several writes are admitted.
@@ -33,27 +34,37 @@ impl WriteQuotas {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     fn find_quota(&mut self, tenant: Tenant<'_>) -> Option<&mut Quota> {
         self.0.get_mut(&tenant.hash)?.iter_mut().find(|quota| quota.name == tenant.name)
     }
 
-    /// Charges `write_count` writes, unless the tenant has used up its burst.
-    pub fn charge_writes(
+    /// Fails if the tenant has used up its burst. If it has a quota, returns the limiter to pass to
+    /// [`Self::charge_write`] once `transaction` has a txid.
+    pub fn check_write(
         &mut self,
-        tenant: Tenant<'_>,
-        write_count: u64,
+        transaction: &SummarizedTransaction,
         now: Instant,
-    ) -> Result<(), Error> {
-        let Some(Quota { writes_per_s, limiter, .. }) = self.find_quota(tenant) else {
-            return Ok(());
+    ) -> Result<Option<RateLimiter>, Error> {
+        // Reading the tenant's name from the record would miss the processor's cache.
+        if !self.0.contains_key(&transaction.tenant_hash) {
+            return Ok(None);
+        }
+        let tenant = transaction.get_view().get_tenant();
+        let Some(&mut Quota { writes_per_s, mut limiter, .. }) = self.find_quota(tenant) else {
+            return Ok(None);
         };
-        limiter.admit_request(write_count, *writes_per_s, now).map_err(|delay| {
-            let message = format!("tenant {tenant} is over its writes_per_s of {writes_per_s}");
-            Error::throttled(message, delay + RETRY_MARGIN)
-        })
+        limiter.admit_request(transaction.change_count.into(), writes_per_s, now).map_err(
+            |delay| {
+                let message = format!("tenant {tenant} is over its writes_per_s of {writes_per_s}");
+                Error::throttled(message, delay + RETRY_MARGIN)
+            },
+        )?;
+        Ok(Some(limiter))
+    }
+
+    /// Applies the result of the last [`Self::check_write`].
+    pub fn charge_write(&mut self, transaction: &SummarizedTransaction, limiter: RateLimiter) {
+        let quota = self.find_quota(transaction.get_view().get_tenant());
+        quota.expect("the check has found the quota").limiter = limiter;
     }
 }
