@@ -55,14 +55,15 @@ impl Session {
         self.get_status(v1::GetStatusRequest {}).await
     }
 
-    /// Reads a tenant's limits from the sequencer, because this node's view may lag a change.
+    /// Reads a tenant's limits. The sequencer sends each change before any later barrier's reply.
     pub async fn get_tenant_limits(
         &self,
         request: v1::GetTenantLimitsRequest,
     ) -> Result<v1::TenantLimits> {
         self.authorize_admin()?;
         Tenant::parse(&request.tenant)?;
-        let settings = self.get_state().log.get_control_state().await?.settings;
+        self.get_state().request_barrier().await?;
+        let settings = &self.get_state().log.get_view().settings;
         Ok(settings.tenant_limits.get(&request.tenant).copied().unwrap_or_default())
     }
 

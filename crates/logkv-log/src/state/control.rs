@@ -1,55 +1,16 @@
 //! The state that control records change: shards, settings and the retention floor.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use logkv_protocol::v1::TenantLimits;
 use logkv_protocol::{HashRange, TenantHash, Timestamp, Txid};
 use logkv_storage::envelope::FormatVersion;
 use serde::{Deserialize, Serialize};
 
-use super::{ClockRecord, TimeEntry};
+use super::{ClockRecord, SettingsChange, StoreSettings, TimeEntry};
 use crate::shard::{
     Generation, IndexSummary, ManifestCommit, NodeId, ShardId, ShardState, SnapshotCoverage,
 };
-
-/// The settings that every node knows.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct StoreSettings {
-    /// How long history stays readable.
-    pub retention: Duration,
-    /// By tenant name.
-    pub tenant_limits: BTreeMap<String, TenantLimits>,
-    /// The ID of each revoked token, and when it expires anyway.
-    pub revoked_tokens: BTreeMap<String, Timestamp>,
-    /// The newest format that any process may write. It never decreases.
-    pub format_version: FormatVersion,
-}
-
-impl StoreSettings {
-    /// Fails unless the store may hold `feature`, which the format `required` introduced.
-    pub fn require_format(&self, required: FormatVersion, feature: &str) -> Result<(), String> {
-        let actual = self.format_version;
-        if actual < required {
-            return Err(format!(
-                "{feature} needs format version {required}, and the store has {actual}; \
-                 `logkv upgrade-format {required}` upgrades it"
-            ));
-        }
-        Ok(())
-    }
-}
-
-/// An operator's change of the [`StoreSettings`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the fields mirror StoreSettings")]
-pub enum SettingsChange {
-    SetRetention(Duration),
-    SetTenantLimits { tenant: String, limits: TenantLimits },
-    RevokeToken { token_id: String, expiry_time: Timestamp },
-    UpgradeFormat(FormatVersion),
-}
 
 /// A change of the [`ControlState`], ordered by the log. A variant is stored as its index, so a new one
 /// goes at the end, here and in [`SettingsChange`].
@@ -215,7 +176,9 @@ impl ControlState {
             ControlRecord::ChangeSettings(SettingsChange::UpgradeFormat(FormatVersion::V1)) => {
                 return Err("format_version is 1; expected at least 2".into());
             }
-            ControlRecord::ChangeSettings(change) => self.change_settings(change, commit_time),
+            ControlRecord::ChangeSettings(change) => {
+                self.settings = Arc::new(self.settings.apply_change(change, commit_time))
+            }
         }
         self.trim_expired_entries();
         Ok(())
@@ -297,23 +260,6 @@ impl ControlState {
         });
         self.shards.splice(index..=index, children);
         Ok(())
-    }
-
-    fn change_settings(&mut self, change: &SettingsChange, commit_time: Timestamp) {
-        let mut settings = StoreSettings::clone(&self.settings);
-        match change.clone() {
-            SettingsChange::SetRetention(retention) => settings.retention = retention,
-            SettingsChange::UpgradeFormat(version) => settings.format_version = version,
-            SettingsChange::SetTenantLimits { tenant, limits } => {
-                settings.tenant_limits.insert(tenant, limits);
-                settings.tenant_limits.retain(|_, limits| *limits != TenantLimits::default());
-            }
-            SettingsChange::RevokeToken { token_id, expiry_time } => {
-                settings.revoked_tokens.retain(|_, expiry_time| *expiry_time > commit_time);
-                settings.revoked_tokens.insert(token_id, expiry_time);
-            }
-        }
-        self.settings = Arc::new(settings);
     }
 
     fn trim_expired_entries(&mut self) {

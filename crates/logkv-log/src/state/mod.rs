@@ -7,6 +7,7 @@ mod clock;
 mod control;
 mod format_1;
 mod requests;
+mod settings;
 mod tail;
 mod times;
 
@@ -22,9 +23,11 @@ use serde::{Deserialize, Serialize};
 
 pub use self::clock::ClockRecord;
 pub(crate) use self::clock::IDLE_SEGMENT_INTERVAL;
-pub use self::control::{ControlRecord, ControlState, SettingsChange, StoreSettings};
+pub use self::control::{ControlRecord, ControlState};
 use self::format_1::Format1Checkpoint;
 pub use self::requests::{RequestMatch, RequestTable};
+pub(crate) use self::settings::SettingsDiff;
+pub use self::settings::{SettingsChange, StoreSettings};
 pub use self::tail::{ShardTail, TailSize};
 pub use self::times::{TimeChunk, TimeEntry};
 use crate::format::{Position, SegmentHeader, SegmentLink};

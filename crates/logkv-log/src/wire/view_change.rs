@@ -7,29 +7,32 @@ use serde::{Deserialize, Serialize};
 
 use super::ClusterView;
 use crate::shard::NodeId;
+use crate::state::SettingsDiff;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ViewChange {
-    /// The new view, with only the nodes and routes that differ.
+    /// The new view, with only the nodes and routes that differ, and without its settings.
     view: ClusterView,
     removed_nodes: Vec<NodeId>,
+    settings: SettingsDiff,
 }
 
 impl ViewChange {
     pub fn new(previous: &ClusterView, current: &ClusterView) -> Self {
-        let mut view = current.clone();
+        let settings = SettingsDiff::new(&previous.settings, &current.settings);
+        let mut view = ClusterView { settings: Default::default(), ..current.clone() };
         view.nodes.retain(|id, url| previous.nodes.get(id) != Some(url));
         view.shards.retain(|route| {
             let index = previous.shards.partition_point(|old| old.range.first < route.range.first);
             previous.shards.get(index) != Some(route)
         });
         let removed_nodes = previous.nodes.keys().filter(|id| !current.nodes.contains_key(id));
-        Self { view, removed_nodes: removed_nodes.copied().collect() }
+        Self { view, removed_nodes: removed_nodes.copied().collect(), settings }
     }
 
     /// Returns the view that follows `previous`.
     pub fn apply_to(self, previous: &ClusterView) -> ClusterView {
-        let Self { mut view, removed_nodes } = self;
+        let Self { mut view, removed_nodes, settings } = self;
         let mut nodes = previous.nodes.clone();
         removed_nodes.iter().for_each(|id| drop(nodes.remove(id)));
         nodes.append(&mut view.nodes);
@@ -38,7 +41,12 @@ impl ViewChange {
         shards.extend_from_slice(&previous.shards);
         shards.sort_by_key(|route| route.range.first);
         shards.dedup_by_key(|route| route.range.first);
-        ClusterView { nodes, shards, ..view }
+        ClusterView {
+            nodes,
+            shards,
+            settings: settings.apply_to(&previous.settings).into(),
+            ..view
+        }
     }
 }
 

@@ -140,7 +140,9 @@ impl<R> Appender<R> {
             config,
             state,
         };
-        appender.quotas.update_limits(&appender.state.committed.control.settings);
+        appender
+            .quotas
+            .update_limits(&Default::default(), &appender.state.committed.control.settings);
         let SequencerConfig { shard_count, retention, .. } = appender.config;
         // It is rejected, and the store keeps its settings, unless the log is empty.
         if appender.propose_record(ControlRecord::CreateStore { shard_count, retention }).is_ok() {
@@ -432,7 +434,7 @@ impl<R> Appender<R> {
             self.upload_size_bytes -= header.get_segment_size();
         }
         if !Arc::ptr_eq(&settings, &self.state.committed.control.settings) {
-            self.quotas.update_limits(&self.state.committed.control.settings);
+            self.quotas.update_limits(&settings, &self.state.committed.control.settings);
         }
         self.answer_conflicts();
         self.update_pressures();

@@ -6,7 +6,7 @@ use logkv_protocol::{Error, Tenant, TenantHash};
 use logkv_runtime::{HashMap, Instant, RateLimiter};
 
 use crate::format::SummarizedTransaction;
-use crate::state::StoreSettings;
+use crate::state::{SettingsDiff, StoreSettings};
 
 /// A refused client waits this much longer than it must, so that its next several writes are admitted.
 const RETRY_MARGIN: Duration = Duration::from_millis(500);
@@ -22,15 +22,18 @@ struct Quota {
 pub struct WriteQuotas(HashMap<TenantHash, Vec<Quota>>);
 
 impl WriteQuotas {
-    pub fn update_limits(&mut self, settings: &StoreSettings) {
-        let mut previous = std::mem::take(self);
-        for (name, limits) in &settings.tenant_limits {
-            let Some(writes_per_s) = limits.writes_per_s else { continue };
-            let tenant = Tenant { hash: TenantHash::from_name(name.as_bytes()), name };
-            let kept = previous.find_quota(tenant).filter(|old| old.writes_per_s == writes_per_s);
-            let limiter = kept.map(|old| old.limiter).unwrap_or_default();
-            let quota = Quota { name: name.clone(), writes_per_s, limiter };
-            self.0.entry(tenant.hash).or_default().push(quota);
+    /// Follows a change of the settings. A tenant whose rate is unchanged keeps its limiter.
+    pub fn update_limits(&mut self, previous: &StoreSettings, current: &StoreSettings) {
+        for (name, limits) in SettingsDiff::new(previous, current).tenant_limits {
+            let hash = TenantHash::from_name(name.as_bytes());
+            let mut quotas = self.0.remove(&hash).unwrap_or_default();
+            let old = quotas.extract_if(.., |quota| quota.name == name).next();
+            if let Some(writes_per_s) = limits.and_then(|limits| limits.writes_per_s) {
+                let kept = old.filter(|old| old.writes_per_s == writes_per_s);
+                let limiter = kept.map(|old| old.limiter).unwrap_or_default();
+                quotas.push(Quota { name, writes_per_s, limiter });
+            }
+            self.0.extend((!quotas.is_empty()).then_some((hash, quotas)));
         }
     }
 

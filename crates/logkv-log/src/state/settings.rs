@@ -1,0 +1,167 @@
+//! The store's settings, and their changes.
+//!
+//! The maps are persistent, so a copy, a change and the difference between two versions take time that
+//! hardly depends on the number of tenants.
+
+use std::time::Duration;
+
+use imbl::OrdMap;
+use imbl::ordmap::DiffItem;
+use logkv_protocol::Timestamp;
+use logkv_protocol::v1::TenantLimits;
+use logkv_storage::envelope::FormatVersion;
+use serde::{Deserialize, Serialize};
+
+/// A revocation removes the expired ones among this many that follow it. IDs are random, so about one
+/// entry in this many remains after its expiry.
+const REVOCATION_SAMPLE_SIZE: usize = 16;
+
+/// The settings that every node knows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StoreSettings {
+    /// How long history stays readable.
+    pub retention: Duration,
+    /// By tenant name.
+    pub tenant_limits: OrdMap<String, TenantLimits>,
+    /// The ID of each revoked token, and when it expires anyway.
+    pub revoked_tokens: OrdMap<String, Timestamp>,
+    /// The newest format that any process may write. It never decreases.
+    pub format_version: FormatVersion,
+}
+
+impl StoreSettings {
+    /// Fails unless the store may hold `feature`, which the format `required` introduced.
+    pub fn require_format(&self, required: FormatVersion, feature: &str) -> Result<(), String> {
+        let actual = self.format_version;
+        if actual < required {
+            return Err(format!(
+                "{feature} needs format version {required}, and the store has {actual}; \
+                 `logkv upgrade-format {required}` upgrades it"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Returns the settings after `change`.
+    pub(crate) fn apply_change(&self, change: &SettingsChange, commit_time: Timestamp) -> Self {
+        let mut settings = self.clone();
+        match change.clone() {
+            SettingsChange::SetRetention(retention) => settings.retention = retention,
+            SettingsChange::UpgradeFormat(version) => settings.format_version = version,
+            SettingsChange::SetTenantLimits { tenant, limits } => {
+                let limits = Some(limits).filter(|limits| *limits != TenantLimits::default());
+                apply_entries(&mut settings.tenant_limits, [(tenant, limits)]);
+            }
+            SettingsChange::RevokeToken { token_id, expiry_time } => {
+                let later = self.revoked_tokens.range(token_id.clone()..);
+                let sample = later.chain(&self.revoked_tokens).take(REVOCATION_SAMPLE_SIZE);
+                let expired = sample.filter(|(_, expiry_time)| **expiry_time <= commit_time);
+                apply_entries(
+                    &mut settings.revoked_tokens,
+                    expired.map(|(id, _)| (id.clone(), None)),
+                );
+                settings.revoked_tokens.insert(token_id, expiry_time);
+            }
+        }
+        settings
+    }
+}
+
+/// An operator's change of the [`StoreSettings`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields mirror StoreSettings")]
+pub enum SettingsChange {
+    SetRetention(Duration),
+    SetTenantLimits { tenant: String, limits: TenantLimits },
+    RevokeToken { token_id: String, expiry_time: Timestamp },
+    UpgradeFormat(FormatVersion),
+}
+
+/// The difference between two versions of the [`StoreSettings`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct SettingsDiff {
+    /// The new version, with empty maps.
+    other_fields: StoreSettings,
+    /// The entries that differ, with `None` for one that was removed.
+    pub tenant_limits: Vec<(String, Option<TenantLimits>)>,
+    revoked_tokens: Vec<(String, Option<Timestamp>)>,
+}
+
+impl SettingsDiff {
+    pub fn new(previous: &StoreSettings, current: &StoreSettings) -> Self {
+        let (tenant_limits, revoked_tokens) = Default::default();
+        Self {
+            other_fields: StoreSettings { tenant_limits, revoked_tokens, ..current.clone() },
+            tenant_limits: list_changed_entries(&previous.tenant_limits, &current.tenant_limits),
+            revoked_tokens: list_changed_entries(&previous.revoked_tokens, &current.revoked_tokens),
+        }
+    }
+
+    /// Returns the version that follows `previous`.
+    pub fn apply_to(self, previous: &StoreSettings) -> StoreSettings {
+        let StoreSettings { mut tenant_limits, mut revoked_tokens, .. } = previous.clone();
+        apply_entries(&mut tenant_limits, self.tenant_limits);
+        apply_entries(&mut revoked_tokens, self.revoked_tokens);
+        StoreSettings { tenant_limits, revoked_tokens, ..self.other_fields }
+    }
+}
+
+fn list_changed_entries<V: Copy + PartialEq>(
+    previous: &OrdMap<String, V>,
+    current: &OrdMap<String, V>,
+) -> Vec<(String, Option<V>)> {
+    let entries = previous.diff(current).map(|item| match item {
+        DiffItem::Add(key, value) | DiffItem::Update { new: (key, value), .. } => {
+            (key.clone(), Some(*value))
+        }
+        DiffItem::Remove(key, _) => (key.clone(), None),
+    });
+    entries.collect()
+}
+
+fn apply_entries<V: Copy>(
+    map: &mut OrdMap<String, V>,
+    entries: impl IntoIterator<Item = (String, Option<V>)>,
+) {
+    for (key, value) in entries {
+        match value {
+            Some(value) => map.insert(key, value),
+            None => map.remove(&key),
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+
+    fn create_name(serial: u64) -> String {
+        format!("{:016x}", xxh3_64(&serial.to_le_bytes()))
+    }
+
+    #[test]
+    fn small_diffs_reproduce_every_change_and_only_expired_revocations_are_removed() {
+        let (mut settings, mut replica) = (StoreSettings::default(), StoreSettings::default());
+        for serial in 0..20_000 {
+            let writes_per_s = (serial % 7 > 0).then_some(serial);
+            let limits = TenantLimits { writes_per_s, ..TenantLimits::default() };
+            let (tenant, token_id) = (create_name(serial % 9000), create_name(serial));
+            let (time, expiry_time) = (Timestamp(serial), Timestamp(serial + 3000));
+            let current = settings
+                .apply_change(&SettingsChange::SetTenantLimits { tenant, limits }, time)
+                .apply_change(&SettingsChange::RevokeToken { token_id, expiry_time }, time);
+            let diff = SettingsDiff::new(&settings, &current);
+            assert!(postcard::to_stdvec(&diff).unwrap().len() < 400);
+            (settings, replica) = (current, diff.apply_to(&replica));
+        }
+        assert!(replica.tenant_limits.iter().eq(&settings.tenant_limits));
+        assert!(replica.revoked_tokens.iter().eq(&settings.revoked_tokens));
+        assert!(
+            (17_000..20_000)
+                .all(|serial| replica.revoked_tokens.contains_key(&create_name(serial)))
+        );
+        assert!(replica.revoked_tokens.len() < 3500);
+    }
+}
