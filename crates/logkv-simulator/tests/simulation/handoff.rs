@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use logkv_log::format::Position;
+use logkv_log::format::{Position, SEAL};
 use logkv_simulator::cluster::DiskState;
 use logkv_simulator::faults::{Direction, Fault, Peers};
 use logkv_simulator::world::{Effect, Method};
@@ -16,7 +16,8 @@ async fn pause_with_late_uploads(scenario: Scenario, duration: Duration) -> anyh
     let effect = Effect::DelayRequest(duration - Duration::from_secs(1));
     scenario.affect_requests(Some(&active), (Method::Create, "log/"), effect, 1000);
     scenario.sleep_ms(700).await;
-    scenario.require_write_during(scenario.inject_fault(&active, Fault::Pause, duration)).await
+    let pause = scenario.inject_fault(&active, Fault::Pause, duration);
+    scenario.require_takeover_during(scenario.require_write_during(pause)).await?
 }
 
 #[test]
@@ -46,9 +47,23 @@ fn segment_after_missing_one_is_never_visible() {
             scenario.wait_for_request(Method::Create, name).await?;
             // The uploads of the later slots succeed meanwhile.
             scenario.sleep_ms(1500).await;
-            scenario
-                .inject_fault(&active, Fault::Kill(DiskState::Kept), Duration::from_secs(20))
-                .await;
+            let kill = scenario.inject_fault(
+                &active,
+                Fault::Kill(DiskState::Kept),
+                Duration::from_secs(20),
+            );
+            scenario.require_takeover_during(kill).await?;
+            let archive = scenario.cluster.store.copy_archive();
+            let is_sealed = |slot| {
+                archive
+                    .get(&newest.epoch.get_position(slot).get_object_name())
+                    .map(|object| object.bytes == SEAL)
+            };
+            let seals = [newest.slot + 10, newest.slot + 11].map(is_sealed);
+            ensure!(
+                seals == [Some(true), Some(false)],
+                "no segment follows a sealed slot: {seals:?}"
+            );
             Ok(())
         },
     );
@@ -62,8 +77,8 @@ fn live_sequencer_that_misses_the_claim_is_sealed() {
             let (active, standby) = scenario.get_sequencers().await?;
             scenario.affect_requests(Some(&active), (Method::Get, "epochs/"), Effect::Fail, 3000);
             let partition = Fault::Partition(Peers::Hosts(vec![active.host]), Direction::Both);
-            scenario.inject_fault(&standby, partition, Duration::from_secs(3)).await;
-            Ok(())
+            let fault = scenario.inject_fault(&standby, partition, Duration::from_secs(3));
+            scenario.require_takeover_during(fault).await
         },
     );
 }
@@ -107,7 +122,10 @@ fn predecessor_deletes_no_segment_that_successor_needs() {
         scenario.sleep_ms(8000).await;
         // A successor that finds a segment missing ends its epoch, and claims another.
         ensure!(scenario.get_epoch().await? == epoch + 1, "the successor's recovery failed");
-        Ok(())
+        scenario
+            .wait_for_status("the successor is active", |status| status.epoch == epoch + 1)
+            .await?;
+        scenario.require_deletion_during(&["log/"], scenario.sleep_ms(8000)).await
     });
 }
 
@@ -172,13 +190,10 @@ fn sequencer_that_is_cut_off_is_replaced() {
                         scenario.get_sequencers().await?,
                         Fault::Partition(peers.clone(), direction),
                     );
+                    let fault = scenario.inject_fault(&active, fault, Duration::from_secs(8));
                     scenario
-                        .require_write_during(scenario.inject_fault(
-                            &active,
-                            fault,
-                            Duration::from_secs(8),
-                        ))
-                        .await?;
+                        .require_takeover_during(scenario.require_write_during(fault))
+                        .await??;
                     scenario
                         .wait_for_status("a standby is connected", |status| {
                             !status.standby_addresses.is_empty()
@@ -220,13 +235,8 @@ fn requested_handoff_and_sigterm_fail_no_request() {
                 })
                 .await?;
             let (active, _) = scenario.get_sequencers().await?;
-            scenario
-                .require_write_during(scenario.inject_fault(
-                    &active,
-                    Fault::Shutdown,
-                    Duration::from_secs(3),
-                ))
-                .await
+            let fault = scenario.inject_fault(&active, Fault::Shutdown, Duration::from_secs(3));
+            scenario.require_takeover_during(scenario.require_write_during(fault)).await?
         },
     );
     assert_eq!(summary.get_count("outcome_unknown"), 0);

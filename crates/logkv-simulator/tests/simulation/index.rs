@@ -18,7 +18,8 @@ fn indexer_that_stops_around_its_commit_loses_no_layer() {
             for fault in [Fault::Pause, Fault::Kill(DiskState::Kept)] {
                 let indexer = scenario.wait_for_request(Method::Create, ".manifest").await?;
                 scenario.sleep_ms(delay_ms).await;
-                scenario.inject_fault(&indexer, fault, Duration::from_secs(5)).await;
+                let fault = scenario.inject_fault(&indexer, fault, Duration::from_secs(5));
+                scenario.require_deletion_during(&["index/"], fault).await?;
             }
         }
         Ok(())
@@ -32,8 +33,21 @@ fn late_deletions_remove_no_referenced_object() {
         scenario.affect_requests(None, (Method::Delete, ""), effect, 12_000);
         scenario.sleep_ms(10_000).await;
         scenario.restart_servers(DiskState::Empty, Duration::ZERO).await;
-        scenario.sleep_ms(12_000).await;
-        Ok(())
+        scenario.require_deletion_during(&["index/", "log/"], scenario.sleep_ms(12_000)).await
+    });
+}
+
+#[test]
+fn failing_deletions_are_reported_until_they_succeed() {
+    run_scenario(use_short_retention, |scenario| async move {
+        scenario.affect_requests(None, (Method::Delete, "index/"), Effect::Fail, 45_000);
+        // The new indexers leave their predecessors' objects to the garbage collector.
+        scenario.restart_servers(DiskState::Kept, Duration::ZERO).await;
+        scenario.wait_for_problem("cannot delete replaced layers").await?;
+        scenario.wait_for_problem("cannot delete unreferenced index objects").await?;
+        scenario.sleep_ms(30_000).await;
+        scenario.wait_until_healthy().await?;
+        scenario.require_deletion_during(&["index/"], scenario.sleep_ms(3000)).await
     });
 }
 
@@ -65,8 +79,7 @@ fn split_shards_keep_their_shared_layers() {
         (settings.tenant_count, settings.index.key_file_entry_count) = (10, 3);
     };
     let summary = run_scenario(configure, |scenario| async move {
-        scenario.sleep_ms(15_000).await;
-        Ok(())
+        scenario.require_deletion_during(&["index/", "snapshots/"], scenario.sleep_ms(15_000)).await
     });
     assert!(summary.get_count("splits") > 0);
 }
@@ -81,7 +94,7 @@ fn idle_shard_that_splits_during_wall_clock_jump_gets_snapshot() {
             (Duration::from_secs(12), true);
         settings.index.min_window_size_bytes = 1 << 30;
     };
-    run_scenario(configure, |scenario| async move {
+    let summary = run_scenario(configure, |scenario| async move {
         scenario.workload.stop_requests().await;
         let jump = |node| {
             scenario.inject_fault(node, Fault::WallClockJump(86_400_000), Duration::from_secs(15))
@@ -100,6 +113,7 @@ fn idle_shard_that_splits_during_wall_clock_jump_gets_snapshot() {
         )
         .1
     });
+    assert!(summary.get_count("splits") > 0);
 }
 
 #[test]

@@ -122,6 +122,36 @@ impl Scenario {
         workload.put_value(&workload.clients[client_index], &workload.tenants[0], key).await
     }
 
+    /// Runs `step`, and fails unless the bucket deletes an object under each of `prefixes` meanwhile.
+    pub async fn require_deletion_during<T>(
+        &self,
+        prefixes: &[&str],
+        step: impl Future<Output = T>,
+    ) -> Result<T> {
+        let before = self.cluster.store.copy_archive();
+        let output = step.await;
+        let mut deleted = self.cluster.store.copy_archive();
+        deleted.retain(|name, object| {
+            object.was_deleted && before.get(name).is_none_or(|old| !old.was_deleted)
+        });
+        for prefix in prefixes {
+            anyhow::ensure!(
+                deleted.keys().any(|name| name.starts_with(prefix)),
+                "no object under {prefix} was deleted"
+            );
+        }
+        Ok(output)
+    }
+
+    /// Runs `step`, and fails unless another sequencer than the active one serves afterwards.
+    pub async fn require_takeover_during<T>(&self, step: impl Future<Output = T>) -> Result<T> {
+        let (active, _) = self.get_sequencers().await?;
+        let output = step.await;
+        let address = self.workload.clients[0].get_status().await?.sequencer_address;
+        anyhow::ensure!(!address.starts_with(&active.name), "{address} is still active");
+        Ok(output)
+    }
+
     /// Runs `fault`, and fails unless a write that starts just after it succeeds before its end.
     pub async fn require_write_during(&self, fault: impl Future<Output = ()>) -> Result<()> {
         let write = async {
