@@ -66,4 +66,4 @@ for the 150 ms of that upload.
 
 A bucket clock that was 600 s ahead for 5 s moved commit times ahead, and they never decrease. Request IDs were checked against them,
 while nodes and clients were sent the corrected clock, so every write failed as expired for 600 s. The sequencer now sends the later of
-the two. Commit times still stay ahead until the clock catches up.
+the two. [clock-steps.md](clock-steps.md) replaced the rule for following such a step.

@@ -1,0 +1,54 @@
+# Clock steps
+
+## The problem
+
+Commit times followed the bucket's clock, and the floor the earlier of that and the sequencer's wall clock. That protects against one wrong
+clock. But hosts and a self-hosted bucket share a time source, and under `logkv up` they share the clock itself. With all of them 100 days ahead for
+8 s, all history expired, commit times stayed 100 days ahead, and status was healthy.
+
+While commit times were ahead they advanced by 1 µs a segment. That suspended retention, as [independent-check.md](independent-check.md) found with a
+step of 10 minutes. By the code, request IDs and tokens stopped expiring too.
+
+Two decisions are separate: what a step does to the age of history, and what it does to commit times.
+
+## The age of history
+
+| Option | Result |
+|---|---|
+| Limit the floor to the monotonic rate, from a cursor in memory | A restart forgets the cursor. A stored one never catches up after a downtime |
+| Let that cursor catch up at twice the rate | A wrong step destroys a second of history for each second that it lasts, and 90 days if commit times stay ahead |
+| **Log each forward step, and subtract it from the age of the commits before it** | Nothing expires early. Later commits expire on time, so a delay ends by itself within one retention |
+
+These were compared by reasoning; only the last was built. A downtime that no monotonic clock spans is such a step. So is the idle time before a takeover
+on a new host, which is why an idle store with history commits 200 empty segments per retention.
+
+A restored backup would report late expiry for 90 days, so the operator needs a way to end it. Shortening the retention already asks for
+consent to destroy history, and now forgets the steps. It does not while clocks disagree: after a wrong step, going from 90 to 89 days would destroy everything.
+
+## Commit times
+
+| Option | Result |
+|---|---|
+| Follow every step, and let commit times decrease afterwards | A time would resolve to two txids, and the time index would lose its order |
+| Never follow a step | A resumed virtual machine would stay behind for good |
+| Follow after a fixed time, such as 10 minutes | A wrong date that is noticed after an hour is permanent |
+| **Follow 1 minute at once, and 20 s more for each second that the step persists** | 10 minutes take 27 s, 8 hours 24 minutes, and 100 days 5 days |
+
+Being behind ends the moment the step is followed. Being ahead takes ten times the step to undo, since the clock may only run slower. So the evidence
+required grows with the step. The factors 20 and 10 are judgments, not measurements. `--max-clock-step` skips the wait.
+
+A successor needs a monotonic measurement to tell a step from a downtime. A standby has one from the heartbeats, which now carry the time. A process
+on the last sequencer's host has one from the log, which records the boot ID and the clock's origin. The host name, which leases use where there is no boot ID, would have made every
+reboot look like a step.
+
+## What remains
+
+- After a restart on new or rebooted hosts only, a step cannot be told from a downtime, and commit times follow it. Holding them back would give every
+  ordinary restart wrong commit times. History is safe, and status reports the lead once the clocks are corrected.
+- Format 1 has no record. Its sequencer infers steps from long intervals in the unarchived time index, and from commit times that are ahead. A restart under a
+  step that has outlasted 8,192 segments still expires history there.
+
+## The sequencer's own wall clock
+
+A wall clock outside the 2 s margin was clamped to it. One that was 10 minutes behind so made commit times 2 to 3 s early, and "one second ago" was refused as
+future. Such a clock is now ignored, and a time is refused as future only if it is ahead of every clock that the sequencer knows.
