@@ -38,7 +38,8 @@ Being behind ends the moment the step is followed. Being ahead takes ten times t
 required grows with the step. The factors 20 and 10 are judgments, not measurements. `--max-clock-step` skips the wait.
 
 A successor needs a monotonic measurement to tell a step from a downtime. A standby has one from the heartbeats, which now carry the time. A process
-on the last sequencer's host has one from the log, which records the boot ID and the clock's origin. The host name, which leases use where there is no boot ID, would have made every
+on a known host has one from the log, which records boot IDs and their clocks' origins. The first version recorded only the active sequencer's. The simulator then
+restarted everything during a step, the former standby won the claim, and commit times jumped; so standbys report theirs too. The host name, which leases use where there is no boot ID, would have made every
 reboot look like a step.
 
 ## What remains

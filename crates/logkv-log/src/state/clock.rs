@@ -13,8 +13,9 @@ use super::Checkpoint;
 
 /// Each segment expires in turn, so an idle store writes them only this often.
 pub(crate) const IDLE_SEGMENT_INTERVAL: Duration = Duration::from_secs(15);
-/// Bounds the size of a record.
+/// These bound the size of a record.
 const MAX_STEP_COUNT: usize = 64;
+const MAX_ORIGIN_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct ClockStep {
@@ -25,10 +26,9 @@ struct ClockStep {
 /// The relation of the commit clock to monotonic time.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClockRecord {
-    /// The sequencer's [`logkv_runtime::Platform::get_boot_id`].
-    pub boot_id: Option<String>,
-    /// The commit clock's time at the origin of that boot's monotonic clock.
-    pub origin_time: Timestamp,
+    /// The boot ID of each recent sequencer's host, and the commit clock's time at the origin of that
+    /// boot's monotonic clock. Newest first.
+    origins: Vec<(String, Timestamp)>,
     /// Oldest first.
     steps: Vec<ClockStep>,
 }
@@ -55,6 +55,23 @@ impl ClockRecord {
         }
         record.add_step(committed.head.commit_time, lead);
         record
+    }
+
+    /// Returns the commit clock's time at the origin of the monotonic clock of `boot_id`.
+    pub fn find_origin(&self, boot_id: &str) -> Option<Timestamp> {
+        self.origins.iter().find(|(id, _)| id == boot_id).map(|(_, time)| *time)
+    }
+
+    /// See [`Self::find_origin`].
+    pub fn set_origin(&mut self, boot_id: String, time: Timestamp) {
+        self.origins.retain(|(id, _)| *id != boot_id);
+        self.origins.insert(0, (boot_id, time));
+        self.origins.truncate(MAX_ORIGIN_COUNT);
+    }
+
+    /// Moves every origin, after the commit clock has gained `step` and lost `slew`.
+    pub fn shift_origins(&mut self, step: Duration, slew: Duration) {
+        self.origins.iter_mut().for_each(|(_, time)| *time = *time + step - slew);
     }
 
     /// Records that the commit clock stepped forward by `duration`, to `end_time`.

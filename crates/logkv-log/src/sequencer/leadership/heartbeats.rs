@@ -10,9 +10,11 @@ use std::time::Duration;
 
 use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
+use serde::{Deserialize, Serialize};
 
 use super::term::Term;
 use crate::sequencer::Process;
+use crate::sequencer::retention::clock_readings::record_standby_clock;
 use crate::wire::{Receiver, Sender};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
@@ -29,11 +31,20 @@ const MIN_EXTENDED_SILENCE: Duration = Duration::from_secs(1);
 const MAX_EXTENDED_SILENCE: Duration = Duration::from_secs(4);
 const WAITING_NODE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// The time on the commit clock, if the sender knows it.
+/// The time on the commit clock, once the sender is active.
 pub type Heartbeat = Option<Timestamp>;
 
+/// What a standby sends.
+#[derive(Serialize, Deserialize)]
+pub enum StandbyReport {
+    /// This many nodes are waiting at the standby.
+    WaitingNodes(u64),
+    /// A reading of the standby's monotonic clock, once the holder is active.
+    Clock { boot_id: String, uptime: Duration },
+}
+
 /// The standby's end of the connection.
-pub type HeartbeatConnection = (Sender<u64>, Receiver);
+pub type HeartbeatConnection = (Sender<StandbyReport>, Receiver);
 
 /// Serves a standby until the term is handed over.
 pub async fn send_heartbeats(
@@ -44,7 +55,7 @@ pub async fn send_heartbeats(
 ) -> io::Result<()> {
     let send = async {
         loop {
-            let origin_time = *process.clock_origin_time.lock();
+            let origin_time = process.clock_origin_time.lock().filter(|_| term.is_active());
             sender.send(
                 &origin_time.map(|time| time + process.environment.get_instant().since_origin()),
             );
@@ -56,18 +67,21 @@ pub async fn send_heartbeats(
         // The standby claims while the uploads in flight finish.
         () = term.handoff.cancelled() => Ok(()),
         () = send => Ok(()),
-        outcome = receive_waiting_node_reports(process, term, receiver) => outcome,
+        outcome = receive_reports(process, term, receiver) => outcome,
     }
 }
 
 /// Hands over if more nodes wait at the standby than are connected to this process.
-async fn receive_waiting_node_reports(
-    process: &Process,
-    term: &Term,
-    mut receiver: Receiver,
-) -> io::Result<()> {
+async fn receive_reports(process: &Process, term: &Term, mut receiver: Receiver) -> io::Result<()> {
     loop {
-        let (node_count, _) = receiver.receive::<u64>().await?;
+        let node_count = match receiver.receive().await?.0 {
+            StandbyReport::WaitingNodes(node_count) => node_count,
+            StandbyReport::Clock { boot_id, uptime } => {
+                let active = term.active.borrow().clone();
+                active.inspect(|active| record_standby_clock(active, boot_id, uptime));
+                continue;
+            }
+        };
         if term.is_active() && !process.should_keep_epoch(node_count) {
             tracing::warn!(%term.epoch, node_count, "more nodes reach only the standby");
             term.handoff.cancel();
@@ -76,12 +90,16 @@ async fn receive_waiting_node_reports(
 }
 
 /// Receives one heartbeat, and keeps its time for this process's next epoch.
-pub async fn receive_heartbeat(process: &Process, receiver: &mut Receiver) -> io::Result<()> {
-    if let (Some(time), _) = receiver.receive::<Heartbeat>().await? {
+pub async fn receive_heartbeat(
+    process: &Process,
+    receiver: &mut Receiver,
+) -> io::Result<Heartbeat> {
+    let (heartbeat, _) = receiver.receive::<Heartbeat>().await?;
+    if let Some(time) = heartbeat {
         let origin_time = time - process.environment.get_instant().since_origin();
         *process.clock_origin_time.lock() = Some(origin_time);
     }
-    Ok(())
+    Ok(heartbeat)
 }
 
 /// Receives heartbeats and reports waiting nodes. Returns how the connection ended.
@@ -90,6 +108,7 @@ pub async fn receive_heartbeats(
     (sender, mut receiver): HeartbeatConnection,
     is_silence_extended: bool,
 ) -> ErrorKind {
+    let mut unreported_boot_id = process.environment.get_boot_id();
     let mut wait_start = process.environment.get_instant();
     let (mut last_instant, mut longest_delay) = (wait_start, (Duration::ZERO, Instant::default()));
     loop {
@@ -105,10 +124,14 @@ pub async fn receive_heartbeats(
                 Err(ErrorKind::TimedOut.into())
             }
         };
-        if let Err(error) = message {
-            return error.kind();
-        }
+        let heartbeat = match message {
+            Ok(heartbeat) => heartbeat,
+            Err(error) => return error.kind(),
+        };
         let now = process.environment.get_instant();
+        if let Some(boot_id) = unreported_boot_id.take_if(|_| heartbeat.is_some()) {
+            sender.send(&StandbyReport::Clock { boot_id, uptime: now.since_origin() });
+        }
         let gap = now - std::mem::replace(&mut last_instant, now);
         metrics::histogram!("logkv_sequencer_heartbeat_gap_seconds").record(gap);
         let delay = gap.saturating_sub(HEARTBEAT_INTERVAL);
@@ -118,7 +141,7 @@ pub async fn receive_heartbeats(
         if !process.has_waiting_nodes() {
             wait_start = now;
         } else if now - wait_start >= NODE_WAIT_THRESHOLD {
-            sender.send(&process.count_nodes());
+            sender.send(&StandbyReport::WaitingNodes(process.count_nodes()));
         }
     }
 }

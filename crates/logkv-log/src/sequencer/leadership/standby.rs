@@ -112,7 +112,7 @@ async fn open_heartbeats(process: &Process, claim: &EpochClaim) -> io::Result<He
         open_connection(environment, &process.credentials, &claim.address, purpose).await?;
     receiver.set_silence_timeout(FIRST_HEARTBEAT_TIMEOUT);
     match receive_heartbeat(process, &mut receiver).await {
-        Ok(()) => Ok((sender, receiver)),
+        Ok(_) => Ok((sender, receiver)),
         Err(error) if error.kind() == ErrorKind::TimedOut => Err(error),
         Err(_) => Err(ErrorKind::ConnectionRefused.into()),
     }

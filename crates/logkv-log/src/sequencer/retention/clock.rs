@@ -48,7 +48,9 @@ pub struct CommitClock {
     max_step: Duration,
     /// Since when every reading of the bucket's clock has been too far ahead to follow.
     step_instant: Option<Instant>,
-    /// Invariant: at `anchor_instant`, its `origin_time` is within the resolution of the reference.
+    /// This host's origin as of `record`. Invariant: at `anchor_instant`, it agrees with the reference
+    /// within the resolution of the bucket's clock.
+    origin_time: Timestamp,
     pub record: ClockRecord,
 }
 
@@ -62,21 +64,29 @@ impl CommitClock {
         let mut record = committed.control.clock.clone().unwrap_or_else(|| {
             ClockRecord::infer_from_log(committed, bucket_time.min(wall_time) + WALL_CLOCK_MARGIN)
         });
-        let recorded_time = (boot_id.is_some() && boot_id == record.boot_id).then(|| {
+        let recorded_time = boot_id.as_ref().and_then(|id| record.find_origin(id)).map(|origin| {
             // Clones of a virtual machine share a boot ID, so a plausible bucket time limits this one.
-            let time = record.origin_time + uptime;
+            let time = origin + uptime;
             if bucket_time >= commit_time { time.min(bucket_time) } else { time }
         });
         let measured_time = inherited_origin_time.map(|time| time + uptime).or(recorded_time);
         let anchor_time =
             measured_time.map_or(commit_time, |time| time.max(commit_time - WALL_CLOCK_MARGIN));
-        (record.boot_id, record.origin_time) = (boot_id, anchor_time - uptime);
+        let origin_time = anchor_time - uptime;
+        boot_id.into_iter().for_each(|id| record.set_origin(id, origin_time));
         // A downtime that no monotonic clock measured may have had any length.
         let is_followed = measured_time.is_none() || bucket_time - anchor_time <= max_step;
         let anchor_time = if is_followed { anchor_time.max(bucket_time) } else { anchor_time };
         let step_instant = (!is_followed).then_some(instant);
-        let mut clock =
-            Self { bucket, anchor_time, anchor_instant: instant, max_step, step_instant, record };
+        let mut clock = Self {
+            bucket,
+            anchor_time,
+            anchor_instant: instant,
+            max_step,
+            step_instant,
+            origin_time,
+            record,
+        };
         clock.update_record();
         clock
     }
@@ -153,16 +163,16 @@ impl CommitClock {
         self.max_step.saturating_add(step_age * STEP_CONFIRMATION_FACTOR)
     }
 
-    /// Restores the invariant of `record`, and returns whether that changed it.
+    /// Restores the invariant of `origin_time`, and returns whether that changed `record`.
     fn update_record(&mut self) -> bool {
         let origin_time = self.anchor_time - self.anchor_instant.since_origin();
-        let (step, slew) =
-            (origin_time - self.record.origin_time, self.record.origin_time - origin_time);
+        let (step, slew) = (origin_time - self.origin_time, self.origin_time - origin_time);
         if step.max(slew) <= BUCKET_CLOCK_RESOLUTION {
             return false;
         }
         self.record.add_step(self.anchor_time, step);
-        self.record.origin_time = origin_time;
+        self.record.shift_origins(step, slew);
+        self.origin_time = origin_time;
         true
     }
 }

@@ -44,6 +44,18 @@ pub fn propose_clock_record(appender: &mut Appender<Waiter>, clock: &mut CommitC
     drop(appender.propose_record(ControlRecord::RecordClock(clock.record.clone())));
 }
 
+/// Logs the origin of a standby's monotonic clock, which a restarted process on its host continues from.
+pub fn record_standby_clock(active: &ActiveSequencer, boot_id: String, uptime: Duration) {
+    active.update_appender(|appender| {
+        let mut clock = active.clock.lock();
+        if clock.record.find_origin(&boot_id).is_none() {
+            let time = clock.get_reference_time(active.process.environment.get_instant());
+            clock.record.set_origin(boot_id, time - uptime);
+            propose_clock_record(appender, &mut clock);
+        }
+    });
+}
+
 /// Reads the bucket's clock whenever the clocks are in doubt, and reports their offset. Each checkpoint
 /// reads it too.
 pub async fn run_clock_readings(active: &ActiveSequencer) {
