@@ -9,10 +9,9 @@ use logkv_runtime::prefetch_value;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::weighted::WeightedAliasIndex;
-use rand_distr::{Distribution, Exp1};
+use rand_distr::{Distribution, Exp1, Zipf};
 
 use super::synthetic::create_key_space;
-use super::zipf::ZipfRanks;
 use super::{Action, Scan, Schedule, Step, Value, Write};
 use crate::clock::convert_to_us;
 use crate::dataset::{DIRECTORY_KEY_COUNT, KeySpace, Selection, mix_bits};
@@ -26,7 +25,7 @@ const TENANTS_PER_DRAW: usize = 32;
 
 /// The keys of one tenant, which the threads that send its requests share.
 pub struct KeyPopulation {
-    ranks: ZipfRanks,
+    ranks: Zipf<f64>,
     loaded_count: u32,
     /// Includes the keys that were added since the load phase.
     key_count: AtomicU32,
@@ -38,7 +37,7 @@ pub struct KeyPopulation {
 impl KeyPopulation {
     pub fn new(key_count: u32, deleted_count: u32, skew: f64, random: &mut SmallRng) -> Self {
         Self {
-            ranks: ZipfRanks::new(key_count, skew),
+            ranks: Zipf::new(key_count.into(), skew).expect("the workload is valid"),
             loaded_count: key_count,
             key_count: key_count.into(),
             oldest_key: deleted_count.into(),
@@ -52,7 +51,7 @@ impl KeyPopulation {
 
     /// Returns the first of `count` consecutive keys. `shift` moves the popular keys.
     fn choose_key(&self, choice: KeyChoice, count: u32, shift: u32, random: &mut SmallRng) -> u32 {
-        let mut sample_rank = || self.ranks.sample_rank(random).min(self.loaded_count - 1);
+        let mut sample_rank = || (self.ranks.sample(random) as u32).clamp(1, self.loaded_count) - 1;
         let get_key = |rank: u32| {
             let key = u64::from(rank) * KEY_STRIDE + u64::from(self.offset) + u64::from(shift);
             (key % u64::from(self.loaded_count)) as u32

@@ -4,7 +4,6 @@ mod arrivals;
 mod layout;
 mod synthetic;
 mod trace;
-mod zipf;
 
 use std::io;
 use std::iter::Peekable;
