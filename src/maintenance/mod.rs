@@ -129,6 +129,9 @@ fn format_verify_report(report: &logkv_index::VerifyReport) -> String {
             report.image_count, report.delta_count, report.compared_delta_count
         ),
     ];
+    if !report.is_create_tested {
+        lines.push("bucket: If-None-Match was not tested, because the bucket refuses PUTs".into());
+    }
     lines
         .extend(report.problems.iter().map(|problem| format!("problem: {}", escape_text(problem))));
     lines.push(match report.problems.len() {

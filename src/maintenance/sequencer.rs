@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use logkv_log::feed::LogClient;
-use logkv_log::format::{CHECKPOINT_PREFIX, Epoch, EpochClaim, StoreDescriptor};
+use logkv_log::format::{CHECKPOINT_PREFIX, Epoch, EpochClaim, StoreDescriptor, is_log_object};
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
 use logkv_runtime::{Task, TcpNetwork};
 use logkv_storage::{BucketClient, BucketError};
@@ -75,7 +75,7 @@ impl SequencerLink {
     pub async fn wait_for_checkpoint(&self) -> Result<()> {
         let environment = self.bucket.get_environment();
         let wait = async {
-            while self.bucket.find_first(CHECKPOINT_PREFIX, "").await?.is_none() {
+            while self.bucket.find_first(CHECKPOINT_PREFIX, "", is_log_object).await?.is_none() {
                 environment.sleep(POLL_INTERVAL).await;
             }
             Ok(())

@@ -51,6 +51,8 @@ pub enum FaultAction {
     DropResponse,
     /// Status 409, with no effect.
     Conflict,
+    /// A PUT is applied whatever its `If-None-Match` and `If-Match` say.
+    IgnoreConditions,
 }
 
 /// One entry of the fault list.

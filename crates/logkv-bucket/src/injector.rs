@@ -32,6 +32,7 @@ pub(crate) struct Schedule {
     pub effect_time: Instant,
     pub response_time: Instant,
     pub outcome: Outcome,
+    pub ignores_conditions: bool,
 }
 
 impl Schedule {
@@ -118,7 +119,7 @@ impl Injector {
             _ if self.profile == Profile::Degraded => sample_degraded_outcome(random),
             _ => Outcome::Answered,
         };
-        let mut start_time = now;
+        let (mut start_time, mut ignores_conditions) = (now, false);
         for fault in faults.iter().filter(|fault| fault.matches_request(method, keys)) {
             if !random.random_bool(fault.probability.unwrap_or(1.0)) {
                 continue;
@@ -127,6 +128,7 @@ impl Injector {
                 FaultAction::Delay => {
                     start_time += Duration::from_millis(fault.delay_ms.unwrap_or_default());
                 }
+                FaultAction::IgnoreConditions => ignores_conditions = true,
                 _ if outcome != Outcome::Answered => {}
                 FaultAction::Fail => outcome = Outcome::Failed,
                 FaultAction::DropResponse => outcome = Outcome::ResponseDropped,
@@ -134,7 +136,7 @@ impl Injector {
             }
         }
         let effect_time = start_time + latency.mul_f64(random.random());
-        Schedule { effect_time, response_time: start_time + latency, outcome }
+        Schedule { effect_time, response_time: start_time + latency, outcome, ignores_conditions }
     }
 }
 

@@ -12,6 +12,7 @@
 //! `control` serves the `statistics` and sets the faults.
 
 mod control;
+mod delete_markers;
 mod faults;
 mod injector;
 mod operations;

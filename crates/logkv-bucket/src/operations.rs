@@ -12,6 +12,7 @@ use s3s::dto::{
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 
 use crate::Method;
+use crate::delete_markers::MARKER_SCAN_TIME;
 use crate::injector::{Injector, Schedule};
 use crate::store::{Listing, ObjectMetadata, Store};
 use crate::transfer::{Download, discard_body, receive_body, run_blocking};
@@ -125,6 +126,9 @@ impl S3 for Operations {
         let mut input = request.input;
         let size_bytes = input.content_length.unwrap_or_default() as u64;
         let schedule = self.admit_request(&input.bucket, Method::Put, &[&input.key], size_bytes)?;
+        if schedule.ignores_conditions {
+            (input.if_match, input.if_none_match) = (None, None);
+        }
         // Staging overlaps the injected latency.
         let staged = if schedule.has_effect() {
             Some(receive_body(&self.store, &mut input).await?)
@@ -193,6 +197,11 @@ impl S3 for Operations {
         let delimiter = input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty());
         let list = async { Ok(self.store.list_objects(prefix, delimiter, &start_after, limit)) };
         let listing = schedule.run_effect(list).await?;
+        if let marker_count @ 1.. = listing.scanned_marker_count as u64 {
+            (self.store.statistics.lock())
+                .update_counters(prefix, |counters| counters.scanned_marker_count += marker_count);
+            tokio::time::sleep(MARKER_SCAN_TIME.mul_f64(marker_count as f64)).await;
+        }
         Ok(S3Response::new(describe_listing(input, limit, listing)))
     }
 

@@ -20,15 +20,18 @@ pub enum Profile {
     SinglePrefix,
     /// `Reference`, with slow requests, server errors and lost responses.
     Degraded,
+    /// `Reference`, with delete markers that slow down the listings which cross them.
+    Versioned,
     /// No latency and no request limit.
     Instant,
 }
 
 impl Profile {
-    const NAMES: [(Self, &str); 4] = [
+    const NAMES: [(Self, &str); 5] = [
         (Self::Reference, "reference"),
         (Self::SinglePrefix, "single-prefix"),
         (Self::Degraded, "degraded"),
+        (Self::Versioned, "versioned"),
         (Self::Instant, "instant"),
     ];
 
@@ -55,7 +58,7 @@ impl Profile {
         match self {
             Self::Instant => None,
             Self::SinglePrefix => Some(""),
-            Self::Reference | Self::Degraded => {
+            Self::Reference | Self::Degraded | Self::Versioned => {
                 Some(key.match_indices('/').nth(1).map_or(key, |(index, _)| &key[..index]))
             }
         }

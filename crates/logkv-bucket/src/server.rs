@@ -52,7 +52,7 @@ impl BucketServer {
     pub fn open(config: BucketConfig) -> io::Result<Self> {
         let operations = Operations {
             bucket_name: config.bucket_name,
-            store: Arc::new(Store::open(&config.directory)?),
+            store: Arc::new(Store::open(&config.directory, config.profile == Profile::Versioned)?),
             injector: Arc::new(Injector::new(config.profile, rand::random())),
         };
         let mut builder = S3ServiceBuilder::new(operations.clone());

@@ -44,6 +44,9 @@ pub struct Counters {
     pub read_bytes: u64,
     /// Objects that existed when they were deleted.
     pub deleted_object_count: u64,
+    /// Delete markers that listings crossed, with the profile `versioned`.
+    #[serde(default)]
+    pub scanned_marker_count: u64,
     /// The objects that exist now.
     pub object_count: u64,
     /// Their total size.

@@ -16,6 +16,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use tempfile::{NamedTempFile, TempPath};
 
 use crate::Statistics;
+use crate::delete_markers::{DeleteMarkers, get_start_bound};
 use crate::paths::{decode_path, encode_key};
 use crate::spare_files::SpareFiles;
 
@@ -57,6 +58,8 @@ pub(crate) struct Listing {
     pub common_prefixes: Vec<String>,
     /// The `start_after` of the next page, if there is one.
     pub next_start_after: Option<String>,
+    /// The delete markers up to the first key of the next page, or to the end of the prefix.
+    pub scanned_marker_count: usize,
 }
 
 pub(crate) struct Store {
@@ -69,13 +72,14 @@ pub(crate) struct Store {
     key_locks: Vec<Mutex<()>>,
     key_hasher: RandomState,
     spare_files: SpareFiles,
+    delete_markers: Option<Mutex<DeleteMarkers>>,
     pub statistics: Mutex<Statistics>,
     _directory_lock: File,
 }
 
 impl Store {
     /// Opens `directory`, which only one process may use, and loads its keys.
-    pub(crate) fn open(directory: &Path) -> io::Result<Self> {
+    pub(crate) fn open(directory: &Path, is_versioned: bool) -> io::Result<Self> {
         let directory = std::path::absolute(directory)?;
         let objects_directory = directory.join("objects");
         create_durable_directory(&objects_directory)?;
@@ -91,6 +95,9 @@ impl Store {
         }
         let store = Self {
             spare_files: SpareFiles::new(&directory)?,
+            delete_markers: is_versioned
+                .then(|| DeleteMarkers::open(&directory).map(Mutex::new))
+                .transpose()?,
             objects_directory,
             staging_directory,
             objects: RwLock::default(),
@@ -174,6 +181,7 @@ impl Store {
 
     /// Deletes the objects that exist, and returns when their removal is durable.
     pub(crate) fn delete_objects(&self, keys: &[String]) -> io::Result<()> {
+        self.delete_markers.iter().try_for_each(|markers| markers.lock().add_markers(keys))?;
         let mut directories = HashSet::new();
         for key in keys {
             let _lock = self.lock_key(key);
@@ -201,13 +209,9 @@ impl Store {
     ) -> Listing {
         let objects = self.objects.read();
         let mut listing = Listing::default();
-        let mut position = start_after.to_owned();
+        let (mut position, mut next_key) = (start_after.to_owned(), None);
         for entry_count in 0..=limit {
-            let start = if *position < *prefix {
-                Bound::Included(prefix)
-            } else {
-                Bound::Excluded(&*position)
-            };
+            let start = get_start_bound(prefix, &position);
             let next_entry = objects.range::<str, _>((start, Bound::Unbounded)).next();
             let Some((key, metadata)) = next_entry.filter(|(key, _)| key.starts_with(prefix))
             else {
@@ -215,6 +219,7 @@ impl Store {
             };
             if entry_count == limit {
                 listing.next_start_after = (limit > 0).then_some(position);
+                next_key = Some(key.as_str());
                 break;
             }
             let common_prefix = delimiter.and_then(|delimiter| {
@@ -229,6 +234,10 @@ impl Store {
                 listing.objects.push((key.clone(), *metadata));
                 position.clone_from(key);
             }
+        }
+        if let Some(markers) = &self.delete_markers {
+            listing.scanned_marker_count =
+                markers.lock().count_markers(prefix, start_after, next_key);
         }
         listing
     }

@@ -6,8 +6,8 @@ use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError, Priority};
 
 use crate::format::{
-    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, Epoch, EpochClaim, Position, Segment, SegmentLink,
-    StoreDescriptor, TIME_INDEX_PREFIX,
+    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, Epoch, EpochClaim, LOG_PREFIX, Position, Segment,
+    SegmentLink, StoreDescriptor, TIME_INDEX_PREFIX, is_log_object,
 };
 use crate::reader::LogReader;
 use crate::state::{Checkpoint, ControlState, LogState, TimeChunk, TimeEntry};
@@ -69,7 +69,7 @@ impl RetainedLog {
     /// Returns the end of the durable log, which is known to reach `start`.
     pub async fn find_end(&self, start: Position) -> Result<Position, BucketError> {
         let claim = EpochClaim::find_newest(&self.bucket, Epoch(0)).await?;
-        self.reader.find_durable_end(start, claim.map_or(start.epoch, |claim| claim.epoch)).await
+        self.reader.find_verified_end(start, claim.map_or(start.epoch, |claim| claim.epoch)).await
     }
 
     /// Returns the segments from `start` to `end`, exclusive. Each is checked against its checksums
@@ -101,11 +101,32 @@ impl RetainedLog {
         Ok(positions.map(start_read).buffered(CONCURRENT_SEGMENT_READS).map(check_link).boxed())
     }
 
-    /// Returns the checkpoints and the chunks of the time index that cannot be decoded.
+    /// Returns the checkpoints and the chunks of the time index that cannot be decoded, and the first
+    /// missing claim.
     pub async fn find_corrupt_metadata(&self) -> Result<Vec<BucketError>, BucketError> {
         let mut errors = self.find_corrupt_objects::<Checkpoint>(BOUNDARY_PREFIX).await?;
         errors.extend(self.find_corrupt_derived_objects().await?);
+        errors.extend(self.find_missing_claim().await?.map(BucketError::NotFound));
         Ok(errors)
+    }
+
+    /// Claims are dense, and each is created before the other objects of its epoch.
+    async fn find_missing_claim(&self) -> Result<Option<String>, BucketError> {
+        let mut epoch = Epoch(1);
+        for name in EpochClaim::list_names(&self.bucket, Epoch(0)).await? {
+            if name != EpochClaim::get_object_name(epoch) {
+                return Ok(Some(EpochClaim::get_object_name(epoch)));
+            }
+            epoch = epoch.get_next();
+        }
+        let (name, start_after) = (EpochClaim::get_object_name(epoch), epoch.get_log_prefix());
+        if self.bucket.find_first(LOG_PREFIX, &start_after, is_log_object).await?.is_none() {
+            return Ok(None);
+        }
+        match self.bucket.head(&name).await {
+            Err(BucketError::NotFound(_)) => Ok(Some(name)),
+            outcome => outcome.map(|_| None),
+        }
     }
 
     async fn find_corrupt_derived_objects(&self) -> Result<Vec<BucketError>, BucketError> {
@@ -118,7 +139,8 @@ impl RetainedLog {
         &self,
         prefix: &str,
     ) -> Result<Vec<BucketError>, BucketError> {
-        let objects = self.bucket.list_while(prefix, "", |_| true).await?;
+        let mut objects = self.bucket.list_while(prefix, "", |_| true).await?;
+        objects.retain(|object| is_log_object(&object.name));
         let check_object = |name: String| async move {
             match self.bucket.get_stored::<T>(&name).await {
                 Ok(_) | Err(BucketError::NotFound(_)) => Ok(None),

@@ -10,12 +10,14 @@ use futures::future::OptionFuture;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use logkv_protocol::Timestamp;
 use logkv_storage::envelope::{Preamble, Stored};
-use logkv_storage::{BucketClient, BucketError};
+use logkv_storage::{BucketClient, BucketError, ObjectInfo};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 
+use crate::audit::get_retained_start;
 use crate::format::{
     BOUNDARY_PREFIX, CHECKPOINT_PREFIX, Epoch, LOG_PREFIX, Position, SEAL, Segment, SegmentHeader,
+    SegmentLink, get_terminator_name, is_log_object,
 };
 use crate::state::{Checkpoint, LogState};
 
@@ -147,20 +149,69 @@ impl LogReader {
         known_state: Option<LogState>,
         includes_requests: bool,
     ) -> Result<LogState, BucketError> {
-        for prefix in [CHECKPOINT_PREFIX, BOUNDARY_PREFIX] {
-            let Some(newest) = self.bucket.find_first(prefix, "").await? else { continue };
-            let is_current = |state: &LogState| {
-                state.committed.head.end.get_descending_name(prefix) <= newest.name
-            };
-            if let Some(state) = known_state.filter(is_current) {
-                return Ok(state);
+        let Some((prefix, newest)) = self.find_newest_checkpoint().await? else {
+            return Ok(known_state.unwrap_or_default());
+        };
+        let is_current =
+            |state: &LogState| state.committed.head.end.get_descending_name(prefix) <= newest.name;
+        match known_state.filter(is_current) {
+            Some(state) => Ok(state),
+            None => {
+                self.restore_state(self.read_checkpoint(&newest).await?, includes_requests).await
             }
-            let bytes = self.bucket.get(&newest.name, newest.size_bytes).await?;
-            return self
-                .restore_state(Checkpoint::decode(&newest.name, &bytes)?, includes_requests)
-                .await;
         }
-        Ok(known_state.unwrap_or_default())
+    }
+
+    async fn find_newest_checkpoint(
+        &self,
+    ) -> Result<Option<(&'static str, ObjectInfo)>, BucketError> {
+        for prefix in [CHECKPOINT_PREFIX, BOUNDARY_PREFIX] {
+            if let Some(newest) = self.bucket.find_first(prefix, "", is_log_object).await? {
+                return Ok(Some((prefix, newest)));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn read_checkpoint(&self, object: &ObjectInfo) -> Result<Checkpoint, BucketError> {
+        Checkpoint::decode(&object.name, &self.bucket.get(&object.name, object.size_bytes).await?)
+    }
+
+    /// Creates the terminator of the checkpoint at `end`, if that exists and has none. Release 0.1 wrote
+    /// no terminators.
+    pub(crate) async fn create_missing_terminator(&self, end: Position) -> Result<(), BucketError> {
+        let name = end.get_descending_name(CHECKPOINT_PREFIX);
+        if let [checkpoint] = &self.bucket.list_while(&name, "", |_| true).await?[..] {
+            let bytes = self.bucket.get(&name, checkpoint.size_bytes).await?;
+            self.bucket.create(&get_terminator_name(&name), bytes).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails unless the log in the bucket includes `head`, which the caller knows to be committed.
+    pub(crate) async fn verify_head(&self, head: SegmentLink) -> Result<(), BucketError> {
+        let Some(position) = head.end.get_previous() else { return Ok(()) };
+        let is_included = match self.read_header(position).await {
+            Ok(header) => header.get_link() == head,
+            Err(BucketError::Corrupt { .. }) => false,
+            Err(BucketError::NotFound(_)) => self.has_expired(position).await?,
+            Err(error) => return Err(error),
+        };
+        if is_included {
+            return Ok(());
+        }
+        let cause = format!(
+            "it was committed with txid {}, but is missing or has other contents. Objects were \
+             deleted, or the bucket was replaced by an older copy",
+            head.last_txid
+        );
+        Err(BucketError::corrupt(&position.get_object_name(), cause))
+    }
+
+    /// Returns whether the newest checkpoint allows the deletion of the segment at `position`.
+    async fn has_expired(&self, position: Position) -> Result<bool, BucketError> {
+        let Some((_, newest)) = self.find_newest_checkpoint().await? else { return Ok(false) };
+        Ok(position < get_retained_start(&self.read_checkpoint(&newest).await?.control))
     }
 
     async fn restore_state(
@@ -236,10 +287,11 @@ impl LogReader {
     ) -> Result<Option<Position>, BucketError> {
         let (start_after, mut last) = (start.get_object_name(), None);
         let listing = self.bucket.list_while(LOG_PREFIX, &start_after, |object| {
-            let position = Position::parse_object_name(&object.name)
-                .filter(|position| position.epoch <= newest_epoch);
-            last = position.filter(|_| object.size_bytes != SEAL.len() as u64).or(last);
-            position.is_some()
+            let Some(position) = Position::parse_object_name(&object.name) else { return true };
+            if position.epoch <= newest_epoch && object.size_bytes != SEAL.len() as u64 {
+                last = Some(position);
+            }
+            position.epoch <= newest_epoch
         });
         listing.await?;
         Ok(last)
@@ -247,14 +299,13 @@ impl LogReader {
 
     /// Returns the first slot from `end` on that is missing or sealed.
     async fn find_epoch_end(&self, mut end: Position) -> Result<Position, BucketError> {
-        let previous = end.slot.checked_sub(1).map(|slot| end.epoch.get_position(slot));
-        let start_after = previous.map(Position::get_object_name).unwrap_or_default();
+        let start_after = end.get_previous().map(Position::get_object_name).unwrap_or_default();
         let prefix = end.epoch.get_log_prefix();
         let listing = self.bucket.list_while(&prefix, &start_after, |object| {
             let is_segment =
                 object.name == end.get_object_name() && object.size_bytes != SEAL.len() as u64;
             end.slot += u64::from(is_segment);
-            is_segment
+            is_segment || !is_log_object(&object.name)
         });
         listing.await?;
         Ok(end)

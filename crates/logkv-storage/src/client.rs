@@ -26,6 +26,10 @@ const HEDGE_DELAY: Duration = Duration::from_millis(215);
 const TRANSFER_BYTES_PER_S: f64 = 80e6;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
+/// A listing is slow while the bucket scans delete markers, and duplicates make it slower. So its first
+/// attempt outlasts the later ones, of which fewer run beside it.
+const FIRST_LIST_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_CONCURRENT_LIST_ATTEMPTS: usize = 2;
 const MAX_FAILED_ATTEMPTS: usize = 8;
 const LIST_PAGE_OBJECTS: usize = 1000;
 
@@ -198,13 +202,25 @@ impl BucketClient {
         self.run_attempts("head", 0, || self.bucket.head(name)).await
     }
 
-    /// Returns the first object under `prefix` above `start_after`.
+    /// Returns the first object under `prefix` above `start_after` whose name `is_match` accepts. It
+    /// requests one object at a time, so that the bucket scans no further than the next one.
     pub async fn find_first(
         &self,
         prefix: &str,
         start_after: &str,
+        is_match: fn(&str) -> bool,
     ) -> Result<Option<ObjectInfo>, BucketError> {
-        Ok(self.run_attempts("list", 0, || self.bucket.list(prefix, start_after, 1)).await?.pop())
+        let mut start_after = start_after.to_owned();
+        loop {
+            match self
+                .run_attempts("list", 0, || self.bucket.list(prefix, &start_after, 1))
+                .await?
+                .pop()
+            {
+                Some(object) if !is_match(&object.name) => start_after = object.name,
+                object => return Ok(object),
+            }
+        }
     }
 
     /// Lists the objects under `prefix` above `start_after`, up to the first for which
@@ -275,12 +291,16 @@ impl BucketClient {
         let slack_factor = if self.priority == Priority::Control { 1 } else { 3 };
         let hedge_delay = self.min_hedge_delay.max((HEDGE_DELAY + transfer_time) * slack_factor);
         let mut backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(2));
+        let (first_timeout, max_attempt_count) = match method {
+            "list" => (FIRST_LIST_TIMEOUT, MAX_CONCURRENT_LIST_ATTEMPTS),
+            _ => (ATTEMPT_TIMEOUT, MAX_CONCURRENT_ATTEMPTS),
+        };
         let mut attempts = FuturesUnordered::new();
         let mut next_start = environment.get_instant();
         let (mut failure_count, mut hedge_permit) = (0, None);
         loop {
             let now = environment.get_instant();
-            let has_capacity = attempts.len() < MAX_CONCURRENT_ATTEMPTS;
+            let has_capacity = attempts.len() < max_attempt_count;
             if has_capacity && now >= next_start {
                 if !attempts.is_empty() {
                     hedge_permit = hedge_permit.or_else(|| self.limiter.try_hedge());
@@ -290,10 +310,10 @@ impl BucketClient {
                     }
                 }
                 let is_first = failure_count + attempts.len() == 0;
+                let timeout = if is_first { first_timeout } else { ATTEMPT_TIMEOUT };
                 for _ in 0..self.plan_attempts(method, is_first) {
-                    attempts.push(
-                        environment.timeout(ATTEMPT_TIMEOUT + transfer_time * 10, start_attempt()),
-                    );
+                    attempts
+                        .push(environment.timeout(timeout + transfer_time * 10, start_attempt()));
                 }
                 next_start = now + hedge_delay;
                 continue;

@@ -2,6 +2,7 @@
 
 mod backpressure;
 mod bucket_faults;
+mod bucket_settings;
 mod copies;
 #[cfg(target_os = "linux")]
 mod cores;

@@ -14,10 +14,12 @@ pub(super) const INDEX_PREFIX: &str = "index/";
 /// The prefix of images, which are the only copy of the state that deleted segments wrote.
 pub(super) const SNAPSHOT_PREFIX: &str = "snapshots/";
 
-/// Parses `<prefix>/<shard>/<generation>-...`.
+/// Parses `<prefix>/<shard>/<generation>-<nonce>...`. Any other name is foreign, and is never deleted.
 pub(super) fn parse_object_name(name: &str) -> Option<(ShardId, Generation)> {
     let (shard, file_name) = name.split_once('/')?.1.split_once('/')?;
-    Some((ShardId(shard.parse().ok()?), Generation(file_name.split_once('-')?.0.parse().ok()?)))
+    let (generation, suffix) = file_name.split_once('-').filter(|_| !file_name.contains('/'))?;
+    u64::from_str_radix(suffix.get(..16)?, 16).ok()?;
+    Some((ShardId(shard.parse().ok()?), Generation(generation.parse().ok()?)))
 }
 
 #[derive(Clone)]

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::audit::{RetainedLog, get_retained_start};
-use logkv_log::format::{Position, Segment};
+use logkv_log::format::{IGNORED_CONDITION_MESSAGE, Position, Segment, has_atomic_create};
 use logkv_log::shard::{ShardId, ShardState};
 use logkv_log::state::Checkpoint;
 use logkv_protocol::{HashRange, Txid};
@@ -44,6 +44,8 @@ pub struct VerifyReport {
     pub delta_count: u64,
     /// Those deltas whose segments are retained, and that equal them.
     pub compared_delta_count: u64,
+    /// Whether the bucket's create-if-absent was tested, which needs permission to write.
+    pub is_create_tested: bool,
     /// What is missing, corrupt or different. Empty for an intact store.
     pub problems: Vec<String>,
 }
@@ -217,6 +219,13 @@ pub async fn verify_store(
 ) -> Result<VerifyReport, BucketError> {
     let log = RetainedLog::open(context.bucket.with_priority(Priority::CatchUp)).await?;
     let mut report = VerifyReport::default();
+    match has_atomic_create(&context.bucket).await {
+        Err(BucketError::Refused(_)) => {}
+        outcome => {
+            report.is_create_tested = true;
+            report.problems.extend((!outcome?).then(|| IGNORED_CONDITION_MESSAGE.into()));
+        }
+    }
     log.find_corrupt_metadata()
         .await?
         .into_iter()

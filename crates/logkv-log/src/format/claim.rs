@@ -6,9 +6,7 @@ use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
 
-use super::Epoch;
-
-const CLAIM_PREFIX: &str = "epochs/";
+use super::{CLAIM_PREFIX, Epoch, is_log_object};
 
 /// The object `epochs/<epoch>`. Claims are dense and are never deleted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,10 +36,23 @@ impl EpochClaim {
         bucket: &BucketClient,
         known_epoch: Epoch,
     ) -> Result<Option<Self>, BucketError> {
-        let start_after = Self::get_object_name(known_epoch);
-        match bucket.list_while(CLAIM_PREFIX, &start_after, |_| true).await?.last() {
-            Some(object) => bucket.get_stored(&object.name).await.map(Some),
+        match Self::list_names(bucket, known_epoch).await?.last() {
+            Some(name) => bucket.get_stored(name).await.map(Some),
             None => Ok(None),
         }
+    }
+
+    /// Returns the names of the claims above `known_epoch`, in order.
+    pub(crate) async fn list_names(
+        bucket: &BucketClient,
+        known_epoch: Epoch,
+    ) -> Result<Vec<String>, BucketError> {
+        let start_after = Self::get_object_name(known_epoch);
+        let objects = bucket.list_while(CLAIM_PREFIX, &start_after, |_| true).await?;
+        Ok(objects
+            .into_iter()
+            .map(|object| object.name)
+            .filter(|name| is_log_object(name))
+            .collect())
     }
 }

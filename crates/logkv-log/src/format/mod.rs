@@ -2,17 +2,24 @@
 
 mod builder;
 mod claim;
+mod names;
 mod position;
+mod probe;
 mod segment;
 mod store;
 
 pub use builder::PendingTransaction;
 pub(crate) use builder::{SegmentPlan, SummarizedTransaction};
 pub use claim::EpochClaim;
+pub use names::is_log_object;
+pub(crate) use names::{find_log_object, get_terminator_name};
 pub use position::{Epoch, Position};
+pub use probe::{IGNORED_CONDITION_MESSAGE, has_atomic_create};
 pub use segment::{DirectoryEntry, RequestIdentity, SEAL, Segment, SegmentHeader, SegmentLink};
 pub use store::StoreDescriptor;
 
+/// The prefix of epoch claims.
+pub const CLAIM_PREFIX: &str = "epochs/";
 /// The prefix of segments and seals.
 pub const LOG_PREFIX: &str = "log/";
 /// The prefix of checkpoints, whose names sort newest first.

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::LOG_PREFIX;
+use super::{LOG_PREFIX, is_log_object};
 
 /// One sequencer process's term. The first is 1.
 #[derive(
@@ -52,6 +52,11 @@ impl Position {
         self.epoch.get_position(self.slot + 1)
     }
 
+    /// Returns the preceding slot of the same epoch.
+    pub fn get_previous(self) -> Option<Self> {
+        self.slot.checked_sub(1).map(|slot| self.epoch.get_position(slot))
+    }
+
     /// Returns the name of the segment or seal. Names sort in log order.
     pub fn get_object_name(self) -> String {
         format!("{}{:012}", self.epoch.get_log_prefix(), self.slot)
@@ -59,7 +64,8 @@ impl Position {
 
     /// Parses the result of [`Self::get_object_name`].
     pub fn parse_object_name(name: &str) -> Option<Self> {
-        let (epoch, slot) = name.strip_prefix(LOG_PREFIX)?.split_once('/')?;
+        let (epoch, slot) =
+            name.strip_prefix(LOG_PREFIX).filter(|_| is_log_object(name))?.split_once('/')?;
         Some(Epoch(epoch.parse().ok()?).get_position(slot.parse().ok()?))
     }
 

@@ -1,14 +1,11 @@
 //! The object that identifies a store.
 
-use bytes::Bytes;
-use futures::future::join_all;
 use logkv_protocol::Timestamp;
 use logkv_storage::envelope::{FormatVersion, Stored};
 use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
 
-const PROBE_OBJECT_COUNT: usize = 4;
-const CREATES_PER_PROBE_OBJECT: u8 = 6;
+use super::{IGNORED_CONDITION_MESSAGE, find_log_object, has_atomic_create};
 
 /// The object `store`, which the first sequencer creates. It has no `Debug`, to keep it out of logs.
 #[derive(Clone, Serialize, Deserialize)]
@@ -47,20 +44,33 @@ impl StoreDescriptor {
         Ok(Self { location, ..descriptor })
     }
 
-    /// Reads the descriptor, and creates the store if the bucket has none.
+    /// Reads the descriptor, and creates the store if the bucket has no object of one. Refuses a bucket
+    /// without an atomic create.
     pub async fn read_or_create(bucket: &BucketClient) -> Result<Self, BucketError> {
-        match Self::read(bucket).await {
-            Err(BucketError::NotFound(_)) => {}
-            outcome => return outcome,
+        let (descriptor, is_atomic) = futures::join!(Self::read(bucket), has_atomic_create(bucket));
+        if !is_atomic? {
+            return Err(BucketError::Refused(IGNORED_CONDITION_MESSAGE.into()));
         }
-        if bucket.find_first("epochs/", "").await?.is_none() {
-            probe_atomic_create(bucket).await?;
+        if !matches!(descriptor, Err(BucketError::NotFound(_))) {
+            return descriptor;
+        }
+        let existing_name = find_log_object(bucket).await?;
+        if existing_name.is_none() {
             let [store_id, secret @ ..] =
                 [(); 3].map(|()| bucket.get_environment().get_random_u128());
             let descriptor = Self { store_id, secret, location: String::new() };
             bucket.create(Self::OBJECT_NAME, descriptor.encode().into()).await?;
         }
-        Self::read(bucket).await
+        // Another process may have created the store since the first read.
+        match (Self::read(bucket).await, existing_name) {
+            (Err(BucketError::NotFound(_)), Some(name)) => Err(BucketError::corrupt(
+                Self::OBJECT_NAME,
+                format!(
+                    "it is missing, but {name} exists; restore it, or create the store in an empty root"
+                ),
+            )),
+            (outcome, _) => outcome,
+        }
     }
 
     /// Returns the key for one `purpose`, such as signing tokens.
@@ -71,26 +81,5 @@ impl StoreDescriptor {
     /// Like [`Self::derive_key`], but a copy of the bucket has another key.
     pub fn derive_location_key(&self, purpose: &str) -> [u8; 32] {
         blake3::keyed_hash(&self.derive_key(purpose), self.location.as_bytes()).into()
-    }
-}
-
-/// Refuses a bucket on which two concurrent creates of one name succeed, since fencing needs that.
-async fn probe_atomic_create(bucket: &BucketClient) -> Result<(), BucketError> {
-    let probe_id = bucket.get_environment().get_random_u64();
-    let names: Vec<String> = (0..PROBE_OBJECT_COUNT)
-        .map(|index| format!("checkpoints/probes/{probe_id:x}-{index}"))
-        .collect();
-    let success_counts = join_all(names.iter().map(async |name| {
-        let create = |value| bucket.get_bucket().create(name, Bytes::from(vec![value; 1024]));
-        join_all((0..CREATES_PER_PROBE_OBJECT).map(create)).await.iter().flatten().count()
-    }))
-    .await;
-    bucket.delete(&names).await?;
-    match success_counts.into_iter().max() {
-        Some(count @ 2..) => Err(BucketError::Refused(format!(
-            "{count} concurrent PUTs with If-None-Match: * created one object; expected at most 1"
-        ))),
-        Some(1) => Ok(()),
-        _ => Err(BucketError::Transient("no PUT with If-None-Match: * succeeded".into())),
     }
 }

@@ -25,7 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_protocol::Timestamp;
-use logkv_runtime::{Environment, Instant, Listener, ThreadPool};
+use logkv_runtime::{Environment, Instant, Listener, Problem, ThreadPool};
 use logkv_storage::{BucketClient, BucketError};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -37,7 +37,7 @@ use self::leadership::standby::Standby;
 use self::leadership::term::Term;
 use self::leadership::{takeover, term};
 use self::placement::roster::Roster;
-use crate::format::{Epoch, StoreDescriptor};
+use crate::format::{Epoch, SegmentLink, StoreDescriptor};
 use crate::reader::LogReader;
 use crate::wire::Credentials;
 
@@ -55,6 +55,11 @@ struct Process {
     reader: LogReader,
     store_id: u128,
     credentials: Credentials,
+    /// The furthest end of the log that this process has seen committed. It extends no log without it.
+    known_head: Mutex<SegmentLink>,
+    /// Why this process claims no epoch, for the nodes that wait for it and for its own metrics.
+    log_damage: watch::Sender<Option<String>>,
+    log_damage_problem: Problem,
     /// The epoch that this process holds.
     term: watch::Sender<Option<Arc<Term>>>,
     /// The epoch that this process is claiming.
@@ -74,6 +79,20 @@ struct Process {
 }
 
 impl Process {
+    fn record_head(&self, head: SegmentLink) {
+        let mut known_head = self.known_head.lock();
+        if known_head.end < head.end {
+            *known_head = head;
+        }
+    }
+
+    fn report_log_damage(&self, error: Option<&BucketError>) {
+        let context = "the sequencer claims no epoch until the log is restored";
+        self.log_damage_problem.record_outcome(context, &error.map_or(Ok(()), Err));
+        self.log_damage
+            .send_replace(error.map(|error| format!("{context}: {}", error.get_public_message())));
+    }
+
     fn has_waiting_nodes(&self) -> bool {
         let now = self.environment.get_instant();
         self.waiting_node_instant.lock().is_some_and(|instant| now - instant < WAITING_NODE_TIMEOUT)
@@ -108,6 +127,9 @@ pub async fn run_sequencer(
         bucket,
         store_id: store.store_id,
         credentials: Credentials::new(&store),
+        known_head: Mutex::default(),
+        log_damage: watch::Sender::new(None),
+        log_damage_problem: environment.create_problem("log_damage"),
         term: watch::Sender::new(None),
         pending_claim: watch::Sender::new(None),
         claim_start: Mutex::default(),

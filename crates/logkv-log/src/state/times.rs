@@ -11,7 +11,7 @@ use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
 
-use crate::format::{Position, SegmentLink, TIME_INDEX_PREFIX};
+use crate::format::{Position, SegmentLink, TIME_INDEX_PREFIX, is_log_object};
 
 /// One segment in the time index. The default stands for the empty log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,7 +73,7 @@ impl TimeChunk {
     /// Reads the archived chunk that resolves `time`.
     pub async fn read(bucket: &BucketClient, time: Timestamp) -> Result<Self, BucketError> {
         let start_after = Self::get_object_name(time);
-        match bucket.find_first(TIME_INDEX_PREFIX, &start_after).await? {
+        match bucket.find_first(TIME_INDEX_PREFIX, &start_after, is_log_object).await? {
             Some(object) => bucket.get_stored(&object.name).await,
             None => Err(BucketError::NotFound(start_after)),
         }

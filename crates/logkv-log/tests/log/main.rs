@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods, reason = "tests run on Tokio's paused clock")]
 
 mod backpressure;
+mod bucket_mistakes;
 mod clock_steps;
 mod failover;
 mod feed;

@@ -185,7 +185,8 @@ async fn idle_store_writes_only_for_retention() {
         let (segment_count, put_count) = (count_puts("log/"), count_puts(""));
         sleep_ms(300_000).await;
         assert!(count_puts("log/") - segment_count <= max_segment_count);
-        assert!(count_puts("") - put_count <= 3 * max_segment_count);
+        // Each segment is followed by two checkpoints and their terminators.
+        assert!(count_puts("") - put_count <= 5 * max_segment_count);
         [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! S3 can answer 200 with an error document, and `object_store` parses any well-formed XML as an empty
 //! listing, which would pass for the end of the log.
+//!
+//! `object_store` also fails a whole listing for a key such as `a//b`, and reports the directory marker
+//! `a/` as `a`. logkv writes no such key, so their entries are removed.
 
 use std::io;
 
@@ -11,6 +14,7 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     ReqwestConnector,
 };
+use object_store::path::Path;
 
 #[derive(Debug)]
 pub(super) struct CheckedConnector;
@@ -38,6 +42,22 @@ impl HttpService for CheckedClient {
             let cause = io::Error::other("the body is not a complete ListBucketResult");
             return Err(HttpError::new(HttpErrorKind::Decode, cause));
         }
+        let body = remove_foreign_entries(&String::from_utf8_lossy(&body));
         Ok(HttpResponse::from_parts(head, body.into()))
     }
+}
+
+/// Returns `listing` without the objects whose keys are not the text of a [`Path`].
+fn remove_foreign_entries(listing: &str) -> String {
+    // S3 writes a control character as a character reference.
+    let is_path =
+        |key: &str| !key.contains("&#x") && Path::parse(key).is_ok_and(|path| path.as_ref() == key);
+    let parts = listing.split_inclusive("</Contents>").map(|part| {
+        let (before, entry) = part.split_once("<Contents>").unwrap_or((part, ""));
+        match entry.split_once("<Key>").and_then(|(_, rest)| rest.split_once("</Key>")) {
+            Some((key, _)) if !is_path(key) => before,
+            _ => part,
+        }
+    });
+    parts.collect()
 }

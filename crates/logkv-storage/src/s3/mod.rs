@@ -1,6 +1,7 @@
 //! S3, through `object_store`.
 
 mod connector;
+mod credentials;
 mod errors;
 
 use std::ops::Range;
@@ -18,6 +19,7 @@ use object_store::{
 use tokio::runtime::Handle;
 
 use self::connector::CheckedConnector;
+use self::credentials::BackgroundCredentials;
 use self::errors::{classify_error, has_status};
 use crate::{Bucket, BucketError, ObjectInfo};
 
@@ -53,16 +55,20 @@ impl S3Bucket {
         };
         // `BucketClient` retries and applies timeouts, because it must know every attempt's outcome.
         let retry = RetryConfig { max_retries: 0, retry_timeout: Duration::ZERO, ..<_>::default() };
-        let store = builder
+        let builder = builder
             .with_bucket_name(bucket_name)
             .with_retry(retry)
             .with_http_connector(CheckedConnector)
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "10m")
             .with_conditional_put(object_store::aws::S3ConditionalPut::ETagMatch)
             // The signature covers the checksum, and SHA-256 would cost a core per 2 GB/s.
-            .with_unsigned_payload(true)
-            .build()
-            .map_err(|error| BucketError::Refused(error.to_string()))?;
+            .with_unsigned_payload(true);
+        let build_store = |builder: AmazonS3Builder| {
+            builder.build().map_err(|error| BucketError::Refused(error.to_string()))
+        };
+        let source = build_store(builder.clone())?.credentials().clone();
+        let store =
+            build_store(builder.with_credentials(BackgroundCredentials::start(source, &runtime)))?;
         Ok(Self {
             store,
             url: format!("s3://{bucket_name}/{root}"),

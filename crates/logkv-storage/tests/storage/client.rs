@@ -171,3 +171,10 @@ async fn small_budget_is_restored_within_seconds_of_a_failure() {
     let request_count = bucket.count_requests("HEAD", "");
     assert!(request_count >= 36, "{request_count}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn listing_succeeds_although_each_attempt_is_slower_than_the_usual_timeout() {
+    let (client, bucket) = create_client(false);
+    bucket.set_faults(|_| Some(Fault::Delay(Duration::from_secs(15))));
+    assert_eq!(client.find_first("p/", "", |_| true).await, Ok(None));
+}

@@ -3,6 +3,7 @@
 
 mod cache;
 mod client;
+mod credentials;
 mod s3;
 
 use std::sync::Arc;

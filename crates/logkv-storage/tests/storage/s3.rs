@@ -10,6 +10,8 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
+use crate::credentials::send_response;
+
 fn create_builder(listener: &TcpListener) -> AmazonS3Builder {
     AmazonS3Builder::new()
         .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
@@ -33,10 +35,7 @@ async fn start_server(responses: Vec<(u16, String)>) -> (S3Bucket, JoinHandle<Ve
                 .read_exact(&mut vec![0; length.map_or(0, |text| text.parse().unwrap())])
                 .await
                 .unwrap();
-            let headers =
-                format!("etag: \"1\"\r\nconnection: close\r\ncontent-length: {}", body.len());
-            let response = format!("HTTP/1.1 {status} Status\r\n{headers}\r\n\r\n{body}");
-            stream.write_all(response.as_bytes()).await.unwrap();
+            send_response(stream.into_inner(), status, &body).await;
             requests.push(head);
         }
         requests
@@ -218,4 +217,13 @@ async fn plaintext_endpoint_names_the_variable_that_allows_it() {
     let bucket = S3Bucket::new("s3://bucket", builder, Handle::current()).unwrap();
     let message = bucket.get("name", None).await.unwrap_err().to_string();
     assert!(message.contains("AWS_ALLOW_HTTP=true"), "{message}");
+}
+
+#[tokio::test]
+async fn listing_skips_keys_that_are_not_paths() {
+    let pages =
+        vec![create_page(&[""], "one"), create_page(&["../a", "a&#x1;", "a//b", "b", "b/"], "")];
+    let (bucket, _server) = start_server(pages).await;
+    let objects = bucket.list("p/", "", 10).await.unwrap();
+    assert_eq!(objects.iter().map(|object| &object.name).collect::<Vec<_>>(), ["p/b"]);
 }

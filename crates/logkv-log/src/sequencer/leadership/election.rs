@@ -15,7 +15,7 @@ use logkv_storage::{BucketError, CreateOutcome};
 use super::challenges::ANSWER_TIMEOUT;
 use super::standby::{Standby, TakeoverTimeouts};
 use super::term::TermEnd;
-use crate::format::{Epoch, EpochClaim};
+use crate::format::{CLAIM_PREFIX, Epoch, EpochClaim, find_log_object};
 use crate::sequencer::Process;
 
 const INITIAL_TIMEOUTS: TakeoverTimeouts = TakeoverTimeouts {
@@ -33,12 +33,14 @@ const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Election {
     newest_claim: Option<EpochClaim>,
+    /// The claimant of the epoch before the one that this process won last.
+    pub previous_claimant_id: Option<u128>,
     timeouts: TakeoverTimeouts,
 }
 
 impl Election {
     pub fn new() -> Self {
-        Self { newest_claim: None, timeouts: INITIAL_TIMEOUTS }
+        Self { newest_claim: None, previous_claimant_id: None, timeouts: INITIAL_TIMEOUTS }
     }
 
     pub fn record_term_end(&mut self, end: &TermEnd) {
@@ -69,6 +71,21 @@ impl Election {
         standby: &Standby,
     ) -> Result<EpochClaim, BucketError> {
         self.find_other_claim(process).await?;
+        if self.newest_claim.is_none()
+            && let Some(name) = find_log_object(&process.bucket).await?
+        {
+            // A rival may have started the log since the first listing.
+            self.find_other_claim(process).await?;
+            if self.newest_claim.is_none() {
+                let error = BucketError::corrupt(
+                    CLAIM_PREFIX,
+                    format!("every claim is missing, but {name} exists"),
+                );
+                process.report_log_damage(Some(&error));
+                return Err(error);
+            }
+        }
+        process.report_log_damage(None);
         loop {
             let is_other = |claim: &&EpochClaim| claim.address != process.config.address;
             if let Some(claim) = self.newest_claim.as_ref().filter(is_other) {
@@ -82,7 +99,11 @@ impl Election {
             process.pending_claim.send_replace(Some(claim.epoch));
             *process.claim_start.lock() = process.environment.get_instant();
             match process.bucket.create(&name, claim.encode().into()).await? {
-                CreateOutcome::Created => return Ok(self.newest_claim.insert(claim).clone()),
+                CreateOutcome::Created => {
+                    let previous = self.newest_claim.replace(claim.clone());
+                    self.previous_claimant_id = previous.map(|claim| claim.claimant_id);
+                    return Ok(claim);
+                }
                 CreateOutcome::Occupied(bytes) => {
                     process.pending_claim.send_replace(None);
                     self.newest_claim = Some(EpochClaim::decode(&name, &bytes)?);

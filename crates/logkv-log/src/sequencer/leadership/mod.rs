@@ -1,9 +1,11 @@
 //! Claiming an epoch, fencing its predecessors, and proving that no successor exists.
 
 pub mod challenges;
+pub mod continuity;
 pub mod election;
 pub mod heartbeats;
 pub mod lease;
+pub mod missing_objects;
 pub mod probes;
 pub mod standby;
 pub mod takeover;

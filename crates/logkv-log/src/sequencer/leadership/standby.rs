@@ -180,7 +180,11 @@ async fn apply_headers(
     loop {
         let follow = async {
             let mut state = reader.load_state(None, true).await?;
+            process.record_head(state.committed.head);
+            // After an error, the listings of this takeover may be slow.
+            drop(reader.create_missing_terminator(state.committed.head.end).await);
             while let Some(header) = headers.recv().await {
+                process.record_head(header.get_link());
                 reader.advance_state(&mut state, header.previous.end).await?;
                 if header.position >= state.committed.head.end {
                     state.apply_segment(&header)?;

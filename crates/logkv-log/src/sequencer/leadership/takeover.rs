@@ -15,7 +15,7 @@ use logkv_protocol::Txid;
 use logkv_runtime::Backoff;
 use logkv_storage::{BucketClient, BucketError, CreateOutcome};
 
-use crate::format::{Epoch, Position, SEAL, SegmentHeader};
+use crate::format::{Epoch, Position, SEAL, SegmentHeader, SegmentLink};
 use crate::reader::LogReader;
 use crate::sequencer::Process;
 use crate::sequencer::commit::window::SealSearch;
@@ -29,12 +29,13 @@ const RECENT_SEGMENT_AGE: Duration = Duration::from_millis(400);
 const MAX_RECENT_SEGMENT_COUNT: usize = 256;
 
 /// Seals every epoch below `epoch`, which this process has claimed, and returns the state at the end
-/// of the log.
+/// of the log, which must include `known_head`.
 pub async fn recover_log(
     bucket: &BucketClient,
     reader: &LogReader,
     epoch: Epoch,
     known_state: Option<LogState>,
+    known_head: SegmentLink,
 ) -> Result<LogState, BucketError> {
     let find_end = |start| {
         let reader = reader.clone();
@@ -44,7 +45,8 @@ pub async fn recover_log(
     let listing = known_end.map(|end| bucket.get_environment().spawn_task(find_end(end)));
     // This lists the checkpoints after the claim, so no slot that is sealed below was deleted. The
     // newest one only advances, so a state that it does not replace was current during `listing` too.
-    let mut state = reader.load_state(known_state, true).await?;
+    let (mut state, ()) =
+        futures::try_join!(reader.load_state(known_state, true), reader.verify_head(known_head))?;
     let mut listing = listing.filter(|_| known_end == Some(state.committed.head.end));
     // Sealing at a successor's checkpoint would fence that successor.
     if state.committed.head.end.epoch >= epoch {
@@ -80,16 +82,19 @@ pub fn list_recent_headers(state: &LogState) -> Vec<Arc<SegmentHeader>> {
 
 /// Waits until the log up to `epoch` can be recovered. Until then a claim could only fail again.
 pub async fn wait_until_log_is_readable(process: &Process, epoch: Epoch) {
+    let known_head = *process.known_head.lock();
     let read_log = async || {
+        process.reader.verify_head(known_head).await?;
         let mut state = process.reader.load_state(None, true).await?;
         let end = process.reader.find_verified_end(state.committed.head.end, epoch).await?;
         process.reader.advance_state(&mut state, end).await
     };
     let mut backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(10));
     while let Err(error) = read_log().await {
-        tracing::error!(%error, "cannot recover the log; claiming no epoch until it is restored");
+        process.report_log_damage(Some(&error));
         backoff.wait_for_delay(&process.environment).await;
     }
+    process.report_log_damage(None);
 }
 
 /// Returns the lowest seal from `end` on, below which every slot holds a segment.

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use logkv_runtime::Instant;
@@ -9,7 +10,9 @@ use logkv_storage::BucketError;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+use super::continuity::{ContinuityChecks, run_continuity_checks};
 use super::lease::LeaseState;
+use super::missing_objects::report_missing_objects;
 use super::standby::Standby;
 use super::{challenges, probes, takeover};
 use crate::format::{Epoch, EpochClaim};
@@ -30,6 +33,9 @@ const RECENT_PAUSE_INTERVAL: Duration = Duration::from_secs(2);
 /// What exists from the claim on, including during recovery.
 pub struct Term {
     pub epoch: Epoch,
+    pub continuity: ContinuityChecks,
+    /// See [`TermEnd::is_log_damaged`].
+    is_log_damaged: AtomicBool,
     pub lease: watch::Sender<LeaseState>,
     /// Set once the log is recovered. Until `active` is set too it accepts writes, but tells no process
     /// anything about the log: a predecessor may still answer barriers with a lower txid.
@@ -46,7 +52,7 @@ pub struct TermEnd {
     pub has_served_nodes: bool,
     /// Whether the term ended without a handoff, and without a recent pause of this process.
     pub was_deposed_while_running: bool,
-    /// Whether recovery found an object that is missing, corrupt or in a newer format.
+    /// Whether an object of the log was missing, corrupt or in a newer format.
     pub is_log_damaged: bool,
 }
 
@@ -56,6 +62,13 @@ impl Term {
             tracing::warn!(%self.epoch, reason, "ending the epoch");
             self.end.cancel();
         }
+    }
+
+    pub fn end_with_error(&self, error: &BucketError) {
+        use BucketError::{Corrupt, NewerFormat, NotFound};
+        self.is_log_damaged
+            .fetch_or(matches!(error, NotFound(_) | Corrupt { .. } | NewerFormat { .. }), Relaxed);
+        self.end_with(&error.to_string());
     }
 
     /// Waits for a probe that starts after this call and finds no successor.
@@ -101,6 +114,8 @@ pub async fn run_term(process: &Arc<Process>, claim: &EpochClaim, standby: Stand
     tracing::info!(%claim.epoch, "claimed an epoch");
     let term = Arc::new(Term {
         epoch: claim.epoch,
+        continuity: ContinuityChecks::default(),
+        is_log_damaged: false.into(),
         lease: watch::Sender::default(),
         recovered: watch::Sender::new(None),
         active: watch::Sender::new(None),
@@ -115,25 +130,24 @@ pub async fn run_term(process: &Arc<Process>, claim: &EpochClaim, standby: Stand
     let _answers = process
         .request_environment
         .spawn_task(challenges::answer_challenges(process.clone(), claim.epoch));
-    let (mut pause_instant, mut is_log_damaged) = (None, false);
-    let reason = tokio::select! {
+    let mut pause_instant = None;
+    tokio::select! {
         biased;
         never = record_pauses(process, &mut pause_instant) => match never {},
-        () = term.end.cancelled() => String::new(),
-        () = hand_over(process, &term) => "handing over".to_owned(),
-        Err(error) = serve_epoch(process, &term, claim, standby) => {
-            is_log_damaged = matches!(error, BucketError::NotFound(_) | BucketError::Corrupt { .. })
-                || matches!(error, BucketError::NewerFormat { .. });
-            error.to_string()
-        }
-    };
-    term.end_with(&reason);
+        () = term.end.cancelled() => {}
+        () = hand_over(process, &term) => term.end_with("handing over"),
+        Err(error) = serve_epoch(process, &term, claim, standby) => term.end_with_error(&error),
+    }
+    let recovered = term.recovered.borrow().clone();
+    if let Some(recovered) = recovered {
+        process.record_head(recovered.appender.lock().state.committed.head);
+    }
     let active = term.active.borrow().clone();
     let now = process.environment.get_instant();
     let was_paused = pause_instant.is_some_and(|instant| now - instant < RECENT_PAUSE_INTERVAL);
     TermEnd {
         was_deposed_while_running: !was_paused && !term.handoff.is_cancelled(),
-        is_log_damaged,
+        is_log_damaged: term.is_log_damaged.load(Relaxed),
         has_served_nodes: active.is_some_and(|active| active.cluster.lock().has_served_nodes),
     }
 }
@@ -181,7 +195,15 @@ async fn serve_epoch(
     let (state, claim_object) = futures::try_join!(
         async {
             let known_state = standby.take_state().await;
-            takeover::recover_log(&process.bucket, &process.reader, claim.epoch, known_state).await
+            let known_head = *process.known_head.lock();
+            takeover::recover_log(
+                &process.bucket,
+                &process.reader,
+                claim.epoch,
+                known_state,
+                known_head,
+            )
+            .await
         },
         process.bucket.head(&claim_name),
     )?;
@@ -190,6 +212,7 @@ async fn serve_epoch(
     let has_shards = !state.committed.control.shards.is_empty();
     let recent_headers = takeover::list_recent_headers(&state);
     let active = ActiveSequencer::start(process.clone(), term.clone(), state, clock);
+    active.spawn(run_continuity_checks(active.clone()));
     for header in recent_headers {
         let reader = active.clone();
         // After an error, a subscription that needs the segment reads it again.
@@ -216,6 +239,7 @@ async fn serve_epoch(
     metrics::counter!("logkv_sequencer_takeovers_total").increment(1);
     tracing::info!(%claim.epoch, ?recovery_time, takeover_time = ?(environment.get_instant() - claim_instant), "active");
     let _maintenance = environment.spawn_task(run_maintenance(active.clone()));
+    active.spawn(report_missing_objects(active.clone()));
     coordinator::run_coordinator(&active).await;
     Ok(())
 }

@@ -1,0 +1,103 @@
+//! Proof that the bucket still holds the log that this epoch extends.
+//!
+//! A create succeeds even if the bucket was replaced by an older copy, and the segment then follows a
+//! gap. So each upload runs beside a check of the last committed segment, and counts as durable only
+//! when a check that started no earlier has succeeded (journal/bucket-mistakes.md).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use logkv_storage::BucketError;
+use tokio::sync::{Notify, watch};
+
+use crate::sequencer::active::ActiveSequencer;
+
+/// The time after which a check that an upload waits for is repeated.
+const HEDGE_INTERVAL: Duration = Duration::from_millis(50);
+const IDLE_INTERVAL: Duration = Duration::from_millis(500);
+const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The checks of one epoch, which are numbered from 1 in the order of their starts.
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    started_count: u64,
+    /// The highest number that a caller waits for.
+    required_number: u64,
+    confirmed_number: u64,
+}
+
+#[derive(Default)]
+pub struct ContinuityChecks {
+    progress: watch::Sender<Progress>,
+    demand: Notify,
+}
+
+impl ContinuityChecks {
+    /// Waits for a check that starts after this call and finds the last committed segment.
+    pub async fn confirm_log(&self) {
+        let mut number = 0;
+        self.progress.send_if_modified(|progress| {
+            number = progress.started_count + 1;
+            progress.required_number = number;
+            false
+        });
+        self.demand.notify_one();
+        let is_confirmed = |progress: &Progress| progress.confirmed_number >= number;
+        let outcome = self.progress.subscribe().wait_for(is_confirmed).await.map(drop);
+        outcome.expect("self holds the sender")
+    }
+}
+
+/// Runs the checks, and ends the term if the bucket has lost the end of the log.
+pub async fn run_continuity_checks(active: Arc<ActiveSequencer>) {
+    let (environment, term) = (&active.process.environment, &active.term);
+    let ContinuityChecks { progress, demand } = &term.continuity;
+    let mut checks = FuturesUnordered::new();
+    let mut start = environment.get_instant();
+    loop {
+        let Progress { started_count, required_number, confirmed_number } = *progress.borrow();
+        let interval =
+            if required_number > confirmed_number { HEDGE_INTERVAL } else { IDLE_INTERVAL };
+        tokio::select! {
+            biased;
+            Some((number, outcome)) = checks.next() => {
+                match outcome {
+                    Ok(Ok(())) if number > confirmed_number => {
+                        progress.send_modify(|progress| progress.confirmed_number = number)
+                    }
+                    Ok(Err(error @ BucketError::Corrupt { .. })) => {
+                        return term.end_with_error(&error);
+                    }
+                    _ => {}
+                }
+                continue;
+            }
+            () = demand.notified() => {}
+            () = environment.sleep_until(start + interval) => {}
+        }
+        start = environment.get_instant();
+        // Only confirmations wake the waiters.
+        progress.send_if_modified(|progress| {
+            progress.started_count += 1;
+            false
+        });
+        let check = environment.timeout(CHECK_TIMEOUT, check_last_segment(&active));
+        checks.push(async move { (started_count + 1, check.await) });
+    }
+}
+
+async fn check_last_segment(active: &ActiveSequencer) -> Result<(), BucketError> {
+    // Before the epoch's first commit, the recovery has just read the end of the log.
+    let Some(position) = active.head.borrow().end.get_previous() else { return Ok(()) };
+    let name = position.get_object_name();
+    match active.process.bucket.get_bucket().head(&name).await {
+        // The segment may have expired during a pause, and the 404 of a HEAD may be a proxy's.
+        Err(BucketError::NotFound(_)) => {
+            let head = active.appender.lock().state.committed.head;
+            active.process.reader.verify_head(head).await
+        }
+        outcome => outcome.map(drop),
+    }
+}

@@ -1,0 +1,130 @@
+//! What operators, and their other tools, do to a store's bucket.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use logkv_log::audit::RetainedLog;
+use logkv_log::feed::WriteOutcome;
+use logkv_log::format::StoreDescriptor;
+
+use crate::support::{Node, Store, sleep_ms, start_indexer};
+
+type Objects = Vec<(String, Bytes)>;
+
+async fn copy_objects(store: &Store, prefix: &str) -> Objects {
+    let mut objects = Vec::new();
+    for name in store.list_names(prefix).await {
+        objects.push((name.clone(), store.get_client().get(&name, 0).await.unwrap()));
+    }
+    objects
+}
+
+/// Returns the previous objects under `prefix`.
+async fn replace_objects(store: &Store, prefix: &str, objects: Objects) -> Objects {
+    let previous = copy_objects(store, prefix).await;
+    store.get_client().delete(&store.list_names(prefix).await).await.unwrap();
+    for (name, bytes) in objects {
+        store.get_client().create(&name, bytes).await.unwrap();
+    }
+    previous
+}
+
+async fn assert_write_fails(node: &Node) {
+    let outcome = node.submit_write(&node.create_write("acme", "refused")).await;
+    assert!(matches!(outcome, WriteOutcome::Failed(_)), "{outcome:?}");
+}
+
+async fn has_problem(node: &Node, text: &str) -> bool {
+    node.client.get_status().await.unwrap().problems.iter().any(|problem| problem.contains(text))
+}
+
+#[tokio::test(start_paused = true)]
+async fn sequencers_acknowledge_nothing_on_an_older_copy_until_the_objects_return() {
+    for (seed, is_active_killed) in (0..10).zip([false, true].into_iter().cycle()) {
+        let store = Store::new(seed);
+        let (active, standby, node) = store.start_cluster().await;
+        let mut acknowledged = node.put_keys("copied", 5).await;
+        let copy = copy_objects(&store, "").await;
+        acknowledged.extend(node.put_keys("later", 5).await);
+        sleep_ms(3000).await;
+        let original = replace_objects(&store, "", copy).await;
+        if is_active_killed {
+            active.host.kill_process();
+        }
+        sleep_ms(1500).await;
+        assert_write_fails(&node).await;
+        replace_objects(&store, "", original).await;
+        node.client.request_barrier().await;
+        acknowledged.extend(node.put_keys("last", 1).await);
+        store.assert_log(acknowledged).await;
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_objects_are_reported_until_they_return() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    node.put_keys("k", 20).await;
+    for name in ["store", "epochs/0000000001", "log/0000000001/000000000000"] {
+        let deleted = replace_objects(&store, name, Vec::new()).await;
+        sleep_ms(5000).await;
+        assert!(has_problem(&node, &format!("{name} does not exist")).await, "{name}");
+        replace_objects(&store, name, deleted).await;
+        sleep_ms(5000).await;
+        assert!(!has_problem(&node, "does not exist").await, "{name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_store_nor_a_first_claim_is_created_over_a_log() {
+    let store = Store::new(1);
+    let (active, standby, node) = store.start_cluster().await;
+    let mut acknowledged = node.put_keys("k", 20).await;
+    [active.host, standby.host].iter().for_each(|host| host.kill_process());
+    let claims = replace_objects(&store, "epochs/", Vec::new()).await;
+    let descriptor = replace_objects(&store, "store", Vec::new()).await;
+    let error = StoreDescriptor::read_or_create(&store.get_client()).await.err().unwrap();
+    assert!(error.to_string().contains("is missing, but log/"), "{error}");
+    assert!(replace_objects(&store, "store", descriptor).await.is_empty());
+
+    let (_sequencer, node) = (store.start_sequencer("a"), store.start_node("new").await);
+    assert_write_fails(&node).await;
+    let log = RetainedLog::open(store.get_client()).await.unwrap();
+    assert!(log.find_corrupt_metadata().await.unwrap()[0].to_string().contains("epochs/"));
+    assert!(replace_objects(&store, "epochs/", claims).await.is_empty());
+    node.client.request_barrier().await;
+    acknowledged.extend(node.put_keys("later", 1).await);
+    store.assert_log(acknowledged).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn foreign_objects_are_neither_read_nor_deleted() {
+    let mut store = Store::new(1);
+    store.config.retention = Duration::from_secs(10);
+    let names = [
+        "README",
+        "checkpoints/state/",
+        "checkpoints/state/.keep",
+        "checkpoints/times/0",
+        "epochs/notes",
+        "log/0000000001/",
+        "log/0000000001/000000000001 (copy)",
+        "log/1/1",
+        "snapshots/log/_SUCCESS",
+    ];
+    replace_objects(&store, "", names.map(|name| (name.into(), "foreign bytes".into())).into())
+        .await;
+    let (active, _standby, node) = store.start_cluster().await;
+    let mut acknowledged = node.put_keys("k", 20).await;
+    active.host.kill_process();
+    acknowledged.extend(node.put_keys("later", 20).await);
+    store.assert_log(acknowledged).await;
+    let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+    sleep_ms(60_000).await;
+    let log = RetainedLog::open(store.get_client()).await.unwrap();
+    assert_eq!(log.find_corrupt_metadata().await, Ok(Vec::new()));
+    let remaining = store.list_names("").await;
+    assert!(!remaining.contains(&"log/0000000001/000000000001".into()));
+    assert!(names.iter().all(|name| remaining.contains(&name.to_string())), "{remaining:?}");
+}

@@ -1,0 +1,39 @@
+# Operators' mistakes with the bucket
+
+## Problem
+
+Release 0.1 assumed that only logkv changes the bucket, and tested the bucket once, when it created the store. Trials of
+ordinary mistakes broke both assumptions.
+
+| Mistake | Release 0.1 | Now |
+|---|---|---|
+| The store is copied to a service that ignores `If-None-Match` | Two active sequencers overwrote each other's segments | Every sequencer start and `verify` probe it |
+| The bucket is replaced by an older copy under running processes | Writes were acknowledged after a gap | See below |
+| A lifecycle rule deletes `store` and `epochs/` | A new store was created over the log | Refused. The sequencer samples four objects every 3 s |
+| Only `epochs/` is deleted | Epoch 1 was claimed again (by reading) | Refused until the claims return |
+| A console creates the directory marker `checkpoints/state/` | It was taken for the newest checkpoint | Listings accept only names of the exact shape |
+| A credential refresh is slow | Every request waited, lease probes included (by reading) | A task refreshes them |
+
+`object_store` made the directory markers worse: it strips a key's trailing slash, and fails a whole listing for one key with `//`.
+The HTTP layer removes those entries before the library parses them.
+
+The probe first failed a sequencer's start on any transient error, and on a denied DELETE. That was tolerable once in a store's
+life and is not at every start, so it now repeats, and ignores the outcome of its cleanup.
+
+## Detecting an older copy
+
+A create-if-absent succeeds on the copy as it does on the original, so the commit path alone sees nothing.
+
+| Option | Why not, or why |
+|---|---|
+| Compare the modification time of `store` | A disk snapshot keeps it, and a harmless rewrite changes it |
+| Check the sequencer's own claim | A copy from the same epoch has it |
+| Check the last committed segment periodically | Acknowledges writes after the gap until the next check |
+| Check it after each upload | Exact, but adds a request's latency to every commit |
+| Check it beside each upload | Chosen. One HEAD for each segment, an estimated 8% of the PUT's price. Any later check also confirms an earlier upload, so a slow HEAD delays nothing |
+
+The rejected options were not built. A write whose upload overlaps the replacement can still be acknowledged; it is lost like the
+writes before it.
+
+A sequencer remembers the furthest head that it has seen, also as a standby, and verifies that header before it seals anything.
+Processes that all start after the restore know nothing of the lost part, which is what a deliberate restore needs.

@@ -1,0 +1,85 @@
+//! Buckets that are versioned, hold foreign objects or ignore conditions.
+
+use logkv_log::format::Epoch;
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::support::{Cluster, wait_until};
+
+async fn count_scanned_markers(cluster: &Cluster) -> [u64; 2] {
+    let prefixes = cluster.get_bucket_statistics().await.prefixes;
+    ["checkpoints", "log"].map(|prefix| prefixes[prefix].scanned_marker_count)
+}
+
+async fn count_deleted_segments(cluster: &Cluster) -> u64 {
+    cluster.get_bucket_statistics().await.prefixes["log"].deleted_object_count
+}
+
+/// Writes until one pass has deleted the first segment of the epoch, and another has followed.
+async fn wait_for_deletion_passes(cluster: &Cluster) {
+    let client = cluster.create_client();
+    let first_segment = Epoch(cluster.wait_for_standby().await.epoch).get_position(0);
+    let path =
+        cluster.get_path(&format!("bucket/objects/{}.object", first_segment.get_object_name()));
+    let mut previous_count = None;
+    wait_until("two passes have deleted segments", async || {
+        let is_deleted = !path.exists();
+        client.put("acme", "key", "value").await.unwrap();
+        let deleted_count = count_deleted_segments(cluster).await;
+        is_deleted && deleted_count > *previous_count.get_or_insert(deleted_count)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn sequencers_list_across_no_delete_marker() {
+    let mut cluster = Cluster::start_with_profile("versioned", &["--retention=5s"]).await;
+    wait_for_deletion_passes(&cluster).await;
+    cluster.restart_process(cluster.get_active_sequencer().await.pid, Signal::KILL).await;
+    wait_for_deletion_passes(&cluster).await;
+    assert_eq!(count_scanned_markers(&cluster).await, [0, 0]);
+    cluster.restart_cold().await;
+    wait_for_deletion_passes(&cluster).await;
+    assert_eq!(count_scanned_markers(&cluster).await, [0, 0]);
+    tokio::join!(cluster.list_objects("checkpoints"), cluster.list_objects("log"));
+    assert!(!count_scanned_markers(&cluster).await.contains(&0));
+}
+
+#[tokio::test]
+async fn directory_markers_do_not_affect_recovery_or_the_maintenance_commands() {
+    let mut cluster = Cluster::start(&[]).await;
+    cluster.create_client().put("acme", "key", "value").await.unwrap();
+    cluster.wait_until_indexed().await;
+    cluster.stop_processes().await;
+    for prefix in
+        ["checkpoints/state", "checkpoints/times", "epochs", "log/0000000001", "snapshots/log"]
+    {
+        // The files of the keys `PREFIX/` and `PREFIX//`.
+        for directory in [prefix.to_owned(), format!("{prefix}/%")] {
+            let directory = cluster.get_path("bucket/objects").join(directory);
+            std::fs::create_dir_all(&directory).unwrap();
+            std::fs::write(directory.join("%.object"), "").unwrap();
+        }
+    }
+    cluster.restart_processes().await;
+    cluster.create_client().put("acme", "key", "later").await.unwrap();
+    cluster.check_command(&["rebuild-index"]).await;
+    cluster.check_command(&["verify"]).await;
+}
+
+#[tokio::test]
+async fn verify_and_sequencer_refuse_an_existing_store_whose_bucket_ignores_conditions() {
+    let cluster = Cluster::start(&[]).await;
+    cluster.set_faults(json!([{"action": "ignore_conditions"}])).await;
+    let bucket = cluster.read_description().bucket;
+    let mut sequencer = cluster.create_command(&[
+        "sequencer",
+        "--listen=127.0.0.1:0",
+        "--bucket-url",
+        &bucket.store_url,
+    ]);
+    cluster.assert_failure(sequencer.envs(bucket.environment), "If-None-Match").await;
+    let output = cluster.run_command(&["verify"]).await;
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stdout).contains("If-None-Match"), "{output:?}");
+}
