@@ -19,9 +19,10 @@ use super::network::{Endpoint, NetworkArguments};
 use super::process::{ProcessArguments, announce_readiness};
 use super::storage::StorageArguments;
 
-/// A miss of this size adds 3 ms of transfer to a request that takes 20 to 200 ms.
-const CACHE_CHUNK_SIZE_BYTES: u64 = 256 << 10;
-/// Rows, blocks and filters save more per byte than whole layers, so they get their memory first.
+/// Holds a typical value or block of keys, and a scan's next few.
+const CACHE_CHUNK_SIZE_BYTES: u64 = 16 << 10;
+/// Rows, blocks and filters save more per byte than whole layers, so up to this size they get half of the
+/// memory. The other half holds key files, which take a third of the size of their decoded blocks.
 const MIN_INDEX_MEMORY_BYTES: u64 = 1 << 30;
 /// A node that starts sooner needs no check, which halves the requests of hundreds that start together.
 const ACCESS_CHECK_DELAY: Duration = Duration::from_secs(3);
@@ -114,7 +115,7 @@ fn create_config(arguments: &ComputeArguments, url: String) -> Result<NodeConfig
     let memory_size_bytes =
         arguments.memory_size.map_or(machine::get_memory_size() / 2, |size| size.0);
     let index_size_bytes =
-        (memory_size_bytes / 4).max(memory_size_bytes.min(MIN_INDEX_MEMORY_BYTES));
+        (memory_size_bytes / 4).max((memory_size_bytes / 2).min(MIN_INDEX_MEMORY_BYTES));
     let cache = CacheConfig {
         directory,
         capacity_bytes,

@@ -8,7 +8,11 @@ use logkv_log::format::StoreDescriptor;
 use logkv_runtime::{Environment, ThreadPool};
 use logkv_storage::{Bucket, BucketClient, BucketError, S3Bucket, StripedBucket};
 use object_store::aws::AmazonS3Builder;
+use rustix::process::{Resource, getrlimit};
 use tokio::runtime::Handle;
+
+/// Connections to the bucket take at most a quarter of the limit on open files.
+const DESCRIPTORS_PER_CONNECTION: u64 = 4;
 
 /// The location of a store.
 #[derive(Args)]
@@ -60,7 +64,9 @@ impl StorageArguments {
     ) -> Result<BucketClient> {
         let bucket =
             self.open_on_threads(ThreadPool::Stream, "transfer", worker_thread_count.div_ceil(2))?;
-        Ok(BucketClient::new(environment, bucket))
+        let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let connection_count = (descriptor_count / DESCRIPTORS_PER_CONNECTION) as usize;
+        Ok(BucketClient::new(environment, bucket).with_connection_limit(connection_count))
     }
 
     /// Opens the bucket with its own connections, on `thread_count` new threads called `name`.

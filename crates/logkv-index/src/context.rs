@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_runtime::{Environment, ThreadPool};
-use logkv_storage::{BucketClient, ObjectCache};
+use logkv_storage::{BucketClient, CachedObject, ObjectCache};
 use tokio::sync::Semaphore;
 
+use crate::layer::KEY_FILE_KIND;
 use crate::memory::{PartCache, RowCache};
 use crate::read::ReadAheadTable;
 
@@ -100,6 +101,15 @@ impl IndexContext {
             cache,
             config,
         })
+    }
+
+    /// Returns the cache's handle of a layer file.
+    pub(crate) fn get_object(&self, name: &str, size_bytes: u64) -> Arc<CachedObject> {
+        let object = self.cache.get_object(name, size_bytes);
+        if name.ends_with(KEY_FILE_KIND) {
+            object.mark_as_index();
+        }
+        object
     }
 
     /// Speeds up the next gets of a few dozen keys, given their [`crate::ShardIndex::compute_row_hash`].

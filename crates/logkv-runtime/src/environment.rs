@@ -46,6 +46,11 @@ pub trait Platform: Send + Sync {
     /// Runs `work` on a thread where it may block.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
 
+    /// Returns whether time is virtual, so that nothing may run on a thread of its own.
+    fn is_simulated(&self) -> bool {
+        true
+    }
+
     /// Returns the share of the time since the calling thread's previous sample for which it was
     /// runnable without a core, if that is known.
     fn sample_core_wait(&self) -> Option<f64> {
@@ -130,6 +135,11 @@ impl Environment {
     /// See [`Platform::get_boot_id`].
     pub fn get_boot_id(&self) -> Option<String> {
         self.platform.get_boot_id()
+    }
+
+    /// See [`Platform::is_simulated`].
+    pub fn is_simulated(&self) -> bool {
+        self.platform.is_simulated()
     }
 
     /// See [`Platform::sample_core_wait`].

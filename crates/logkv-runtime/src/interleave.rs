@@ -20,6 +20,8 @@ static TURN_WAKER: LazyLock<Waker> = LazyLock::new(|| Arc::new(TurnWaker).into()
 thread_local! {
     /// Whether the last `Pending` was the end of a turn.
     static HAS_ENDED_TURN: Cell<bool> = const { Cell::new(false) };
+    /// Whether [`try_without_waiting`] is polling.
+    static IS_IN_ATTEMPT: Cell<bool> = const { Cell::new(false) };
 }
 
 struct TurnWaker;
@@ -65,6 +67,12 @@ pub fn wait_for_value<T: ?Sized>(value: &T) -> PrefetchWait {
     wait_for_prefetch()
 }
 
+/// Makes [`try_without_waiting`] return `None`, and is ready at once anywhere else. An attempt's future is
+/// dropped, so I/O that it started would be wasted.
+pub fn end_attempt() -> impl Future<Output = ()> {
+    poll_fn(|_| if IS_IN_ATTEMPT.get() { Poll::Pending } else { Poll::Ready(()) })
+}
+
 /// Returns the output of `future`, or `None` if it waits for anything but a prefetch.
 pub fn try_without_waiting<F: Future>(future: F) -> impl Future<Output = Option<F::Output>> {
     Attempt { future }
@@ -84,7 +92,9 @@ impl<F: Future> Future for Attempt<F> {
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let waker = if is_interleaved(context) { context.waker() } else { Waker::noop() };
         let has_sibling_ended_turn = HAS_ENDED_TURN.replace(false);
+        let is_nested = IS_IN_ATTEMPT.replace(true);
         let poll = self.project().future.poll(&mut Context::from_waker(waker));
+        IS_IN_ATTEMPT.set(is_nested);
         let has_ended_turn = poll.is_pending() && HAS_ENDED_TURN.get();
         HAS_ENDED_TURN.set(has_sibling_ended_turn || has_ended_turn);
         match poll {

@@ -37,7 +37,7 @@ pub use environment::{Environment, Platform, TimeoutError};
 pub use hash::{HashMap, HashSet};
 pub use hyper_support::HyperTimer;
 pub use interleave::{
-    PrefetchWait, interleave, try_without_waiting, wait_for_prefetch, wait_for_value,
+    PrefetchWait, end_attempt, interleave, try_without_waiting, wait_for_prefetch, wait_for_value,
 };
 pub use network::{Connection, Listener, Network, Transport, is_loopback_address};
 pub use prefetch::{prefetch_memory, prefetch_value, search_cold_items};

@@ -84,6 +84,10 @@ impl Platform for SystemPlatform {
         runtime.map_or(&self.runtime, Runtime::handle).spawn(task);
     }
 
+    fn is_simulated(&self) -> bool {
+        false
+    }
+
     fn sample_core_wait(&self) -> Option<f64> {
         crate::core_wait::sample_core_wait(self.get_instant())
     }

@@ -67,6 +67,21 @@ impl ThreadPool {
         builder.build()
     }
 
+    /// Runs `work` on a new thread that is called `name`, and is scheduled as this pool's.
+    pub fn start_thread(
+        self,
+        name: &str,
+        work: impl FnOnce() + Send + 'static,
+    ) -> std::io::Result<()> {
+        let run = move || {
+            leave_request_core();
+            self.schedule_current_thread();
+            work();
+            remove_current_thread();
+        };
+        std::thread::Builder::new().name(name.into()).spawn(run).map(drop)
+    }
+
     /// Makes the kernel schedule the calling thread as one of this pool. It needs no privilege.
     #[cfg(target_os = "linux")]
     pub fn schedule_current_thread(self) {

@@ -51,9 +51,15 @@ pub enum BucketError {
     /// The configuration or the credentials are wrong; a retry will not help.
     #[error("the bucket refused the request: {0}")]
     Refused(String),
-    /// A timeout, throttling or a server error. A write may have been applied, or may still be.
+    /// A timeout or a server error. A write may have been applied, or may still be.
     #[error("bucket request failed: {0}")]
     Transient(String),
+    /// The bucket throttled one attempt. [`crate::BucketClient`] reports it as [`Self::Transient`].
+    #[error("bucket request failed: {0}")]
+    SlowDown(String),
+    /// The cache refused a read, since its tenant has too many waiting for this tier.
+    #[error("too many reads that are not in memory are waiting in the node's {0} queue")]
+    QueueFull(&'static str),
 }
 
 impl BucketError {
@@ -69,9 +75,12 @@ impl BucketError {
             Self::Refused(_) => {
                 "the bucket refused the request; the server's log has the cause".into()
             }
-            Self::Transient(_) => "a bucket request failed; the server's log has the cause".into(),
+            Self::Transient(_) | Self::SlowDown(_) => {
+                "a bucket request failed; the server's log has the cause".into()
+            }
             Self::NotFound(_)
             | Self::Conflict(_)
+            | Self::QueueFull(_)
             | Self::Corrupt { .. }
             | Self::NewerFormat { .. } => self.to_string(),
         }

@@ -57,7 +57,7 @@ pub struct BucketClient {
 impl BucketClient {
     /// Creates a client with [`Priority::Control`].
     pub fn new(environment: Environment, bucket: Arc<dyn Bucket>) -> Self {
-        let limiter = Arc::new(Limiter::new(environment.get_instant()));
+        let limiter = Arc::new(Limiter::new(environment.get_instant(), usize::MAX));
         Self {
             environment,
             probe_bucket: bucket.clone(),
@@ -67,6 +67,13 @@ impl BucketClient {
             is_eager: false,
             min_hedge_delay: Duration::ZERO,
         }
+    }
+
+    /// Returns a client with a new limit, under which at most `connection_count` requests are in flight,
+    /// apart from hedges and those with [`Priority::Control`].
+    pub fn with_connection_limit(self, connection_count: usize) -> Self {
+        let limiter = Arc::new(Limiter::new(self.environment.get_instant(), connection_count));
+        Self { limiter, ..self }
     }
 
     /// Returns a handle whose requests have `priority`, under the same limit.
@@ -105,9 +112,20 @@ impl BucketClient {
         &self.bucket
     }
 
-    /// Sets this process's share of the bucket's request rate.
+    /// Sets this process's share of the request rate that any bucket allows. Cache misses raise the rate
+    /// above it until the bucket throttles.
     pub fn set_request_budget(&self, requests_per_s: f64) {
         self.limiter.set_budget(requests_per_s);
+    }
+
+    /// Lets the request rate grow if it is exhausted.
+    pub(crate) fn record_demand(&self) {
+        self.limiter.record_demand(self.environment.get_instant());
+    }
+
+    /// Returns the foreground requests in flight at the current rate, if each takes `request_time`.
+    pub(crate) fn get_request_concurrency(&self, request_time: Duration) -> usize {
+        self.limiter.get_concurrency(request_time)
     }
 
     /// Returns the bytes that one connection transfers in the time that the budget allows for two
@@ -323,8 +341,15 @@ impl BucketClient {
                 Some(outcome) = attempts.next() => outcome,
                 () = environment.sleep_until(next_start), if has_capacity => continue,
             };
-            let outcome =
-                outcome.unwrap_or_else(|error| Err(BucketError::Transient(error.to_string())));
+            let outcome = match outcome {
+                Ok(Err(BucketError::SlowDown(message))) => {
+                    metrics::counter!("logkv_bucket_throttled_total").increment(1);
+                    self.limiter.record_throttling(environment.get_instant());
+                    Err(BucketError::Transient(message))
+                }
+                Ok(outcome) => outcome,
+                Err(error) => Err(BucketError::Transient(error.to_string())),
+            };
             let is_failure =
                 matches!(outcome, Err(BucketError::Transient(_) | BucketError::Conflict(_)));
             self.limiter.record_outcome(environment.get_instant(), is_failure);

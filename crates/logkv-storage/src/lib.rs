@@ -9,13 +9,17 @@ mod client;
 pub mod envelope;
 mod limiter;
 mod memory;
+mod rate_probe;
 mod s3;
 mod striped;
 #[cfg(feature = "testing")]
 pub mod testing;
 
 pub use bucket::{Bucket, BucketError, ObjectInfo};
-pub use cache::{CacheConfig, CacheStatistics, CachedObject, ObjectCache};
+pub use cache::{
+    CacheConfig, CacheQuota, CacheStatistics, CachedObject, MAX_QUEUE_DELAY, ObjectCache,
+    READ_AHEAD_BYTES, Residency, charge_tenant,
+};
 pub use client::{BucketClient, CreateOutcome};
 pub use limiter::Priority;
 pub use memory::MemoryBucket;

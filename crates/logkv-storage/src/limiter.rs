@@ -1,15 +1,17 @@
 //! The limit on a process's bucket requests.
 //!
-//! Requests are paced to the budget that the sequencer grants, which leaves capacity for its own lease
-//! probes and uploads. A failure halves the pace and successes restore it. Each priority has its own
-//! concurrency limit, and a lower priority takes a token only from a fuller token bucket, so that it
-//! gets what the higher ones leave, but at least a tenth.
+//! Requests are paced to the node's budget, which leaves capacity for the sequencer's lease probes and
+//! uploads, times the factor of a [`RateProbe`]. A failure halves the pace and successes restore it. Each
+//! priority has its own concurrency limit, and a lower priority takes a token only from a fuller token
+//! bucket, so that it gets what the higher ones leave, but at least a tenth.
 
 use std::time::Duration;
 
 use logkv_runtime::{Environment, Instant};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::rate_probe::RateProbe;
 
 /// More slow operations than this mean that the bucket or the link is saturated, and duplicates would
 /// keep it so.
@@ -36,6 +38,8 @@ const MAX_DUPLICATE_TOKENS: f64 = 16.0;
 const MAX_YIELDED_TOKENS: f64 = 10.0;
 /// Any share above 0 lets a waiting flush take the next token first.
 const FOREGROUND_RESERVED_SHARE: f64 = 0.01;
+/// With less than this share of the burst left, reads use the whole rate.
+const EXHAUSTED_SHARE: f64 = 0.2;
 const MAX_TOKEN_WAIT: Duration = Duration::from_millis(250);
 
 /// Who waits for a request. The most urgent sorts first.
@@ -59,6 +63,8 @@ pub(crate) struct Limiter {
     queues: [Queue; 4],
     /// One permit for each operation that has several attempts in flight.
     hedges: Semaphore,
+    max_foreground_count: usize,
+    rate_gauge: metrics::Gauge,
 }
 
 struct Queue {
@@ -73,6 +79,7 @@ struct Pace {
     budget_per_s: f64,
     /// From `MIN_BUDGET_SHARE` to 1.
     budget_share: f64,
+    probe: RateProbe,
     token_count: f64,
     duplicate_token_count: f64,
     start_time: Instant,
@@ -81,6 +88,20 @@ struct Pace {
 }
 
 impl Pace {
+    fn get_rate(&self) -> f64 {
+        self.budget_per_s * self.budget_share * self.probe.get_factor(self.refill_time)
+    }
+
+    /// Returns the rate and the burst.
+    fn refill_tokens(&mut self, now: Instant) -> (f64, f64) {
+        let rate_per_s = self.get_rate();
+        let ramp_share = (now - self.start_time).div_duration_f64(BURST_RAMP_TIME).min(1.0);
+        let burst = (rate_per_s / 4.0).max(MIN_BURST_REQUESTS * ramp_share).max(2.0);
+        let refill = (now - self.refill_time).as_secs_f64() * rate_per_s;
+        (self.token_count, self.refill_time) = ((self.token_count + refill).min(burst), now);
+        (rate_per_s, burst)
+    }
+
     /// Takes a token if `reserved_share` of the burst remains or the request has waited long enough
     /// since `start`. Otherwise returns how long to wait.
     fn take_token(
@@ -89,11 +110,7 @@ impl Pace {
         start: Instant,
         reserved_share: f64,
     ) -> Result<(), Duration> {
-        let rate_per_s = self.budget_per_s * self.budget_share;
-        let ramp_share = (now - self.start_time).div_duration_f64(BURST_RAMP_TIME).min(1.0);
-        let burst = (rate_per_s / 4.0).max(MIN_BURST_REQUESTS * ramp_share).max(2.0);
-        let refill = (now - self.refill_time).as_secs_f64() * rate_per_s;
-        (self.token_count, self.refill_time) = ((self.token_count + refill).min(burst), now);
+        let (rate_per_s, burst) = self.refill_tokens(now);
         let mut deficit = 1.0 + burst * reserved_share - self.token_count;
         if reserved_share > 0.0 {
             deficit = deficit.min(MAX_YIELDED_TOKENS - (now - start).as_secs_f64() * rate_per_s);
@@ -107,11 +124,20 @@ impl Pace {
 }
 
 impl Limiter {
-    pub fn new(now: Instant) -> Self {
+    /// The priorities divide `connection_count`, unless that is more than they can use.
+    pub fn new(now: Instant, connection_count: usize) -> Self {
+        let limits =
+            [(512, 4, 0.0), (2048, 2, FOREGROUND_RESERVED_SHARE), (128, 8, 0.25), (64, 8, 0.5)];
+        let queues = limits.map(|(max_permit_count, divisor, reserved_share)| Queue {
+            permits: Semaphore::new((connection_count / divisor).clamp(1, max_permit_count)),
+            head: Default::default(),
+            reserved_share,
+        });
         Self {
             pace: Mutex::new(Pace {
                 budget_per_s: DEFAULT_REQUESTS_PER_S,
                 budget_share: 1.0,
+                probe: RateProbe::default(),
                 token_count: MIN_BURST_REQUESTS,
                 duplicate_token_count: 0.0,
                 start_time: now,
@@ -119,13 +145,9 @@ impl Limiter {
                 decrease_time: now,
             }),
             hedges: Semaphore::new(MAX_HEDGED_OPERATIONS),
-            queues: [(512, 0.0), (512, FOREGROUND_RESERVED_SHARE), (128, 0.25), (64, 0.5)].map(
-                |(permit_count, reserved_share)| Queue {
-                    permits: Semaphore::new(permit_count),
-                    head: Default::default(),
-                    reserved_share,
-                },
-            ),
+            max_foreground_count: queues[1].permits.available_permits(),
+            rate_gauge: metrics::gauge!("logkv_bucket_request_limit_per_second"),
+            queues,
         }
     }
 
@@ -138,8 +160,28 @@ impl Limiter {
         self.pace.lock().budget_per_s
     }
 
+    pub fn get_concurrency(&self, request_time: Duration) -> usize {
+        let request_count = self.pace.lock().get_rate() * request_time.as_secs_f64();
+        self.max_foreground_count.min(request_count as usize)
+    }
+
+    pub fn record_demand(&self, now: Instant) {
+        let mut pace = self.pace.lock();
+        let (rate_per_s, burst) = pace.refill_tokens(now);
+        self.rate_gauge.set(rate_per_s);
+        if pace.token_count < 1.0 + burst * EXHAUSTED_SHARE && pace.budget_share == 1.0 {
+            pace.probe.record_exhaustion(now);
+        }
+    }
+
+    pub fn record_throttling(&self, now: Instant) {
+        self.pace.lock().probe.record_throttling(now);
+    }
+
     pub fn set_budget(&self, requests_per_s: f64) {
-        self.pace.lock().budget_per_s = requests_per_s.max(1.0);
+        let mut pace = self.pace.lock();
+        pace.budget_per_s = requests_per_s.max(1.0);
+        self.rate_gauge.set(pace.get_rate());
     }
 
     /// Waits until a request may start. The caller holds the permit until it ends.

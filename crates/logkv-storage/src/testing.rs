@@ -34,6 +34,8 @@ impl Request {
 pub enum Fault {
     /// A server error, without effect.
     Fail,
+    /// A 503, without effect.
+    SlowDown,
     /// A 409, without effect.
     Conflict,
     /// The request takes effect, and its response is lost.
@@ -99,6 +101,7 @@ impl TestBucket {
             let error = BucketError::Transient("injected fault".into());
             let outcome = match fault {
                 Some(Fault::Fail) => Err(error),
+                Some(Fault::SlowDown) => Err(BucketError::SlowDown("injected fault".into())),
                 Some(Fault::Conflict) => Err(BucketError::Conflict(name)),
                 Some(Fault::DropResponse) => effect.await.and(Err(error)),
                 Some(Fault::Delay(_)) | None => effect.await,

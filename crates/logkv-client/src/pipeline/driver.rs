@@ -266,7 +266,10 @@ impl Driver {
         // A request that timed out or moved to another node is no longer in flight here.
         let Some(mut request) = self.in_flight.remove_request(response.id) else { return };
         match &response.outcome {
-            Some(Outcome::Error(error)) if error.code() == v1::ErrorCode::Throttled => {
+            // Only the node can tell a miss from a hit, which must not be refused with it.
+            Some(Outcome::Error(error))
+                if error.code() == v1::ErrorCode::Throttled && !error.uncached() =>
+            {
                 let now = self.router.environment.get_instant();
                 self.throttle.record_refusal(request.get_class(), now);
             }

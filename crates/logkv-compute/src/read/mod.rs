@@ -16,6 +16,7 @@ use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::v1::{self, Scope, point};
 use logkv_protocol::validation::{parse_page_limit, validate_key, validate_key_part};
 use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash, Txid};
+use logkv_storage::charge_tenant;
 
 use self::cursor::Continuation;
 pub use self::cursor::expand_scan_cursor;
@@ -221,7 +222,7 @@ impl Read {
     ) -> Result<Outcome> {
         state.acquire_replica(self.tenant_hash).await.read_count.fetch_add(1, Relaxed);
         let index = state.acquire_index(self.tenant_hash, snapshots[0].max(snapshots[1])).await?;
-        self.execute(state, &index, snapshots).await
+        charge_tenant(self.tenant_hash.0, pin!(self.execute(state, &index, snapshots))).await
     }
 
     /// Reads `index`, which has applied `snapshots`. It is ready at once if the data is cached.

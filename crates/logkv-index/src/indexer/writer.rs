@@ -52,7 +52,7 @@ impl LayerWriter {
     /// Uploads a layer file, and keeps it in this node's cache.
     pub(super) async fn upload_file(self, file: NewFile, priority: Priority) {
         let payload = file.bytes.clone();
-        let object = self.context.cache.get_object(&file.name, payload.len() as u64);
+        let object = self.context.get_object(&file.name, payload.len() as u64);
         let insert = self.context.environment.run_blocking(move || object.insert(&payload));
         futures::join!(self.upload_description(file, priority), insert);
     }

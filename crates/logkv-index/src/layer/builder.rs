@@ -19,6 +19,9 @@ use crate::manifest::{KeyFileMeta, ObjectMeta, RunMeta, SourceMeta};
 /// The unit in which a replay reads a tenant's transactions.
 const SOURCE_CHUNK_BYTES: usize = 256 << 10;
 
+/// The end of a key file's name.
+pub(crate) const KEY_FILE_KIND: &str = "keys";
+
 /// A file that is built and not yet uploaded.
 pub(crate) struct NewFile {
     pub name: String,
@@ -132,7 +135,7 @@ impl KeyFileBuilder {
         }
         let file = std::mem::take(self);
         let Some(max_txid) = file.blocks.iter().map(|block| block.max_txid).max() else { return };
-        let object = sink.add_file("keys", file.bytes, |name| {
+        let object = sink.add_file(KEY_FILE_KIND, file.bytes, |name| {
             let filter = Filter::build(&file.key_hashes);
             KeyFileIndex::new(name, file.blocks, file.last_keys.into(), filter).encode()
         });

@@ -9,6 +9,7 @@ use logkv_runtime::{interleave, prefetch_value};
 use logkv_storage::{BucketError, Priority};
 
 use super::entry::{Entry, compare_positions};
+use super::key_file::BlockBatch;
 use super::{Block, Run};
 
 /// Most seeks move a short way, which is cheaper by stepping than by searching.
@@ -26,13 +27,29 @@ pub(crate) struct RunCursor<'a> {
     block_rank: u64,
     /// `None` at the end.
     block: Option<Arc<Block>>,
+    /// Whether it has moved from one block to the next. A short scan may do that once, so it reads ahead
+    /// only from the second time.
+    is_sequential: bool,
+    /// The next blocks of a background cursor.
+    batch: Option<Box<BlockBatch>>,
 }
 
 impl<'a> RunCursor<'a> {
     /// Has no entry until a position is loaded.
     pub fn new(run: &'a Run, priority: Priority) -> Self {
-        let (file_index, block_index, entry_index, block_rank, block) = Default::default();
-        Self { run, priority, file_index, block_index, entry_index, block_rank, block }
+        let (file_index, block_index, entry_index, block_rank, block, is_sequential, batch) =
+            Default::default();
+        Self {
+            run,
+            priority,
+            file_index,
+            block_index,
+            entry_index,
+            block_rank,
+            block,
+            is_sequential,
+            batch,
+        }
     }
 
     /// Starts at the first entry that is not before `position`.
@@ -52,7 +69,6 @@ impl<'a> RunCursor<'a> {
         cursors: &mut [Self],
         position: (&[u8], Txid),
     ) -> Result<(), BucketError> {
-        // A fetch continues when its future is dropped, so an attempt wastes nothing.
         let attempts = interleave(cursors.iter_mut().map(|cursor| cursor.load_position(position)));
         let mut loads = Vec::new();
         for (outcome, cursor) in attempts.await.into_iter().zip(cursors) {
@@ -185,13 +201,17 @@ impl<'a> RunCursor<'a> {
         (self.block, self.entry_index) = (None, 0);
         self.block_index += 1;
         while let Some(file) = self.run.key_files.get(self.file_index) {
-            // Background work reads every block, so a few large requests fetch them all.
-            if self.priority == Priority::Background && self.block_index == 1 {
-                file.object.prefetch_object(self.priority).await?;
-            }
             let index = file.load_index(self.priority).await?;
             if self.block_index < index.blocks.len() {
-                self.block = Some(file.load_block(&index, self.block_index, self.priority).await?);
+                self.block = Some(if self.priority == Priority::Background {
+                    file.load_batched_block(&index.blocks[self.block_index..], &mut self.batch)
+                        .await?
+                } else {
+                    if std::mem::replace(&mut self.is_sequential, true) {
+                        file.start_read_ahead(&index, self.block_index);
+                    }
+                    file.load_block(&index, self.block_index, self.priority).await?
+                });
                 self.block_rank = index.get_start_rank(self.block_index);
                 break;
             }
@@ -203,11 +223,19 @@ impl<'a> RunCursor<'a> {
     /// Moves to the first entry that is not before `position`. It does not depend on the cursor's
     /// state, so it can be repeated after a cancellation.
     async fn load_position(&mut self, position: (&[u8], Txid)) -> Result<(), BucketError> {
+        let had_block = self.block.is_some();
         (self.block, self.entry_index) = (None, 0);
         self.file_index = self.run.find_key_file(position).await;
         let Some(file) = self.run.key_files.get(self.file_index) else { return Ok(()) };
         let index = file.load_index(self.priority).await?;
-        self.block_index = index.find_block(position).await;
+        let previous_index =
+            std::mem::replace(&mut self.block_index, index.find_block(position).await);
+        if had_block
+            && self.block_index == previous_index + 1
+            && std::mem::replace(&mut self.is_sequential, true)
+        {
+            file.start_read_ahead(&index, self.block_index);
+        }
         prefetch_value(&index.blocks[self.block_index.saturating_sub(1)..self.block_index]);
         let block = file.load_block(&index, self.block_index, self.priority).await?;
         self.entry_index = block.find_first_entry(position).await.min(block.get_entry_count() - 1);

@@ -8,7 +8,7 @@ use futures::TryFutureExt;
 use logkv_protocol::{TenantHash, Txid};
 use logkv_runtime::{prefetch_value, search_cold_items, wait_for_value};
 use logkv_storage::envelope::Stored;
-use logkv_storage::{BucketError, CachedObject, Priority};
+use logkv_storage::{BucketError, CachedObject, Priority, READ_AHEAD_BYTES};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -19,6 +19,9 @@ use super::footer::diagnose_footer;
 use crate::IndexContext;
 use crate::manifest::KeyFileMeta;
 use crate::memory::{FileId, Part, Shortcut};
+
+/// The compressed blocks that a compaction reads at once from each of its inputs.
+const BLOCK_BATCH_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct BlockMeta {
@@ -134,6 +137,20 @@ impl KeyFileIndex {
     }
 }
 
+/// Consecutive verified blocks of one key file.
+pub(super) struct BlockBatch {
+    file: FileId,
+    offset: u64,
+    bytes: Bytes,
+}
+
+impl BlockBatch {
+    fn find_block(&self, file: FileId, meta: &BlockMeta) -> Option<&[u8]> {
+        let start = u64::from(meta.extent.offset).checked_sub(self.offset)? as usize;
+        self.bytes.get(start..start + meta.extent.length as usize).filter(|_| file == self.file)
+    }
+}
+
 pub(super) struct KeyFile {
     pub id: FileId,
     pub object: Arc<CachedObject>,
@@ -152,7 +169,7 @@ impl KeyFile {
         Self {
             last_tenant_hash: parse_tenant_hash(&last_entry.0),
             id: FileId::from_name(&object.name),
-            object: context.cache.get_object(&object.name, object.size_bytes),
+            object: context.get_object(&object.name, object.size_bytes),
             footer_offset: object.footer_offset,
             index: Shortcut::default(),
             context: context.clone(),
@@ -209,6 +226,45 @@ impl KeyFile {
             return Ok(block);
         }
         Box::pin(self.read_block(index, block_index, priority)).await
+    }
+
+    /// Loads the first of `blocks` for a reader of all of them, which keeps `batch` between calls. It
+    /// takes few requests and does not depend on any cache's size.
+    pub async fn load_batched_block(
+        &self,
+        blocks: &[BlockMeta],
+        batch: &mut Option<Box<BlockBatch>>,
+    ) -> Result<Arc<Block>, BucketError> {
+        let decode_first =
+            |batch: &BlockBatch| Block::decode(batch.find_block(self.id, &blocks[0])?);
+        if let Some(block) = batch.as_deref().and_then(decode_first) {
+            return Ok(Arc::new(block));
+        }
+        let offset = blocks[0].extent.get_range().start;
+        let is_included =
+            |meta: &BlockMeta| meta.extent.get_range().start < offset + BLOCK_BATCH_BYTES;
+        let blocks = &blocks[..blocks.partition_point(is_included).max(1)];
+        let decode = |bytes| {
+            let batch = BlockBatch { file: self.id, offset, bytes };
+            let is_valid =
+                |meta| batch.find_block(self.id, meta).map(xxh3_64) == Some(meta.checksum);
+            Some((blocks.iter().all(is_valid).then(|| decode_first(&batch))??, batch))
+        };
+        let range = offset..blocks[blocks.len() - 1].extent.get_range().end;
+        let (block, next_batch) =
+            self.object.read_once(range, Priority::Background, decode).await?;
+        *batch = Some(Box::new(next_batch));
+        Ok(Arc::new(block))
+    }
+
+    /// Starts fetching the blocks from `block_index` on, unless that one is cached.
+    pub fn start_read_ahead(&self, index: &KeyFileIndex, block_index: usize) {
+        if !self.object.is_complete()
+            && self.context.parts.find_block(self.id, block_index).is_none()
+            && let Some(meta) = index.blocks.get(block_index)
+        {
+            self.object.start_read_ahead(meta.extent.get_range(), READ_AHEAD_BYTES);
+        }
     }
 
     async fn read_block(

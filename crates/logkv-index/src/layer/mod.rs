@@ -16,7 +16,9 @@ mod source;
 mod tests;
 
 pub(crate) use block::Block;
-pub(crate) use builder::{FileSink, KeyFileBuilder, NewFile, SourceBuilder, build_delta};
+pub(crate) use builder::{
+    FileSink, KEY_FILE_KIND, KeyFileBuilder, NewFile, SourceBuilder, build_delta,
+};
 pub(crate) use cursor::RunCursor;
 pub(crate) use entry::{
     Entry, Extent, SortKey, ValueLocation, compare_positions, compute_digest,
@@ -24,6 +26,5 @@ pub(crate) use entry::{
 };
 pub(crate) use key_file::KeyFileIndex;
 pub(crate) use merger::EntryMerger;
-pub(crate) use prefetch::FETCH_SIZE_BYTES;
 pub(crate) use run::{Run, StoredValue};
 pub(crate) use source::{ExtentRead, SourceDirectory, SourceFile, prefetch_extents, read_extents};

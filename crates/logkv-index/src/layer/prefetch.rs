@@ -1,13 +1,9 @@
 //! Fetching the blocks that a scan is about to read.
 
-use futures::FutureExt;
 use logkv_protocol::Txid;
-use logkv_storage::{BucketError, Priority};
+use logkv_storage::{BucketError, Priority, READ_AHEAD_BYTES};
 
 use super::Run;
-
-/// The unit in which a node's object cache fetches a miss.
-pub(crate) const FETCH_SIZE_BYTES: u64 = 256 << 10;
 
 impl Run {
     /// Starts caching up to `size_bytes` of the blocks between two sort keys. Waits only for footers.
@@ -31,10 +27,9 @@ impl Run {
             if file.object.is_complete() {
                 continue;
             }
-            for chunk in first_offset / FETCH_SIZE_BYTES..end_offset.div_ceil(FETCH_SIZE_BYTES) {
-                // A miss of one byte fetches its chunk, and continues when its future is dropped.
-                let offset = first_offset.max(chunk * FETCH_SIZE_BYTES);
-                file.object.read(offset..offset + 1, Priority::Foreground, Some).now_or_never();
+            for part in first_offset / READ_AHEAD_BYTES..end_offset.div_ceil(READ_AHEAD_BYTES) {
+                let offset = first_offset.max(part * READ_AHEAD_BYTES);
+                file.object.start_read_ahead(offset..(part + 1) * READ_AHEAD_BYTES, 0);
             }
         }
         Ok(())

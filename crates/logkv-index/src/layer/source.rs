@@ -4,12 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::TryFutureExt;
 use futures::future::try_join_all;
 use logkv_log::record::TransactionView;
 use logkv_protocol::{HashRange, TenantHash, Txid};
-use logkv_runtime::{prefetch_value, wait_for_prefetch};
+use logkv_runtime::{prefetch_value, try_without_waiting, wait_for_prefetch};
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketError, CachedObject, Priority};
 use serde::{Deserialize, Serialize};
@@ -78,7 +77,7 @@ impl SourceFile {
     pub(super) fn open(context: &Arc<IndexContext>, meta: &SourceMeta) -> Self {
         Self {
             id: FileId::from_name(&meta.object.name),
-            object: context.cache.get_object(&meta.object.name, meta.object.size_bytes),
+            object: context.get_object(&meta.object.name, meta.object.size_bytes),
             tenants: meta.tenants,
             through_txid: meta.through_txid,
             footer_offset: meta.object.footer_offset,
@@ -214,9 +213,11 @@ pub(crate) async fn read_extents(
         }),
     };
     for group in members.chunk_by(is_neighbor) {
-        // A foreground fetch continues when its future is dropped, so this attempt wastes nothing.
-        let is_attempted = priority == Priority::Foreground && missed.is_empty();
-        match is_attempted.then(|| read_group(group, priority).now_or_never()).flatten() {
+        let attempt = match priority == Priority::Foreground && missed.is_empty() {
+            true => try_without_waiting(read_group(group, priority)).await,
+            false => None,
+        };
+        match attempt {
             Some(bytes) => store_group(group, bytes?),
             None => missed.push(group),
         }

@@ -17,6 +17,7 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 use logkv_protocol::{Result, Tenant, TenantHash, Txid};
 use logkv_runtime::{Task, ThreadPool};
+use logkv_storage::{READ_AHEAD_BYTES, charge_tenant};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
@@ -24,7 +25,7 @@ use super::PREFIX_END;
 use super::merge::RangeQuery;
 use super::scan::{MergedPage, ScanPage};
 use crate::ShardIndex;
-use crate::layer::{FETCH_SIZE_BYTES, SortKey, StoredValue};
+use crate::layer::{SortKey, StoredValue};
 use crate::shard::ReadError;
 
 const MAX_WINDOW_BYTES: u64 = 16 << 20;
@@ -166,7 +167,8 @@ impl ShardIndex {
         let (page_sender, pages) = mpsc::unbounded_channel();
         let (taken_weight_bytes, progress) = watch::channel(0);
         let planner = index.plan_pages(query.clone(), page_sender, progress);
-        let _planner = self.context.environment.spawn_task(planner);
+        let _planner =
+            self.context.environment.spawn_task(charge_tenant(query.tenant.0.0, planner));
         let read_ahead =
             ReadAhead { pages, next_page: None, taken_weight_bytes, _planner, _permit };
         self.store_read_ahead(query, Arc::new(read_ahead.into()));
@@ -213,7 +215,7 @@ impl ShardIndex {
         query: PageQuery,
     ) -> (Task<Result<ScanPage>>, oneshot::Receiver<MergeResult>) {
         let (index, (sender, receiver)) = (self.clone(), oneshot::channel());
-        let read = async move {
+        let read = charge_tenant(query.tenant.0.0, async move {
             let sender = Mutex::new(Some(sender));
             let report_merge = |page: MergedPage<'_>| {
                 let result = (page.next_start.map(<[u8]>::to_vec), compute_weight(&page));
@@ -223,7 +225,7 @@ impl ShardIndex {
             index
                 .scan_with_observer(query.get_range_query(), query.at, options, &report_merge)
                 .await
-        };
+        });
         (self.context.environment.with_pool(ThreadPool::Background).spawn_task(read), receiver)
     }
 
@@ -234,6 +236,8 @@ impl ShardIndex {
         let start = SortKey::new(tenant, start);
         let end = SortKey::new(tenant, &[prefix, &[PREFIX_END]].concat());
         let runs = window.iterate_runs(query.at);
+        let capacity_bytes = self.context.cache.get_read_ahead_capacity();
+        let size_bytes = size_bytes.min(capacity_bytes / runs.clone().count().max(1) as u64);
         let prefetches: Vec<_> =
             runs.map(|run| run.prefetch_blocks((&start, &end), size_bytes)).collect();
         try_join_all(prefetches).await?;
@@ -247,7 +251,7 @@ type MergeResult = (Option<Vec<u8>>, u64);
 fn compute_weight(page: &MergedPage<'_>) -> u64 {
     let find_chunk = |value: &StoredValue<'_>| match value {
         StoredValue::InSource(read) if !read.source.object.is_complete() => {
-            Some((read.source.id, read.extent.get_range().start / FETCH_SIZE_BYTES))
+            Some((read.source.id, read.extent.get_range().start / READ_AHEAD_BYTES))
         }
         _ => None,
     };

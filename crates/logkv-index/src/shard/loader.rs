@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::shard::ShardState;
 use logkv_protocol::{HashRange, Txid};
 use logkv_runtime::Backoff;
-use logkv_storage::{BucketError, CachedObject, Priority};
+use logkv_storage::{BucketError, CacheQuota, CachedObject, Priority, Residency};
 use tokio::sync::watch;
 
 use super::partitions::{Contents, Partition};
@@ -22,7 +22,7 @@ use crate::memory::FileId;
 const CONCURRENT_PREFETCHES: usize = 8;
 /// A manifest is switched to after this long even if its files are not cached, to bound the tail.
 const PREFETCH_TIMEOUT: Duration = Duration::from_secs(3);
-/// An idle shard checks this often that its files are still cached and marked as resident.
+/// An idle shard checks this often that its files are still cached and within its quota.
 const RESIDENCY_INTERVAL: Duration = Duration::from_secs(10);
 /// The files of older closed windows are left to the cache's own eviction.
 const MAX_TRACKED_WINDOWS: usize = 8;
@@ -33,11 +33,15 @@ type ClosedFiles = VecDeque<(Txid, Vec<Arc<CachedObject>>)>;
 pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Receiver<ShardState>) {
     let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
     let (mut closed_files, mut allows_substitutes) = (ClosedFiles::new(), true);
+    let Some(quota) = index.upgrade().map(|shard| shard.context.cache.create_quota()) else {
+        return;
+    };
     while let Some(shard) = index.upgrade() {
         let (context, range) = (shard.context.clone(), shard.range);
         let name = states.borrow_and_update().manifest_name.clone();
-        let outcome =
-            shard.switch_manifest(name.clone(), allows_substitutes, &mut closed_files).await;
+        let outcome = shard
+            .switch_manifest(name.clone(), allows_substitutes, &quota, &mut closed_files)
+            .await;
         *shard.last_load.lock() = (name, outcome.as_ref().err().cloned());
         let (id, missing_object_signal) = (shard.id, shard.missing_object_signal.clone());
         // The task must not keep the shard alive while it waits.
@@ -70,7 +74,7 @@ pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Recei
     }
 }
 
-/// Caches the files of `window` while the cache has capacity: key files first, and newer runs first.
+/// Caches the pinned files of `window`.
 async fn prefetch_files(
     context: &Arc<IndexContext>,
     window: &Window,
@@ -79,8 +83,11 @@ async fn prefetch_files(
     if !context.config.prefetches_current_state {
         return Ok(());
     }
-    let prefetches = stream::iter(list_missing_objects(window, range))
-        .take_while(|object| std::future::ready(context.cache.has_capacity(object.get_size())))
+    let missing: Vec<_> = iterate_objects_by_priority(window, range)
+        .filter(|object| !object.is_complete() && object.get_residency() == Residency::Pinned)
+        .cloned()
+        .collect();
+    let prefetches = stream::iter(missing)
         .map(|object| async move { object.prefetch_object(Priority::Background).await });
     prefetches.buffer_unordered(CONCURRENT_PREFETCHES).boxed().try_collect::<()>().await?;
     for run in &window.runs {
@@ -91,11 +98,15 @@ async fn prefetch_files(
     Ok(())
 }
 
-fn list_missing_objects(window: &Window, range: HashRange) -> Vec<Arc<CachedObject>> {
+/// Returns the key files first, and newer runs first.
+fn iterate_objects_by_priority(
+    window: &Window,
+    range: HashRange,
+) -> impl Iterator<Item = &Arc<CachedObject>> {
     let runs = || window.runs.iter().rev();
-    let sources = runs().flat_map(|run| run.iterate_sources(range)).map(|source| &source.object);
-    let objects = runs().flat_map(|run| run.iterate_key_objects(range)).chain(sources);
-    objects.filter(|object| !object.is_complete()).cloned().collect()
+    let sources =
+        runs().flat_map(move |run| run.iterate_sources(range)).map(|source| &source.object);
+    runs().flat_map(move |run| run.iterate_key_objects(range)).chain(sources)
 }
 
 impl ShardIndex {
@@ -103,18 +114,19 @@ impl ShardIndex {
         self: &Arc<Self>,
         name: Option<String>,
         allows_substitutes: bool,
+        quota: &CacheQuota,
         closed_files: &mut ClosedFiles,
     ) -> Result<Arc<View>, BucketError> {
         let previous = self.partitions.get_view();
         if let Some(view) =
             previous.as_ref().filter(|view| view.name == name && !view.has_substitutes())
         {
-            self.mark_resident(view);
+            self.pin_files(&view.target_window, quota);
             return Ok(view.clone());
         }
         let manifest = self.read_manifest(name.as_deref()).await?;
         let mut view = View::open(&self.context, name, manifest, previous.as_deref());
-        self.mark_resident(&view);
+        self.pin_files(&view.target_window, quota);
         if let Some(previous) = previous.as_ref().filter(|_| allows_substitutes && self.is_warm()) {
             view.open_window =
                 Arc::new(view.target_window.substitute_runs(&previous.open_window, self.range));
@@ -132,7 +144,7 @@ impl ShardIndex {
                 shard.trim_tail(partition, watermark);
             }
             for object in obsolete.unwrap_or_default() {
-                object.set_obsolete();
+                object.set_residency(Residency::Obsolete);
                 shard.context.parts.remove_file(FileId::from_name(object.get_name()));
             }
             shard.context.cache.evict_objects();
@@ -149,8 +161,17 @@ impl ShardIndex {
         view.iterate_current_runs().flat_map(move |run| run.iterate_objects(range))
     }
 
-    fn mark_resident(&self, view: &View) {
-        self.iterate_current_objects(view).for_each(|object| object.set_resident(true));
+    /// Pins the first files of `window`, up to the replica's share of the cache.
+    fn pin_files(&self, window: &Window, quota: &CacheQuota) {
+        let objects = || iterate_objects_by_priority(window, self.range);
+        let quota_bytes = quota.request_bytes(objects().map(|object| object.get_size()).sum());
+        let mut size_bytes = 0;
+        for object in objects() {
+            size_bytes += object.get_size();
+            let is_pinned =
+                size_bytes <= quota_bytes && self.context.config.prefetches_current_state;
+            object.set_residency(if is_pinned { Residency::Pinned } else { Residency::Current });
+        }
     }
 
     /// Lets the cache evict the files that left the current state, and returns those that no read
@@ -170,7 +191,7 @@ impl ShardIndex {
             let is_closed = run.meta.through_txid <= image_txid;
             if is_closed { &mut closed } else { &mut obsolete }.extend(objects.cloned());
         }
-        closed.iter().for_each(|object| object.set_resident(false));
+        closed.iter().for_each(|object| object.set_residency(Residency::History));
         closed_files.extend((!closed.is_empty()).then_some((image_txid, closed)));
         let oldest_txid = view.manifest.get_oldest_txid();
         while let Some((_, objects)) = closed_files.pop_front_if(|(end, _)| *end <= oldest_txid) {

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use logkv_log::shard::{ShardId, ShardState};
 use logkv_protocol::{Error, HashRange, Result, Tenant, Txid};
 use logkv_runtime::Task;
-use logkv_storage::{BucketError, Priority};
+use logkv_storage::{BucketError, Priority, Residency};
 use parking_lot::{Mutex, RwLockReadGuard};
 use tokio::sync::{Notify, watch};
 
@@ -238,6 +238,6 @@ impl Drop for ShardIndex {
         let view = self.partitions.get_view();
         let runs = view.iter().flat_map(|view| view.iterate_current_runs());
         runs.flat_map(|run| run.iterate_objects(self.range))
-            .for_each(|object| object.set_resident(false));
+            .for_each(|object| object.set_residency(Residency::History));
     }
 }

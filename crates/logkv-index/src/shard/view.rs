@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use logkv_protocol::{Error, ErrorCode, HashRange, Result, Txid};
 use logkv_runtime::{prefetch_value, wait_for_prefetch, wait_for_value};
-use logkv_storage::{BucketError, Priority};
+use logkv_storage::{BucketError, MAX_QUEUE_DELAY, Priority};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -216,6 +216,11 @@ impl From<ReadError> for Error {
             }
             ReadError::Bucket(error @ (BucketError::NotFound(_) | BucketError::Corrupt { .. })) => {
                 Error::new(ErrorCode::DataCorrupt, error.get_public_message())
+            }
+            ReadError::Bucket(error @ BucketError::QueueFull(_)) => {
+                let mut error = Error::throttled(error.get_public_message(), MAX_QUEUE_DELAY);
+                error.uncached = Some(true);
+                error
             }
             ReadError::Bucket(error) => Error::unavailable(error.get_public_message()),
         }

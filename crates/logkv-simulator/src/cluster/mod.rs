@@ -13,7 +13,6 @@ use logkv_log::format::{Epoch, EpochClaim};
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, CacheConfig, ObjectCache};
 use parking_lot::Mutex;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
 
@@ -87,10 +86,7 @@ pub struct Cluster {
 impl Cluster {
     /// Starts every server on an empty bucket.
     pub fn start(world: World, random: Random, settings: Settings) -> Result<Arc<Self>> {
-        // Each cached object of each node holds a file descriptor.
-        let limit = getrlimit(Resource::Nofile);
-        setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).ok();
-        // On tmpfs, whether a read of the cache would block does not depend on the page cache.
+        // A real disk would only slow the run.
         let cache_directory = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new())?;
         let switch =
             Switch::new(world.clone(), random.create_child(), settings.max_network_latency);

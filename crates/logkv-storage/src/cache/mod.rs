@@ -1,53 +1,64 @@
-//! A bounded cache of immutable bucket objects, in memory and on local disk.
+//! A bounded cache of immutable bucket objects, in memory and in one file on local disk.
 //!
 //! A whole object enters the memory tier as the buffer that was uploaded or downloaded, and a hit is
 //! a slice of it. It is also written to disk while that stays below a modest rate, and otherwise only
-//! if it is evicted from memory while it is in use. So a layer that compaction soon replaces costs no
-//! copy and no disk write.
+//! if it is evicted from memory. So a layer that compaction soon replaces costs no copy and no disk write.
 //!
-//! On disk an object is a sparse file that is filled in chunks, and a hit is one `pread`. Both tiers
-//! evict whole objects, least recently used first, and objects that a replica marks as resident last.
+//! On disk a whole object is a few extents, so the memory that describes the disk follows the number of
+//! objects and not of bytes. A hit reads only the pages that it needs. A miss fetches *blocks*, which have a
+//! share of the same file (journal/disk-cache.md).
 //!
 //! The cache does not trust its disk and has no checksums of its own: every read passes a verifier,
 //! and bytes that fail it are fetched again. A disk error only turns hits into misses.
 
-mod downloads;
-mod file;
+mod blocks;
+mod catalog;
+mod disk;
+mod fair_queue;
+mod fetch;
 mod object;
+mod placement;
+mod quota;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use logkv_runtime::Instant;
+use logkv_runtime::{Environment, Instant, Task, ThreadPool};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
-use self::downloads::DownloadLimits;
-pub use self::object::CachedObject;
+use self::blocks::BlockTable;
+use self::disk::{Allocation, Disk};
+use self::fair_queue::FairQueue;
+pub use self::fair_queue::{MAX_QUEUE_DELAY, charge_tenant};
+use self::fetch::DownloadLimits;
+pub use self::fetch::READ_AHEAD_BYTES;
+pub use self::object::{CachedObject, Residency};
+pub use self::quota::CacheQuota;
 use crate::BucketClient;
 
-/// Each cached object holds a file descriptor.
-const MAX_CACHED_OBJECTS: usize = 8192;
-/// An object that is larger than this share of the memory tier goes to disk.
-const MIN_OBJECTS_IN_MEMORY: u64 = 8;
-/// The rate at which objects in memory are copied to disk for the next process.
-const WRITE_THROUGH_BYTES_PER_S: f64 = 16e6;
-const WRITE_THROUGH_BURST: Duration = Duration::from_secs(8);
-/// History that was not read for this long is dropped from memory without a copy on disk.
-const IDLE_TIME: Duration = Duration::from_secs(2);
+/// This share of the disk is reserved for blocks. They also use what whole objects leave.
+const BLOCK_SHARE_DIVISOR: u64 = 8;
+/// The table takes about 250 bytes for a block, so it stays at 3% of the memory tier.
+const MEMORY_BYTES_PER_BLOCK: u64 = 8 << 10;
+const BLOCK_COUNT_LIMITS: (u64, u64) = (1 << 14, 1 << 18);
+/// The reads that clients have in flight on the disk. An NVMe device reaches its rate with this many.
+const DISK_QUEUE_DEPTH: usize = 128;
+const DISK_READ_TIME: Duration = Duration::from_millis(1);
 
 /// The location and the limits of an [`ObjectCache`].
 #[derive(Clone, Debug)]
 pub struct CacheConfig {
-    /// Used by one process and one store. The cache deletes `*.partial` and `*.object` files in it.
+    /// Used by one store. Each process that shares it has its own `N.data` and `N.catalog`.
     pub directory: PathBuf,
     /// The limit on bytes on disk.
     pub capacity_bytes: u64,
     /// The limit on bytes in memory.
     pub memory_capacity_bytes: u64,
-    /// The unit in which a miss is fetched.
+    /// The unit in which a miss is fetched, before it is rounded up to the disk's alignment.
     pub chunk_size_bytes: u64,
 }
 
@@ -66,51 +77,82 @@ pub struct CacheStatistics {
 pub struct ObjectCache {
     config: CacheConfig,
     bucket: BucketClient,
-    /// Every object that has a handle or a file.
-    objects: Mutex<BTreeMap<String, Arc<CachedObject>>>,
-    size_bytes: AtomicU64,
-    file_count: AtomicUsize,
-    miss_count: AtomicU64,
+    /// Downloads run in the stream pool. Storing one may start a thread, which would stall a request
+    /// thread for as long as other threads are in page faults.
+    environment: Environment,
+    /// Every object that has a handle or a whole copy.
+    objects: Mutex<BTreeMap<Arc<str>, Arc<CachedObject>>>,
+    /// The objects that are discarded once they have no handle.
+    obsolete_names: Mutex<Vec<Arc<str>>>,
+    /// See [`Self::set_idle_timeout`].
+    idle_timeout: Mutex<Duration>,
+    next_sweep: Mutex<Instant>,
+    demands: Mutex<quota::Demands>,
+
+    /// The objects with a copy in memory, by ID.
+    memory_objects: Mutex<BTreeMap<u64, Weak<CachedObject>>>,
     memory_size_bytes: AtomicU64,
     /// Invariant: at most `config.memory_capacity_bytes`.
     memory_limit_bytes: AtomicU64,
-    /// In milliseconds. See [`Self::set_idle_timeout`].
-    idle_timeout_ms: AtomicU64,
-    downloads: DownloadLimits,
+    /// Concurrent passes would each evict the same excess.
+    memory_eviction_lock: Mutex<()>,
+
+    disk: Arc<Disk>,
+    disk_queue: Arc<FairQueue>,
+    /// Keeps the space that an eviction frees for the allocation that needed it.
+    disk_eviction_lock: Mutex<()>,
     /// When the copies to disk so far would end at their rate.
     write_schedule: Mutex<Instant>,
-    /// Concurrent passes would each evict the same excess.
-    eviction_lock: Mutex<()>,
+    /// Wakes `disk_task` after a write, an eviction or a failure.
+    disk_changes: Arc<Notify>,
+    disk_task: OnceLock<Task>,
+
+    blocks: Mutex<BlockTable<Arc<Allocation>>>,
+    block_size_bytes: u64,
+    block_capacity_bytes: u64,
+
+    downloads: DownloadLimits,
+    miss_count: AtomicU64,
 }
 
 impl ObjectCache {
-    /// Opens the cache, and adopts the complete objects of an earlier process.
+    /// Opens the cache, and adopts what an earlier process left on the disk.
     pub fn open(bucket: BucketClient, config: CacheConfig) -> Arc<Self> {
-        let (objects, size_bytes, memory_size_bytes, file_count, miss_count) = Default::default();
-        let (write_schedule, eviction_lock) = Default::default();
+        let environment = bucket.get_environment().with_pool(ThreadPool::Stream);
+        let disk = Disk::open(environment.clone(), &config.directory, config.capacity_bytes);
+        let block_size_bytes = disk.align_up(config.chunk_size_bytes);
+        let block_count = (config.memory_capacity_bytes / MEMORY_BYTES_PER_BLOCK)
+            .clamp(BLOCK_COUNT_LIMITS.0, BLOCK_COUNT_LIMITS.1)
+            .min(config.capacity_bytes / block_size_bytes);
         let cache = Arc::new(Self {
+            objects: Mutex::default(),
+            obsolete_names: Mutex::default(),
+            idle_timeout: Duration::MAX.into(),
+            next_sweep: Mutex::default(),
+            demands: Mutex::default(),
+            memory_objects: Mutex::default(),
+            memory_size_bytes: 0.into(),
             memory_limit_bytes: config.memory_capacity_bytes.into(),
-            idle_timeout_ms: u64::MAX.into(),
-            downloads: DownloadLimits::new(),
+            memory_eviction_lock: Mutex::default(),
+            disk: Arc::new(disk),
+            disk_queue: FairQueue::new(&environment, "disk", DISK_QUEUE_DEPTH, DISK_READ_TIME),
+            disk_eviction_lock: Mutex::default(),
+            write_schedule: Mutex::default(),
+            disk_changes: Arc::default(),
+            disk_task: OnceLock::new(),
+            blocks: BlockTable::new(block_count as usize).into(),
+            block_size_bytes,
+            block_capacity_bytes: block_count * block_size_bytes,
+            downloads: DownloadLimits::new(&environment),
+            miss_count: 0.into(),
             config,
             bucket,
-            objects,
-            size_bytes,
-            memory_size_bytes,
-            file_count,
-            miss_count,
-            write_schedule,
-            eviction_lock,
+            environment,
         });
-        match file::list_complete_files(&cache.config.directory) {
-            Ok(files) => {
-                for (name, size_bytes) in files.into_iter() {
-                    cache.get_object(&name, size_bytes).adopt_file();
-                }
-            }
-            Err(error) => tracing::warn!(%error, ?cache.config.directory, "cannot use the cache"),
-        }
-        cache.evict_objects();
+        cache.load_catalog();
+        let (environment, changes) = (cache.environment.clone(), cache.disk_changes.clone());
+        let maintenance = catalog::maintain_disk(Arc::downgrade(&cache), environment, changes);
+        cache.disk_task.get_or_init(|| cache.environment.spawn_task(maintenance));
         cache
     }
 
@@ -119,131 +161,30 @@ impl ObjectCache {
         let mut objects = self.objects.lock();
         match objects.get(name) {
             Some(object) if object.get_size() == size_bytes => return object.clone(),
-            // An adopted file was truncated.
-            Some(object) => object.discard_file(),
+            // The catalog describes another object of this name.
+            Some(object) => self.discard_object(object),
             None => {}
         }
-        let object = Arc::new(CachedObject::new(self, name, size_bytes));
-        objects.insert(name.to_owned(), object.clone());
+        let name = Arc::<str>::from(name);
+        let object = Arc::new(CachedObject::new(self, name.clone(), size_bytes));
+        objects.insert(name, object.clone());
         object
     }
 
     /// Returns the counters.
     pub fn get_statistics(&self) -> CacheStatistics {
-        let (size_bytes, miss_count) =
-            (self.size_bytes.load(Relaxed), self.miss_count.load(Relaxed));
         CacheStatistics {
-            size_bytes,
+            size_bytes: self.disk.get_used_size(),
             memory_size_bytes: self.memory_size_bytes.load(Relaxed),
-            miss_count,
+            miss_count: self.miss_count.load(Relaxed),
         }
     }
 
-    /// Returns whether prefetching `size_bytes` leaves capacity for the misses of reads.
-    pub fn has_capacity(&self, size_bytes: u64) -> bool {
-        let objects = self.objects.lock();
-        let resident = objects.values().filter(|object| object.is_resident());
-        let file_count = resident.clone().filter(|object| object.has_file()).count();
-        let resident_bytes: u64 = resident.map(|object| object.get_cached_size()).sum();
-        file_count < MAX_CACHED_OBJECTS / 10 * 8
-            && resident_bytes + size_bytes
-                <= self.config.capacity_bytes.max(self.config.memory_capacity_bytes) / 10 * 8
-    }
-
-    /// Limits the memory tier to `limit_bytes` or its capacity, whichever is lower. Blocks.
-    pub fn set_memory_limit(&self, limit_bytes: u64) {
-        self.memory_limit_bytes.store(limit_bytes.min(self.config.memory_capacity_bytes), Relaxed);
-        if self.is_over_limit() {
-            self.evict_objects();
-        }
-    }
-
-    /// Makes eviction discard the objects that have no handle and were not read for `timeout`. Nothing
-    /// else tells the cache that the layers of a shard that has moved to another node were deleted.
-    pub fn set_idle_timeout(&self, timeout: Duration) {
-        self.idle_timeout_ms.store(timeout.as_millis() as u64, Relaxed);
-    }
-
-    /// Forgets unused objects, and discards files until the cache is within its limits. Blocks.
-    pub fn evict_objects(&self) {
-        self.evict_down_to(self.config.capacity_bytes, false);
-    }
-
-    /// The margins make one eviction pass serve many writes.
-    fn is_over_limit(&self) -> bool {
-        let is_over = |size: &AtomicU64, limit: u64| size.load(Relaxed) > limit + limit / 50;
-        is_over(&self.size_bytes, self.config.capacity_bytes)
-            || is_over(&self.memory_size_bytes, self.memory_limit_bytes.load(Relaxed))
-            || self.file_count.load(Relaxed) > MAX_CACHED_OBJECTS + MAX_CACHED_OBJECTS / 50
-    }
-
-    /// Frees space on a disk that is full below the capacity. Other programs may be filling it, so the
-    /// current state stays.
-    fn free_disk_space(&self) {
-        self.evict_down_to(self.size_bytes.load(Relaxed) / 10 * 9, true);
-    }
-
-    fn evict_down_to(&self, limit_bytes: u64, keeps_resident: bool) {
-        let _guard = self.eviction_lock.lock();
-        let now_ms = self.get_instant().since_origin().as_millis() as u64;
-        let mut candidates = self.remove_unused_objects(now_ms);
-        candidates.sort_by_cached_key(|object| std::cmp::Reverse(object.get_eviction_rank(now_ms)));
-        for object in candidates.iter().rev() {
-            if self.memory_size_bytes.load(Relaxed) <= self.memory_limit_bytes.load(Relaxed) {
-                break;
-            }
-            let (is_resident, last_use_ms) = object.get_eviction_rank(now_ms);
-            let is_in_use = now_ms - last_use_ms < IDLE_TIME.as_millis() as u64;
-            object.evict_from_memory(self, is_resident || is_in_use);
-        }
-        candidates.retain(|object| object.has_file());
-        while (self.size_bytes.load(Relaxed) > limit_bytes || candidates.len() > MAX_CACHED_OBJECTS)
-            && let Some(object) = candidates.pop()
-            && !(keeps_resident && object.is_resident())
-        {
-            object.discard_file();
-        }
-    }
-
-    /// Discards the obsolete and the idle objects that have no handle, and returns the other cached ones.
-    fn remove_unused_objects(&self, now_ms: u64) -> Vec<Arc<CachedObject>> {
-        let is_idle = |object: &CachedObject| {
-            now_ms - object.get_eviction_rank(now_ms).1 > self.idle_timeout_ms.load(Relaxed)
-        };
-        let (mut cached, mut unused) = (Vec::new(), Vec::new());
-        self.objects.lock().retain(|_, object| {
-            let is_held = Arc::strong_count(object) > 1;
-            let is_cached = object.has_file() || object.is_in_memory();
-            if is_cached && !is_held && (object.is_obsolete() || is_idle(object)) {
-                unused.push(object.clone());
-            } else if is_cached {
-                cached.push(object.clone());
-            }
-            is_held || is_cached
-        });
-        for object in unused {
-            object.discard_memory();
-            object.discard_file();
-        }
-        cached
-    }
-
-    fn fits_in_memory(&self, size_bytes: u64) -> bool {
-        size_bytes <= self.config.memory_capacity_bytes / MIN_OBJECTS_IN_MEMORY
+    fn list_objects(&self) -> Vec<Arc<CachedObject>> {
+        self.objects.lock().values().cloned().collect()
     }
 
     fn get_instant(&self) -> Instant {
-        self.bucket.get_environment().get_instant()
-    }
-
-    /// Returns whether an object in memory may be written to disk too.
-    fn take_write_budget(&self, size_bytes: u64) -> bool {
-        let (now, mut schedule) = (self.get_instant(), self.write_schedule.lock());
-        let is_allowed = *schedule - now < WRITE_THROUGH_BURST;
-        if is_allowed {
-            let duration = Duration::from_secs_f64(size_bytes as f64 / WRITE_THROUGH_BYTES_PER_S);
-            *schedule = now.max(*schedule) + duration;
-        }
-        is_allowed
+        self.environment.get_instant()
     }
 }

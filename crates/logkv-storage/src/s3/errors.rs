@@ -72,6 +72,7 @@ pub(super) fn classify_error(name: &str, error: &object_store::Error) -> BucketE
         Some((404, "NoSuchKey")) => BucketError::NotFound(name.into()),
         Some((409 | 412, _)) => BucketError::Conflict(name.into()),
         Some((401 | 403 | 501, _)) => BucketError::Refused(message),
+        Some((429 | 503, _)) => BucketError::SlowDown(message),
         Some((_, code)) if REFUSAL_CODES.contains(&code) => BucketError::Refused(message),
         None if message.contains("URL scheme is not allowed") => {
             BucketError::Refused("an http:// endpoint needs AWS_ALLOW_HTTP=true".into())

@@ -9,12 +9,15 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use logkv_storage::testing::{Fault, TestBucket};
-use logkv_storage::{BucketClient, BucketError, CacheConfig, CachedObject, ObjectCache, Priority};
+use logkv_storage::{
+    BucketClient, BucketError, CacheConfig, CachedObject, ObjectCache, Priority, Residency,
+};
 use tempfile::TempDir;
 
 use crate::create_client;
 
 const OBJECT_BYTES: u64 = 4000;
+const BLOCK_BYTES: u64 = 500;
 const CHUNK_BYTES: u64 = 256 << 10;
 
 fn create_contents(name: &str) -> Vec<u8> {
@@ -29,15 +32,20 @@ struct Fixture {
 }
 
 fn open_cache(client: &BucketClient, directory: &TempDir) -> Arc<ObjectCache> {
-    let (directory, capacity_bytes) = (directory.path().join("cache"), 3 * OBJECT_BYTES);
+    let (directory, capacity_bytes) = (directory.path().join("cache"), 4 * OBJECT_BYTES);
     ObjectCache::open(
         client.clone(),
-        CacheConfig { directory, capacity_bytes, memory_capacity_bytes: 0, chunk_size_bytes: 1024 },
+        CacheConfig {
+            directory,
+            capacity_bytes,
+            memory_capacity_bytes: 0,
+            chunk_size_bytes: BLOCK_BYTES,
+        },
     )
 }
 
 impl Fixture {
-    /// The bucket holds `index/a` to `index/e`, and the cache has capacity for three of them.
+    /// The bucket holds `index/a` to `index/e`, and the cache has capacity for three of them and four blocks.
     async fn new() -> Self {
         let ((client, bucket), directory) = (create_client(true), TempDir::new().unwrap());
         for name in ["a", "b", "c", "d", "e"] {
@@ -50,16 +58,35 @@ impl Fixture {
         self.directory.path().join("cache").join(file_name)
     }
 
+    /// Waits until the catalog is saved, and calls `change_disk` while no cache is open.
+    async fn restart_cache(self, change_disk: impl FnOnce()) -> Self {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        drop(self.cache);
+        change_disk();
+        Self { cache: open_cache(&self.client, &self.directory), ..self }
+    }
+
+    fn get_object(&self, name: &str) -> Arc<CachedObject> {
+        self.cache.get_object(&format!("index/{name}"), OBJECT_BYTES)
+    }
+
+    fn list_complete_objects(&self) -> String {
+        let names = ["a", "b", "c", "d", "e"].into_iter();
+        names.filter(|name| self.get_object(name).is_complete()).collect()
+    }
+
     /// Reads through a verifier that knows the right bytes, as a checksum does.
     async fn read_range(&self, name: &str, range: Range<u64>) -> Result<(), BucketError> {
         let expected = &create_contents(name)[range.start as usize..range.end as usize];
-        let object = self.cache.get_object(&format!("index/{name}"), OBJECT_BYTES);
-        object.read(range, Priority::Foreground, |bytes| (bytes == expected).then_some(())).await
+        self.get_object(name)
+            .read(range, Priority::Foreground, |bytes| (bytes == expected).then_some(()))
+            .await
     }
 
-    /// Reads a whole object, and returns the number of GETs that it took.
+    /// Prefetches and reads a whole object, and returns the number of GETs that it took.
     async fn read_object(&self, name: &str) -> usize {
         let request_count = self.bucket.count_requests("GET", "");
+        self.get_object(name).prefetch_object(Priority::Background).await.unwrap();
         self.read_range(name, 0..OBJECT_BYTES).await.unwrap();
         self.bucket.count_requests("GET", "") - request_count
     }
@@ -69,10 +96,11 @@ impl Fixture {
 async fn concurrent_misses_share_one_get_that_survives_a_cancellation() {
     let fixture = Fixture::new().await;
     assert!(fixture.read_range("a", 0..10).now_or_never().is_none());
-    let outcomes = join_all((0..50).map(|start| fixture.read_range("a", start..1000))).await;
+    let outcomes = join_all((0..50).map(|start| fixture.read_range("a", start..400))).await;
     assert_eq!(outcomes, vec![Ok(()); 50]);
     assert_eq!(fixture.bucket.count_requests("GET", ""), 1);
-    assert_eq!(fixture.cache.get_statistics().size_bytes, 1024);
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    assert_eq!(fixture.cache.get_statistics().size_bytes, BLOCK_BYTES);
 }
 
 #[tokio::test(start_paused = true)]
@@ -83,33 +111,53 @@ async fn read_does_not_wait_behind_a_starved_prefetch() {
     join_all((0..34).map(|_| foreground.head("index/a"))).await;
     let object = fixture.cache.get_object("index/a", OBJECT_BYTES);
     assert!(object.prefetch_object(Priority::Background).now_or_never().is_none());
-    tokio::time::timeout(Duration::from_secs(2), fixture.read_object("a")).await.unwrap();
+    tokio::time::timeout(Duration::from_secs(2), fixture.read_range("a", 0..OBJECT_BYTES))
+        .await
+        .unwrap()
+        .unwrap();
 }
 
 #[tokio::test(start_paused = true)]
-async fn restart_keeps_complete_objects_and_drops_partial_ones() {
-    let mut fixture = Fixture::new().await;
+async fn restart_keeps_whole_objects_and_blocks_and_deletes_the_files_of_release_0_1() {
+    let fixture = Fixture::new().await;
     fixture.read_object("a").await;
-    fixture.read_range("b", 0..10).await.unwrap();
-    fixture.cache = open_cache(&fixture.client, &fixture.directory);
-    assert_eq!(fixture.cache.get_statistics().size_bytes, OBJECT_BYTES);
-    assert_eq!([fixture.read_object("a").await, fixture.read_object("b").await], [0, 1]);
+    fixture.read_range("b", 490..510).await.unwrap();
+    let old_path = fixture.get_path("index+c.object");
+    let fixture = fixture.restart_cache(|| fs::write(&old_path, "old").unwrap()).await;
+    assert_eq!(fixture.cache.get_statistics().size_bytes, OBJECT_BYTES + 2 * BLOCK_BYTES);
+    fixture.read_object("a").await;
+    fixture.read_range("b", 0..1000).await.unwrap();
+    assert_eq!(fixture.bucket.count_requests("GET", ""), 2);
+    assert!(!old_path.exists());
 }
 
 #[tokio::test(start_paused = true)]
-async fn damaged_or_foreign_file_is_fetched_again_once() {
-    let mut fixture = Fixture::new().await;
-    let mut flipped = create_contents("a");
-    flipped[2000] ^= 1;
-    let damages = [flipped, create_contents("a")[..100].into(), vec![], create_contents("other")];
-    for (damaged, restarts) in damages.iter().flat_map(|bytes| [(bytes, false), (bytes, true)]) {
-        fixture.read_object("a").await;
-        fs::write(fixture.get_path("index+a.object"), damaged).unwrap();
-        if restarts {
-            fixture.cache = open_cache(&fixture.client, &fixture.directory);
+async fn damaged_data_file_or_catalog_only_causes_misses() {
+    let damages: [fn(&mut Vec<u8>); 4] = [
+        |bytes| bytes[22] ^= 1,
+        |bytes| bytes.truncate(22),
+        Vec::clear,
+        |bytes| *bytes = create_contents("other"),
+    ];
+    for (file_name, restarts) in [("0.data", false), ("0.data", true), ("0.catalog", true)] {
+        for damage in damages {
+            let mut fixture = Fixture::new().await;
+            fixture.read_object("a").await;
+            let path = fixture.get_path(file_name);
+            let damage_file = || {
+                let mut bytes = fs::read(&path).unwrap();
+                damage(&mut bytes);
+                fs::write(&path, bytes).unwrap();
+            };
+            match restarts {
+                true => fixture = fixture.restart_cache(damage_file).await,
+                false => damage_file(),
+            }
+            fixture.read_range("a", 0..100).await.unwrap();
+            assert_eq!(fixture.bucket.count_requests("GET", ""), 2);
+            assert_eq!([fixture.read_object("a").await, fixture.read_object("a").await], [1, 0]);
+            assert_eq!(fixture.cache.get_statistics().size_bytes, OBJECT_BYTES);
         }
-        assert_eq!([fixture.read_object("a").await, fixture.read_object("a").await], [1, 0]);
-        assert_eq!(fixture.cache.get_statistics().size_bytes, OBJECT_BYTES);
     }
 }
 
@@ -131,50 +179,78 @@ async fn corrupt_truncated_or_missing_bucket_object_is_a_named_error() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn eviction_takes_the_least_recently_used_and_spares_resident_objects() {
+async fn eviction_takes_the_least_recently_used_and_spares_pinned_objects() {
     let fixture = Fixture::new().await;
-    let resident = fixture.cache.get_object("index/a", OBJECT_BYTES);
-    resident.set_resident(true);
+    let pinned = fixture.get_object("a");
+    pinned.set_residency(Residency::Pinned);
     for name in ["a", "b", "c", "b", "d"] {
         fixture.read_object(name).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
         fixture.cache.evict_objects();
     }
-    let entries = fs::read_dir(fixture.get_path("")).unwrap();
-    let mut names: Vec<_> = entries.map(|entry| entry.unwrap().file_name()).collect();
-    names.sort();
-    assert_eq!(names, ["index+a.object", "index+b.object", "index+d.object"]);
-    resident.set_obsolete();
-    drop(resident);
+    assert_eq!(fixture.list_complete_objects(), "abd");
+    pinned.set_residency(Residency::Obsolete);
+    drop(pinned);
     fixture.cache.evict_objects();
     assert_eq!(fixture.cache.get_statistics().size_bytes, 2 * OBJECT_BYTES);
 }
 
 #[tokio::test(start_paused = true)]
-async fn deleted_or_unusable_directory_only_causes_misses() {
+async fn history_evicts_no_part_of_the_current_state() {
+    let fixture = Fixture::new().await;
+    for name in ["a", "b", "c"] {
+        let object = fixture.get_object(name);
+        object.insert(&create_contents(name).into());
+    }
+    for name in ["d", "e", "d", "e"] {
+        assert_eq!(fixture.read_object(name).await, 1, "a prefetch without space makes no request");
+    }
+    assert_eq!(fixture.list_complete_objects(), "abc");
+    assert!(fixture.get_path("0.data").metadata().unwrap().len() <= 4 * OBJECT_BYTES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn quota_of_a_large_shard_leaves_the_small_ones_their_whole_demand() {
+    let fixture = Fixture::new().await;
+    let [large, medium, small] = [(); 3].map(|()| fixture.cache.create_quota());
+    let total_bytes = large.request_bytes(1 << 40);
+    assert_eq!([small.request_bytes(600), medium.request_bytes(5000)], [600, 5000]);
+    assert_eq!(large.request_bytes(1 << 40), total_bytes - 5600);
+    assert_eq!(medium.request_bytes(1 << 30), (total_bytes - 600) / 2);
+    drop((medium, small));
+    assert_eq!(large.request_bytes(1 << 40), total_bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_directory_keeps_its_hits() {
     let fixture = Fixture::new().await;
     fs::remove_dir_all(fixture.get_path("")).unwrap();
     assert_eq!([fixture.read_object("a").await, fixture.read_object("a").await], [1, 0]);
-    fs::remove_dir_all(fixture.get_path("")).unwrap();
-    fs::write(fixture.directory.path().join("cache"), "a file").unwrap();
-    assert_eq!([fixture.read_object("b").await, fixture.read_object("b").await], [1, 1]);
 }
 
-#[cfg(target_os = "linux")]
 #[tokio::test(start_paused = true)]
-async fn full_disk_evicts_history_but_not_the_current_state() {
+async fn unusable_directory_is_a_problem_and_stops_prefetches_until_it_is_repaired() {
     let fixture = Fixture::new().await;
-    let resident = fixture.cache.get_object("index/a", OBJECT_BYTES);
-    resident.set_resident(true);
-    fixture.read_object("a").await;
-    fixture.read_object("b").await;
-    // Every write to this file fails with ENOSPC.
-    std::os::unix::fs::symlink("/dev/full", fixture.get_path("index+c.partial")).unwrap();
-    assert_eq!(fixture.read_object("c").await, 1);
-    assert_eq!([fixture.read_object("a").await, fixture.read_object("b").await], [0, 1]);
+    let path = fixture.directory.path().join("cache");
+    let replace_directory = || {
+        fs::remove_dir_all(&path).unwrap();
+        fs::write(&path, "a file").unwrap();
+    };
+    let fixture = fixture.restart_cache(replace_directory).await;
+    fixture.get_object("a").prefetch_object(Priority::Background).await.unwrap();
+    assert_eq!(fixture.bucket.count_requests("GET", ""), 0);
+    assert_eq!([fixture.read_object("b").await, fixture.read_object("b").await], [1, 1]);
+    assert_eq!(fixture.cache.create_quota().request_bytes(1), 0);
+    let list_problems = || fixture.client.get_environment().list_problems();
+    assert!(list_problems()[0].contains(path.to_str().unwrap()), "{:?}", list_problems());
+    fs::remove_file(&path).unwrap();
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    assert!(list_problems().is_empty());
+    assert_eq!([fixture.read_object("b").await, fixture.read_object("b").await], [1, 0]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn memory_tier_is_bounded_and_keeps_only_resident_objects_on_disk() {
+async fn memory_tier_is_bounded_and_keeps_only_current_objects_on_disk() {
     const SIZE_BYTES: u64 = 16 << 20;
     let ((client, bucket), directory) = (create_client(true), TempDir::new().unwrap());
     let config = CacheConfig {
@@ -189,14 +265,15 @@ async fn memory_tier_is_bounded_and_keeps_only_resident_objects_on_disk() {
     // The first eight use up the budget for copies to disk.
     for object in &objects[..16] {
         object.insert(&payload);
+        object.set_residency(Residency::History);
         // A pass records the time of each use.
         cache.evict_objects();
-        tokio::time::sleep(Duration::from_millis(1)).await;
+        tokio::time::sleep(Duration::from_millis(5)).await;
     }
     assert_eq!(cache.get_statistics().size_bytes, 8 * SIZE_BYTES);
     tokio::time::sleep(Duration::from_secs(3)).await;
     for object in &objects[16..] {
-        object.set_resident(true);
+        object.set_residency(Residency::Pinned);
         object.insert(&payload);
     }
     assert_eq!(cache.get_statistics().memory_size_bytes, 8 * SIZE_BYTES);
@@ -211,16 +288,17 @@ async fn memory_tier_is_bounded_and_keeps_only_resident_objects_on_disk() {
 async fn other_users_cannot_read_the_cache() {
     let fixture = Fixture::new().await;
     fixture.read_object("a").await;
-    let metadata = fixture.get_path("index+a.object").metadata().unwrap();
-    assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
+    for name in ["0.data", "0.catalog"] {
+        assert_eq!(fixture.get_path(name).metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn small_budget_fetches_a_resident_object_once_for_its_prefetch_and_all_misses() {
+async fn small_budget_fetches_a_pinned_object_once_for_its_prefetch_and_all_misses() {
     let fixture = Fixture::new().await;
     fixture.client.set_request_budget(8.0);
     let object = fixture.cache.get_object("index/a", OBJECT_BYTES);
-    object.set_resident(true);
+    object.set_residency(Residency::Pinned);
     let reads = [0, 1500, 3900].map(|start| fixture.read_range("a", start..start + 10));
     let (prefetch, reads) =
         futures::join!(object.prefetch_object(Priority::Background), join_all(reads));
@@ -257,20 +335,8 @@ async fn read_every_chunk(object: &Arc<CachedObject>) {
 
 #[tokio::test(start_paused = true)]
 async fn many_misses_in_the_current_state_fetch_whole_objects() {
-    let request_count = count_requests_for_every_chunk(4, true).await;
-    assert!(request_count < 64, "{request_count} requests for 512 chunks");
-}
-
-#[tokio::test(start_paused = true)]
-async fn misses_in_history_fetch_whole_objects_only_once_they_queue() {
-    assert_eq!(count_requests_for_every_chunk(2, false).await, 256);
-    let request_count = count_requests_for_every_chunk(8, false).await;
-    assert!(request_count < 512, "{request_count} requests for 1,024 chunks");
-}
-
-async fn count_requests_for_every_chunk(object_count: usize, is_resident: bool) -> usize {
-    let (fixture, objects) = create_large_objects(object_count, 32 << 20).await;
-    objects.iter().for_each(|object| object.set_resident(is_resident));
+    let (fixture, objects) = create_large_objects(4, 32 << 20).await;
+    objects.iter().for_each(|object| object.set_residency(Residency::Pinned));
     for offset in (0..32 << 20).step_by(CHUNK_BYTES as usize) {
         for object in &objects {
             object.read(offset..offset + 1, Priority::Foreground, Some).now_or_never();
@@ -278,7 +344,8 @@ async fn count_requests_for_every_chunk(object_count: usize, is_resident: bool) 
         tokio::task::yield_now().await;
     }
     join_all(objects.iter().map(read_every_chunk)).await;
-    fixture.bucket.count_requests("GET", "")
+    let request_count = fixture.bucket.count_requests("GET", "");
+    assert!(request_count < 64, "{request_count} requests for 512 chunks");
 }
 
 #[tokio::test(start_paused = true)]
@@ -309,7 +376,7 @@ async fn prefetches_in_flight_are_limited_in_bytes_and_delay_no_miss() {
 async fn lower_memory_limit_moves_the_current_state_to_the_disk() {
     let (fixture, objects) = create_large_objects(4, 2 << 20).await;
     for object in &objects {
-        object.set_resident(true);
+        object.set_residency(Residency::Pinned);
         object.prefetch_object(Priority::Background).await.unwrap();
     }
     fixture.cache.set_memory_limit(3 << 20);
@@ -327,8 +394,7 @@ async fn idle_object_without_a_handle_is_discarded() {
         fixture.cache.evict_objects();
         tokio::time::sleep(Duration::from_secs(40)).await;
     }
-    let is_cached = |name| fixture.get_path(&format!("index+{name}.object")).exists();
-    assert_eq!(["a", "b", "c"].map(is_cached), [true, false, true]);
+    assert_eq!(fixture.list_complete_objects(), "ac");
 }
 
 #[tokio::test(start_paused = true)]

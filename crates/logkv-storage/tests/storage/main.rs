@@ -4,6 +4,8 @@
 mod cache;
 mod client;
 mod credentials;
+mod disk;
+mod misses;
 mod s3;
 
 use std::sync::Arc;

@@ -71,7 +71,7 @@ async fn create_is_one_conditional_request_with_a_checksum_whatever_the_response
         ((200, String::new()), "Ok"),
         (create_error(412, "PreconditionFailed"), "Conflict"),
         (create_error(409, "ConditionalRequestConflict"), "Conflict"),
-        (create_error(503, "SlowDown"), "Transient"),
+        (create_error(503, "SlowDown"), "SlowDown"),
         (create_error(500, "InternalError"), "Transient"),
         (create_error(400, "RequestTimeout"), "Transient"),
         (create_error(400, "BadDigest"), "Transient"),

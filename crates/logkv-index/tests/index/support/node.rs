@@ -30,7 +30,7 @@ pub fn create_cache_config(directory: &Path, capacity_bytes: u64) -> CacheConfig
         directory: directory.into(),
         capacity_bytes,
         memory_capacity_bytes: 0,
-        chunk_size_bytes: 256 << 10,
+        chunk_size_bytes: 16 << 10,
     }
 }
 

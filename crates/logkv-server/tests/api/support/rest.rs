@@ -258,6 +258,7 @@ fn parse_error(error: &Value) -> Error {
         committed_txid: error["committed_txid"].as_u64(),
         resume_txid: error["resume_txid"].as_u64(),
         retry_after_ms: error["retry_after_ms"].as_u64(),
+        uncached: None,
         request_id: error.get("request_id").map(parse_request_id),
     })
 }

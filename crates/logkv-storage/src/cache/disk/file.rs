@@ -1,0 +1,91 @@
+//! The data file, and buffers that are aligned for direct I/O.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+
+/// The alignment of direct I/O, which every common device accepts.
+pub(super) const PAGE_BYTES: usize = 4096;
+
+/// Zeroed bytes that start at a multiple of [`PAGE_BYTES`], and stay there when the value moves.
+pub(super) struct AlignedBuffer {
+    bytes: Vec<u8>,
+    start: usize,
+}
+
+impl AlignedBuffer {
+    pub fn new(length: u64) -> Self {
+        let mut bytes = Vec::<u8>::with_capacity(length as usize + PAGE_BYTES);
+        let start = bytes.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+        bytes.resize(start + length as usize, 0);
+        Self { bytes, start }
+    }
+
+    pub fn as_mut_slice(&mut self) -> &mut [u8] {
+        &mut self.bytes[self.start..]
+    }
+
+    pub fn into_bytes(self) -> Bytes {
+        Bytes::from(self.bytes).slice(self.start..)
+    }
+}
+
+/// Opens or creates a file that only its owner can read, since its directory may be in `/tmp`.
+pub(crate) fn open_private_file(path: &Path) -> io::Result<File> {
+    path.parent().map(fs::create_dir_all).transpose()?;
+    File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
+}
+
+/// Opens and locks the first data file in `directory` that no other process uses.
+pub(super) fn open_data_file(directory: &Path) -> io::Result<(File, PathBuf)> {
+    let mut index = 0;
+    loop {
+        let path = directory.join(format!("{index}.data"));
+        let file = open_private_file(&path)?;
+        match file.try_lock() {
+            Ok(()) => return Ok((file, path)),
+            Err(TryLockError::WouldBlock) => index += 1,
+            Err(TryLockError::Error(error)) => return Err(error),
+        }
+    }
+}
+
+/// Deletes the cache of release 0.1, which had a file for each object.
+pub(super) fn remove_object_files(directory: &Path) {
+    for path in fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path()) {
+        if path.extension().is_some_and(|name| name == "object" || name == "partial") {
+            // A disk that refuses this also fails the writes, which report it.
+            drop(fs::remove_file(path));
+        }
+    }
+}
+
+/// Makes `file` bypass the page cache. Returns false if it is on tmpfs, which has no device to wait for.
+#[cfg(target_os = "linux")]
+pub(super) fn enable_direct_io(file: &File) -> io::Result<bool> {
+    use rustix::fs::{FsWord, OFlags, fcntl_setfl, fstatfs};
+    const TMPFS_MAGIC: FsWord = 0x0102_1994;
+
+    let has_device = fstatfs(file)?.f_type != TMPFS_MAGIC;
+    if has_device && let Err(error) = fcntl_setfl(file, OFlags::DIRECT | OFlags::NOATIME) {
+        tracing::info!(%error, "the disk cache uses the page cache, since O_DIRECT is refused");
+    }
+    Ok(has_device)
+}
+
+/// Leaves `file` in the page cache, since only Linux has `O_DIRECT`.
+#[cfg(not(target_os = "linux"))]
+pub(super) fn enable_direct_io(_file: &File) -> io::Result<bool> {
+    Ok(true)
+}
+
+/// Blocks.
+pub(super) fn read_aligned_range(file: &File, range: Range<u64>) -> io::Result<Bytes> {
+    let mut buffer = AlignedBuffer::new(range.end - range.start);
+    file.read_exact_at(buffer.as_mut_slice(), range.start)?;
+    Ok(buffer.into_bytes())
+}

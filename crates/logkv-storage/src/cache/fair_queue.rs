@@ -1,0 +1,171 @@
+//! A limit on the reads in flight in one tier, which serves the waiting tenants in turns.
+//!
+//! A tenant with N reads waiting among T tenants starts its next one after about (N + 1) × T others. If
+//! that takes longer than [`MAX_QUEUE_DELAY`], the read is refused. So the tenant with the longest queue
+//! is refused first, and one with none waits for at most one read of each other tenant.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_runtime::{Environment, Instant};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::oneshot;
+
+use crate::BucketError;
+
+/// A get of history waits for two requests in turn, and each takes up to 200 ms of its second.
+pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
+/// A scan requests all its values at once, and could never succeed if it were refused because of its
+/// own requests. So a tenant's queue accepts everything for this long after it starts.
+const BURST_DURATION: Duration = Duration::from_millis(10);
+/// The weight of each permit in the moving average of the time for which they are held.
+const SAMPLE_WEIGHT: f64 = 1.0 / 256.0;
+
+/// The hash of the tenant whose client waits for a read. `None` is the node itself, as in a conditional
+/// write, whose reads are never refused.
+pub(super) type Requester = Option<u64>;
+
+tokio::task_local! {
+    static TENANT_HASH: u64;
+}
+
+/// Charges the disk reads, the misses and the cached blocks of `read` to the tenant with `tenant_hash`.
+/// They may then fail with [`BucketError::QueueFull`].
+pub fn charge_tenant<F: Future>(tenant_hash: u64, read: F) -> impl Future<Output = F::Output> {
+    TENANT_HASH.scope(tenant_hash, read)
+}
+
+pub(super) fn get_requester() -> Requester {
+    TENANT_HASH.try_with(|hash| *hash).ok()
+}
+
+struct State {
+    permit_count: usize,
+    held_count: usize,
+    mean_hold_time_s: f64,
+    /// Each with its arrival. Invariant: no queue is empty.
+    waiters: BTreeMap<Requester, VecDeque<(Instant, oneshot::Sender<Permit>)>>,
+    /// The keys of `waiters`, in the order of their turns.
+    turns: VecDeque<Requester>,
+}
+
+impl State {
+    fn can_start_in_time(&self, requester: Requester, now: Instant) -> bool {
+        let own = self.waiters.get(&requester);
+        let turn_count = (own.map_or(0, VecDeque::len) + 1) * self.turns.len();
+        let delay_s = turn_count as f64 * self.mean_hold_time_s / self.permit_count as f64;
+        delay_s <= MAX_QUEUE_DELAY.as_secs_f64()
+            || own.is_some_and(|own| now - own[0].0 < BURST_DURATION)
+    }
+
+    fn take_next_waiter(&mut self) -> Option<oneshot::Sender<Permit>> {
+        let requester = self.turns.pop_front()?;
+        let own = self.waiters.get_mut(&requester)?;
+        let (_, waiter) = own.pop_front()?;
+        match own.is_empty() {
+            true => drop(self.waiters.remove(&requester)),
+            false => self.turns.push_back(requester),
+        }
+        Some(waiter)
+    }
+}
+
+pub(super) struct FairQueue {
+    environment: Environment,
+    /// The label of its metric, and its name in errors.
+    tier: &'static str,
+    state: Mutex<State>,
+}
+
+/// The right to have one read in flight.
+pub(super) struct Permit {
+    queue: Arc<FairQueue>,
+    start: Instant,
+}
+
+/// A position in a [`FairQueue`].
+pub(super) enum Ticket {
+    Granted(Permit),
+    Waiting(oneshot::Receiver<Permit>),
+}
+
+impl Ticket {
+    pub async fn wait_for_permit(self) -> Permit {
+        match self {
+            Self::Granted(permit) => permit,
+            Self::Waiting(permit) => permit.await.expect("the held permits keep the queue alive"),
+        }
+    }
+}
+
+impl FairQueue {
+    /// `hold_time` is the estimate of a read's duration until there are measurements.
+    pub fn new(
+        environment: &Environment,
+        tier: &'static str,
+        permit_count: usize,
+        hold_time: Duration,
+    ) -> Arc<Self> {
+        let (held_count, waiters, turns) = Default::default();
+        let mean_hold_time_s = hold_time.as_secs_f64();
+        let state = State { permit_count, held_count, mean_hold_time_s, waiters, turns };
+        Arc::new(Self { environment: environment.clone(), tier, state: state.into() })
+    }
+
+    pub fn set_permit_count(self: &Arc<Self>, permit_count: usize) {
+        let mut state = self.state.lock();
+        state.permit_count = permit_count;
+        self.grant_permits(state, self.environment.get_instant());
+    }
+
+    pub fn get_held_count(&self) -> usize {
+        self.state.lock().held_count
+    }
+
+    /// Enqueues a read of `requester`, unless it `is_refusable` and cannot start in time.
+    pub fn take_ticket(
+        self: &Arc<Self>,
+        requester: Requester,
+        is_refusable: bool,
+    ) -> Result<Ticket, BucketError> {
+        let (now, state) = (self.environment.get_instant(), &mut *self.state.lock());
+        if state.held_count < state.permit_count {
+            state.held_count += 1;
+            return Ok(Ticket::Granted(Permit { queue: self.clone(), start: now }));
+        }
+        if is_refusable && requester.is_some() && !state.can_start_in_time(requester, now) {
+            metrics::counter!("logkv_cache_refusals_total", "tier" => self.tier).increment(1);
+            return Err(BucketError::QueueFull(self.tier));
+        }
+        let (own, (sender, receiver)) =
+            (state.waiters.entry(requester).or_default(), oneshot::channel());
+        state.turns.extend(own.is_empty().then_some(requester));
+        own.push_back((now, sender));
+        Ok(Ticket::Waiting(receiver))
+    }
+
+    fn grant_permits(self: &Arc<Self>, mut state: MutexGuard<'_, State>, start: Instant) {
+        while state.held_count < state.permit_count
+            && let Some(waiter) = state.take_next_waiter()
+        {
+            if !waiter.is_closed() {
+                state.held_count += 1;
+                // If the waiter is cancelled meanwhile, this drops the permit, which takes the lock.
+                let permit = Permit { queue: self.clone(), start };
+                MutexGuard::unlocked(&mut state, || drop(waiter.send(permit)));
+            }
+        }
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let queue = &self.queue;
+        let (now, mut state) = (queue.environment.get_instant(), queue.state.lock());
+        state.mean_hold_time_s +=
+            ((now - self.start).as_secs_f64() - state.mean_hold_time_s) * SAMPLE_WEIGHT;
+        state.held_count -= 1;
+        queue.grant_permits(state, now);
+    }
+}

@@ -1,0 +1,287 @@
+//! Which tier holds each whole object, and which objects are evicted. Most functions here block.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use logkv_runtime::Instant;
+
+use super::disk::Allocation;
+use super::{CachedObject, ObjectCache, Residency};
+
+/// An object that is larger than this share of the memory tier goes to disk.
+const MIN_OBJECTS_IN_MEMORY: u64 = 5;
+/// The rate at which objects in memory are copied to disk for the next process.
+const WRITE_THROUGH_BYTES_PER_S: f64 = 16e6;
+const WRITE_THROUGH_BURST: Duration = Duration::from_secs(8);
+/// An object that was not read for this long is not in use.
+const IDLE_TIME: Duration = Duration::from_secs(2);
+/// An uploaded or adopted object becomes history if no replica has opened it after this time.
+const MAX_UNCLAIMED_TIME: Duration = Duration::from_secs(600);
+/// One pass over all objects frees this share of the disk, so their number does not set a write's cost.
+const EVICTION_BATCH_DIVISOR: u64 = 50;
+/// The least time between two sweeps, for each object that the first one visited.
+const SWEEP_INTERVAL_PER_OBJECT: Duration = Duration::from_micros(100);
+
+impl ObjectCache {
+    /// Limits the memory tier to `limit_bytes` or its capacity, whichever is lower.
+    pub fn set_memory_limit(&self, limit_bytes: u64) {
+        self.memory_limit_bytes.store(limit_bytes.min(self.config.memory_capacity_bytes), Relaxed);
+        self.evict_from_memory();
+    }
+
+    /// Makes eviction discard the objects that have no handle and were not read for `timeout`. Nothing
+    /// else tells the cache that the layers of a shard that has moved to another node were deleted.
+    pub fn set_idle_timeout(&self, timeout: Duration) {
+        *self.idle_timeout.lock() = timeout;
+    }
+
+    /// Discards the obsolete and the idle objects that have no handle.
+    pub fn evict_objects(&self) {
+        let names = std::mem::take(&mut *self.obsolete_names.lock());
+        for name in names {
+            let mut objects = self.objects.lock();
+            match objects.get(&name).filter(|object| object.get_residency() == Residency::Obsolete)
+            {
+                Some(object) if Arc::strong_count(object) > 1 => {
+                    self.obsolete_names.lock().push(name);
+                }
+                Some(_) => {
+                    let object = objects.remove(&name);
+                    drop(objects);
+                    object.inspect(|object| self.discard_object(object));
+                }
+                None => {}
+            }
+        }
+        let now = self.get_instant();
+        if let Some(mut next_sweep) = self.next_sweep.try_lock().filter(|next| **next <= now) {
+            *next_sweep = now + SWEEP_INTERVAL_PER_OBJECT * self.sweep_objects(now);
+        }
+    }
+
+    /// Forgets the objects without a handle that are idle or not cached. Returns how many remain.
+    fn sweep_objects(&self, now: Instant) -> u32 {
+        let idle_timeout = *self.idle_timeout.lock();
+        let is_unused = |_: &Arc<str>, object: &mut Arc<CachedObject>| {
+            let (idle_time, is_held) =
+                (now - object.get_last_use(now), Arc::strong_count(object) > 1);
+            if !is_held && idle_time > MAX_UNCLAIMED_TIME {
+                object.set_residency(object.get_residency().min(Residency::History));
+            }
+            !is_held && (!object.is_complete() || idle_time > idle_timeout)
+        };
+        let mut objects = self.objects.lock();
+        let unused: Vec<_> = objects.extract_if(.., is_unused).collect();
+        let object_count = objects.len() as u32;
+        drop(objects);
+        unused.iter().for_each(|(_, object)| self.discard_object(object));
+        object_count
+    }
+
+    pub(super) fn discard_object(&self, object: &CachedObject) {
+        self.discard_memory_copy(object);
+        self.discard_disk_copy(object);
+    }
+
+    pub(super) fn discard_memory_copy(&self, object: &CachedObject) {
+        let mut objects = self.memory_objects.lock();
+        let bytes = object.memory_copy.swap(None);
+        if bytes.is_some() {
+            objects.remove(&object.id);
+            self.memory_size_bytes.fetch_sub(object.get_size(), Relaxed);
+        }
+        // The bytes are freed without the lock.
+        drop(objects);
+    }
+
+    pub(super) fn discard_disk_copy(&self, object: &CachedObject) {
+        if object.disk_copy.swap(None).is_some() {
+            self.disk_changes.notify_one();
+        }
+    }
+
+    /// Returns the part of the disk that is not reserved for blocks.
+    fn get_object_capacity(&self) -> u64 {
+        let usable_bytes = self.disk.get_usable_size();
+        usable_bytes - self.block_capacity_bytes.min(usable_bytes / super::BLOCK_SHARE_DIVISOR)
+    }
+
+    /// Returns the bytes that blocks may take once whole objects have grown by `added_bytes`. Beyond their
+    /// reserve they leave a margin, so that the stores in flight take no object's space.
+    pub(super) fn get_block_capacity(&self, added_bytes: u64) -> u64 {
+        let usable_bytes = self.disk.get_usable_size();
+        let reserved_bytes = usable_bytes / super::BLOCK_SHARE_DIVISOR;
+        let unused_bytes = usable_bytes.saturating_sub(self.get_object_disk_size() + added_bytes);
+        unused_bytes
+            .saturating_sub(reserved_bytes)
+            .max(reserved_bytes)
+            .min(self.block_capacity_bytes)
+    }
+
+    pub(super) fn limit_blocks(&self, added_bytes: u64) {
+        let block_limit = self.get_block_capacity(added_bytes) / self.block_size_bytes;
+        self.blocks.lock().set_block_limit(block_limit as usize);
+    }
+
+    /// Returns the bytes that replicas may pin. The rest holds the inputs and outputs of compactions.
+    pub(super) fn get_pinnable_size(&self) -> u64 {
+        self.get_object_capacity() / 10 * 9 + self.memory_limit_bytes.load(Relaxed) / 10 * 7
+    }
+
+    pub(super) fn fits_in_memory(&self, object: &CachedObject) -> bool {
+        object.get_size() <= self.config.memory_capacity_bytes / MIN_OBJECTS_IN_MEMORY
+    }
+
+    /// Stores all `bytes` of `object`. On disk, they go to `allocation` if there is one.
+    pub(super) fn store_object(
+        &self,
+        object: &Arc<CachedObject>,
+        bytes: &Bytes,
+        allocation: Option<Allocation>,
+    ) {
+        object.record_use();
+        let is_in_memory = self.fits_in_memory(object);
+        if is_in_memory {
+            self.store_in_memory(object, bytes);
+        }
+        if !is_in_memory {
+            self.store_on_disk(object, bytes, allocation, object.get_residency());
+        } else if self.take_write_budget(object.get_size()) {
+            // A second copy replaces no part of the current state.
+            self.store_on_disk(object, bytes, allocation, Residency::History);
+        }
+        if object.is_complete() {
+            self.blocks.lock().remove_blocks(object.id, 0..u64::MAX);
+        }
+        self.evict_from_memory();
+    }
+
+    pub(super) fn store_in_memory(&self, object: &Arc<CachedObject>, bytes: &Bytes) {
+        let mut objects = self.memory_objects.lock();
+        if !object.is_in_memory() {
+            object.memory_copy.store(Some(Arc::new(bytes.clone())));
+            objects.insert(object.id, Arc::downgrade(object));
+            self.memory_size_bytes.fetch_add(object.get_size(), Relaxed);
+        }
+    }
+
+    /// Without an `allocation`, evicts objects up to `residency` for one.
+    fn store_on_disk(
+        &self,
+        object: &CachedObject,
+        bytes: &[u8],
+        allocation: Option<Allocation>,
+        residency: Residency,
+    ) {
+        if object.disk_copy.load().is_none()
+            && let Some(allocation) =
+                allocation.or_else(|| self.allocate_disk_space(object.get_size(), residency))
+        {
+            object.disk_copy.store(self.disk.write_bytes(allocation, bytes));
+            self.disk_changes.notify_one();
+        }
+    }
+
+    /// Returns whether an object in memory may be written to disk too.
+    fn take_write_budget(&self, size_bytes: u64) -> bool {
+        let (now, mut schedule) = (self.get_instant(), self.write_schedule.lock());
+        let is_allowed = *schedule - now < WRITE_THROUGH_BURST;
+        if is_allowed {
+            let duration = Duration::from_secs_f64(size_bytes as f64 / WRITE_THROUGH_BYTES_PER_S);
+            *schedule = now.max(*schedule) + duration;
+        }
+        is_allowed
+    }
+
+    fn list_memory_objects(&self) -> Vec<Arc<CachedObject>> {
+        self.memory_objects.lock().values().filter_map(std::sync::Weak::upgrade).collect()
+    }
+
+    /// Returns whether `object` can move from disk to memory. An index may replace anything but the
+    /// indexes in use, and any other object needs free memory.
+    pub(super) fn can_promote(&self, object: &CachedObject) -> bool {
+        let now = self.get_instant();
+        let is_kept = |other: &Arc<CachedObject>| {
+            other.is_current_index() && now - other.get_last_use(now) < IDLE_TIME
+        };
+        let kept_bytes = match object.is_current_index() {
+            true => {
+                let kept = self.list_memory_objects().into_iter().filter(is_kept);
+                kept.map(|other| other.get_size()).sum()
+            }
+            false => self.memory_size_bytes.load(Relaxed),
+        };
+        kept_bytes + object.get_size() <= self.memory_limit_bytes.load(Relaxed)
+    }
+
+    /// Evicts history first and indexes last. What is current or in use moves to the disk.
+    pub(super) fn evict_from_memory(&self) {
+        let get_excess = || {
+            let limit_bytes = self.memory_limit_bytes.load(Relaxed);
+            self.memory_size_bytes.load(Relaxed).saturating_sub(limit_bytes)
+        };
+        if get_excess() <= self.memory_limit_bytes.load(Relaxed) / EVICTION_BATCH_DIVISOR {
+            return;
+        }
+        let (_guard, now) = (self.memory_eviction_lock.lock(), self.get_instant());
+        let mut candidates = self.list_memory_objects();
+        candidates.sort_by_cached_key(|object| {
+            let residency = object.get_residency().min(Residency::Current);
+            (residency, object.is_current_index(), object.get_last_use(now))
+        });
+        for object in candidates.iter().take_while(|_| get_excess() > 0) {
+            let residency = object.get_residency();
+            let is_in_use = now - object.get_last_use(now) < IDLE_TIME;
+            if let Some(bytes) = object.memory_copy.load_full()
+                && (residency > Residency::History || residency == Residency::History && is_in_use)
+            {
+                self.store_on_disk(object, &bytes, None, residency);
+            }
+            self.discard_memory_copy(object);
+        }
+    }
+
+    /// Allocates `size_bytes` for an object with `residency`.
+    pub(super) fn allocate_disk_space(
+        &self,
+        size_bytes: u64,
+        residency: Residency,
+    ) -> Option<Allocation> {
+        let _guard = self.disk_eviction_lock.lock();
+        let capacity_bytes = self.get_object_capacity();
+        let limit_bytes = capacity_bytes.checked_sub(self.disk.align_up(size_bytes))?;
+        if self.get_object_disk_size() > limit_bytes {
+            let batch_bytes = capacity_bytes / EVICTION_BATCH_DIVISOR;
+            self.evict_from_disk(limit_bytes.saturating_sub(batch_bytes), residency);
+        }
+        let has_capacity = self.get_object_disk_size() <= limit_bytes;
+        has_capacity.then(|| self.limit_blocks(size_bytes))?;
+        let allocation = self.disk.allocate_bytes(size_bytes);
+        // A failure must be reported.
+        self.disk_changes.notify_one();
+        allocation
+    }
+
+    fn get_object_disk_size(&self) -> u64 {
+        let block_bytes = self.blocks.lock().get_block_count() as u64 * self.block_size_bytes;
+        self.disk.get_used_size().saturating_sub(block_bytes)
+    }
+
+    /// Evicts objects up to `max_residency` until `limit_bytes` remain. A pinned object loses its copy
+    /// only if it is in memory too.
+    fn evict_from_disk(&self, limit_bytes: u64, max_residency: Residency) {
+        let (mut candidates, now) = (self.list_objects(), self.get_instant());
+        candidates.retain(|object| {
+            let residency = object.get_residency();
+            object.disk_copy.load().is_some()
+                && residency <= max_residency
+                && (residency < Residency::Pinned || object.is_in_memory())
+        });
+        candidates.sort_by_cached_key(|object| (object.get_residency(), object.get_last_use(now)));
+        for object in candidates.iter().take_while(|_| self.get_object_disk_size() > limit_bytes) {
+            self.discard_disk_copy(object);
+        }
+    }
+}
