@@ -276,7 +276,7 @@ impl CachedObject {
         let enqueue = || cache.enqueue_miss(owner, residency == Residency::Pinned);
         let ticket = (priority == Priority::Foreground).then(enqueue).transpose()?;
         let fetch_end = range.end.max(range.start + read_ahead_bytes.unwrap_or(0));
-        let indexes = cache.get_block_indexes(&(range.start..fetch_end));
+        let indexes = cache.get_block_indexes(&(range.start..fetch_end.min(self.get_size())));
         let [start, end] = [indexes.start, indexes.end]
             .map(|index| self.get_size().min(index * cache.block_size_bytes));
         let (download, outcome) = fetches.add_fetch((start, end), priority);
