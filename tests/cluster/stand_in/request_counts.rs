@@ -64,11 +64,11 @@ async fn resuming_watches_share_the_fetches_of_a_cold_node() {
 async fn scan_page_reads_a_small_part_of_a_large_prefix() {
     let mut cluster = Cluster::start(&[]).await;
     load_keys(&cluster, 300).await;
-    // Without a disk cache, nothing is prefetched, and the bucket sees every read.
+    // Without space for layers, nothing is prefetched, and the bucket sees every read.
     cluster.options.extend([
         "--cache-size=0".into(),
         "--compute-nodes=1".into(),
-        "--memory-size=64MiB".into(),
+        "--memory-size=1MiB".into(),
     ]);
     cluster.restart_cold().await;
     let client = cluster.create_client();
