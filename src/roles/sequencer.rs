@@ -86,6 +86,11 @@ pub struct StoreArguments {
     /// Upload each segment twice at once: lower write latency, for twice the log's PUTs and bandwidth
     #[arg(long, env = "LOGKV_EAGER_HEDGING")]
     eager_hedging: bool,
+
+    /// Longest wait of a commit, in which nodes serve latest reads without asking the sequencer; 0s
+    /// makes each read ask [default: 3ms on one host, else 20ms, or 0.1ms for each node if that is more]
+    #[arg(long, env = "LOGKV_READ_HORIZON", value_name = "DURATION", value_parser = parse_read_horizon)]
+    read_horizon: Option<Duration>,
 }
 
 impl StoreArguments {
@@ -98,6 +103,7 @@ impl StoreArguments {
             self.split_size.map(|size| format!("--split-size={}", size.0)),
             self.max_tail_records.map(|count| format!("--max-tail-records={count}")),
             self.max_clock_step.map(|step| format!("--max-clock-step={}ms", step.as_millis())),
+            self.read_horizon.map(|length| format!("--read-horizon={}us", length.as_micros())),
             self.eager_hedging.then(|| "--eager-hedging".to_owned()),
         ];
         arguments.into_iter().flatten().collect()
@@ -110,6 +116,7 @@ impl StoreArguments {
         config.shard_count = self.shards.map_or(config.shard_count, |count| count.get().into());
         config.split_size_bytes = self.split_size.map_or(config.split_size_bytes, |size| size.0);
         config.max_clock_step = self.max_clock_step.unwrap_or(config.max_clock_step);
+        config.read_horizon = self.read_horizon;
         config.is_hedging_eager = self.eager_hedging;
         let record_count = &mut config.max_tail_size.record_count;
         *record_count = self.max_tail_records.map_or(*record_count, u64::from);
@@ -120,6 +127,13 @@ fn parse_retention(text: &str) -> Result<Duration> {
     let retention = humantime::parse_duration(text)?;
     ensure!(retention >= MIN_RETENTION, "expected at least {MIN_RETENTION:?}");
     Ok(retention)
+}
+
+fn parse_read_horizon(text: &str) -> Result<Duration> {
+    let length = humantime::parse_duration(text)?;
+    let max_length = SequencerConfig::new(String::new()).get_max_read_horizon();
+    ensure!(length <= max_length, "expected at most {max_length:?}");
+    Ok(length)
 }
 
 fn parse_split_size(text: &str) -> Result<ByteSize> {

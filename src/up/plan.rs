@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use logkv_client::{Client, ClientConfig, Environment};
-use logkv_log::feed::MAX_SMALL_CLUSTER_NODES;
+use logkv_compute::MAX_SMALL_CLUSTER_NODES;
 use logkv_runtime::{ClusterCores, bind_socket};
 use tokio::net::TcpSocket;
 

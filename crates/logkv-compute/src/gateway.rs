@@ -13,7 +13,6 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use logkv_client::{Client, ClientConfig};
-use logkv_log::feed::MAX_SMALL_CLUSTER_NODES;
 use logkv_protocol::{Result, v1};
 use logkv_runtime::{Environment, Instant};
 use parking_lot::Mutex;
@@ -50,8 +49,9 @@ impl Gateway {
     }
 
     /// Selects the gateways among the nodes of `topology`, which are in the order of their IDs.
-    pub fn update_topology(&self, topology: &v1::Topology) {
-        let node_indexes = select_gateways(&topology.node_urls, &self.url);
+    pub fn update_topology(&self, topology: &v1::Topology, is_large: bool) {
+        let node_indexes =
+            if is_large { select_gateways(&topology.node_urls, &self.url) } else { Vec::new() };
         let shard_count = if node_indexes.is_empty() { 0 } else { topology.routes.len() as u32 };
         let routes = vec![v1::Route { first_hash: 0, node_indexes }];
         let node_urls = topology.node_urls.clone();
@@ -77,7 +77,7 @@ impl Gateway {
 fn select_gateways(node_urls: &[String], url: &str) -> Vec<u32> {
     let gateway_count = node_urls.len().isqrt();
     let is_client = node_urls[gateway_count..].iter().any(|other| other == url);
-    if node_urls.len() <= MAX_SMALL_CLUSTER_NODES || !is_client {
+    if !is_client {
         return Vec::new();
     }
     let (mut indexes, seed) = (Vec::from_iter(0..gateway_count as u32), xxh3_64(url.as_bytes()));
@@ -118,9 +118,8 @@ mod tests {
     }
 
     #[test]
-    fn only_nodes_of_a_large_cluster_have_gateways_and_most_keep_theirs_when_one_leaves() {
+    fn gateways_have_no_gateway_and_most_nodes_keep_theirs_when_one_leaves() {
         let urls = create_urls(500);
-        assert!(urls[..48].iter().all(|url| select_gateways(&urls[..48], url).is_empty()));
         assert!(urls[..22].iter().all(|url| select_gateways(&urls, url).is_empty()));
         assert!(select_gateways(&urls, "http://unlisted:1").is_empty());
         let find_gateway =
@@ -136,7 +135,10 @@ mod tests {
         let config = ClientConfig::new(vec![node_urls[99].clone()], String::new());
         let gateway = Gateway::new(&environment, &config, "token").unwrap();
         let routes = vec![v1::Route::default(); 50];
-        gateway.update_topology(&v1::Topology { version: 1, node_urls, routes, is_stale: false });
+        gateway.update_topology(
+            &v1::Topology { version: 1, node_urls, routes, is_stale: false },
+            true,
+        );
         let admit_reads = |read_count, time_s| {
             gateway.admit_reads(read_count, Instant::from_origin(Duration::from_secs(time_s)))
         };

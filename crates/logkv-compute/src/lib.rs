@@ -24,6 +24,7 @@ mod write;
 
 pub use access::{Session, validate_admin_token};
 pub use changes::EncodedBatch;
+pub use logkv_log::feed::PEER_PREFACE;
 pub use memory::MemoryLimits;
-pub use node::{Node, NodeConfig};
+pub use node::{MAX_SMALL_CLUSTER_NODES, Node, NodeConfig};
 pub use read::expand_scan_cursor;

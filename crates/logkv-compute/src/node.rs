@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use logkv_index::{IndexConfig, IndexContext};
 use logkv_log::audit::RetainedLog;
-use logkv_log::feed::{LogClient, create_timeout_error};
+use logkv_log::feed::{LatestTxid, LogClient, create_timeout_error};
 use logkv_log::format::StoreDescriptor;
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
+use logkv_protocol::pipeline::compute_clock_id;
 use logkv_protocol::{Error, Result, Timestamp, Txid};
-use logkv_runtime::{Backoff, Environment, Task, ThreadPool};
+use logkv_runtime::{Backoff, Connection, Environment, Task, ThreadPool};
 use logkv_storage::{BucketClient, BucketError, CacheConfig, ObjectCache, Priority};
 use tokio_util::sync::CancellationToken;
 
@@ -24,6 +25,8 @@ use crate::replica::run_replica_manager;
 use crate::routing::Routing;
 use crate::statistics::Statistics;
 
+/// The default of [`NodeConfig::max_small_cluster_nodes`].
+pub const MAX_SMALL_CLUSTER_NODES: usize = 48;
 /// The time in which other nodes load this node's shards.
 const SHARD_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// The further time in which the sequencer withdraws the replicas that have no replacement yet.
@@ -51,6 +54,9 @@ pub struct NodeConfig {
     /// The pipelined requests that may have a task of their own, to wait for the bucket or the sequencer.
     /// A scan counts as up to 64, which is therefore the minimum.
     pub max_waiting_requests: usize,
+    /// With more nodes, a node forwards through a gateway, and waits for a shard's replicas instead of
+    /// loading the shard itself.
+    pub max_small_cluster_nodes: usize,
 }
 
 impl NodeConfig {
@@ -65,6 +71,7 @@ impl NodeConfig {
             accepted_token_issuers: Vec::new(),
             watch_buffer_bytes: 16 << 20,
             max_waiting_requests: 64 << 10,
+            max_small_cluster_nodes: MAX_SMALL_CLUSTER_NODES,
         }
     }
 
@@ -75,6 +82,8 @@ impl NodeConfig {
 
 pub(crate) struct NodeState {
     pub environment: Environment,
+    /// See [`compute_clock_id`].
+    pub clock_id: u64,
     pub log: Arc<LogClient>,
     pub cache: Arc<ObjectCache>,
     pub index_context: Arc<IndexContext>,
@@ -95,7 +104,15 @@ impl NodeState {
 
     /// Returns the committed txid at some instant after this call.
     pub fn request_barrier(&self) -> impl Future<Output = Result<Txid>> + Send + use<> {
-        let (environment, barrier) = (self.environment.clone(), self.log.request_barrier());
+        self.wait_for_barrier(self.log.find_latest_txid(None))
+    }
+
+    /// Returns `txid` once it is known, or fails after the availability timeout.
+    pub fn wait_for_barrier(
+        &self,
+        txid: LatestTxid,
+    ) -> impl Future<Output = Result<Txid>> + Send + use<> {
+        let (environment, barrier) = (self.environment.clone(), txid.wait_for_txid());
         async move {
             let reply = environment.timeout(AVAILABILITY_TIMEOUT, barrier).await;
             reply.map_err(|_| create_timeout_error())
@@ -132,6 +149,7 @@ impl Node {
             admission: Admission::new(config.max_waiting_requests),
             changes: ChangeResources::new(config.watch_buffer_bytes),
             revocations: RevocationLease::new(environment.get_instant()),
+            clock_id: compute_clock_id(&environment.get_clock_id()),
             statistics: Statistics::default(),
             shutdown: CancellationToken::new(),
             environment: environment.clone(),
@@ -148,6 +166,14 @@ impl Node {
                 .spawn_task(run_lease_renewal(state.clone(), retained_log)),
         ];
         Ok(Self(Arc::new(RunningNode { state, _tasks })))
+    }
+
+    /// See [`LogClient::accept_peer`].
+    pub async fn accept_peer(
+        &self,
+        connection: Connection,
+    ) -> std::io::Result<Task<std::io::Result<()>>> {
+        self.get_state().log.accept_peer(connection).await
     }
 
     /// Returns the access that `token` grants.

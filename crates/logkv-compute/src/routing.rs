@@ -19,7 +19,7 @@ use arc_swap::{ArcSwap, Guard};
 use futures::TryFutureExt;
 use logkv_client::{Client, ClientConfig};
 use logkv_index::ShardIndex;
-use logkv_log::feed::{ClusterView, MAX_SMALL_CLUSTER_NODES};
+use logkv_log::feed::ClusterView;
 use logkv_log::shard::{NodeId, ShardId};
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::{Error, ErrorCode, HashRange, Result, TenantHash, Txid, v1};
@@ -75,6 +75,7 @@ pub(crate) struct Routing {
     pub peer_config: ClientConfig,
     pub peers: Client,
     pub gateway: Gateway,
+    max_small_cluster_nodes: usize,
     /// The version of the topology that `peers` has.
     peer_topology_version: Mutex<Option<u64>>,
     /// When each shard that is not assigned to this node was last needed here.
@@ -107,6 +108,7 @@ impl Routing {
             peers: Client::connect(environment.clone(), peer_config.clone())?,
             gateway: Gateway::new(environment, &peer_config, &tokens.create_node_token(true))?,
             peer_config,
+            max_small_cluster_nodes: config.max_small_cluster_nodes,
             peer_topology_version: Mutex::default(),
             demands: Mutex::default(),
             is_withdrawing: AtomicBool::default(),
@@ -120,7 +122,7 @@ impl Routing {
 
     /// Chooses how to forward, for the node with `node_id`.
     pub fn update_forwarding(&self, node_id: NodeId, has_sequencer: bool) {
-        let is_large = self.get_table().topology.node_urls.len() > MAX_SMALL_CLUSTER_NODES;
+        let is_large = self.get_table().topology.node_urls.len() > self.max_small_cluster_nodes;
         // One replica of each shard halves the connections between the nodes.
         let offset = NonZeroUsize::MIN.saturating_add(node_id.0 as u16 as usize);
         self.peers.restrict_to_replicas((is_large && has_sequencer).then_some(offset));
@@ -129,16 +131,17 @@ impl Routing {
 
     pub fn publish_table(&self, table: RoutingTable) {
         let (topology, mut version) = (&table.topology, self.peer_topology_version.lock());
+        let is_large = topology.node_urls.len() > self.max_small_cluster_nodes;
         // The requests that wait for a shard without replicas would otherwise move to this node.
         let keeps_routes = version.is_some()
-            && topology.node_urls.len() > MAX_SMALL_CLUSTER_NODES
+            && is_large
             && topology.routes.iter().any(|route| route.node_indexes.is_empty());
         if !keeps_routes
             && !table.shards.is_empty()
             && version.replace(topology.version) != Some(topology.version)
         {
             self.peers.set_topology(topology.clone());
-            self.gateway.update_topology(topology);
+            self.gateway.update_topology(topology, is_large);
         }
         self.table.store(Arc::new(table));
         self.table_changes.send_replace(());

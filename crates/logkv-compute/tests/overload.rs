@@ -82,7 +82,7 @@ async fn run_flood(heavy_operation: Operation, first_batch_index: u64) -> [Total
                     [&heavy_operation, &light_operation][usize::from(index == 0)].clone(),
                 ),
             });
-            let batch = v1::RequestBatch { requests: requests.collect() };
+            let batch = v1::RequestBatch { requests: requests.collect(), ..Default::default() };
             sender.unbounded_send(Ok(batch.encode_to_vec().into())).unwrap();
         }
     });
@@ -161,7 +161,8 @@ async fn node_throttles_deep_pipelines_only_above_its_hard_memory_limit() {
     for (allocated_bytes, expected_count) in [(19 << 30, 5000), (18 << 30, 0)] {
         node.enforce_memory_limits(limits, allocated_bytes);
         let request = v1::Request { id: 0, operation: Some(create_get("light")) };
-        let batch = v1::RequestBatch { requests: vec![request; 5000] }.encode_to_vec();
+        let batch = v1::RequestBatch { requests: vec![request; 5000], ..Default::default() }
+            .encode_to_vec();
         let requests = futures::stream::iter([Ok(batch.clone().into()), Ok(batch.into())]);
         let frames: Vec<_> = session.run_pipeline(requests.boxed()).collect().await;
         let decode =

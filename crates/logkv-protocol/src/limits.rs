@@ -47,3 +47,6 @@ pub const MAX_BACKPRESSURE_DELAY: Duration = Duration::from_secs(1);
 pub const DEFAULT_RETENTION: Duration = Duration::from_secs(90 * 24 * 3600);
 /// A shorter retention would expire a read's snapshot before it is served.
 pub const MIN_RETENTION: Duration = Duration::from_secs(1);
+
+/// No host's monotonic clock runs faster than another's by more than this, unless one is faulty.
+pub const MAX_CLOCK_DRIFT_PERCENT: u64 = 5;

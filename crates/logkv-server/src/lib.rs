@@ -49,7 +49,15 @@ pub async fn serve_node(
         }
     };
     let _upkeep = environment.spawn_task(telemetry::run_upkeep(environment.clone()));
-    serve_connections(&environment, listener, &config, handle_request, drain).await;
+    serve_connections(
+        &environment,
+        listener,
+        &config,
+        Some(context.node.clone()),
+        handle_request,
+        drain,
+    )
+    .await;
 }
 
 /// Serves `/livez` and `/metrics` for a process without a node, such as a sequencer.
@@ -68,7 +76,8 @@ pub async fn serve_metrics(
     };
     let config = ServerConfig { max_connection_count: 64, ..ServerConfig::default() };
     let _upkeep = environment.spawn_task(telemetry::run_upkeep(environment.clone()));
-    serve_connections(&environment, listener, &config, handle_request, shutdown.cancelled()).await;
+    serve_connections(&environment, listener, &config, None, handle_request, shutdown.cancelled())
+        .await;
 }
 
 async fn handle_request(

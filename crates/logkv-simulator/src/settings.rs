@@ -4,6 +4,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use logkv_compute::MAX_SMALL_CLUSTER_NODES;
 use logkv_index::IndexConfig;
 use logkv_log::sequencer::SequencerConfig;
 use logkv_protocol::limits::DEFAULT_RETENTION;
@@ -33,6 +34,8 @@ pub struct Settings {
     pub watch_buffer_bytes: usize,
     /// See [`logkv_compute::NodeConfig::max_waiting_requests`].
     pub max_waiting_requests: usize,
+    /// See [`logkv_compute::NodeConfig::max_small_cluster_nodes`].
+    pub max_small_cluster_nodes: usize,
     /// One way, between any two hosts.
     pub max_network_latency: Duration,
     /// Of each half of a bucket request.
@@ -71,6 +74,7 @@ impl Settings {
             cache_memory_capacity_bytes: random.choose_item(&[0, 16 << 10, 64 << 20]),
             watch_buffer_bytes: random.choose_item(&[500, 16 << 20]),
             max_waiting_requests: 64 << 10,
+            max_small_cluster_nodes: MAX_SMALL_CLUSTER_NODES,
             max_network_latency: Duration::from_micros(random.choose_item(&[100, 2000, 15_000])),
             bucket_latency_ms: random.choose_item(&[0..=2, 2..=25, 10..=100]),
             stall_probability: random.choose_item(&[0.0, 0.001, 0.01]),
@@ -89,6 +93,14 @@ impl Settings {
             settings.index.block_size_bytes = settings.index.block_size_bytes.max(256);
             settings.index.key_file_entry_count = settings.index.key_file_entry_count.max(16);
         }
+        // Four nodes then follow the rules, and have the message interval, of hundreds.
+        if random.draw_bool(0.3) {
+            settings.max_small_cluster_nodes = random.choose_item(&[0, 1, 2]);
+            settings.sequencer.message_interval_per_node = Duration::from_millis(15);
+        }
+        settings.sequencer.read_horizon = random
+            .choose_item(&[None, Some(0), Some(70), Some(130), Some(130)])
+            .map(Duration::from_millis);
         settings
     }
 }

@@ -207,6 +207,7 @@ impl Driver {
                 if batch.len() == GRPC_HEADER_BYTES {
                     return;
                 }
+                self.router.connector.sequencer_clock.stamp_batch(&mut batch);
             }
             permit.send(batch);
         }
@@ -247,6 +248,9 @@ impl Driver {
         self.silent_tick_count = 0;
         if batch.time_us > 0 {
             self.router.connector.clock.set_time(Timestamp(batch.time_us));
+        }
+        if let Some(sample) = batch.clock {
+            self.router.connector.sequencer_clock.record_sample(sample);
         }
         if !self.node.is_available() {
             self.node.set_available(true);

@@ -13,6 +13,7 @@ use logkv_runtime::{
 use parking_lot::Mutex;
 
 use super::clock::ServerClock;
+use super::sequencer_clock::SequencerClock;
 use super::{Channel, Endpoint};
 use crate::ClientConfig;
 
@@ -23,6 +24,7 @@ const APPLICATION_PROTOCOL: Option<&str> = Some("h2");
 pub(crate) struct Connector {
     pub environment: Environment,
     pub clock: ServerClock,
+    pub sequencer_clock: SequencerClock,
     pub(super) authorization: HeaderValue,
     /// Without configured authorities, the system's are loaded for the first `https` connection.
     tls: OnceLock<TlsConnector>,
@@ -45,7 +47,8 @@ impl Connector {
         let addresses = config.endpoints.iter().map(|url| Ok(Endpoint::parse(url)?.address));
         let candidate_addresses = Mutex::new(Some(addresses.collect::<Result<_>>()?));
         let clock = ServerClock::new(environment.clone());
-        Ok(Self { clock, environment, authorization, tls, candidate_addresses })
+        let sequencer_clock = SequencerClock::new(environment.clone());
+        Ok(Self { clock, sequencer_clock, environment, authorization, tls, candidate_addresses })
     }
 
     /// Connects to `endpoint`. A failure is `unavailable`, unless the client has never had a response

@@ -4,6 +4,7 @@ mod channel;
 mod clock;
 mod connector;
 mod endpoint;
+mod sequencer_clock;
 
 pub(crate) use channel::Channel;
 pub(crate) use connector::Connector;

@@ -22,12 +22,13 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use logkv_client::ResponseSink;
-use logkv_log::feed::{WriteBatch, WriteOutcome, WriteSink};
-use logkv_protocol::pipeline::{RequestView, decode_requests};
+use logkv_log::feed::{ClientClockReadings, WriteBatch, WriteOutcome, WriteSink};
+use logkv_protocol::pipeline::{RequestBatchView, RequestView, decode_requests};
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{Error, Result, v1};
 use logkv_runtime::Instant;
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::lane::{Lane, LaneAdmission};
@@ -55,6 +56,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 struct Pipeline {
     session: Session,
     outbox: Arc<Outbox>,
+    clock_readings: Arc<Mutex<ClientClockReadings>>,
     main_lane: Lane,
     large_read_lane: Lane,
     large_read_permits: Semaphore,
@@ -79,7 +81,9 @@ impl Session {
         requests: BoxStream<'static, Result<Bytes>>,
     ) -> BoxStream<'static, Result<Bytes>> {
         let (state, receiver) = (self.get_state().clone(), OutboxReceiver(Arc::default()));
+        let clock_readings = Arc::<Mutex<_>>::default();
         let pipeline = Arc::new(Pipeline {
+            clock_readings: clock_readings.clone(),
             session: self.clone(),
             outbox: receiver.0.clone(),
             main_lane: Lane::new(MAX_QUEUED_BYTES),
@@ -92,7 +96,12 @@ impl Session {
         let responses = stream::poll_fn(move |context| {
             let _reader = &reader;
             receiver.poll_batch(context).map_ok(|frame| {
-                frame.finish_frame(state.routing.get_table().topology.version, state.get_time().0)
+                let clock = state.log.take_client_sample(&mut clock_readings.lock());
+                frame.finish_frame(
+                    state.routing.get_table().topology.version,
+                    state.get_time().0,
+                    clock,
+                )
             })
         });
         responses.boxed()
@@ -117,15 +126,15 @@ impl Pipeline {
             };
             let Some(batch) = batch.transpose()? else { return Ok(()) };
             match decode_requests(&batch)? {
-                requests if requests.is_empty() => self.outbox.answer_probe(),
-                requests => self.start_requests(requests, input_timer.get_wake_instant()),
+                batch if batch.requests.is_empty() => self.outbox.answer_probe(),
+                batch => self.start_requests(batch, input_timer.get_wake_instant()),
             }
         }
     }
 
     fn start_requests(
         self: &Arc<Self>,
-        requests: Vec<(u64, RequestView<'_>)>,
+        RequestBatchView { requests, clock, clock_id }: RequestBatchView<'_>,
         ready_instant: Instant,
     ) {
         let state = self.session.get_state();
@@ -154,7 +163,12 @@ impl Pipeline {
                 sorted.refusals.push(id, Err(error));
             }
         }
-        self.start_local_reads(sorted.local_reads, start, ready_instant);
+        // A clock that can stand still together with this node's proves nothing.
+        let clock = clock.filter(|_| ![0, state.clock_id].contains(&clock_id));
+        if let Some(clock) = clock {
+            state.log.record_client_clock(&mut self.clock_readings.lock(), clock.local_time_us);
+        }
+        self.start_local_reads(sorted.local_reads, clock, start, ready_instant);
         if !sorted.forwarded_reads.is_empty() {
             self.session
                 .select_read_client(sorted.forwarded_reads.len())

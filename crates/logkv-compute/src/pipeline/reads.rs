@@ -7,8 +7,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
+use logkv_log::feed::LatestTxid;
 use logkv_log::shard::ShardId;
-use logkv_protocol::v1::point;
+use logkv_protocol::v1::{ClockSample, point};
 use logkv_protocol::{Result, Txid};
 use logkv_runtime::{Instant, prefetch_value};
 
@@ -128,11 +129,12 @@ impl Pipeline {
     pub(super) fn start_local_reads(
         self: &Arc<Self>,
         reads: LocalReads,
+        client_clock: Option<ClockSample>,
         start: Instant,
         ready_instant: Instant,
     ) {
         for (group, is_large) in [(reads.large, true), (reads.small, false)] {
-            self.start_read_group(group, Schedule { start, ready_instant, is_large });
+            self.start_read_group(group, client_clock, Schedule { start, ready_instant, is_large });
         }
     }
 
@@ -144,41 +146,57 @@ impl Pipeline {
     }
 
     /// Starts one task for an ordinary batch. Starting a second would wake another thread.
-    fn start_read_group(self: &Arc<Self>, reads: ReadGroup, mut schedule: Schedule) {
+    fn start_read_group(
+        self: &Arc<Self>,
+        reads: ReadGroup,
+        client_clock: Option<ClockSample>,
+        schedule: Schedule,
+    ) {
         let state = self.session.get_state();
         let (mut latest, mut committed) = (split_reads(reads.latest), split_reads(reads.committed));
         while let (latest, committed) = (latest.next(), committed.next())
             && (latest.is_some() || committed.is_some())
         {
-            let latest = latest.map(|reads| (reads, state.request_barrier()));
+            let (mut ready, mut waiting) = (committed.unwrap_or_default(), None);
+            match latest.map(|reads| (reads, state.log.find_latest_txid(client_clock))) {
+                Some((mut reads, LatestTxid::Known(txid))) => {
+                    reads.iter_mut().for_each(|read| read.txid = txid);
+                    reads.append(&mut ready);
+                    ready = reads;
+                }
+                latest => waiting = latest,
+            }
             let pipeline = self.clone();
             state.environment.spawn(async move {
-                let (state, mut committed) =
-                    (pipeline.session.get_state(), committed.unwrap_or_default());
-                // Without a sequencer, the reads that need no barrier do not wait for one.
-                if latest.is_none() || !state.log.is_connected() {
-                    pipeline.serve_reads(mem::take(&mut committed), schedule).await;
+                if !ready.is_empty() {
+                    pipeline.serve_reads(ready, schedule).await;
                 }
-                let Some((mut reads, barrier)) = latest else { return };
-                let wait_start = state.environment.get_instant();
-                let timer = WakeTimer::new(&state.environment, wait_start);
-                match timer.wait_for(barrier).await {
-                    Ok(txid) => reads.iter_mut().for_each(|read| read.txid = txid),
-                    Err(error) => pipeline.fail_reads(reads.drain(..).map(|read| read.id), &error),
+                if let Some((reads, txid)) = waiting {
+                    Box::pin(pipeline.serve_after_barrier(reads, txid, schedule)).await;
                 }
-                if timer.get_wake_instant() - wait_start > CATCH_UP_TIMEOUT {
-                    let catch_up = wait_for_replicas(state, &reads);
-                    timer
-                        .wait_for(state.environment.timeout(CATCH_UP_TIMEOUT, catch_up))
-                        .await
-                        .ok();
-                }
-                reads.append(&mut committed);
-                schedule.ready_instant =
-                    schedule.ready_instant + (timer.get_wake_instant() - wait_start);
-                pipeline.serve_reads(reads, schedule).await;
             });
         }
+    }
+
+    async fn serve_after_barrier(
+        self: &Arc<Self>,
+        mut reads: Vec<LocalRead>,
+        txid: LatestTxid,
+        mut schedule: Schedule,
+    ) {
+        let state = self.session.get_state();
+        let wait_start = state.environment.get_instant();
+        let timer = WakeTimer::new(&state.environment, wait_start);
+        match timer.wait_for(state.wait_for_barrier(txid)).await {
+            Ok(txid) => reads.iter_mut().for_each(|read| read.txid = txid),
+            Err(error) => return self.fail_reads(reads.iter().map(|read| read.id), &error),
+        }
+        if timer.get_wake_instant() - wait_start > CATCH_UP_TIMEOUT {
+            let catch_up = wait_for_replicas(state, &reads);
+            timer.wait_for(state.environment.timeout(CATCH_UP_TIMEOUT, catch_up)).await.ok();
+        }
+        schedule.ready_instant = schedule.ready_instant + (timer.get_wake_instant() - wait_start);
+        self.serve_reads(reads, schedule).await;
     }
 
     pub(super) fn fail_reads(&self, ids: impl Iterator<Item = u64>, error: &logkv_protocol::Error) {

@@ -43,9 +43,6 @@ struct Arguments {
     /// Sends barriers through this many relays instead of directly.
     #[arg(long, default_value_t = 0)]
     relays: usize,
-    /// Overrides the sequencer's limit on barriers per second.
-    #[arg(long)]
-    max_barriers_per_s: Option<u32>,
     #[arg(long, default_value_t = 5)]
     seconds: u64,
 }
@@ -62,13 +59,12 @@ fn create_environment() -> Environment {
     Environment::new(Arc::new(SystemPlatform::without_pools()), Arc::new(TcpNetwork))
 }
 
-async fn start_sequencer(arguments: Arguments) -> Arc<MemoryBucket> {
+async fn start_sequencer() -> Arc<MemoryBucket> {
     let environment = create_environment().with_network(Arc::new(MeteredNetwork));
     let objects = Arc::new(MemoryBucket::new(environment.clone()));
     let bucket = Arc::new(DiscardingBucket(objects.clone(), environment.clone()));
     let listener = environment.get_network().listen("127.0.0.1:0").await.expect("a free port");
-    let mut config = SequencerConfig::new(listener.get_address());
-    config.max_barriers_per_s = arguments.max_barriers_per_s.unwrap_or(config.max_barriers_per_s);
+    let config = SequencerConfig::new(listener.get_address());
     let bucket = BucketClient::new(environment, bucket);
     tokio::spawn(run_sequencer(bucket, listener, config, Default::default()));
     tokio::time::sleep(Duration::from_millis(500)).await;
@@ -144,7 +140,7 @@ fn main() {
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).expect("a soft limit");
     let [sequencer, relay, nodes] = [("sequencer", 4), ("relay", 4), ("nodes", 8)]
         .map(|(name, thread_count)| create_runtime(name, thread_count));
-    let objects = sequencer.block_on(start_sequencer(arguments));
+    let objects = sequencer.block_on(start_sequencer());
     let start_relay =
         |_| relay.block_on(async { relay::start(start_client(&objects).await).await });
     let relays = (0..arguments.relays).map(start_relay).collect();

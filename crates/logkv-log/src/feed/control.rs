@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -10,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use logkv_runtime::Backoff;
 
 use super::fallback::follow_bucket;
-use super::{Link, MAX_SMALL_CLUSTER_NODES, Shared};
+use super::{Link, Shared};
 use crate::format::{Epoch, EpochClaim};
 use crate::wire::{
     ClusterView, NodeMessage, Purpose, Receiver, Sender, SequencerMessage, open_connection,
@@ -65,7 +64,7 @@ fn resend_state(shared: &Shared, sender: &Sender<NodeMessage>) {
         .iter()
         .for_each(|(id, (call, _))| sender.send(&NodeMessage::Call(*id, call.clone())));
     channel.sender = Some(sender.clone());
-    shared.resend_barrier(&mut channel);
+    shared.resend_barriers(sender);
 }
 
 /// Publishes `view`, and moves its sequencers to the front of `addresses`.
@@ -163,15 +162,13 @@ async fn send_heartbeats(shared: Arc<Shared>, sender: Sender<NodeMessage>) {
     let mut send_instant = None;
     loop {
         let now = shared.environment.get_instant();
-        let is_large = shared.view.load().nodes.len() > MAX_SMALL_CLUSTER_NODES;
-        let interval = HEARTBEAT_INTERVAL * (1 + u32::from(is_large));
+        let interval = HEARTBEAT_INTERVAL.max(2 * shared.view.load().message_interval);
         // A barrier serves as a heartbeat, except that its reply lacks the sequencer's time.
-        let is_redundant = is_large
-            && now - shared.channel.lock().barriers.send_instant < interval / 2
+        let barrier_instant = shared.barrier_channel.lock().barriers.get_send_instant();
+        let is_redundant = now - barrier_instant < interval / 2
             && send_instant.is_some_and(|instant| now - instant < MAX_HEARTBEAT_GAP);
         if !is_redundant {
-            let queue_delay = shared.channel.lock().queue_delay;
-            sender.send(&NodeMessage::Heartbeat { send_time: now.since_origin(), queue_delay });
+            sender.send(&NodeMessage::Heartbeat(now.since_origin()));
             send_instant = Some(now);
         }
         shared.environment.sleep(interval).await;
@@ -185,22 +182,13 @@ async fn receive_messages(
     addresses: &mut Vec<String>,
 ) -> io::Result<std::convert::Infallible> {
     receiver.set_silence_timeout(SILENCE_TIMEOUT + shared.view.load().get_silence_allowance());
-    let mut min_round_trip = Duration::MAX;
     loop {
         match receiver.receive().await?.0 {
-            SequencerMessage::Heartbeat { head, store_time, echo, message_interval } => {
+            SequencerMessage::Heartbeat { head, store_time } => {
                 shared.record_head(head);
                 shared.record_store_time(store_time);
-                let round_trip =
-                    shared.environment.get_instant().since_origin().saturating_sub(echo);
-                min_round_trip = min_round_trip.min(round_trip);
-                shared.channel.lock().queue_delay = round_trip - min_round_trip;
-                let interval_us = message_interval.as_micros() as u64;
-                shared.message_interval_us.store(interval_us, Ordering::Relaxed);
             }
-            SequencerMessage::Barrier { id, head, proof } => {
-                shared.handle_barrier_reply(id, head, proof)
-            }
+            SequencerMessage::Barrier(reply) => shared.handle_barrier_reply(&reply),
             SequencerMessage::Recovered(_) | SequencerMessage::Welcome(..) => {
                 return Err(io::Error::other("unexpected second welcome"));
             }

@@ -4,10 +4,14 @@
 //! connections for writes and for each shard follow it. Everything is repeated on the successor after
 //! a handoff, so callers see only a delay.
 
-mod barriers;
+mod assembler;
+pub(crate) mod barriers;
 mod control;
 mod fallback;
+mod latest_txid;
+mod peers;
 mod received;
+mod shared_writes;
 mod subscription;
 mod view;
 mod writes;
@@ -24,10 +28,12 @@ use logkv_protocol::{Error, Result, Timestamp, Txid};
 use logkv_runtime::{Environment, Task, ThreadPool};
 use logkv_storage::BucketClient;
 use parking_lot::Mutex;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 
-use self::barriers::Barriers;
 use self::fallback::Fallback;
+use self::latest_txid::BarrierChannel;
+pub use self::latest_txid::{ClientClockReadings, LatestTxid};
+use self::peers::Peers;
 use self::received::ReceivedSlices;
 use self::writes::WriteLane;
 pub use self::writes::{WriteBatch, WriteSink};
@@ -36,18 +42,13 @@ use crate::shard::{ManifestCommit, NodeId, ShardId, ShardSink};
 use crate::state::{ControlState, SettingsChange};
 use crate::wire::{Call, Credentials, Head, NodeMessage, Reply, Sender};
 pub use crate::wire::{
-    ClusterView, Commit, NodeReport, ReadSet, ShardReport, ShardRoute, WriteOutcome,
+    ClusterView, Commit, NodeReport, PEER_PREFACE, ReadSet, ShardReport, ShardRoute, WriteOutcome,
 };
 
 /// One TCP connection between machines may carry less than a node writes.
 const WRITE_CONNECTION_COUNT: usize = 2;
-
-/// In a larger cluster packets, not bytes, limit the sequencer's link. A node then uses one connection,
-/// and all nodes together send at most one message of writes in [`WRITE_GAP`].
-pub const MAX_SMALL_CLUSTER_NODES: usize = 48;
-const WRITE_GAP: Duration = Duration::from_micros(30);
-/// Timers cannot space messages more finely.
-pub(crate) const MIN_MESSAGE_INTERVAL: Duration = Duration::from_millis(1);
+/// A node changes the connection after this many bytes, so that few writes share few packets.
+const WRITE_CONNECTION_TURN_BYTES: usize = 256 << 10;
 
 /// The active sequencer.
 #[derive(Clone, Debug, PartialEq)]
@@ -65,9 +66,6 @@ struct ControlChannel {
     last_call_id: u64,
     report: NodeReport,
     is_draining: bool,
-    /// See [`NodeMessage::Heartbeat`].
-    queue_delay: Duration,
-    barriers: Barriers,
 }
 
 struct Shared {
@@ -84,27 +82,23 @@ struct Shared {
     write_link: watch::Sender<Option<Link>>,
     view: ArcSwap<ClusterView>,
     view_changes: watch::Sender<()>,
-    /// The ID and the txid of the last answered barrier.
-    barrier_replies: watch::Sender<(u64, Txid)>,
+    barrier_channel: Mutex<BarrierChannel>,
+    /// Notified when the reads that wait for a barrier must be polled again.
+    barrier_replies: Notify,
+    peers: Peers,
     received_slices: Mutex<ReceivedSlices>,
     committed_txid: AtomicU64,
     floor_txid: AtomicU64,
     write_lanes: [WriteLane; WRITE_CONNECTION_COUNT],
-    next_lane: AtomicUsize,
+    submitted_bytes: AtomicUsize,
     /// The sequencer's time at the origin of this node's monotonic clock, or 0 before it is known.
     store_time_origin_us: AtomicU64,
-    /// See [`crate::wire::SequencerMessage::Heartbeat`].
-    message_interval_us: AtomicU64,
     fallback: Fallback,
 }
 
 impl Shared {
     fn get_committed_txid(&self) -> Txid {
         Txid(self.committed_txid.load(Ordering::Acquire))
-    }
-
-    fn get_message_interval(&self) -> Duration {
-        Duration::from_micros(self.message_interval_us.load(Ordering::Relaxed))
     }
 
     fn record_head(&self, head: Head) {
@@ -166,20 +160,23 @@ impl LogClient {
             write_link: watch::Sender::new(None),
             view: ArcSwap::default(),
             view_changes: watch::Sender::default(),
-            barrier_replies: watch::Sender::default(),
+            barrier_channel: Mutex::default(),
+            barrier_replies: Notify::new(),
+            peers: Peers::default(),
             received_slices: Mutex::default(),
             committed_txid: 0.into(),
             floor_txid: 0.into(),
             write_lanes: Default::default(),
-            next_lane: 0.into(),
+            submitted_bytes: 0.into(),
             store_time_origin_us: 0.into(),
-            message_interval_us: 0.into(),
             fallback: Fallback::default(),
         });
         let lanes = (0..WRITE_CONNECTION_COUNT)
             .map(|index| environment.spawn_task(writes::run_lane(shared.clone(), index)));
         let control = environment.spawn_task(control::run_control_connection(shared.clone()));
-        Self { _tasks: lanes.chain([control]).collect(), shared }
+        let peers =
+            environment.with_pool(ThreadPool::Stream).spawn_task(peers::run_peers(shared.clone()));
+        Self { _tasks: lanes.chain([peers, control]).collect(), shared }
     }
 
     /// Returns this process's ID in the view.
@@ -218,19 +215,6 @@ impl LogClient {
     /// Returns the retention floor, which is at least as new as every shard state that was delivered.
     pub fn get_floor_txid(&self) -> Txid {
         Txid(self.shared.floor_txid.load(Ordering::Acquire))
-    }
-
-    /// Returns the committed txid at some instant after this call. The caller applies the timeout.
-    pub fn request_barrier(&self) -> impl Future<Output = Txid> + Send + use<> {
-        let id = self.shared.request_barrier();
-        let mut replies = self.shared.barrier_replies.subscribe();
-        async move {
-            match replies.wait_for(|(answered_id, _)| *answered_id >= id).await.map(|reply| reply.1)
-            {
-                Ok(txid) => txid,
-                Err(_) => std::future::pending().await,
-            }
-        }
     }
 
     /// Checks that the log holds `txid`, which a request names as its upper bound. Without a sequencer
@@ -282,19 +266,9 @@ impl LogClient {
         if batch.is_empty() {
             return;
         }
-        let (node_count, mut index) = (self.get_view().nodes.len(), 0);
-        let mut interval = self.shared.get_message_interval();
-        if node_count > MAX_SMALL_CLUSTER_NODES || !interval.is_zero() {
-            interval = interval.max(WRITE_GAP * node_count as u32);
-        } else {
-            index = self.shared.next_lane.fetch_add(1, Ordering::Relaxed) % WRITE_CONNECTION_COUNT;
-        }
-        self.shared.write_lanes[index].set_write_interval(interval);
-        self.shared.write_lanes[index].submit_batch(
-            batch,
-            sink,
-            self.shared.environment.get_instant(),
-        );
+        let offset = self.shared.submitted_bytes.fetch_add(batch.get_size(), Ordering::Relaxed);
+        let index = offset / WRITE_CONNECTION_TURN_BYTES % WRITE_CONNECTION_COUNT;
+        self.shared.write_lanes[index].submit_batch(&self.shared, batch, sink);
     }
 
     /// Feeds a shard to `sink`, until the task is dropped or the shard is split.

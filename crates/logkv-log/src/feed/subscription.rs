@@ -5,20 +5,23 @@
 //! twice.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_protocol::Txid;
 use logkv_runtime::ThreadPool;
 use logkv_storage::BucketError;
 use parking_lot::Mutex;
 
+use super::assembler::{ShardAction, SliceAssembler};
 use super::fallback::DurableLog;
 use super::{Link, Shared};
 use crate::record::verify_slice;
 use crate::shard::{ShardId, ShardSink};
-use crate::wire::{Head, Purpose, ShardMessage, open_connection};
+use crate::wire::{Head, Purpose, ShardMessage, ShardRequest, open_connection};
 
 const CONCURRENT_SEGMENT_READS: usize = 64;
 const FALLBACK_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -87,35 +90,67 @@ impl Subscription {
         applied_txid.inspect(|_| sink.discard_uncommitted());
         let purpose = Purpose::Shard { epoch: link.epoch, shard_id: self.shard_id, applied_txid };
         let environment = shared.environment.with_pool(ThreadPool::Stream);
-        let (sender, mut receiver) =
-            open_connection::<u8>(&environment, &shared.credentials, &link.address, purpose)
-                .await?;
+        let (sender, receiver) =
+            open_connection(&environment, &shared.credentials, &link.address, purpose).await?;
         let id = shared.received_slices.lock().add_connection(link.epoch, sink.clone());
         let registration = Registration { subscription: self, id };
+        // Unlike a call of `receive`, the stream's next item may be cancelled.
+        let mut messages = pin!(stream::unfold(receiver, |mut receiver| async {
+            Some((receiver.receive().await, receiver))
+        }));
+        let (mut assembler, peers) = (SliceAssembler::default(), &shared.peers);
         loop {
-            match receiver.receive().await? {
-                (ShardMessage::Reset(state, floor_txid), _) => {
-                    shared.record_head(Head { committed_txid: state.watermark, floor_txid });
-                    registration.set_received_txid(Txid::ZERO);
-                    sink.reset(&state);
-                    *progress.lock() = Progress::Committed(state.watermark);
+            let write_arrival = peers.write_arrivals.notified();
+            let actions = assembler.take_actions(&peers.writes.read());
+            for action in actions {
+                match action {
+                    ShardAction::Restart(txid) => sender.send(&ShardRequest::Restart(txid)),
+                    ShardAction::Apply(ShardMessage::Ping, _) => sender.send(&ShardRequest::Pong),
+                    ShardAction::Apply(ShardMessage::End, _) => return Ok(()),
+                    ShardAction::Apply(message, payload) => {
+                        self.apply_message(&registration, message, payload)
+                    }
                 }
-                (ShardMessage::Slice, slice) => {
-                    verify_slice(&slice).map_err(io::Error::other)?;
-                    sink.append_slice(slice);
+            }
+            tokio::select! {
+                biased;
+                Some(message) = messages.next() => {
+                    let (message, payload) = message?;
+                    verify_slice(&payload).map_err(io::Error::other)?;
+                    assembler.handle_message(message, payload);
                 }
-                (ShardMessage::Commit { txid, sent_txid }, _) => {
-                    registration.set_received_txid(sent_txid);
+                () = write_arrival, if assembler.is_waiting() => {}
+            }
+        }
+    }
+
+    fn apply_message(
+        &self,
+        registration: &Registration<'_>,
+        message: ShardMessage,
+        payload: Bytes,
+    ) {
+        let Self { shared, sink, progress, .. } = self;
+        match message {
+            ShardMessage::Reset(state, floor_txid) => {
+                shared.record_head(Head { committed_txid: state.watermark, floor_txid });
+                registration.set_received_txid(Txid::ZERO);
+                sink.reset(&state);
+                *progress.lock() = Progress::Committed(state.watermark);
+            }
+            ShardMessage::Slice => sink.append_slice(payload),
+            ShardMessage::Commit { txid, sent_txid } => {
+                registration.set_received_txid(sent_txid);
+                if self.get_complete_txid() < Some(txid) {
                     self.commit_slices(txid);
                 }
-                (ShardMessage::State(state, floor_txid), _) => {
-                    shared.record_head(Head { committed_txid: floor_txid, floor_txid });
-                    sink.update_state(&state);
-                }
-                (ShardMessage::Ping, _) => sender.send(&0),
-                (ShardMessage::End, _) => return Ok(()),
-                (ShardMessage::Unreadable(cause), _) => sink.report_unreadable_segment(&cause),
             }
+            ShardMessage::State(state, floor_txid) => {
+                shared.record_head(Head { committed_txid: floor_txid, floor_txid });
+                sink.update_state(&state);
+            }
+            ShardMessage::Unreadable(cause) => sink.report_unreadable_segment(&cause),
+            message => unreachable!("{message:?} does not concern the sink"),
         }
     }
 

@@ -18,6 +18,7 @@ impl Shared {
         if !view.has_placement {
             let view = Arc::make_mut(&mut view);
             view.nodes.clone_from(&previous.nodes);
+            view.message_interval = previous.message_interval;
             for route in &mut view.shards {
                 let mut old_routes = previous.shards.iter();
                 if let Some(old) = old_routes.find(|old| old.range.contains(route.range.first)) {

@@ -13,10 +13,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::v1::Mutation;
-use logkv_protocol::{Error, RequestId, Tenant};
+use logkv_protocol::{Error, RequestId, Tenant, TenantHash};
 use logkv_runtime::Instant;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
+use super::peers::Peers;
 use super::{Link, Shared, create_timeout_error};
 use crate::record;
 use crate::wire::{
@@ -26,6 +28,9 @@ use crate::wire::{
 /// A system call and two wakeups for each client's batch would cost more than its writes. Timers round
 /// this up to the next millisecond.
 const WRITE_INTERVAL: Duration = Duration::from_micros(100);
+/// Later writes wait in their lane, where they can expire unsent. Their replicas, which keep a write
+/// only briefly, get them when the sequencer does.
+const MAX_QUEUED_BYTES: usize = 1 << 20;
 const MAX_PENDING_BYTES: usize = 384 << 20;
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -41,6 +46,7 @@ struct PendingWrite {
     content_hash: u64,
     read_set: Option<Box<ReadSet>>,
     bytes: Range<usize>,
+    tenant_hash: TenantHash,
 }
 
 /// Writes that are encoded into one buffer and sent in one message.
@@ -61,6 +67,10 @@ impl WriteBatch {
         self.writes.is_empty()
     }
 
+    pub(super) fn get_size(&self) -> usize {
+        self.buffer.len()
+    }
+
     /// Adds a validated transaction. `content_hash` is equal for all attempts of one write.
     pub fn add_write(
         &mut self,
@@ -74,7 +84,14 @@ impl WriteBatch {
         let start = self.buffer.len();
         record::encode_transaction(&mut self.buffer, tenant, request_id, writer, mutations);
         let (read_set, bytes) = (read_set.map(Box::new), start..self.buffer.len());
-        self.writes.push(Some(PendingWrite { tag, request_id, content_hash, read_set, bytes }));
+        self.writes.push(Some(PendingWrite {
+            tag,
+            request_id,
+            content_hash,
+            read_set,
+            bytes,
+            tenant_hash: tenant.hash,
+        }));
     }
 }
 
@@ -89,16 +106,11 @@ struct PendingBatch {
 }
 
 impl PendingBatch {
-    fn send(&mut self, first_id: u64, sender: &Sender<Vec<WriteHeader>>) {
+    fn send(&mut self, first_id: u64, sender: &Sender<Vec<WriteHeader>>, peers: &Peers) {
         let unanswered = || {
             self.writes.iter().zip(first_id..).filter_map(|(write, id)| Some((write.as_ref()?, id)))
         };
-        let headers = unanswered().map(|(write, id)| WriteHeader {
-            id,
-            content_hash: write.content_hash,
-            read_set: write.read_set.clone(),
-        });
-        let payload = if self.unanswered_count == self.writes.len() {
+        let payload: Bytes = if self.unanswered_count == self.writes.len() {
             self.buffer.clone()
         } else {
             unanswered()
@@ -107,6 +119,14 @@ impl PendingBatch {
                 .concat()
                 .into()
         };
+        let routes = peers.routes.load();
+        let shared_ids = peers.queue_writes(payload.clone(), self.unanswered_count)..;
+        let headers = unanswered().zip(shared_ids).map(|((write, id), shared_id)| WriteHeader {
+            id,
+            content_hash: write.content_hash,
+            read_set: write.read_set.clone(),
+            shared_id: routes.find_destinations(write.tenant_hash).first().map(|_| shared_id),
+        });
         sender.send_with_payload(&headers.collect(), payload);
         self.send_count += 1;
     }
@@ -130,10 +150,26 @@ struct LaneState {
     /// By the ID of their first write. A batch's writes have consecutive IDs.
     batches: BTreeMap<u64, PendingBatch>,
     next_id: u64,
+    /// The batches from this ID on have not been sent on the current connection.
+    first_unsent_id: u64,
     size_bytes: usize,
 }
 
 impl LaneState {
+    /// Sends batches while the connection has capacity. Returns whether some wait for more.
+    fn send_batches(&mut self, shared: &Shared) -> bool {
+        let Some(sender) = &self.sender else { return false };
+        sender.set_write_interval(shared.view.load().message_interval.max(WRITE_INTERVAL));
+        for (&first_id, batch) in self.batches.range_mut(self.first_unsent_id..) {
+            if sender.get_queued_size() > MAX_QUEUED_BYTES {
+                return true;
+            }
+            batch.send(first_id, sender, &shared.peers);
+            self.first_unsent_id = first_id + 1;
+        }
+        false
+    }
+
     fn remove_batch(&mut self, first_id: u64) -> Option<PendingBatch> {
         self.batches.remove(&first_id).inspect(|batch| self.size_bytes -= batch.buffer.len())
     }
@@ -141,17 +177,21 @@ impl LaneState {
 
 /// One connection's pending writes.
 #[derive(Default)]
-pub(super) struct WriteLane(Mutex<LaneState>);
+pub(super) struct WriteLane {
+    state: Mutex<LaneState>,
+    has_unsent_batches: Notify,
+}
 
 impl WriteLane {
     pub fn submit_batch(
         &self,
+        shared: &Shared,
         WriteBatch { buffer, writes }: WriteBatch,
         sink: Arc<dyn WriteSink>,
-        now: Instant,
     ) {
+        let now = shared.environment.get_instant();
         let (unanswered_count, deadline) = (writes.len(), now + AVAILABILITY_TIMEOUT);
-        let mut batch = PendingBatch {
+        let batch = PendingBatch {
             buffer: buffer.into(),
             writes,
             unanswered_count,
@@ -159,7 +199,7 @@ impl WriteLane {
             deadline,
             send_count: 0,
         };
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         if state.size_bytes > MAX_PENDING_BYTES {
             drop(state);
             let message =
@@ -169,21 +209,17 @@ impl WriteLane {
         let first_id = state.next_id;
         state.next_id += unanswered_count as u64;
         state.size_bytes += batch.buffer.len();
-        state.sender.iter().for_each(|sender| batch.send(first_id, sender));
         state.batches.insert(first_id, batch);
-    }
-
-    /// Sets the least time between two small messages on the current connection.
-    pub fn set_write_interval(&self, interval: Duration) {
-        let interval = interval.max(WRITE_INTERVAL);
-        self.0.lock().sender.iter().for_each(|sender| sender.set_write_interval(interval));
+        if state.send_batches(shared) {
+            self.has_unsent_batches.notify_one();
+        }
     }
 
     fn handle_replies(&self, replies: Vec<WriteReply>) {
         let mut replies = replies.into_iter().peekable();
         let mut outcomes = Vec::new();
         while let Some(&(id, _)) = replies.peek() {
-            let mut state = self.0.lock();
+            let mut state = self.state.lock();
             let found = state.batches.range_mut(..=id).next_back();
             let Some((&first_id, batch)) =
                 found.filter(|(first_id, batch)| id < **first_id + batch.writes.len() as u64)
@@ -215,7 +251,7 @@ impl WriteLane {
     }
 
     fn take_expired_batch(&self, now: Instant) -> Option<PendingBatch> {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         let (&first_id, _) =
             state.batches.first_key_value().filter(|(_, batch)| batch.deadline <= now)?;
         state.remove_batch(first_id)
@@ -227,7 +263,7 @@ struct Connected<'a>(&'a WriteLane);
 
 impl Drop for Connected<'_> {
     fn drop(&mut self) {
-        self.0.0.lock().sender = None;
+        self.0.state.lock().sender = None;
     }
 }
 
@@ -236,7 +272,7 @@ struct Running<'a>(&'a WriteLane);
 
 impl Drop for Running<'_> {
     fn drop(&mut self) {
-        let _batches = std::mem::take(&mut self.0.0.lock().batches);
+        let _batches = std::mem::take(&mut self.0.state.lock().batches);
     }
 }
 
@@ -257,16 +293,30 @@ pub(super) async fn run_lane(shared: Arc<Shared>, index: usize) {
 
 async fn serve_lane(shared: &Shared, lane: &WriteLane, link: Option<Link>) -> io::Result<()> {
     let Some(link) = link else { return std::future::pending().await };
-    let purpose = Purpose::Writes(link.epoch);
+    let purpose = Purpose::Writes { epoch: link.epoch, node_id: shared.node_id };
     let (sender, mut receiver) =
         open_connection(&shared.environment, &shared.credentials, &link.address, purpose).await?;
     let _connected = Connected(lane);
     {
-        let mut state = lane.0.lock();
-        state.batches.iter_mut().for_each(|(first_id, batch)| batch.send(*first_id, &sender));
-        state.sender = Some(sender);
+        let mut state = lane.state.lock();
+        (state.sender, state.first_unsent_id) = (Some(sender.clone()), 0);
     }
-    loop {
-        lane.handle_replies(receiver.receive().await?.0);
+    let send_batches = async {
+        loop {
+            while lane.state.lock().send_batches(shared) {
+                sender.wait_until_drained(MAX_QUEUED_BYTES).await;
+            }
+            lane.has_unsent_batches.notified().await;
+        }
+    };
+    let receive_replies = async {
+        loop {
+            lane.handle_replies(receiver.receive().await?.0);
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = receive_replies => outcome,
+        outcome = send_batches => outcome,
     }
 }

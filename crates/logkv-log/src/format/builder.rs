@@ -7,11 +7,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use logkv_protocol::TenantHash;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::segment::ENTRY_BYTES;
 use super::{DirectoryEntry, RequestIdentity, Segment, SegmentHeader};
 use crate::record::{self, TransactionView};
+use crate::shard::NodeId;
 
 /// A transaction that has a txid and waits for the next segment.
 #[derive(Clone, Debug)]
@@ -24,12 +26,20 @@ pub struct PendingTransaction {
     pub request: RequestIdentity,
 }
 
+/// Names a write that the node which took it has passed to the replicas of its shard.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct WriteSource {
+    pub node_id: NodeId,
+    pub write_id: u64,
+}
+
 /// A transaction, with everything that a header needs of it.
 pub(crate) struct SummarizedTransaction {
     pub record: Bytes,
     pub tenant_hash: TenantHash,
     pub request: RequestIdentity,
     pub change_count: u32,
+    pub source: Option<WriteSource>,
     body_checksum: u64,
     /// Tells apart tenants with one hash.
     name_hash: u64,
@@ -43,6 +53,7 @@ impl SummarizedTransaction {
             tenant_hash: view.get_tenant_hash(),
             request,
             change_count: view.get_change_count() as u32,
+            source: None,
             body_checksum: view.compute_body_checksum(),
             name_hash: xxh3_64_with_seed(view.get_tenant_name(), seed),
             record,
@@ -105,6 +116,11 @@ impl SegmentPlan {
         }
         let header_bytes = header.finish_directory(directory.into());
         Self { header: Arc::new(header), header_bytes, transactions }
+    }
+
+    /// Returns the source of each transaction, in txid order.
+    pub fn list_sources(&self) -> Arc<[Option<WriteSource>]> {
+        self.transactions.iter().map(|transaction| transaction.source).collect()
     }
 
     /// Copies the transactions into the object.

@@ -9,7 +9,7 @@ mod segment;
 mod store;
 
 pub use builder::PendingTransaction;
-pub(crate) use builder::{SegmentPlan, SummarizedTransaction};
+pub(crate) use builder::{SegmentPlan, SummarizedTransaction, WriteSource};
 pub use claim::EpochClaim;
 pub use names::is_log_object;
 pub(crate) use names::{find_log_object, get_terminator_name};

@@ -22,16 +22,16 @@ use super::commit::request_loader::run_request_loader;
 use super::commit::uploads::UploadQueue;
 use super::leadership::term::Term;
 use super::placement::cluster::Cluster;
-use super::replication::feed::{FeedState, SharedSegment};
-use super::replication::message_rate::MessageRate;
+use super::replication::head::{CommittedHead, HeadPublisher};
 use super::replication::pacing::FeedBudget;
+use super::replication::recent_segments::{RecentSegment, RecentSegments};
 use super::retention::clock::CommitClock;
 use super::retention::clock_readings::propose_clock_record;
 use super::retention::times::ChunkCache;
-use crate::format::{Position, SEAL, Segment, SegmentHeader, SegmentPlan};
+use crate::format::{SEAL, Segment, SegmentHeader, SegmentPlan};
 use crate::reader::SegmentCache;
 use crate::state::{ControlRecord, LogState};
-use crate::wire::{Head, Sender, WriteOutcome, WriteReply};
+use crate::wire::{Sender, WriteOutcome, WriteReply};
 
 /// A sequencer that has uploads and commits none for this long lets another take over.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(8);
@@ -48,14 +48,6 @@ pub(super) type Waiter = (u64, u64);
 /// The writes of one message, and its capacity in the queue.
 type WriteMessage = (Vec<Write<Waiter>>, OwnedSemaphorePermit);
 
-/// The committed state that is readable without the appender's lock.
-#[derive(Clone, Debug, Default)]
-pub(super) struct CommittedHead {
-    pub end: Position,
-    pub head: Head,
-    pub commit_time: Timestamp,
-}
-
 pub(super) struct ActiveSequencer {
     pub process: Arc<Process>,
     pub term: Arc<Term>,
@@ -65,11 +57,9 @@ pub(super) struct ActiveSequencer {
     pub clock: Mutex<CommitClock>,
     /// A copy of [`Appender::min_commit_time`] that is readable without the appender's lock.
     min_commit_time_us: AtomicU64,
-    /// Invariant: advances before any acknowledgement or commit mark is sent.
-    pub head: watch::Sender<CommittedHead>,
-    pub feed: watch::Sender<FeedState>,
+    pub head: HeadPublisher,
+    pub feed: watch::Sender<RecentSegments>,
     pub feed_budget: FeedBudget,
-    pub message_rate: Mutex<MessageRate>,
     pub committed_headers: broadcast::Sender<Bytes>,
     pub segments: SegmentCache,
     pub time_chunks: ChunkCache,
@@ -94,20 +84,16 @@ impl ActiveSequencer {
         clock: CommitClock,
     ) -> Arc<Self> {
         let (config, (writes, queue)) = (process.config.clone(), mpsc::unbounded_channel());
+        let cluster = Cluster::new(&process, term.epoch, state.committed.control.clone());
         let active = Arc::new(Self {
             feed_budget: FeedBudget::default(),
-            message_rate: Mutex::new(MessageRate::new(config.max_barriers_per_s)),
+            head: HeadPublisher::new(config.clone(), cluster.node_count.clone()),
             segments: SegmentCache::new(process.reader.clone(), config.cache_size_bytes),
-            cluster: Mutex::new(Cluster::new(
-                &process,
-                term.epoch,
-                state.committed.control.clone(),
-            )),
+            cluster: Mutex::new(cluster),
             min_commit_time_us: state.committed.head.commit_time.0.into(),
-            feed: watch::Sender::new(FeedState::new(&state)),
+            feed: watch::Sender::new(RecentSegments::new(&state)),
             appender: Mutex::new(Appender::new(config, process.store_id, term.epoch, state)),
             clock: Mutex::new(clock),
-            head: watch::Sender::default(),
             committed_headers: broadcast::Sender::new(MAX_QUEUED_STANDBY_HEADERS),
             time_chunks: ChunkCache::default(),
             name_seed: process.environment.get_random_u64(),
@@ -135,11 +121,6 @@ impl ActiveSequencer {
     /// the bucket's clock has stepped back, because commit times never decrease.
     pub fn get_store_time(&self) -> Timestamp {
         self.get_now().time.max(Timestamp(self.min_commit_time_us.load(Ordering::Relaxed)))
-    }
-
-    /// See [`MessageRate::get_interval`].
-    pub fn get_message_interval(&self) -> Duration {
-        self.message_rate.lock().get_interval()
     }
 
     /// Runs `future` until it completes or the term ends.
@@ -191,6 +172,7 @@ impl ActiveSequencer {
                 biased;
                 Some(message) = queue.recv() => vec![message],
                 () = self.signal.notified() => Vec::new(),
+                () = self.head.wait_for_due_commit() => Vec::new(),
                 () = &mut timer => {
                     timer_deadline = environment.get_instant() + IDLE_INTERVAL;
                     timer = environment.sleep_until(timer_deadline);
@@ -207,10 +189,14 @@ impl ActiveSequencer {
             let is_active = self.term.is_active();
             let (deadline, replies) = {
                 let mut appender = self.appender.lock();
-                self.advance_appender(&mut appender, &mut uploads, messages);
+                let now = self.get_now();
+                let commit_deadline = self.commit_segments(&mut appender, &mut uploads, now);
+                self.accept_writes(&mut appender, &mut uploads, messages, now);
+                let feed_deadline = self.notify_feed(now.instant);
                 self.min_commit_time_us.store(appender.min_commit_time.0, Ordering::Relaxed);
                 let replies = is_active.then(|| std::mem::take(&mut appender.replies));
-                (appender.get_deadline(), replies.unwrap_or_default())
+                let deadlines = [appender.get_deadline(), commit_deadline, feed_deadline];
+                (deadlines.into_iter().flatten().min(), replies.unwrap_or_default())
             };
             self.send_replies(replies);
             if let Some(deadline) = deadline.filter(|deadline| *deadline < timer_deadline) {
@@ -223,23 +209,48 @@ impl ActiveSequencer {
         }
     }
 
-    /// Commits what is durable, accepts `messages` and the delayed writes that are due, and cuts segments.
-    fn advance_appender(
-        self: &Arc<Self>,
+    /// Commits what is durable, or returns the end of the read horizon that this must wait for.
+    fn commit_segments(
+        &self,
         appender: &mut Appender<Waiter>,
         uploads: &mut UploadQueue<SegmentPlan>,
-        messages: Vec<WriteMessage>,
-    ) {
-        let now = self.get_now();
+        now: Now,
+    ) -> Option<Instant> {
         let finished_uploads = std::mem::take(&mut *self.finished_uploads.lock());
         for (header, start) in finished_uploads {
             uploads.finish_upload(header.get_segment_size(), start, now.instant);
             appender.mark_durable(header.position);
         }
-        let committed = appender.commit_segments(now.instant);
-        if !committed.is_empty() {
-            self.publish_commit(&appender.state, committed, now);
+        if !appender.can_commit() {
+            return None;
         }
+        if let Err(horizon_end) = self.head.try_start_commit(now.instant) {
+            return Some(horizon_end);
+        }
+        let committed = appender.commit_segments(now.instant);
+        self.publish_commit(&appender.state, committed, now);
+        None
+    }
+
+    /// Tells the subscriptions of the new segments, or returns when that is due.
+    fn notify_feed(&self, now: Instant) -> Option<Instant> {
+        let deadline =
+            self.feed.borrow().get_notification_deadline(self.head.get_message_interval())?;
+        if now < deadline {
+            return Some(deadline);
+        }
+        self.feed.send_modify(|feed| feed.record_notification(now));
+        None
+    }
+
+    /// Accepts `messages` and the delayed writes that are due, and cuts segments.
+    fn accept_writes(
+        self: &Arc<Self>,
+        appender: &mut Appender<Waiter>,
+        uploads: &mut UploadQueue<SegmentPlan>,
+        messages: Vec<WriteMessage>,
+        now: Now,
+    ) {
         while appender.release_delayed_write(now) {
             self.start_due_uploads(appender, uploads, now);
         }
@@ -265,16 +276,19 @@ impl ActiveSequencer {
         }
         // The feed gets a segment when its upload starts, so it cannot outrun the uploads on the link.
         while let Some((plan, hedge_delay)) = uploads.start_upload() {
-            let header = plan.header.clone();
+            let (header, sources) = (plan.header.clone(), plan.list_sources());
             let segment = async { plan.assemble_segment() }.boxed().shared();
             self.spawn(self.clone().upload_segment(segment.clone(), hedge_delay, now.instant));
-            self.feed.send_if_modified(|feed| feed.add_segment(header, segment, now.instant));
+            self.feed.send_if_modified(|feed| {
+                feed.add_segment(RecentSegment { header, sources, segment });
+                false
+            });
         }
     }
 
     async fn upload_segment(
         self: Arc<Self>,
-        segment: SharedSegment,
+        segment: impl Future<Output = Segment>,
         hedge_delay: Duration,
         start: Instant,
     ) {
@@ -311,7 +325,7 @@ impl ActiveSequencer {
                 .evict_below(oldest.map(|header| header.position).min().unwrap_or(link.end));
         }
         let (end, head, commit_time) = (link.end, state.get_head(), link.commit_time);
-        self.head.send_replace(CommittedHead { end, head, commit_time });
+        self.head.publish_commit(CommittedHead { end, head, commit_time }, now.instant);
         self.feed.send_modify(|feed| feed.record_commit(state, has_records, now.instant));
         metrics::counter!("logkv_log_segments_total").increment(uploads.len() as u64);
         let durations = metrics::histogram!("logkv_log_commit_duration_seconds");
@@ -341,10 +355,8 @@ impl ActiveSequencer {
         if refused_count > 0 {
             metrics::counter!("logkv_log_refused_writes_total").increment(refused_count);
         }
-        let interval = self.get_message_interval();
         for (connection_id, message) in messages {
             let Some(sender) = self.writers.lock().get(&connection_id).cloned() else { continue };
-            sender.set_write_interval(interval);
             sender.send(&message);
         }
     }

@@ -7,6 +7,10 @@ use logkv_runtime::is_loopback_address;
 
 use crate::state::TailSize;
 
+/// Several round trips: between threads that wait for cores, and between the zones of a region.
+const SINGLE_HOST_READ_HORIZON: Duration = Duration::from_millis(3);
+const MULTI_HOST_READ_HORIZON: Duration = Duration::from_millis(20);
+
 /// The settings of a sequencer. The defaults suit S3; the simulator shrinks the sizes.
 #[derive(Clone, Debug)]
 pub struct SequencerConfig {
@@ -20,9 +24,12 @@ pub struct SequencerConfig {
     pub replica_count: usize,
     /// A shard gains a replica for each multiple of this read rate.
     pub replica_requests_per_s: u64,
-    /// The highest total rate of the nodes' read barriers, and of each other kind of small message.
-    /// The sequencer lowers the rate while its link is congested.
-    pub max_barriers_per_s: u32,
+    /// The time that the sequencer's link and processor are given for each node's messages about one
+    /// commit: its writes, acknowledgements, mark and renewal.
+    pub message_interval_per_node: Duration,
+    /// The longest time for which a commit waits so that nodes can serve latest reads without a
+    /// message. With 0, each read takes a round trip. `None` is [`Self::compute_read_horizon`].
+    pub read_horizon: Option<Duration>,
     /// A shard whose current state is larger is split.
     pub split_size_bytes: u64,
     /// A segment is cut at this size.
@@ -52,6 +59,25 @@ pub struct SequencerConfig {
 }
 
 impl SequencerConfig {
+    /// Returns the least time between two commits, and between two small messages of one node's writes.
+    /// It keeps the sequencer's packet rate independent of `node_count`.
+    pub fn compute_message_interval(&self, node_count: usize) -> Duration {
+        (self.message_interval_per_node * node_count as u32).min(self.get_max_read_horizon())
+    }
+
+    /// Returns how far a renewal extends the read horizon.
+    pub fn compute_read_horizon(&self, node_count: usize) -> Duration {
+        let min_length =
+            if self.is_single_host { SINGLE_HOST_READ_HORIZON } else { MULTI_HOST_READ_HORIZON };
+        let default = min_length.max(self.compute_message_interval(node_count));
+        self.read_horizon.unwrap_or(default).min(self.get_max_read_horizon())
+    }
+
+    /// Returns the part of the lease that remains after a slow probe and the wait for a heartbeat.
+    pub fn get_max_read_horizon(&self) -> Duration {
+        self.lease / 4
+    }
+
     /// Returns the defaults.
     pub fn new(address: String) -> Self {
         Self {
@@ -61,7 +87,8 @@ impl SequencerConfig {
             shard_count: 16,
             replica_count: 2,
             replica_requests_per_s: 250_000,
-            max_barriers_per_s: 200_000,
+            message_interval_per_node: Duration::from_micros(100),
+            read_horizon: None,
             split_size_bytes: 8 << 30,
             segment_size_bytes: 1 << 20,
             segment_interval: Duration::from_millis(7),

@@ -2,30 +2,23 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use logkv_runtime::{Connection, Listener};
 
 use super::Process;
 use super::active::ActiveSequencer;
-use super::calls::answer_call;
 use super::commit::appender::Write;
 use super::leadership::heartbeats::send_heartbeats;
-use super::leadership::lease::EchoTracker;
 use super::leadership::term::Term;
+use super::node_connection::serve_node;
 use super::placement::roster::Roster;
 use super::replication::feed::serve_shard;
-use crate::format::{Epoch, RequestIdentity, SummarizedTransaction};
+use crate::format::{Epoch, RequestIdentity, SummarizedTransaction, WriteSource};
 use crate::record::{RecordError, iterate_transactions};
 use crate::shard::NodeId;
-use crate::wire::{
-    LeaseProof, NodeMessage, Purpose, Receiver, Sender, SequencerMessage, WriteHeader,
-    accept_connection,
-};
+use crate::wire::{Purpose, Receiver, Sender, SequencerMessage, WriteHeader, accept_connection};
 
-/// A node that is silent for this long loses its shards.
-const NODE_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 const WAITING_NODE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_QUEUED_HEADER_BYTES: usize = 4 << 20;
 
@@ -68,8 +61,9 @@ async fn serve_purpose(
         Purpose::Control { .. } => wait_for_term(&process, &mut receiver).await,
         Purpose::Standby { epoch, .. }
         | Purpose::Heartbeats(epoch)
-        | Purpose::Writes(epoch)
+        | Purpose::Writes { epoch, .. }
         | Purpose::Shard { epoch, .. } => find_term(&process, epoch).await,
+        Purpose::Peer(_) => return Err(io::Error::other("this process is not a compute node")),
     };
     let term = term.ok_or_else(|| io::Error::other("this process does not hold the epoch"))?;
     let served = async {
@@ -80,7 +74,7 @@ async fn serve_purpose(
         if is_node && !term.is_active() {
             sender.cast_message_type().send(&SequencerMessage::Recovered(term.epoch));
         }
-        if !matches!(purpose, Purpose::Writes(_)) {
+        if !matches!(purpose, Purpose::Writes { .. }) {
             term.wait_until_active().await;
         }
         match purpose {
@@ -113,10 +107,11 @@ async fn serve_purpose(
                 serve_shard(&active, shard_id, applied_txid, &sender.cast_message_type(), receiver)
                     .await
             }
-            _ => {
+            Purpose::Heartbeats(_) | Purpose::Peer(_) => unreachable!("they are handled above"),
+            Purpose::Writes { node_id, .. } => {
                 let connection_id = process.environment.get_random_u64();
                 active.writers.lock().insert(connection_id, sender.cast_message_type());
-                let outcome = receive_writes(&active, connection_id, receiver).await;
+                let outcome = receive_writes(&active, (node_id, connection_id), receiver).await;
                 active.writers.lock().remove(&connection_id);
                 outcome
             }
@@ -186,95 +181,9 @@ async fn serve_standby(
     error
 }
 
-async fn serve_node(
-    active: &Arc<ActiveSequencer>,
-    (node_id, connection_id): (NodeId, u64),
-    clock_id: &str,
-    sender: Sender<SequencerMessage>,
-    mut receiver: Receiver,
-) -> io::Result<()> {
-    let (shares_clock, spans_hosts, node_count) = {
-        let cluster = active.cluster.lock();
-        (cluster.record_clock(clock_id), cluster.spans_hosts.clone(), cluster.node_count.clone())
-    };
-    let mut echoes = EchoTracker::default();
-    receiver.set_silence_timeout(NODE_SILENCE_TIMEOUT);
-    loop {
-        match receiver.receive().await?.0 {
-            NodeMessage::Heartbeat { send_time, queue_delay } => {
-                echoes.record_message(send_time, &active.term.lease.borrow());
-                let (head, now) =
-                    (active.head.borrow().head, active.process.environment.get_instant());
-                let node_count = node_count.load(Ordering::Relaxed);
-                active.message_rate.lock().record_delay(queue_delay, node_count, now);
-                sender.send(&SequencerMessage::Heartbeat {
-                    head,
-                    store_time: active.get_store_time(),
-                    echo: send_time,
-                    message_interval: active.get_message_interval(),
-                });
-            }
-            NodeMessage::Barrier { id, send_time, requires_probe } => {
-                let lease = *active.term.lease.borrow();
-                // If both clocks can freeze together while another host's runs, neither proves anything.
-                let has_second_clock = !(shares_clock && spans_hosts.load(Ordering::Relaxed));
-                let is_leased = lease.is_valid(
-                    active.process.environment.get_instant(),
-                    active.process.config.lease,
-                );
-                let echo = echoes
-                    .record_message(send_time, &lease)
-                    .filter(|_| is_leased && has_second_clock && !requires_probe);
-                match echo {
-                    Some(echo) => {
-                        let head = active.head.borrow().head;
-                        sender.send(&SequencerMessage::Barrier {
-                            id,
-                            head,
-                            proof: LeaseProof::Leased(echo),
-                        });
-                    }
-                    None => answer_barrier_after_probe(active, id, sender.clone()),
-                }
-            }
-            NodeMessage::Report(report) => {
-                let mut cluster = active.cluster.lock();
-                // A connection that the node abandoned may be served after its current one, and
-                // replace it. The node then gets no more views, so it must connect again.
-                if !cluster.has_connection(node_id, connection_id) {
-                    return Err(io::Error::other(
-                        "another connection of the node replaced this one",
-                    ));
-                }
-                cluster.record_report(node_id, report);
-                receiver.set_silence_timeout(
-                    NODE_SILENCE_TIMEOUT + cluster.view.get_silence_allowance(),
-                );
-            }
-            NodeMessage::Drain => active.cluster.lock().drain_node(node_id),
-            NodeMessage::Call(id, call) => {
-                let (reply, sender) = (answer_call(active.clone(), call), sender.clone());
-                active.spawn(async move { sender.send(&SequencerMessage::Reply(id, reply.await)) });
-            }
-        }
-    }
-}
-
-fn answer_barrier_after_probe(active: &ActiveSequencer, id: u64, sender: Sender<SequencerMessage>) {
-    let (probe, head) = (active.term.confirm_leadership(), active.head.subscribe());
-    active.spawn(async move {
-        probe.await;
-        sender.send(&SequencerMessage::Barrier {
-            id,
-            head: head.borrow().head,
-            proof: LeaseProof::Probed,
-        });
-    });
-}
-
 async fn receive_writes(
     active: &Arc<ActiveSequencer>,
-    connection_id: u64,
+    (node_id, connection_id): (NodeId, u64),
     mut receiver: Receiver,
 ) -> io::Result<()> {
     loop {
@@ -285,7 +194,7 @@ async fn receive_writes(
         }
         let mut writes = Vec::with_capacity(headers.len());
         let mut transactions = iterate_transactions(&payload);
-        for WriteHeader { id, content_hash, read_set } in headers {
+        for WriteHeader { id, content_hash, read_set, shared_id } in headers {
             // A record that was damaged in transit would make its segment permanently unreadable.
             let transaction = transactions.next().unwrap_or(Err(RecordError::Malformed));
             let transaction = transaction
@@ -297,7 +206,8 @@ async fn receive_writes(
                 transaction.get_request_id(),
                 content_hash,
             );
-            let transaction = SummarizedTransaction::new(record, request, active.name_seed);
+            let mut transaction = SummarizedTransaction::new(record, request, active.name_seed);
+            transaction.source = shared_id.map(|write_id| WriteSource { node_id, write_id });
             writes.push(Write { transaction, read_set, waiter: (connection_id, id) });
         }
         active.submit_writes(writes, payload.len()).await;

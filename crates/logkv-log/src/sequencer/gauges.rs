@@ -64,6 +64,6 @@ fn read_values(active: &ActiveSequencer) -> [f64; NAMES.len()] {
         summaries().map(|summary| summary.live_size_bytes as f64).sum(),
         summaries().map(|summary| summary.stored_size_bytes as f64).sum(),
         (now.instant - appender.get_oldest_upload_instant().unwrap_or(now.instant)).as_secs_f64(),
-        active.get_message_interval().as_secs_f64(),
+        view.message_interval.as_secs_f64(),
     ]
 }

@@ -17,6 +17,7 @@ mod gauges;
 mod leadership;
 #[cfg(test)]
 mod model;
+mod node_connection;
 mod placement;
 mod replication;
 mod retention;

@@ -16,12 +16,15 @@ use std::time::Duration;
 
 use logkv_runtime::{Connection, Environment};
 use serde::{Deserialize, Deserializer};
+use tokio::io::AsyncWriteExt;
 
 use super::channel::create_channel;
 use super::version::{ProtocolVersion, VersionRefusals};
 use super::{Purpose, Receiver, Sender};
 use crate::format::StoreDescriptor;
 
+/// The first byte that a node sends to the port of another node. No HTTP request starts with it.
+pub const PEER_PREFACE: u8 = 0;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The version at the end of a peer's first message, if it has one.
@@ -66,7 +69,7 @@ impl Credentials {
     }
 }
 
-/// Connects to the sequencer process at `address`.
+/// Connects to the process at `address`.
 pub async fn open_connection<T>(
     environment: &Environment,
     credentials: &Credentials,
@@ -74,12 +77,16 @@ pub async fn open_connection<T>(
     purpose: Purpose,
 ) -> io::Result<(Sender<T>, Receiver)> {
     let handshake = async {
-        let (sender, mut receiver) =
-            create_channel(environment, environment.get_network().connect(address).await?);
+        let mut connection = environment.get_network().connect(address).await?;
+        let is_peer = matches!(purpose, Purpose::Peer(_));
+        if is_peer {
+            connection.write_u8(PEER_PREFACE).await?;
+        }
+        let (sender, mut receiver) = create_channel(environment, connection);
         let nonce = environment.get_random_u128();
         sender.cast_message_type().send(&(nonce, ProtocolVersion::CURRENT));
         let (peer_nonce, proof, PeerVersion(version)) = receiver.receive_handshake().await?;
-        let peer = format!("the sequencer at {address}");
+        let peer = format!("the {} at {address}", if is_peer { "node" } else { "sequencer" });
         credentials.refusals.check_version(environment, &peer, version)?;
         credentials.check_proof("server", nonce, proof)?;
         sender

@@ -9,8 +9,7 @@ use logkv_protocol::{Error, HashRange, Timestamp, Txid};
 use logkv_runtime::{Instant, ThreadPool};
 use serde::{Deserialize, Serialize};
 
-use super::ViewChange;
-use crate::feed::MAX_SMALL_CLUSTER_NODES;
+use super::{SliceOrder, ViewChange};
 use crate::format::{Epoch, RequestIdentity};
 use crate::shard::{Generation, ManifestCommit, NodeId, ShardId, ShardState};
 use crate::state::{ControlState, SettingsChange, StoreSettings};
@@ -21,21 +20,25 @@ pub enum Purpose {
     /// [`NodeMessage`] up and [`SequencerMessage`] down. A standby holds it until it is active.
     Control { node_id: NodeId, url: String, clock_id: String },
     /// `Vec<WriteHeader>` with the transactions as payload up, and `Vec<WriteReply>` down.
-    Writes(Epoch),
-    /// [`ShardMessage`] down, for a node that has applied the shard up to `applied_txid`.
+    Writes { epoch: Epoch, node_id: NodeId },
+    /// [`ShardRequest`] up and [`ShardMessage`] down, for a node that has applied the shard up to `applied_txid`.
     Shard { epoch: Epoch, shard_id: ShardId, applied_txid: Option<Txid> },
     /// `Option<Roster>` down. Each `None` has a committed segment's header as its payload.
     Standby { epoch: Epoch, address: String, clock_id: String },
     /// `u8` heartbeats down, and a `u64` up with the number of nodes while they wait at the standby.
     Heartbeats(Epoch),
+    /// From this node to another: `Vec<u64>` of write IDs, with the transactions as payload.
+    Peer(NodeId),
 }
 
 impl Purpose {
-    /// Returns the threads on which the sequencer serves the connection.
+    /// Returns the threads that serve the connection.
     pub fn get_pool(&self) -> ThreadPool {
         match self {
             Self::Control { .. } | Self::Heartbeats(_) => ThreadPool::Request,
-            Self::Writes(_) | Self::Shard { .. } | Self::Standby { .. } => ThreadPool::Stream,
+            Self::Writes { .. } | Self::Peer(_) | Self::Shard { .. } | Self::Standby { .. } => {
+                ThreadPool::Stream
+            }
         }
     }
 }
@@ -45,16 +48,8 @@ pub type NodeTime = Duration;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum NodeMessage {
-    Heartbeat {
-        send_time: NodeTime,
-        /// By how much the last heartbeat's round trip exceeded the connection's shortest.
-        queue_delay: Duration,
-    },
-    Barrier {
-        id: u64,
-        send_time: NodeTime,
-        requires_probe: bool,
-    },
+    Heartbeat(NodeTime),
+    Barrier(Barrier),
     Report(NodeReport),
     Call(u64, Call),
     /// The node is about to exit.
@@ -67,25 +62,57 @@ pub enum SequencerMessage {
     Recovered(Epoch),
     /// The first message of an active sequencer, with its time.
     Welcome(Arc<ClusterView>, Timestamp),
-    /// Answers the heartbeat that was sent at `echo`.
+    /// Answers a heartbeat.
     Heartbeat {
         head: Head,
         store_time: Timestamp,
-        echo: NodeTime,
-        /// The shortest time between two barriers, or two small messages of writes, of one node.
-        message_interval: Duration,
     },
-    Barrier {
-        id: u64,
-        head: Head,
-        proof: LeaseProof,
-    },
+    Barrier(BarrierReply),
     /// Relative to the previous view on this connection.
     View(Box<ViewChange>),
     Reply(u64, Result<Reply, Error>),
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+/// A request for the committed txid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Barrier {
+    pub id: u64,
+    pub send_time: NodeTime,
+    pub kind: BarrierKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum BarrierKind {
+    /// Answered at once, under the lease.
+    Immediate,
+    /// Answered after a probe that starts later.
+    Probed,
+    /// Answered once the read horizon is later than in the previous reply, so possibly after a commit.
+    Renewal,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BarrierReply {
+    pub barrier: Barrier,
+    /// When the barrier arrived, on the sequencer's monotonic clock.
+    pub arrival_time: Duration,
+    pub head: Head,
+    pub proof: LeaseProof,
+    pub horizon: ReadHorizon,
+}
+
+/// A promise that the head of a [`BarrierReply`] stays the latest for a while.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReadHorizon {
+    /// Exclusive, on the sequencer's monotonic clock. Invariant: within its lease.
+    pub end: Duration,
+    /// How far a renewal extends it. 0 if the node gets no horizons.
+    pub length: Duration,
+    /// Whether every process has the sequencer's clock, so that nothing commits while that stands still.
+    pub is_single_host: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Head {
     pub committed_txid: Txid,
     pub floor_txid: Txid,
@@ -142,6 +169,8 @@ pub struct ClusterView {
     pub sequencer_addresses: Vec<String>,
     /// The length of the sequencer's read lease.
     pub lease: Duration,
+    /// See [`crate::sequencer::SequencerConfig::compute_message_interval`].
+    pub message_interval: Duration,
     /// The committed settings.
     pub settings: Arc<StoreSettings>,
     /// False while a new sequencer waits for the nodes to report. Nodes keep their routes until then.
@@ -158,7 +187,7 @@ impl ClusterView {
     /// link, the longer a retransmission can take.
     pub fn get_silence_allowance(&self) -> Duration {
         const ALLOWANCE_PER_NODE: Duration = Duration::from_millis(5);
-        ALLOWANCE_PER_NODE * self.nodes.len().saturating_sub(MAX_SMALL_CLUSTER_NODES) as u32
+        ALLOWANCE_PER_NODE * self.nodes.len() as u32
     }
 }
 
@@ -214,6 +243,8 @@ pub struct WriteHeader {
     pub id: u64,
     pub content_hash: u64,
     pub read_set: Option<Box<ReadSet>>,
+    /// The ID under which the node has passed the write to the replicas of its shard, if it has.
+    pub shared_id: Option<u64>,
 }
 
 pub type WriteReply = (u64, WriteOutcome);
@@ -239,11 +270,23 @@ pub enum WriteOutcome {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+pub enum ShardRequest {
+    /// Answers [`ShardMessage::Ping`].
+    Pong,
+    /// The node lacks a write of an order. It has applied the shard up to this txid, and nothing later.
+    Restart(Txid),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
 pub enum ShardMessage {
     /// The floor is at least as new as the state.
     Reset(ShardState, Txid),
     /// The slice is the payload.
     Slice,
+    /// Replaces a slice. The payload has the transactions that are not shared.
+    Order(SliceOrder),
+    /// What follows answers [`ShardRequest::Restart`].
+    Restarted,
     /// Every slice up to `sent_txid` precedes the mark, and those up to `txid` are committed.
     Commit { txid: Txid, sent_txid: Txid },
     /// The floor is at least as new as the state.
@@ -252,6 +295,6 @@ pub enum ShardMessage {
     End,
     /// The next segment is missing or corrupt, as the text says. The connection closes after it.
     Unreadable(String),
-    /// The node answers with a `u8`, which shows that it has received everything before.
+    /// The node's answer shows that it has received everything before.
     Ping,
 }

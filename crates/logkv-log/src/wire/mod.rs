@@ -1,4 +1,4 @@
-//! The protocol between the sequencer and its peers.
+//! The protocol between the roles.
 //!
 //! Each connection has one purpose, which its handshake names. Barriers therefore never queue behind
 //! bulk data, each shard's slices are applied on their own task, and TCP does the flow control.
@@ -6,6 +6,7 @@
 mod channel;
 mod handshake;
 mod messages;
+mod order;
 mod sender;
 #[cfg(test)]
 mod tests;
@@ -13,8 +14,9 @@ mod version;
 mod view_change;
 
 pub use channel::Receiver;
-pub use handshake::{Credentials, accept_connection, open_connection};
+pub use handshake::{Credentials, PEER_PREFACE, accept_connection, open_connection};
 pub use messages::*;
+pub use order::SliceOrder;
 pub use sender::{Frame, Sender};
 pub use version::ProtocolVersion;
 pub use view_change::ViewChange;

@@ -190,6 +190,11 @@ impl<T> Sender<T> {
         self.outbox.queue.lock().write_interval = interval;
     }
 
+    /// Returns the bytes that are not written yet.
+    pub fn get_queued_size(&self) -> usize {
+        self.outbox.queue.lock().size_bytes
+    }
+
     /// Waits until at most `size_bytes` are unwritten, or the connection has ended.
     pub async fn wait_until_drained(&self, size_bytes: usize) {
         loop {

@@ -111,7 +111,12 @@ fn only_a_peer_of_the_same_store_is_accepted() {
         let mut listener = environment.get_network().listen("").await.unwrap();
         for (credentials, is_accepted) in [(&own, true), (&foreign, false)] {
             let (client, server) = futures::join!(
-                open_connection::<()>(&environment, credentials, "a", Purpose::Writes(Epoch(1))),
+                open_connection::<()>(
+                    &environment,
+                    credentials,
+                    "a",
+                    Purpose::Heartbeats(Epoch(1))
+                ),
                 async { accept_connection(&environment, &own, listener.accept().await?).await },
             );
             assert_eq!((client.is_ok(), server.is_ok()), (is_accepted, is_accepted));

@@ -10,6 +10,8 @@ mod formats;
 mod latency;
 mod placement;
 mod quotas;
+mod read_horizons;
 mod retention;
+mod shared_writes;
 mod support;
 mod writes;

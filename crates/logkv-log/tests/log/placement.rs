@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use logkv_log::feed::{ClusterView, NodeReport, ShardReport};
 use logkv_log::shard::NodeId;
@@ -284,31 +283,6 @@ async fn node_of_a_large_cluster_tolerates_a_longer_silence() {
         assert_eq!(nodes[0].client.is_connected(), expected, "{node_count} nodes");
         nodes.iter().map(|node| &node.host).chain([&active.host]).for_each(TestHost::kill_process);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn barriers_are_spaced_only_while_heartbeats_are_delayed() {
-    let store = create_store();
-    let active = store.start_sequencer("a");
-    let nodes = start_nodes(&store, 100, &Arc::default()).await;
-    let measure_barriers_ms = async || {
-        let start = tokio::time::Instant::now();
-        for _ in 0..10 {
-            nodes[0].client.request_barrier().await;
-        }
-        start.elapsed().as_millis()
-    };
-    sleep_ms(3000).await;
-    assert!(measure_barriers_ms().await < 50);
-    for _ in 0..50 {
-        active.host.pause_process();
-        sleep_ms(40).await;
-        active.host.resume_process(Duration::ZERO);
-        sleep_ms(7).await;
-    }
-    assert!(measure_barriers_ms().await > 150);
-    sleep_ms(30_000).await;
-    assert!(measure_barriers_ms().await < 50);
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,10 +12,10 @@ use super::buffer_pool::PooledBuffer;
 use super::responses::{append_get, append_response};
 use crate::Txid;
 use crate::fields::{GRPC_HEADER_BYTES, finish_grpc_message};
-use crate::v1::{Response, ResponseBatch};
+use crate::v1::{ClockSample, Response, ResponseBatch};
 
 /// Holds the fields that [`ResponseFrame::finish_frame`] adds.
-const TRAILER_BYTES: usize = 32;
+const TRAILER_BYTES: usize = 64;
 
 /// One gRPC message under construction. Concatenated protobuf fields form one message.
 #[derive(Debug, Default)]
@@ -67,9 +67,14 @@ impl ResponseFrame {
     }
 
     /// Adds the other fields of the batch, and returns the framed message.
-    pub fn finish_frame(mut self, topology_version: u64, time_us: u64) -> Bytes {
+    pub fn finish_frame(
+        mut self,
+        topology_version: u64,
+        time_us: u64,
+        clock: Option<ClockSample>,
+    ) -> Bytes {
         self.reserve_bytes(0);
-        let fields = ResponseBatch { responses: Vec::new(), topology_version, time_us };
+        let fields = ResponseBatch { responses: Vec::new(), topology_version, time_us, clock };
         fields.encode_raw(&mut *self.bytes);
         finish_grpc_message(&mut self.bytes);
         Bytes::from_owner(self.bytes)

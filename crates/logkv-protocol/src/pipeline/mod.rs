@@ -6,14 +6,16 @@
 //! (journal/pipeline-encoding.md).
 
 mod buffer_pool;
+mod clock_sample;
 mod frame;
 mod requests;
 mod responses;
 #[cfg(test)]
 mod tests;
 
+pub use clock_sample::compute_clock_id;
 pub use frame::{FrameDecoder, ResponseFrame};
-pub use requests::{RequestView, append_request, decode_requests};
+pub use requests::{RequestBatchView, RequestView, append_request, decode_requests};
 pub use responses::decode_responses;
 
 /// The field number of a batch's requests or responses.

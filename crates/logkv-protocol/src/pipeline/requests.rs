@@ -8,7 +8,7 @@ use super::{ID_FIELD, ITEMS_FIELD};
 use crate::codec::check_field_count;
 use crate::fields::{Field, FieldReader, Fields};
 use crate::v1::request::Operation;
-use crate::v1::{GetRequest, Point, PutRequest, Request, RequestBatch};
+use crate::v1::{ClockSample, GetRequest, Point, PutRequest, Request, RequestBatch};
 use crate::{Error, Result};
 
 /// The field numbers of a `Request`'s operations.
@@ -16,6 +16,17 @@ const GET_FIELD: u8 = 2;
 const PUT_FIELD: u8 = 3;
 /// The only list in a list that a node receives.
 const TRANSACT_FIELD: u8 = 5;
+
+/// A decoded `RequestBatch`.
+#[derive(Debug)]
+pub struct RequestBatchView<'a> {
+    /// The ID and the operation of each request.
+    pub requests: Vec<(u64, RequestView<'a>)>,
+    /// The client's clock after the requests began.
+    pub clock: Option<ClockSample>,
+    /// Identifies that clock.
+    pub clock_id: u64,
+}
 
 /// The operation of a request.
 #[derive(Debug)]
@@ -55,8 +66,8 @@ pub fn append_request(batch: &mut Vec<u8>, id: u64, operation: &Operation) {
     }
 }
 
-/// Returns the ID and the operation of each request in an encoded `RequestBatch`.
-pub fn decode_requests(batch: &Bytes) -> Result<Vec<(u64, RequestView<'_>)>> {
+/// Decodes a `RequestBatch`.
+pub fn decode_requests(batch: &Bytes) -> Result<RequestBatchView<'_>> {
     let convert_error = |error: DecodeError| Error::invalid_argument(error.to_string());
     check_field_count(batch, &[ITEMS_FIELD.into(), TRANSACT_FIELD.into()])
         .map_err(convert_error)??;
@@ -71,7 +82,7 @@ pub fn decode_requests(batch: &Bytes) -> Result<Vec<(u64, RequestView<'_>)>> {
     }
     let rest = RequestBatch::decode(batch.slice_ref(reader.0)).map_err(convert_error)?;
     requests.extend(rest.requests.into_iter().map(convert_request));
-    Ok(requests)
+    Ok(RequestBatchView { requests, clock: rest.clock, clock_id: rest.clock_id })
 }
 
 fn read_request<'a>(batch: &Bytes, mut request: FieldReader<'a>) -> Option<(u64, RequestView<'a>)> {

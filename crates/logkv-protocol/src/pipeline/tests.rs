@@ -86,10 +86,10 @@ proptest! {
         let mut encoded = Vec::new();
         operations.iter().for_each(|(id, operation)| append_request(&mut encoded, *id, operation));
         let requests = operations.into_iter().map(|(id, operation)| v1::Request { id, operation: Some(operation) });
-        let batch = RequestBatch { requests: requests.collect() };
+        let batch = RequestBatch { requests: requests.collect(), ..Default::default() };
         prop_assert_eq!(&RequestBatch::decode(&encoded[..]).unwrap(), &batch);
         for bytes in [encoded, batch.encode_to_vec()].iter().flat_map(|bytes| list_variants(bytes, damage)) {
-            let actual = decode_requests(&bytes).ok().map(|views| views.into_iter().map(convert_view).collect());
+            let actual = decode_requests(&bytes).ok().map(|batch| batch.requests.into_iter().map(convert_view).collect());
             prop_assert_eq!(actual, RequestBatch::decode(&bytes[..]).ok().map(|batch| batch.requests));
         }
     }
@@ -100,11 +100,11 @@ proptest! {
         damage: (Index, u8),
     ) {
         let responses = outcomes.into_iter().map(|(id, outcome)| v1::Response { id, outcome: Some(outcome) });
-        let batch = ResponseBatch { responses: responses.collect(), topology_version: 3, time_us: 4 };
+        let batch = ResponseBatch { responses: responses.collect(), topology_version: 3, time_us: 4, clock: None };
         let mut frame = ResponseFrame::default();
         frame.reserve_bytes(16 << 10);
         batch.responses.iter().for_each(|response| frame.push_response(response));
-        let encoded = frame.finish_frame(3, 4)[5..].to_vec();
+        let encoded = frame.finish_frame(3, 4, None)[5..].to_vec();
         prop_assert_eq!(&ResponseBatch::decode(&encoded[..]).unwrap(), &batch);
         for bytes in [encoded, batch.encode_to_vec()].iter().flat_map(|bytes| list_variants(bytes, damage)) {
             prop_assert_eq!(decode_responses(&bytes).ok(), ResponseBatch::decode(&bytes[..]).ok());

@@ -17,8 +17,10 @@ use futures::{FutureExt, StreamExt};
 use hyper::body::Incoming;
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
+use logkv_compute::{Node, PEER_PREFACE};
 use logkv_protocol::limits::{CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES};
-use logkv_runtime::{Environment, HyperTimer, Listener, Transport};
+use logkv_runtime::{Connection, Environment, HyperTimer, Instant, Listener, Transport};
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -41,6 +43,8 @@ struct Server<H> {
     environment: Environment,
     config: ServerConfig,
     builder: Builder<Environment>,
+    /// Takes the connections of other nodes.
+    node: Option<Node>,
     handle_request: H,
     /// Cancelled when connections must take no new request.
     closing: CancellationToken,
@@ -51,6 +55,7 @@ pub(crate) async fn serve_connections<H, F>(
     environment: &Environment,
     listener: Box<dyn Listener>,
     config: &ServerConfig,
+    node: Option<Node>,
     handle_request: H,
     shutdown: impl Future<Output = ()>,
 ) where
@@ -61,6 +66,7 @@ pub(crate) async fn serve_connections<H, F>(
         environment: environment.clone(),
         config: config.clone(),
         builder: create_builder(environment, config),
+        node,
         handle_request,
         closing: CancellationToken::new(),
     });
@@ -141,12 +147,37 @@ where
         }
     }
 
-    async fn serve_connection(
-        self: Arc<Self>,
+    /// Serves a client or, if the first byte says so, another node.
+    async fn serve_connection(self: Arc<Self>, connection: Connection, slot: Arc<ConnectionSlot>) {
+        let timeout = if slot.is_excess() { CLOSE_TIMEOUT } else { self.config.receive_timeout };
+        let deadline = self.environment.get_instant() + timeout;
+        // Every later read is at least as large as the buffer, and so bypasses it.
+        let mut connection = BufReader::with_capacity(1, connection);
+        let first_byte = self.environment.timeout_at(deadline, connection.fill_buf());
+        match (self.closing.run_until_cancelled(first_byte).await, &self.node) {
+            (Some(Ok(Ok([PEER_PREFACE]))), Some(node)) => {
+                let serve_peer = async {
+                    let receiver = node.accept_peer(connection.into_inner()).await?;
+                    slot.assign_owner(None)?;
+                    Ok(receiver.await?)
+                };
+                log_connection_end(
+                    self.closing.run_until_cancelled(serve_peer).await.unwrap_or(Ok(())),
+                );
+            }
+            (Some(Ok(Ok(_))), _) => self.serve_http(connection, slot, deadline).boxed().await,
+            _ => {}
+        }
+    }
+
+    /// Serves a connection that must have a request by `deadline`.
+    async fn serve_http(
+        &self,
         connection: impl Transport + 'static,
         slot: Arc<ConnectionSlot>,
+        deadline: Instant,
     ) {
-        let Self { environment, config, .. } = &*self;
+        let Self { environment, config, .. } = self;
         let (has_request, closing) = (AtomicBool::new(false), self.closing.child_token());
         let service = hyper::service::service_fn(|request: http::Request<Incoming>| {
             has_request.store(true, Relaxed);
@@ -161,8 +192,7 @@ where
         let mut served = pin!(self.builder.serve_connection(stream, service));
         let is_in_use = || has_request.load(Relaxed) && !slot.is_excess();
         let wait_until_unused = async {
-            let timeout = if slot.is_excess() { CLOSE_TIMEOUT } else { config.receive_timeout };
-            environment.sleep(timeout).await;
+            environment.sleep_until(deadline).await;
             if is_in_use() {
                 std::future::pending().await
             }

@@ -109,7 +109,7 @@ fn damaged_grpc_message_is_served_or_refused() {
         ("/logkv.v1.KeyValue/History", history.encode_to_vec()),
         (
             "/logkv.v1.KeyValue/Pipeline",
-            v1::RequestBatch { requests: requests.into() }.encode_to_vec(),
+            v1::RequestBatch { requests: requests.into(), ..Default::default() }.encode_to_vec(),
         ),
         ("/logkv.v1.Admin/ListTenants", tenants.encode_to_vec()),
     ];

@@ -40,7 +40,9 @@ async fn pipeline_answers_each_request_once_whatever_the_others_do() {
         v1::Request { id, operation }
     };
     let requests: Vec<_> = (0..REQUEST_COUNT).map(create_request).collect();
-    let batches = requests.chunks(700).map(|chunk| v1::RequestBatch { requests: chunk.into() });
+    let batches = requests
+        .chunks(700)
+        .map(|chunk| v1::RequestBatch { requests: chunk.into(), ..Default::default() });
     let batches = api.create_authorized_request(stream::iter(Vec::from_iter(batches)));
     let output = api.create_grpc_client().pipeline(batches).await.unwrap().into_inner();
     let mut responses =
@@ -64,7 +66,7 @@ async fn undecodable_message_gets_an_error_with_a_code() {
     let mutations = vec![v1::Mutation::default(); 300_000];
     let transaction = v1::TransactRequest { mutations, ..Default::default() };
     let request = v1::Request { id: 1, operation: Some(Operation::Transact(transaction.clone())) };
-    let batch = v1::RequestBatch { requests: vec![request] };
+    let batch = v1::RequestBatch { requests: vec![request], ..Default::default() };
     let oversized = vec![0; (8 << 20) + 1];
     let nested_groups = vec![0x7b; 500_000];
     for (method, message, code, excerpt) in [

@@ -33,6 +33,7 @@ pub(super) async fn run_program(
     let mut config = NodeConfig::new(server.get_url(), cache);
     config.index = settings.index.clone();
     config.watch_buffer_bytes = settings.watch_buffer_bytes;
+    config.max_small_cluster_nodes = settings.max_small_cluster_nodes;
     config.max_waiting_requests = settings.max_waiting_requests;
     config.admin_token = Some(ADMIN_TOKEN.into());
     if let Some(node) = shutdown.run_until_cancelled(Node::start(bucket, config)).await {

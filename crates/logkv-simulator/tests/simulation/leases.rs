@@ -83,3 +83,36 @@ fn frozen_clock_that_sequencer_and_node_share_causes_no_stale_read() {
         read_through_old_sequencer(scenario, Some(Fault::Suspend), None).await
     });
 }
+
+#[test]
+fn node_that_is_suspended_within_its_read_horizon_serves_no_stale_read() {
+    run_scenario(
+        |_| {},
+        |scenario| async move {
+            let (workload, node) = (&scenario.workload, &scenario.cluster.get_nodes()[0]);
+            let active = scenario.get_sequencers().await?.0;
+            let read = || {
+                workload.get_value(
+                    &workload.clients[1],
+                    &workload.tenants[0],
+                    "c/1",
+                    Snapshot::Latest,
+                )
+            };
+            for _ in 0..20 {
+                read().await?;
+            }
+            // The node resumes before it can hear of the write.
+            let peers = Peers::Hosts(vec![active.host]);
+            scenario.block_links(node.host, peers, Direction::Both, Duration::from_millis(300));
+            let write_and_read = async {
+                let txid = scenario.put_value(2, "c/1").await?;
+                ensure!(read().await?.txid == txid, "the read is stale");
+                Ok(())
+            };
+            let suspension =
+                scenario.inject_fault(node, Fault::Suspend, Duration::from_millis(150));
+            futures::join!(suspension, write_and_read).1
+        },
+    );
+}

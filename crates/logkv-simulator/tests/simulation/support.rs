@@ -23,6 +23,7 @@ pub fn run_scenario<F: Future<Output = Result<()>> + Send + 'static>(
             ..logkv_log::sequencer::SequencerConfig::new(String::new())
         };
         (settings.bucket_latency_ms, settings.stall_probability) = (2..=10, 0.0);
+        settings.max_small_cluster_nodes = logkv_compute::MAX_SMALL_CLUSTER_NODES;
         settings.max_network_latency = Duration::from_millis(1);
         (settings.client_timeout, settings.waits_for_expiry) = (Duration::from_secs(15), false);
         configure(settings);

@@ -412,6 +412,11 @@ impl<R> Appender<R> {
         self.uploads.mark_durable(position.slot);
     }
 
+    /// Returns whether [`Self::commit_segments`] would commit a segment.
+    pub fn can_commit(&self) -> bool {
+        self.uploads.is_oldest_durable()
+    }
+
     /// Commits the contiguous durable prefix, and returns its segments.
     pub fn commit_segments(&mut self, now: Instant) -> Vec<Upload> {
         let segments = self.uploads.take_committed();

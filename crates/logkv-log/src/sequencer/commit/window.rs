@@ -25,6 +25,10 @@ impl<T> CommitWindow<T> {
         self.segments.front().map(|(segment, _)| segment)
     }
 
+    pub fn is_oldest_durable(&self) -> bool {
+        self.segments.front().is_some_and(|(_, is_durable)| *is_durable)
+    }
+
     /// Adds the segment of the next slot.
     pub fn push_segment(&mut self, segment: T) {
         self.segments.push_back((segment, false));

@@ -50,12 +50,17 @@ pub struct EchoTracker {
 }
 
 impl EchoTracker {
-    /// Records the arrival of a message, and returns the time to echo.
-    pub fn record_message(&mut self, send_time: NodeTime, lease: &LeaseState) -> Option<NodeTime> {
+    /// Records the arrival of a message.
+    pub fn record_message(&mut self, send_time: NodeTime, lease: &LeaseState) {
         self.messages.pop_back_if(|(count, _)| *count == lease.started_count);
         if self.messages.len() < MAX_UNCONFIRMED_MESSAGES {
             self.messages.push_back((lease.started_count, send_time));
         }
+        self.find_echo(lease);
+    }
+
+    /// Returns the time to echo.
+    pub fn find_echo(&mut self, lease: &LeaseState) -> Option<NodeTime> {
         while let Some((_, time)) =
             self.messages.pop_front_if(|(count, _)| *count < lease.confirmed_number)
         {
@@ -74,11 +79,14 @@ mod tests {
         let (mut tracker, mut lease) = (EchoTracker::default(), LeaseState::default());
         let time = Duration::from_secs;
         lease.started_count = 1;
-        assert_eq!(tracker.record_message(time(1), &lease), None);
+        tracker.record_message(time(1), &lease);
+        assert_eq!(tracker.find_echo(&lease), None);
         lease.started_count = 2;
         lease.confirm_probe(1, Instant::default());
-        assert_eq!(tracker.record_message(time(2), &lease), None);
+        tracker.record_message(time(2), &lease);
+        assert_eq!(tracker.find_echo(&lease), None);
         lease.confirm_probe(2, Instant::default());
-        assert_eq!(tracker.record_message(time(3), &lease), Some(time(1)));
+        tracker.record_message(time(3), &lease);
+        assert_eq!(tracker.find_echo(&lease), Some(time(1)));
     }
 }

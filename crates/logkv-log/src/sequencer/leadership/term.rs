@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use logkv_protocol::limits::MAX_CLOCK_DRIFT_PERCENT;
 use logkv_runtime::Instant;
 use logkv_storage::BucketError;
 use tokio::sync::watch;
@@ -23,7 +24,7 @@ use crate::sequencer::retention::clock_readings::create_commit_clock;
 use crate::sequencer::retention::run_maintenance;
 
 /// Allows for monotonic clocks whose rates differ.
-const CLOCK_DRIFT_FACTOR: f64 = 1.05;
+const CLOCK_DRIFT_FACTOR: f64 = 1.0 + MAX_CLOCK_DRIFT_PERCENT as f64 / 100.0;
 /// How long a handoff waits for the uploads in flight.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(600);
 const PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(50);

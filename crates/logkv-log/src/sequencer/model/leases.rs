@@ -115,7 +115,8 @@ impl Leases {
                 Message::Sent(state.node_clock)
             }
             Message::Sent(time) => {
-                let echo = state.echoes.record_message(time.since_origin(), &state.lease);
+                state.echoes.record_message(time.since_origin(), &state.lease);
+                let echo = state.echoes.find_echo(&state.lease);
                 let echo = if self.has_rule(Rule::EchoEarlierMessage) {
                     echo
                 } else {

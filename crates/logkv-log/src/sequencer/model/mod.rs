@@ -1,6 +1,7 @@
 //! Exhaustive checks of the protocol, and of the need for each of its rules.
 
 mod fencing;
+mod horizons;
 mod leases;
 
 use std::fmt::Debug;

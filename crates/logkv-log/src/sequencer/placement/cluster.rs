@@ -45,7 +45,7 @@ pub struct Cluster {
     pub has_served_nodes: bool,
     /// Whether a process may run on another host: by the configuration, or because one has connected.
     pub spans_hosts: Arc<AtomicBool>,
-    /// The length of `reports` at the last placement step, which heartbeats read without the lock.
+    /// The length of `reports` at the last placement step, which barriers read without the lock.
     pub node_count: Arc<AtomicUsize>,
     /// The committed control state.
     pub control: ControlState,
@@ -310,6 +310,7 @@ impl Cluster {
         let mut view = ClusterView {
             sequencer_addresses: addresses.cloned().collect(),
             lease: self.config.lease,
+            message_interval: self.config.compute_message_interval(nodes.len()),
             settings: self.control.settings.clone(),
             has_placement: self.placed_nodes.is_some(),
             nodes,

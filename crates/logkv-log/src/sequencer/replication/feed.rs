@@ -1,112 +1,37 @@
-//! The sequencer's side of the feed: each subscription's slices, commit marks and shard states.
-//!
-//! A subscription without a backlog reads only the [`FeedState`], so a thousand of them do not delay the
-//! appender. The sequencer never waits for one: a node that falls behind its shard's watermark is reset
-//! to the manifest.
+//! The sequencer's side of the feed: the driver of each subscription's [`FeedCursor`].
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Either, Shared, ready};
+use bytes::Bytes;
+use futures::future::{Either, ready};
 use futures::{FutureExt, StreamExt, stream};
-use logkv_protocol::Txid;
-use logkv_runtime::Instant;
+use logkv_protocol::{HashRange, Txid};
 use logkv_storage::BucketError;
+use metrics::Counter;
 use tokio::sync::watch;
 
+use super::cursor::{FeedCursor, FeedStep};
 use super::pacing::Pacer;
+use super::recent_segments::{RecentSegment, RecentSegments};
 use crate::format::{Segment, SegmentHeader};
 use crate::sequencer::active::ActiveSequencer;
-use crate::shard::{ShardId, ShardState};
-use crate::state::{ControlState, LogState};
-use crate::wire::{Head, Receiver, Sender, ShardMessage};
+use crate::shard::ShardId;
+use crate::wire::{Receiver, Sender, ShardMessage, ShardRequest, SliceOrder};
 
-/// Slices wait at most this long to be sent together, which is far less than their upload takes.
-const FEED_INTERVAL: Duration = Duration::from_millis(25);
 const UNREADABLE_RETRY_DELAY: Duration = Duration::from_secs(2);
-const RETAINED_COMMITTED_SEGMENTS: usize = 16;
 const CONCURRENT_SEGMENT_READS: usize = 128;
 const MAX_QUEUED_SLICE_BYTES: usize = 4 << 20;
 
-/// A segment that the first task to need it assembles.
-pub type SharedSegment = Shared<BoxFuture<'static, Segment>>;
-
-/// It changes only under the appender's lock.
-pub struct FeedState {
-    /// Every segment above `start_txid`, up to `cut_txid`.
-    segments: VecDeque<(Arc<SegmentHeader>, SharedSegment)>,
-    start_txid: Txid,
-    /// The end of the segments whose upload has started.
-    cut_txid: Txid,
-    head: Head,
-    control: Arc<ControlState>,
-    notification_instant: Instant,
-}
-
-impl FeedState {
-    pub fn new(state: &LogState) -> Self {
-        let (head, txid) = (state.get_head(), state.committed.head.last_txid);
-        Self {
-            segments: VecDeque::new(),
-            start_txid: txid,
-            cut_txid: txid,
-            head,
-            control: Arc::new(state.committed.control.clone()),
-            notification_instant: Instant::default(),
-        }
-    }
-
-    /// Adds a segment that was cut, and returns whether to notify the subscriptions.
-    pub fn add_segment(
-        &mut self,
-        header: Arc<SegmentHeader>,
-        segment: SharedSegment,
-        now: Instant,
-    ) -> bool {
-        self.cut_txid = header.get_link().last_txid;
-        self.segments.push_back((header, segment));
-        let is_due = now - self.notification_instant >= FEED_INTERVAL;
-        self.notification_instant = if is_due { now } else { self.notification_instant };
-        is_due
-    }
-
-    pub fn record_commit(&mut self, state: &LogState, has_control_records: bool, now: Instant) {
-        (self.head, self.notification_instant) = (state.get_head(), now);
-        if has_control_records {
-            self.control = Arc::new(state.committed.control.clone());
-        }
-        let is_committed =
-            |(header, _): &(Arc<SegmentHeader>, _)| header.position < state.committed.head.end;
-        while self.segments.get(RETAINED_COMMITTED_SEGMENTS).is_some_and(is_committed)
-            && let Some((header, _)) = self.segments.pop_front()
-        {
-            self.start_txid = header.get_link().last_txid;
-        }
-    }
-}
-
-/// What a subscription sends next, as of one state of the log.
-struct Update {
-    /// The segments to read through the cache, and then those of the [`FeedState`].
-    old_headers: Vec<Arc<SegmentHeader>>,
-    segments: Vec<SharedSegment>,
-    cut_txid: Txid,
-    head: Head,
-}
-
 struct Subscription<'a> {
     active: &'a Arc<ActiveSequencer>,
+    shard_id: ShardId,
     sender: &'a Sender<ShardMessage>,
     pacer: Pacer<'a>,
-    feed: watch::Receiver<FeedState>,
-    /// The control state that `state` is from.
-    control: Arc<ControlState>,
-    state: ShardState,
-    /// The node has every slice up to this txid.
-    sent_txid: Option<Txid>,
-    marked_txid: Txid,
+    feed: watch::Receiver<RecentSegments>,
+    payload_bytes: Counter,
 }
 
 /// Serves a node that has applied the shard up to `applied_txid`, until the connection ends.
@@ -118,38 +43,31 @@ pub async fn serve_shard(
     mut receiver: Receiver,
 ) -> io::Result<()> {
     let (answered_count, answers) = watch::channel(0);
-    let pacer = Pacer::new(&active.process.environment, &active.feed_budget, sender, answers);
-    let count_answers = async {
+    let (start_txid, start_txids) = watch::channel(applied_txid);
+    let subscription = Subscription {
+        active,
+        shard_id,
+        sender,
+        pacer: Pacer::new(&active.process.environment, &active.feed_budget, sender, answers),
+        feed: active.feed.subscribe(),
+        payload_bytes: metrics::counter!("logkv_feed_payload_bytes_total"),
+    };
+    let receive_requests = async {
         loop {
-            receiver.receive::<u8>().await?;
-            answered_count.send_modify(|count| *count += 1);
+            match receiver.receive().await?.0 {
+                ShardRequest::Pong => answered_count.send_modify(|count| *count += 1),
+                ShardRequest::Restart(txid) => {
+                    metrics::counter!("logkv_feed_restarts_total").increment(1);
+                    start_txid.send_replace(Some(txid));
+                }
+            }
         }
     };
     tokio::select! {
         biased;
-        Err(error) = send_shard(active, shard_id, applied_txid, sender, pacer) => Err(error),
-        outcome = count_answers => outcome,
+        outcome = receive_requests => outcome,
+        Err(error) = subscription.send_shard(start_txids) => Err(error),
     }
-}
-
-/// Sends the shard's updates until it is split.
-async fn send_shard<'a>(
-    active: &'a Arc<ActiveSequencer>,
-    shard_id: ShardId,
-    applied_txid: Option<Txid>,
-    sender: &'a Sender<ShardMessage>,
-    pacer: Pacer<'a>,
-) -> io::Result<()> {
-    let feed = active.feed.subscribe();
-    let control = feed.borrow().control.clone();
-    if let Some(state) = control.find_shard(shard_id).cloned() {
-        let (sent_txid, marked_txid) = (applied_txid, applied_txid.unwrap_or_default());
-        let subscription =
-            Subscription { active, sender, pacer, feed, control, state, sent_txid, marked_txid };
-        subscription.send_updates().await?;
-    }
-    sender.send(&ShardMessage::End);
-    Ok(())
 }
 
 /// Returns a segment of the tail. A miss is read in a task, because subscriptions share the read: one
@@ -184,115 +102,98 @@ pub async fn prefetch_tails(active: Arc<ActiveSequencer>) {
 }
 
 impl Subscription<'_> {
-    async fn send_updates(mut self) -> io::Result<()> {
-        let mut sent_manifest_name = None;
-        while let Some(Update { old_headers, segments, cut_txid, head }) = self.collect_update() {
-            let watermark = self.state.watermark;
-            if self.sent_txid.is_none_or(|txid| txid < watermark) {
-                self.sender.send(&ShardMessage::Reset(self.state.clone(), head.floor_txid));
-                self.marked_txid = watermark;
+    /// Sends the shard's updates until it is split, after each txid of `start_txids` in turn.
+    async fn send_shard(
+        mut self,
+        mut start_txids: watch::Receiver<Option<Txid>>,
+    ) -> io::Result<()> {
+        loop {
+            let applied_txid = *start_txids.borrow_and_update();
+            tokio::select! {
+                biased;
+                Ok(()) = start_txids.changed() => {}
+                outcome = self.send_updates(applied_txid) => return outcome,
             }
-            if !old_headers.is_empty() {
-                Box::pin(self.send_old_segments(old_headers, head)).await?;
-            }
-            for segment in segments {
-                self.send_slice(&segment.await, head).await;
-            }
-            self.send_mark(cut_txid, head);
-            self.sent_txid = self.sent_txid.max(Some(cut_txid));
-            if sent_manifest_name != self.state.manifest_name {
-                self.sender.send(&ShardMessage::State(self.state.clone(), head.floor_txid));
-                sent_manifest_name.clone_from(&self.state.manifest_name);
-            }
+            self.sender.send(&ShardMessage::Restarted);
+        }
+    }
+
+    async fn send_updates(&mut self, applied_txid: Option<Txid>) -> io::Result<()> {
+        let mut cursor = FeedCursor::new(&self.feed.borrow(), self.shard_id, applied_txid);
+        while let Some(cursor) = &mut cursor
+            && let Some(steps) = self.plan_update(cursor)
+        {
+            self.send_steps(steps, cursor.get_range()).await?;
             self.pacer.finish_burst().await;
             self.sender.wait_until_drained(MAX_QUEUED_SLICE_BYTES).await;
-            self.pacer.wait_for_next_update(self.active.get_message_interval()).await;
             self.feed.changed().await.map_err(io::Error::other)?;
         }
+        self.sender.send(&ShardMessage::End);
         Ok(())
     }
 
-    /// Returns `None` once the shard is split.
-    fn collect_update(&mut self) -> Option<Update> {
-        let mut appender = None;
-        let mut feed = self.feed.borrow_and_update();
-        if self.sent_txid < Some(feed.start_txid) {
-            drop(feed);
-            appender = Some(self.active.appender.lock());
-            feed = self.feed.borrow_and_update();
+    fn plan_update(&mut self, cursor: &mut FeedCursor) -> Option<Vec<FeedStep>> {
+        let feed = self.feed.borrow_and_update();
+        if !cursor.has_backlog(&feed) {
+            return cursor.plan_update(&feed, None);
         }
-        if !Arc::ptr_eq(&self.control, &feed.control) {
-            self.control = feed.control.clone();
-            self.state.clone_from(self.control.find_shard(self.state.id)?);
-        }
-        let after_txid = self.sent_txid.unwrap_or_default().max(self.state.watermark);
-        let tail = appender.as_ref().and_then(|appender| appender.state.find_shard(self.state.id));
-        let old_headers = tail.into_iter().flat_map(|(_, tail)| tail.iterate_headers(after_txid));
-        let is_old = |header: &&Arc<SegmentHeader>| header.get_link().last_txid <= feed.start_txid;
-        let first_index =
-            feed.segments.partition_point(|(header, _)| header.get_link().last_txid <= after_txid);
-        let segments = feed.segments.range(first_index..);
-        let segments =
-            segments.filter(|(header, _)| !header.find_slice(self.state.range).is_empty());
-        let old_headers: Vec<_> = old_headers.take_while(is_old).cloned().collect();
-        let headers = old_headers.iter().chain(segments.clone().map(|(header, _)| header));
-        let size_bytes = headers.map(|header| header.find_slice(self.state.range).len()).sum();
-        self.pacer.start_update(size_bytes, self.active.feed.receiver_count());
-        Some(Update {
-            old_headers,
-            segments: segments.map(|(_, segment)| segment.clone()).collect(),
-            cut_txid: feed.cut_txid,
-            head: feed.head,
-        })
+        drop(feed);
+        let appender = self.active.appender.lock();
+        cursor.plan_update(&self.feed.borrow_and_update(), Some(&appender.state))
     }
 
-    async fn send_old_segments(
-        &mut self,
-        headers: Vec<Arc<SegmentHeader>>,
-        head: Head,
-    ) -> io::Result<()> {
-        let active = self.active;
-        let reads = headers.into_iter().map(|header| read_segment(active, header));
-        let mut segments = stream::iter(reads).buffered(CONCURRENT_SEGMENT_READS);
-        while let Some(segment) = segments.next().await {
-            match segment {
-                Ok(segment) => self.send_slice(&segment, head).await,
-                Err(error) => return Err(self.report_read_error(error).await),
+    async fn send_steps(&mut self, steps: Vec<FeedStep>, range: HashRange) -> io::Result<()> {
+        let (active, mut old_headers, mut size_bytes) = (self.active, Vec::new(), 0);
+        for step in &steps {
+            if let FeedStep::OldSlice(header) | FeedStep::Slice(RecentSegment { header, .. }) = step
+            {
+                size_bytes += header.find_slice(range).len();
+                old_headers.extend(matches!(step, FeedStep::OldSlice(_)).then(|| header.clone()));
             }
+        }
+        self.pacer.start_update(size_bytes, active.feed.receiver_count());
+        let reads = old_headers.into_iter().map(|header| read_segment(active, header));
+        let mut old_segments = stream::iter(reads).buffered(CONCURRENT_SEGMENT_READS);
+        for step in steps {
+            let (message, payload) = match step {
+                FeedStep::Message(message) => (message, Bytes::new()),
+                FeedStep::OldSlice(header) => {
+                    match old_segments.next().await.expect("each old slice has a read") {
+                        Ok(segment) => (ShardMessage::Slice, segment.get_slice(range)),
+                        Err(error) => return Err(self.report_read_error(&header, error).await),
+                    }
+                }
+                FeedStep::Slice(recent) => {
+                    (ShardMessage::Slice, recent.segment.await.get_slice(range))
+                }
+                FeedStep::Order(recent) => {
+                    let segment = recent.segment.await;
+                    match SliceOrder::describe_slice(&segment, &recent.sources, range) {
+                        Some((order, payload)) => (ShardMessage::Order(order), payload.into()),
+                        None => (ShardMessage::Slice, segment.get_slice(range)),
+                    }
+                }
+            };
+            self.pacer.reserve_bytes(payload.len()).await;
+            self.payload_bytes.increment(payload.len() as u64);
+            self.sender.send_with_payload(&message, payload);
+            self.sender.wait_until_drained(MAX_QUEUED_SLICE_BYTES).await;
         }
         Ok(())
     }
 
     /// Tells the node of a lost segment, unless the index has replaced it or the epoch has ended.
-    async fn report_read_error(&self, error: BucketError) -> io::Error {
+    async fn report_read_error(&self, header: &SegmentHeader, error: BucketError) -> io::Error {
         tracing::warn!(%error, "cannot read the tail");
         if matches!(error, BucketError::NotFound(_) | BucketError::Corrupt { .. }) {
             self.active.term.confirm_leadership().await;
-            let control = self.feed.borrow().control.clone();
-            let state = control.find_shard(self.state.id);
-            if state.is_some_and(|state| state.watermark == self.state.watermark) {
+            let control = self.feed.borrow().get_control().clone();
+            let state = control.find_shard(self.shard_id);
+            if state.is_some_and(|state| state.watermark < header.get_link().last_txid) {
                 self.sender.send(&ShardMessage::Unreadable(error.get_public_message()));
                 self.active.process.environment.sleep(UNREADABLE_RETRY_DELAY).await;
             }
         }
         io::Error::other(error)
-    }
-
-    async fn send_slice(&mut self, segment: &Segment, head: Head) {
-        // Reads wait for marks, so a mark goes ahead of the slices that it does not cover.
-        self.send_mark(segment.header.previous.last_txid, head);
-        let slice = segment.get_slice(self.state.range);
-        self.pacer.reserve_bytes(slice.len()).await;
-        self.sender.send_with_payload(&ShardMessage::Slice, slice);
-        self.sender.wait_until_drained(MAX_QUEUED_SLICE_BYTES).await;
-    }
-
-    /// Marks what is committed of the slices up to `complete_txid`, which have all been sent.
-    fn send_mark(&mut self, complete_txid: Txid, head: Head) {
-        let txid = complete_txid.min(head.committed_txid);
-        if txid > self.marked_txid {
-            self.sender.send(&ShardMessage::Commit { txid, sent_txid: complete_txid });
-            self.marked_txid = txid;
-        }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! TCP divides a link by connection, and no connection's window shrinks below a few packets. Hundreds
 //! of subscriptions that send at once therefore overflow the link's queue, and starve uploads, lease
-//! probes and heartbeats. So in a large cluster a subscription sends only a small allowance on its own.
+//! probes and heartbeats. So a subscription sends only a small allowance on its own.
 //! It then reserves a *burst* from a shared budget, and releases that when the node confirms the bytes
 //! (journal/sequencer-link.md).
 
@@ -13,16 +13,12 @@ use tokio::sync::{Semaphore, SemaphorePermit, watch};
 
 use crate::wire::{Sender, ShardMessage};
 
-/// TCP alone shares a link well enough among this many subscriptions.
-const MAX_UNPACED_SUBSCRIPTIONS: usize = 48;
 /// The shared budget. The subscriptions' allowances add up to as much again.
 const BUDGET_BYTES: usize = 16 << 20;
 /// A burst may take this share of the free budget, or this many bytes if that is more. Each costs a round
 /// trip, so small ones would slow a catch-up that competes with no other.
 const FREE_BYTES_PER_BURST_BYTE: usize = 4;
 const CONTENDED_BURST_BYTES: usize = 256 << 10;
-/// Each update is a packet, so all subscriptions together get at most one in this time.
-const UPDATE_GAP: Duration = Duration::from_micros(50);
 /// A paused node holds a part of the budget for at most this long.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -80,7 +76,7 @@ impl<'a> Pacer<'a> {
 
     /// Waits until the next slice of the update, which has `size_bytes`, may be sent.
     pub async fn reserve_bytes(&mut self, size_bytes: usize) {
-        if self.subscription_count > MAX_UNPACED_SUBSCRIPTIONS && size_bytes > self.credit_bytes {
+        if size_bytes > self.credit_bytes {
             self.finish_burst().await;
             let share_bytes = self.budget.bytes.available_permits() / FREE_BYTES_PER_BURST_BYTE;
             // Whole multiples leave no remainder of the budget that the next burst cannot use.
@@ -92,16 +88,6 @@ impl<'a> Pacer<'a> {
         }
         self.credit_bytes = self.credit_bytes.saturating_sub(size_bytes);
         self.backlog_bytes = self.backlog_bytes.saturating_sub(size_bytes);
-    }
-
-    /// Waits until the subscription may send another update, which is for at least `interval`.
-    pub async fn wait_for_next_update(&self, mut interval: Duration) {
-        if self.subscription_count > MAX_UNPACED_SUBSCRIPTIONS {
-            interval = interval.max(UPDATE_GAP * self.subscription_count as u32);
-        }
-        if !interval.is_zero() {
-            self.environment.sleep(interval).await;
-        }
     }
 
     /// Waits until the node has received the current burst, if there is one, and releases it.
@@ -161,10 +147,9 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn large_cluster_sends_one_budget_per_round_trip_and_a_small_one_never_waits() {
+    async fn subscriptions_send_one_budget_per_round_trip() {
         let (round_trip, duration) = (Duration::from_millis(10), Duration::from_millis(5));
         assert_eq!(measure_sent_bytes(500, round_trip, duration).await, BUDGET_BYTES);
-        assert_eq!(measure_sent_bytes(48, round_trip, duration).await, 48 * BACKLOG_BYTES);
     }
 
     #[tokio::test(start_paused = true)]

@@ -74,7 +74,7 @@ fn remove_clock_steps(active: &ActiveSequencer) {
 
 /// See [`ClockRecord::get_idle_commit_interval`].
 fn commit_idle_time(active: &ActiveSequencer, retention: Duration) {
-    let committed = active.head.borrow().clone();
+    let committed = *active.head.borrow();
     let now = active.get_now().time;
     let interval = ClockRecord::get_idle_commit_interval(retention);
     if committed.head.floor_txid < committed.head.committed_txid

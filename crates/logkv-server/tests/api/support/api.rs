@@ -154,7 +154,10 @@ impl Api {
 
     async fn call_pipeline(&self, operation: Operation) -> Result<Outcome, Status> {
         let requests = vec![v1::Request { id: 7, operation: Some(operation) }];
-        let batches = self.create_authorized_request(stream::iter([v1::RequestBatch { requests }]));
+        let batches = self.create_authorized_request(stream::iter([v1::RequestBatch {
+            requests,
+            ..Default::default()
+        }]));
         let batches = self.create_grpc_client().pipeline(batches).await?.into_inner();
         let responses = batches.map_ok(|batch| batch.responses).try_concat().await?;
         match <[_; 1]>::try_from(responses).unwrap() {

@@ -1,0 +1,94 @@
+//! The committed head of the log, and the horizon that protects it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use logkv_protocol::Timestamp;
+use logkv_runtime::Instant;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+
+use super::barriers::{AwaitedEvent, BarrierContext, BarrierResponder, ReceivedBarrier};
+use super::horizon::Horizon;
+use crate::format::Position;
+use crate::sequencer::SequencerConfig;
+use crate::wire::{BarrierReply, Head};
+
+/// The committed state that is readable without the appender's lock.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CommittedHead {
+    pub end: Position,
+    pub head: Head,
+    pub commit_time: Timestamp,
+}
+
+pub struct HeadPublisher {
+    config: SequencerConfig,
+    node_count: Arc<AtomicUsize>,
+    /// Invariant: advances before any acknowledgement or commit mark is sent, with `horizon` locked.
+    head: watch::Sender<CommittedHead>,
+    horizon: Mutex<Horizon>,
+    due_commit: Notify,
+}
+
+impl HeadPublisher {
+    pub fn new(config: SequencerConfig, node_count: Arc<AtomicUsize>) -> Self {
+        let (head, horizon, due_commit) = Default::default();
+        Self { config, node_count, head, horizon, due_commit }
+    }
+
+    pub fn borrow(&self) -> watch::Ref<'_, CommittedHead> {
+        self.head.borrow()
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<CommittedHead> {
+        self.head.subscribe()
+    }
+
+    /// See [`SequencerConfig::compute_message_interval`].
+    pub fn get_message_interval(&self) -> Duration {
+        self.config.compute_message_interval(self.node_count.load(Ordering::Relaxed))
+    }
+
+    /// See [`SequencerConfig::compute_read_horizon`].
+    pub fn get_horizon_length(&self) -> Duration {
+        self.config.compute_read_horizon(self.node_count.load(Ordering::Relaxed))
+    }
+
+    /// See [`Horizon::try_start_commit`]. After success the caller must call [`Self::publish_commit`].
+    pub fn try_start_commit(&self, now: Instant) -> Result<(), Instant> {
+        self.horizon.lock().try_start_commit(now)
+    }
+
+    /// Completes when a barrier finds that a pending commit is due, which a timer notices later.
+    pub async fn wait_for_due_commit(&self) {
+        self.due_commit.notified().await;
+    }
+
+    pub fn publish_commit(&self, head: CommittedHead, now: Instant) {
+        let mut horizon = self.horizon.lock();
+        // Each commit sends every node a reply, a mark and acknowledgements.
+        horizon.finish_commit(now + self.get_message_interval());
+        let previous = self.head.send_replace(head);
+        assert!(
+            previous.end < head.end && previous.head.committed_txid <= head.head.committed_txid,
+            "the committed head must advance, but {head:?} follows {previous:?}"
+        );
+    }
+
+    /// See [`BarrierResponder::try_answer`].
+    pub fn try_answer_barrier(
+        &self,
+        responder: &mut BarrierResponder,
+        barrier: &ReceivedBarrier,
+        context: &BarrierContext,
+    ) -> Result<BarrierReply, AwaitedEvent> {
+        let mut horizon = self.horizon.lock();
+        if horizon.is_commit_due(context.now) {
+            self.due_commit.notify_one();
+        }
+        let head = self.head.borrow().head;
+        responder.try_answer(barrier, context, &mut horizon, head)
+    }
+}
