@@ -58,9 +58,13 @@ pub struct ComputeArguments {
     #[arg(long, env = "LOGKV_ACCEPTED_TOKEN_ISSUERS", value_name = "ID", value_delimiter = ',', value_parser = parse_issuer_id)]
     accepted_token_issuers: Vec<String>,
 
-    /// Connections beyond which requests are refused [default: 10000]
+    /// Connections beyond which requests are refused, at most half of the open-file limit [default: 10000]
     #[arg(long, env = "LOGKV_MAX_CONNECTIONS", value_name = "N")]
     max_connections: Option<NonZeroUsize>,
+
+    /// Close an HTTP/1 connection that is idle for this long; keep it above the load balancer's [default: 120s]
+    #[arg(long, env = "LOGKV_IDLE_TIMEOUT", value_name = "DURATION", value_parser = parse_idle_timeout)]
+    idle_timeout: Option<Duration>,
 
     #[command(flatten)]
     network: NetworkArguments,
@@ -96,13 +100,29 @@ pub fn run_compute(arguments: ComputeArguments) -> Result<ExitCode> {
     })
 }
 
+fn parse_idle_timeout(text: &str) -> Result<Duration> {
+    let timeout = logkv_protocol::parse_duration(text)?;
+    anyhow::ensure!(!timeout.is_zero(), "expected a duration above 0");
+    Ok(timeout)
+}
+
 fn create_server_config(arguments: &ComputeArguments) -> ServerConfig {
     let defaults = ServerConfig::default();
+    let requested_count =
+        arguments.max_connections.map_or(defaults.max_connection_count, usize::from);
+    // The other half is for the bucket, the sequencers, other nodes and the cache.
+    let max_connection_count = requested_count.min(machine::get_open_file_limit() / 2);
+    if max_connection_count < requested_count {
+        tracing::warn!(
+            max_connection_count,
+            requested_count,
+            "the open-file limit (ulimit -n) lowers --max-connections"
+        );
+    }
     ServerConfig {
         allowed_origins: arguments.cors_origins.clone(),
-        max_connection_count: arguments
-            .max_connections
-            .map_or(defaults.max_connection_count, usize::from),
+        max_connection_count,
+        idle_timeout: arguments.idle_timeout.unwrap_or(defaults.idle_timeout),
         ..defaults
     }
 }

@@ -43,6 +43,11 @@ fn sum_data_files(directory: &Path, depth: usize) -> u64 {
     std::fs::read_dir(directory).into_iter().flatten().flatten().filter_map(get_size).sum()
 }
 
+/// Returns how many file descriptors this process may have.
+pub fn get_open_file_limit() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
 /// Raises the limit on open files to its maximum, since the usual 1,024 is too few for a server.
 pub fn raise_open_file_limit() {
     let mut limit = getrlimit(Resource::Nofile);

@@ -87,6 +87,9 @@ impl ProcessArguments {
             start_core_placement(&self.request_cores, &self.reserved_cores)
                 .context("invalid --request-cores or --reserved-cores")?;
         }
+        if pool == ThreadPool::Request {
+            ThreadPool::start_pools(thread_count);
+        }
         let worker_count =
             if self.request_cores.is_empty() { thread_count } else { self.request_cores.len() };
         let runtime = pool.build_runtime(WORKER_THREAD_NAME, worker_count)?;

@@ -17,10 +17,10 @@ impl Client {
         .await
     }
 
-    /// Makes a standby the active sequencer. It is not retried after an unknown outcome.
+    /// Makes a standby the active sequencer.
     pub async fn request_handoff(&self) -> Result<v1::Status> {
-        let request = v1::HandoffRequest {};
-        self.call_admin(Effect::NotIdempotent, request, |mut admin, request| async move {
+        let request = v1::HandoffRequest { epoch: Some(self.get_status().await?.epoch) };
+        self.call_admin(Effect::Idempotent, request, |mut admin, request| async move {
             admin.handoff(request).await
         })
         .await

@@ -14,8 +14,6 @@ use crate::transport::Channel;
 pub(crate) enum Effect {
     None,
     Idempotent,
-    /// The call is not sent again.
-    NotIdempotent,
 }
 
 impl Router {
@@ -43,8 +41,7 @@ impl Router {
             may_be_applied |= is_outcome_unknown && effect != Effect::None;
             let retry_time =
                 environment.get_instant() + retry::get_delay(environment, retry_count, &error);
-            let is_repeatable = !may_be_applied || effect == Effect::Idempotent;
-            if !retry::is_transient(&error) || !is_repeatable || retry_time >= deadline {
+            if !retry::is_transient(&error) || retry_time >= deadline {
                 break error;
             }
             self.request_probe(&node);

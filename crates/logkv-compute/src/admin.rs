@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use logkv_client::{Client, ClientConfig};
+use logkv_log::format::Epoch;
 use logkv_log::state::SettingsChange;
 use logkv_protocol::limits::MIN_RETENTION;
 use logkv_protocol::v1::{self, Scope};
@@ -49,9 +50,20 @@ impl Session {
     }
 
     /// Makes a standby the active sequencer, and returns once it is.
-    pub async fn request_handoff(&self, _: v1::HandoffRequest) -> Result<v1::Status> {
+    pub async fn request_handoff(&self, request: v1::HandoffRequest) -> Result<v1::Status> {
         self.authorize_admin()?;
-        self.get_state().log.request_handoff().await?;
+        let log = &self.get_state().log;
+        let current_epoch = log.get_status().await?.epoch;
+        let epoch = match request.epoch {
+            None if self.may_be_proxied => Err(format!(
+                "epoch is absent, so a retry could hand off twice; send the current epoch, {current_epoch}"
+            )),
+            Some(epoch) if epoch > current_epoch => {
+                Err(format!("epoch {epoch} is above the current epoch, {current_epoch}"))
+            }
+            epoch => Ok(Epoch(epoch.unwrap_or(current_epoch))),
+        };
+        log.end_epoch(epoch.map_err(Error::invalid_argument)?).await?;
         self.get_status(v1::GetStatusRequest {}).await
     }
 

@@ -12,7 +12,9 @@ use logkv_log::format::RequestIdentity;
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::validate_transaction;
-use logkv_protocol::{Error, ErrorCode, RequestId, Result, Tenant, TenantHash, Txid};
+use logkv_protocol::{
+    Error, ErrorCode, RequestId, Result, Tenant, TenantHash, Txid, describe_version,
+};
 use logkv_runtime::Backoff;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -138,12 +140,26 @@ impl Session {
         let condition_keys = request.conditions.iter().map(|condition| &*condition.key);
         let keys = condition_keys.chain(request.mutations.iter().map(|mutation| &*mutation.key));
         let tenant_hash = self.authorize_keys(&request.tenant, Scope::Write, keys)?.hash;
-        let state = self.get_state();
         let request_id = match &*request.request_id {
-            [] => RequestId::new(state.get_time(), state.environment.get_random_u128()),
+            [] => self.generate_request_id()?,
             bytes => RequestId::from_slice(bytes)?,
         };
         Ok(Write { content_hash: compute_content_hash(&request), request, tenant_hash, request_id })
+    }
+
+    /// Returns the ID of a write that has none. Each copy of a repeated write would get another.
+    fn generate_request_id(&self) -> Result<RequestId> {
+        let state = self.get_state();
+        let request_id = RequestId::new(state.get_time(), state.environment.get_random_u128());
+        if !self.may_be_proxied {
+            return Ok(request_id);
+        }
+        let mut error = Error::invalid_argument(format!(
+            "the write has no request ID, so a proxy's retry could apply it twice; send a new UUIDv7 \
+             as the header Idempotency-Key (request_id in gRPC), such as {request_id}"
+        ));
+        error.request_id = Some(request_id.to_bytes());
+        Err(error)
     }
 
     async fn submit_write(&self, write: &Write, read_set: Option<ReadSet>) -> WriteOutcome {
@@ -196,11 +212,7 @@ impl Session {
         if actual_txid == condition.txid {
             return Ok(());
         }
-        let describe =
-            |txid| if txid == 0 { "absent".to_owned() } else { format!("at txid {txid}") };
-        let (actual, expected) = (describe(actual_txid), describe(condition.txid));
-        let message = format!("key {:?} is {actual}; expected {expected}", condition.key);
-        Err(Error::new(ErrorCode::ConditionFailed, message))
+        Err(Error::condition_failed(&condition.key, actual_txid, describe_version(condition.txid)))
     }
 
     /// A condition may fail because this write is a retry of one that was committed.

@@ -4,6 +4,7 @@
 //! message's length does not bound its memory. This codec counts the fields before it decodes.
 
 use std::marker::PhantomData;
+use std::panic::AssertUnwindSafe;
 
 use bytes::Buf;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_length_delimiter, skip_field};
@@ -12,8 +13,8 @@ use tonic::Status;
 use tonic::codec::{BufferSettings, Codec, DecodeBuf, Decoder};
 use tonic_prost::ProstEncoder;
 
-use crate::Error;
 use crate::limits::MAX_MESSAGE_FIELDS;
+use crate::{Error, contain_panic};
 
 const MIN_FIELD_BYTES: usize = 2;
 
@@ -41,9 +42,13 @@ impl<T, U: Message + Default> Decoder for BoundedCodec<T, U> {
     type Error = Status;
 
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<U>, Status> {
-        // The buffer is contiguous, so its chunk is the whole message.
-        check_field_count(buffer.chunk(), &[]).map_err(convert_decode_error)??;
-        U::decode(buffer).map(Some).map_err(convert_decode_error)
+        let mut decode = || {
+            // The buffer is contiguous, so its chunk is the whole message.
+            check_field_count(buffer.chunk(), &[]).map_err(convert_decode_error)??;
+            U::decode(&mut *buffer).map(Some).map_err(convert_decode_error)
+        };
+        // The buffer belongs to one call, which an error ends.
+        contain_panic("message", AssertUnwindSafe(|| Ok(decode())))?
     }
 }
 

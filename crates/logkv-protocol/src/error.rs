@@ -12,8 +12,8 @@ use crate::{ErrorCode, RequestId, Txid, v1};
 
 /// Identifies a [`v1::Error`] among the details of a gRPC status.
 const TYPE_URL: &str = "type.googleapis.com/logkv.v1.Error";
-/// gRPC libraries accept 8 KiB of metadata, and a status holds its message three times, encoded.
-const MAX_STATUS_MESSAGE_BYTES: usize = 1024;
+/// gRPC libraries accept 8 KiB of metadata, and a status holds a key, and its message three times.
+const MAX_STATUS_MESSAGE_BYTES: usize = 768;
 
 /// The result of a public operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -99,6 +99,14 @@ impl Error {
         error
     }
 
+    /// The version of `key` is `txid`, which is 0 if it is absent, and not as `expectation` says.
+    pub fn condition_failed(key: &str, txid: u64, expectation: impl fmt::Display) -> Self {
+        let message = format!("key {key:?} is {}; expected {expectation}", describe_version(txid));
+        let mut error = Self::new(ErrorCode::ConditionFailed, message);
+        (error.key, error.txid) = (Some(key.into()), Some(txid));
+        error
+    }
+
     /// `txid` is not committed yet.
     pub fn future_txid(txid: Txid, committed_txid: Txid) -> Self {
         let message = format!("txid {txid} is above committed_txid {committed_txid}");
@@ -123,6 +131,11 @@ impl Error {
         let details = v1::StatusDetails::decode(status.details()).ok()?.details;
         Some(details.into_iter().find(|detail| detail.type_url == TYPE_URL)?.error?.into())
     }
+}
+
+/// Describes a key whose version is `txid`, or which is absent if that is 0.
+pub fn describe_version(txid: u64) -> String {
+    if txid == 0 { "absent".into() } else { format!("at txid {txid}") }
 }
 
 impl Deref for Error {

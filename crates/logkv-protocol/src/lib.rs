@@ -2,12 +2,14 @@
 
 pub mod cluster_file;
 mod codec;
+mod duration;
 mod error;
 pub mod fields;
 mod identifiers;
 pub mod json;
 pub mod limits;
 mod messages;
+mod panics;
 pub mod pipeline;
 mod selector;
 mod tenant;
@@ -15,8 +17,10 @@ mod timestamp;
 pub mod validation;
 
 pub use codec::BoundedCodec;
-pub use error::{Error, Result};
+pub use duration::{deserialize_duration, parse_duration};
+pub use error::{Error, Result, describe_version};
 pub use identifiers::{RequestId, Txid};
+pub use panics::{contain_panic, is_panic_contained};
 pub use selector::KeySelector;
 pub use tenant::{HashRange, Tenant, TenantHash};
 pub use timestamp::Timestamp;

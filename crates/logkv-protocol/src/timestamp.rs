@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result};
+use crate::{Error, Result, contain_panic, parse_duration};
 
 /// Microseconds since the Unix epoch. Arithmetic saturates.
 #[derive(
@@ -18,15 +18,19 @@ impl Timestamp {
     /// Parses RFC 3339, or a duration before `now` such as `-24h`.
     pub fn parse(text: &str, now: Timestamp) -> Result<Self> {
         let create_error = |cause: &dyn fmt::Display| {
+            let (excerpt, cause) = (&text[..text.floor_char_boundary(80)], cause.to_string());
             Error::invalid_argument(format!(
-                "time {text:?} is neither RFC 3339 (2027-01-31T12:00:00Z) nor relative (-24h): {cause}"
+                "time {excerpt:?} is neither RFC 3339 (2027-01-31T12:00:00Z) nor relative (-24h): {cause:.400}"
             ))
         };
-        if let Some(age) = text.trim().strip_prefix('-') {
-            return Ok(now - humantime::parse_duration(age).map_err(|error| create_error(&error))?);
-        }
-        let time: jiff::Timestamp = text.trim().parse().map_err(|error| create_error(&error))?;
-        Ok(Self(time.as_microsecond().max(0) as u64))
+        contain_panic("time", || {
+            if let Some(age) = text.trim().strip_prefix('-') {
+                return Ok(now - parse_duration(age).map_err(|error| create_error(&error.message))?);
+            }
+            let time: jiff::Timestamp =
+                text.trim().parse().map_err(|error| create_error(&error))?;
+            Ok(Self(time.as_microsecond().max(0) as u64))
+        })
     }
 }
 

@@ -34,6 +34,13 @@ impl ThreadPool {
         PROCESS_THREAD_COUNT.get_or_init(|| thread_count);
     }
 
+    /// Starts the other pools now. Each needs file descriptors, which may have run out by its first task.
+    pub fn start_pools(request_thread_count: usize) {
+        for pool in [Self::Stream, Self::Background] {
+            pool.get_runtime(request_thread_count);
+        }
+    }
+
     /// Returns the pool's runtime, which the first call starts. Requests use the caller's own.
     pub(crate) fn get_runtime(self, request_thread_count: usize) -> Option<&'static Runtime> {
         static STREAM: OnceLock<Runtime> = OnceLock::new();

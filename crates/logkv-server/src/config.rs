@@ -11,9 +11,12 @@ pub struct ServerConfig {
     /// A further connection replaces one without a valid token, or one of a tenant that has more
     /// than its own. Otherwise its requests are refused as `unavailable`.
     pub max_connection_count: usize,
-    /// The time for a connection's first request, for each HTTP/1 request head (which also closes
-    /// an idle HTTP/1 connection), and for each request body other than a bidirectional stream.
+    /// The time for a connection's first request, and for each request body other than a bidirectional
+    /// stream.
     pub receive_timeout: Duration,
+    /// The time for the head of an HTTP/1 connection's next request. It must exceed a load balancer's
+    /// idle timeout, or that would send requests on connections that are being closed.
+    pub idle_timeout: Duration,
     /// An HTTP/2 connection that is silent for this long gets a ping, and twice as long to answer.
     pub keepalive_interval: Duration,
     /// The limit on each step of a shutdown: draining the node, and answering requests in flight.
@@ -25,9 +28,9 @@ pub struct ServerConfig {
 impl Default for ServerConfig {
     fn default() -> Self {
         Self {
-            // With the disk cache's 8,192 files, this fits a limit of 20,000 file descriptors.
             max_connection_count: 10_000,
             receive_timeout: Duration::from_secs(30),
+            idle_timeout: Duration::from_secs(120),
             keepalive_interval: Duration::from_secs(20),
             shutdown_timeout: Duration::from_secs(5),
             allowed_origins: Vec::new(),

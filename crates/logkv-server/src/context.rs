@@ -3,24 +3,22 @@
 use std::sync::Arc;
 
 use http::header::AUTHORIZATION;
-use http::{Extensions, HeaderMap};
+use http::{HeaderMap, Request};
 use logkv_compute::{Node, Session};
 use logkv_protocol::{Error, ErrorCode, Result};
 use logkv_runtime::Environment;
 use tokio_util::sync::CancellationToken;
 
 use crate::connections::ConnectionSlot;
+use crate::headers::is_from_proxy;
 
 pub(crate) struct Context {
     pub node: Node,
     pub shutdown: CancellationToken,
+    pub listens_on_loopback: bool,
 }
 
 impl Context {
-    pub fn new(node: Node, shutdown: CancellationToken) -> Self {
-        Self { node, shutdown }
-    }
-
     pub fn get_environment(&self) -> &Environment {
         self.node.get_environment()
     }
@@ -30,12 +28,17 @@ impl Context {
     }
 
     /// Authenticates and admits a request, before any of its body is read.
-    pub fn open_session(&self, headers: &HeaderMap, extensions: &Extensions) -> Result<Session> {
+    pub fn open_session<B>(&self, request: &Request<B>) -> Result<Session> {
+        let (headers, extensions) = (request.headers(), request.extensions());
+        if headers.get_all(AUTHORIZATION).iter().nth(1).is_some() {
+            return Err(Error::invalid_argument("header Authorization is repeated"));
+        }
         let token = find_bearer_token(headers).ok_or_else(|| {
             let message = "the request has no header Authorization: Bearer TOKEN";
             Error::new(ErrorCode::Unauthenticated, message)
         })?;
-        let session = self.node.open_session(token)?;
+        let mut session = self.node.open_session(token)?;
+        session.may_be_proxied = !self.listens_on_loopback || is_from_proxy(request);
         if let Some(slot) = extensions.get::<Arc<ConnectionSlot>>() {
             slot.assign_owner(session.get_token_tenant())?;
         }

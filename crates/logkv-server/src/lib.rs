@@ -11,6 +11,7 @@ mod config;
 mod connections;
 mod context;
 mod grpc;
+mod headers;
 mod rest;
 mod telemetry;
 
@@ -19,7 +20,7 @@ use std::sync::Arc;
 use http::header::CONTENT_TYPE;
 use logkv_compute::Node;
 use logkv_protocol::SERVER_TIME_HEADER;
-use logkv_runtime::{Environment, Listener};
+use logkv_runtime::{Environment, Listener, is_loopback_address};
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
@@ -37,7 +38,8 @@ pub async fn serve_node(
     shutdown: CancellationToken,
 ) {
     let environment = node.get_environment().clone();
-    let context = Arc::new(Context::new(node, shutdown));
+    let listens_on_loopback = is_loopback_address(&listener.get_address());
+    let context = Arc::new(Context { node, shutdown, listens_on_loopback });
     let grpc = grpc::Services::new(context.clone());
     let services = Arc::new((grpc, rest::Routes::new(context.clone(), &config)));
     let handle_request = move |request| handle_request(services.clone(), request);

@@ -32,6 +32,8 @@ const ADMIN_WRITER: &str = "admin";
 pub struct Session {
     node: Node,
     principal: Principal,
+    /// Whether a proxy may repeat the requests. Those that a repeat would apply twice are then refused.
+    pub may_be_proxied: bool,
 }
 
 fn create_denial(message: String) -> Error {
@@ -40,7 +42,7 @@ fn create_denial(message: String) -> Error {
 
 impl Session {
     pub(crate) fn open(node: Node, principal: Principal) -> Result<Self> {
-        let session = Self { node, principal };
+        let session = Self { node, principal, may_be_proxied: false };
         session.check_token()?;
         Ok(session)
     }

@@ -8,7 +8,7 @@ use std::fmt::Debug;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use logkv_protocol::v1::{DiffRequest, Point, ScanRequest, point};
-use logkv_protocol::{Error, Result, Txid};
+use logkv_protocol::{Error, Result, Txid, contain_panic};
 use logkv_storage::envelope::{Preamble, Stored};
 use serde::{Deserialize, Serialize};
 
@@ -103,6 +103,10 @@ fn apply_field<T: Debug + Default + PartialEq>(name: &str, field: &mut T, value:
 }
 
 fn decode_cursor<T: Stored>(text: &str, operation: &str) -> Result<T> {
+    contain_panic("cursor", || decode_envelope(text, operation))
+}
+
+fn decode_envelope<T: Stored>(text: &str, operation: &str) -> Result<T> {
     let bytes = (text.len() <= MAX_CURSOR_BYTES).then(|| BASE64_URL_SAFE_NO_PAD.decode(text).ok());
     // An envelope may be followed by other bytes, but a cursor may not.
     let is_exact = |bytes: &Vec<u8>| {

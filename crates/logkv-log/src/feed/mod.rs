@@ -325,7 +325,11 @@ impl LogClient {
 
     /// Makes the active sequencer hand over, and returns when its successor is active.
     pub async fn request_handoff(&self) -> Result<()> {
-        let epoch = Epoch(self.get_status().await?.epoch);
+        self.end_epoch(Epoch(self.get_status().await?.epoch)).await
+    }
+
+    /// Like [`Self::request_handoff`], but has no effect if `epoch` has already ended.
+    pub async fn end_epoch(&self, epoch: Epoch) -> Result<()> {
         self.call_sequencer(Call::Handoff(epoch), |_| Some(())).await
     }
 

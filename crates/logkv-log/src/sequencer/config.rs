@@ -52,6 +52,8 @@ pub struct SequencerConfig {
     pub lease: Duration,
     /// How long the active sequencer may be silent before a standby takes over.
     pub takeover_timeout: Duration,
+    /// A further connection closes the oldest one that has not authenticated yet.
+    pub max_handshake_count: usize,
     /// The largest forward step of the bucket's clock that commit times follow at once.
     pub max_clock_step: Duration,
     /// The entries in an archived chunk of the time index.
@@ -97,6 +99,7 @@ impl SequencerConfig {
             cache_size_bytes: 2 << 30,
             lease: Duration::from_millis(550),
             takeover_timeout: Duration::from_millis(400),
+            max_handshake_count: 4096,
             max_clock_step: MAX_REQUEST_ID_AGE,
             time_chunk_entry_count: 8192,
         }

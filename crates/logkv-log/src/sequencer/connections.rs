@@ -1,10 +1,12 @@
 //! The sequencer's side of each kind of connection.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_runtime::{Connection, Listener};
+use tokio::sync::oneshot;
 
 use super::Process;
 use super::active::ActiveSequencer;
@@ -23,10 +25,18 @@ const WAITING_NODE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_QUEUED_HEADER_BYTES: usize = 4 << 20;
 
 pub(super) async fn accept_connections(process: Arc<Process>, mut listener: Box<dyn Listener>) {
+    // Oldest first. Dropping one closes its connection, unless the handshake has ended.
+    let mut handshakes = VecDeque::<oneshot::Sender<()>>::new();
     loop {
         match listener.accept().await {
             Ok(connection) => {
-                let served = serve_connection(process.clone(), connection);
+                handshakes.retain(|handshake| !handshake.is_closed());
+                if handshakes.len() >= process.config.max_handshake_count {
+                    handshakes.pop_front();
+                }
+                let (handshake, replacement) = oneshot::channel();
+                handshakes.push_back(handshake);
+                let served = serve_connection(process.clone(), connection, replacement);
                 process.request_environment.spawn(async move {
                     if let Err(error) = served.await {
                         tracing::debug!(%error, "connection ended");
@@ -41,10 +51,17 @@ pub(super) async fn accept_connections(process: Arc<Process>, mut listener: Box<
     }
 }
 
-async fn serve_connection(process: Arc<Process>, connection: Connection) -> io::Result<()> {
+async fn serve_connection(
+    process: Arc<Process>,
+    connection: Connection,
+    replacement: oneshot::Receiver<()>,
+) -> io::Result<()> {
     let environment = process.environment.clone();
-    let (purpose, sender, receiver) =
-        accept_connection(&environment, &process.credentials, connection).await?;
+    let (purpose, sender, receiver) = tokio::select! {
+        biased;
+        result = accept_connection(&environment, &process.credentials, connection) => result?,
+        _ = replacement => return Err(io::Error::other("a newer connection replaced the handshake")),
+    };
     let environment = environment.with_pool(purpose.get_pool());
     environment.spawn_task(serve_purpose(process, purpose, sender, receiver)).await
 }

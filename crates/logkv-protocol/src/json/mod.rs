@@ -156,9 +156,18 @@ pub struct ErrorDetails {
     /// With `throttled`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u64>,
-    /// With `outcome_unknown`.
+    /// With `outcome_unknown`, and when a write is refused because it has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub request_id: Option<String>,
+    /// With `condition_failed`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
+    /// The version of `key`, or 0 if it is absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub txid: Option<u64>,
+    /// With `history_expired` for a time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earliest_time: Option<String>,
 }
 
 impl From<&Error> for ErrorBody {
@@ -171,6 +180,9 @@ impl From<&Error> for ErrorBody {
             resume_txid: error.resume_txid,
             retry_after_ms: error.retry_after_ms,
             request_id: error.request_id.as_deref().and_then(format_request_id),
+            key: error.key.clone(),
+            txid: error.txid,
+            earliest_time: error.earliest_time.clone(),
         };
         Self { error }
     }

@@ -9,7 +9,7 @@ use crate::codec::check_field_count;
 use crate::fields::{Field, FieldReader, Fields};
 use crate::v1::request::Operation;
 use crate::v1::{ClockSample, GetRequest, Point, PutRequest, Request, RequestBatch};
-use crate::{Error, Result};
+use crate::{Error, Result, contain_panic};
 
 /// The field numbers of a `Request`'s operations.
 const GET_FIELD: u8 = 2;
@@ -68,6 +68,10 @@ pub fn append_request(batch: &mut Vec<u8>, id: u64, operation: &Operation) {
 
 /// Decodes a `RequestBatch`.
 pub fn decode_requests(batch: &Bytes) -> Result<RequestBatchView<'_>> {
+    contain_panic("batch", || read_batch(batch))
+}
+
+fn read_batch(batch: &Bytes) -> Result<RequestBatchView<'_>> {
     let convert_error = |error: DecodeError| Error::invalid_argument(error.to_string());
     check_field_count(batch, &[ITEMS_FIELD.into(), TRANSACT_FIELD.into()])
         .map_err(convert_error)??;

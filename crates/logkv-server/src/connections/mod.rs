@@ -89,7 +89,7 @@ fn create_builder(environment: &Environment, config: &ServerConfig) -> Builder<E
     builder
         .http1()
         .timer(HyperTimer::new(environment.clone()))
-        .header_read_timeout(config.receive_timeout)
+        .header_read_timeout(config.idle_timeout)
         .max_buf_size(MAX_HEAD_BYTES as usize);
     builder
         .http2()

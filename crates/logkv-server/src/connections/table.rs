@@ -1,9 +1,10 @@
 //! Decides which connections stay open at the connection limit.
 //!
 //! A connection belongs to the tenant of its first valid token. At the limit, a new connection
-//! replaces the oldest one without a valid token. If there is none, it is an *excess* connection:
-//! probes work on it, and its token decides whether it stays. It then replaces the newest connection
-//! of the tenant with the most, if that tenant has at least two more than its own.
+//! replaces the oldest one without a valid token. If there are few, that one may be about to send its
+//! token, so the new one is an *excess* connection instead: probes work on it, and its token decides
+//! whether it stays. It then replaces one without a token, or the newest connection of the tenant with
+//! the most, if that tenant has at least two more than its own.
 //!
 //! For example, with a limit of 8 that tenant `a` has filled, tenant `b` gets 4 connections, and its
 //! fifth is refused. A connection with the admin's or a node's token is never replaced.
@@ -16,7 +17,8 @@ use logkv_protocol::{Error, Result};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-/// A further excess connection replaces the oldest one.
+/// The bounds on the excess connections, which are an eighth of the limit. A further one replaces the oldest.
+const MIN_EXCESS_CONNECTIONS: usize = 16;
 const MAX_EXCESS_CONNECTIONS: usize = 256;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -99,13 +101,14 @@ impl ConnectionTable {
         id: u64,
         handle: ConnectionHandle,
     ) -> Arc<ConnectionSlot> {
+        let excess_limit = (self.limit / 8).clamp(MIN_EXCESS_CONNECTIONS, MAX_EXCESS_CONNECTIONS);
         let replaced = {
             let mut connections = self.connections.lock();
             let (group, replaced) = if connections.count_admitted() < self.limit {
                 (Group::Anonymous, None)
-            } else if let Some(replaced) = connections.remove_oldest(&Group::Anonymous) {
-                (Group::Anonymous, Some(replaced))
-            } else if connections.count_members(&Group::Excess) < MAX_EXCESS_CONNECTIONS {
+            } else if connections.count_members(&Group::Anonymous) >= excess_limit {
+                (Group::Anonymous, connections.remove_oldest(&Group::Anonymous))
+            } else if connections.count_members(&Group::Excess) < excess_limit {
                 (Group::Excess, None)
             } else {
                 (Group::Excess, connections.remove_oldest(&Group::Excess))

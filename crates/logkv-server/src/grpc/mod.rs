@@ -23,6 +23,7 @@ use self::health::HealthService;
 use self::services::SessionService;
 use crate::connections::Request;
 use crate::context::Context;
+use crate::headers::{Resource, reject_unsupported_headers};
 use crate::telemetry::count_call;
 
 /// The largest message to a service that needs no token.
@@ -119,7 +120,8 @@ impl Services {
         operation: &str,
         request: Request,
     ) -> Result<Response<Body>> {
-        let session = self.context.open_session(request.headers(), request.extensions())?;
+        let session = self.context.open_session(&request)?;
+        reject_unsupported_headers(request.headers(), Resource::GrpcMethod)?;
         let request = request.map(|body| match operation {
             "pipeline" | "multiplex_watches" => body.into_stream(),
             _ => Body::new(body.map_err(Status::from)),

@@ -7,6 +7,7 @@ use serde_json::json;
 
 use super::call::Call;
 use super::response::create_json_response;
+use crate::headers::IDEMPOTENCY_KEY;
 
 const MAX_BODY_BYTES: usize = 16 << 10;
 
@@ -137,9 +138,13 @@ pub(super) async fn upgrade_format(call: Call) -> Result<Response> {
     call.session.upgrade_format(request).await.map(acknowledge_call)
 }
 
-pub(super) async fn request_handoff(call: Call) -> Result<Response> {
+pub(super) async fn request_handoff(mut call: Call) -> Result<Response> {
+    let epoch = call.query.take_integer("epoch")?;
     call.query.reject_unknown()?;
-    Ok(create_json_response(&call.session.request_handoff(v1::HandoffRequest {}).await?))
+    call.payload.reject_content().await?;
+    // The sender of this header expects a repeat to be safe, which only `epoch` ensures.
+    call.session.may_be_proxied |= call.headers.get_text(&IDEMPOTENCY_KEY)?.is_some();
+    Ok(create_json_response(&call.session.request_handoff(v1::HandoffRequest { epoch }).await?))
 }
 
 fn acknowledge_call(_: v1::Acknowledgement) -> Response {

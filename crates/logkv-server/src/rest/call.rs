@@ -9,12 +9,12 @@ use axum::handler::Handler;
 use axum::response::Response;
 use bytes::{Bytes, BytesMut};
 use futures::future::BoxFuture;
-use http::header::{CACHE_CONTROL, CONTENT_ENCODING, X_CONTENT_TYPE_OPTIONS};
+use http::header::{CACHE_CONTROL, X_CONTENT_TYPE_OPTIONS};
 use http::{HeaderMap, HeaderName, HeaderValue};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use logkv_compute::Session;
-use logkv_protocol::{Error, Result};
+use logkv_protocol::{Error, Result, contain_panic};
 use logkv_runtime::Environment;
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
@@ -22,6 +22,7 @@ use serde::de::DeserializeOwned;
 use super::query::Query;
 use super::response::create_error_response;
 use crate::context::Context;
+use crate::headers::{Resource, reject_unsupported_headers};
 use crate::telemetry::count_call;
 
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
@@ -88,23 +89,23 @@ fn decode_path_part(name: &str, text: &str) -> Result<String> {
 }
 
 fn parse_call(context: &Context, request: Request) -> Result<Call> {
+    let session = context.open_session(&request)?;
     let (parts, body) = request.into_parts();
-    let session = context.open_session(&parts.headers, &parts.extensions)?;
-    let (tenant, key) = split_path(parts.uri.path()).unwrap_or_default();
-    let headers = Headers(parts.headers);
-    if let Some(encoding) = headers.get_text(&CONTENT_ENCODING)?.filter(|name| *name != "identity")
-    {
-        return Err(Error::invalid_argument(format!(
-            "Content-Encoding {encoding:.40} is not supported; send the body without the header"
-        )));
-    }
+    let (path, query) = (parts.uri.path(), parts.uri.query().unwrap_or_default());
+    let (tenant, key) = split_path(path).unwrap_or_default();
+    let resource = match key {
+        Some(_) => Resource::Key,
+        None if path.ends_with("/watch") => Resource::Watch,
+        None => Resource::OtherRoute,
+    };
+    reject_unsupported_headers(&parts.headers, resource)?;
     Ok(Call {
         environment: context.get_environment().clone(),
         session,
         tenant: decode_path_part("tenant", tenant)?,
         key: decode_path_part("key", key.unwrap_or_default())?,
-        query: Query::parse(parts.uri.query().unwrap_or_default())?,
-        headers,
+        query: contain_panic("query", || Query::parse(query))?,
+        headers: Headers(parts.headers),
         payload: Payload(body),
     })
 }
@@ -155,20 +156,30 @@ impl Payload {
     /// Reads a JSON body, whatever its `Content-Type`: `curl -d` sends that of a form.
     pub async fn read_json<T: DeserializeOwned>(self, limit_bytes: usize) -> Result<T> {
         let bytes = self.read_bytes("JSON body", limit_bytes).await?;
-        let create_error = |cause: &dyn std::fmt::Display| {
-            Error::invalid_argument(format!("JSON body is invalid: {:.400}", cause.to_string()))
-        };
-        let text = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&bytes);
-        // Serde would read an array as the fields of a struct, in order.
-        if !text.trim_ascii_start().starts_with(b"{") {
-            return Err(create_error(&"expected an object"));
-        }
-        let mut deserializer = serde_json::Deserializer::from_slice(text);
-        let value = serde_path_to_error::deserialize(&mut deserializer);
-        let value = value.map_err(|error| create_error(&error))?;
-        deserializer.end().map_err(|error| create_error(&error))?;
-        Ok(value)
+        contain_panic("JSON body", || parse_json(&bytes))
     }
+
+    /// Fails if there is a body, which could hold a condition that would be ignored.
+    pub async fn reject_content(self) -> Result<()> {
+        let result = self.read_bytes("body", 0).await;
+        result.map(drop).map_err(|_| Error::invalid_argument("request has a body; expected none"))
+    }
+}
+
+fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let create_error = |cause: &dyn std::fmt::Display| {
+        Error::invalid_argument(format!("JSON body is invalid: {:.400}", cause.to_string()))
+    };
+    let text = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes);
+    // Serde would read an array as the fields of a struct, in order.
+    if !text.trim_ascii_start().starts_with(b"{") {
+        return Err(create_error(&"expected an object"));
+    }
+    let mut deserializer = serde_json::Deserializer::from_slice(text);
+    let value = serde_path_to_error::deserialize(&mut deserializer);
+    let value = value.map_err(|error| create_error(&error))?;
+    deserializer.end().map_err(|error| create_error(&error))?;
+    Ok(value)
 }
 
 /// Returns the error of the [`RequestBody`](crate::body::RequestBody) that axum has wrapped.

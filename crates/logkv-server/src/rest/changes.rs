@@ -18,8 +18,8 @@ use logkv_runtime::Environment;
 use super::call::Call;
 use super::query::parse_integer;
 use super::response::{append_json_line, estimate_json_size};
+use crate::headers::LAST_EVENT_ID;
 
-pub(super) const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 /// Turns off the response buffer of nginx and of proxies that follow it.
 const PROXY_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
 /// An idle watch repeats its progress, so that both sides detect a broken connection.

@@ -3,7 +3,7 @@
 use axum::response::Response;
 use bytes::Bytes;
 use http::header::{CONTENT_TYPE, ETAG, IF_MATCH, IF_NONE_MATCH};
-use http::{HeaderName, HeaderValue};
+use http::{HeaderName, HeaderValue, StatusCode};
 use logkv_compute::{Session, expand_scan_cursor};
 use logkv_protocol::limits::{MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES};
 use logkv_protocol::{Error, ErrorCode, RequestId, Result, json, v1};
@@ -13,10 +13,10 @@ use super::query::parse_integer;
 use super::response::{
     create_error_response, create_json_response, create_page_response, estimate_json_size,
 };
+use crate::headers::IDEMPOTENCY_KEY;
 
 pub(super) const TXID_HEADER: HeaderName = HeaderName::from_static("logkv-txid");
 pub(super) const READ_TXID_HEADER: HeaderName = HeaderName::from_static("logkv-read-txid");
-pub(super) const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 
 /// The largest transaction with every byte escaped as `\u0000`, plus field names and indentation.
 const MAX_TRANSACTION_BODY_BYTES: usize = 6 * MAX_TRANSACTION_BYTES + (1 << 20);
@@ -28,14 +28,26 @@ pub(super) async fn get_key(
     query.reject_unknown()?;
     let v1::GetResponse { value, txid, read_txid } =
         session.get(v1::GetRequest { tenant, key: key.clone(), as_of }).await?;
+    if let Some(tags) = headers.get_text(&IF_MATCH)?.filter(|tags| !contains_version(tags, txid)) {
+        return Err(Error::condition_failed(&key, txid, format_args!("If-Match {tags:.80}")));
+    }
     let mut response = match value {
         Some(value) => {
+            // This header compares weakly, and a proxy that compresses a value weakens its tag.
+            let cached_tags = headers.get_text(&IF_NONE_MATCH)?;
+            let (status, value) = match cached_tags.map(|tags| tags.replace("W/", "")) {
+                Some(tags) if contains_version(&tags, txid) => {
+                    (StatusCode::NOT_MODIFIED, Bytes::new())
+                }
+                _ => (StatusCode::OK, value),
+            };
             let etag = HeaderValue::try_from(format!("\"{txid}\"")).expect("it is ASCII");
             let mut headers = headers.into_empty_map();
             headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/octet-stream"));
             headers.insert(TXID_HEADER, txid.into());
             headers.insert(ETAG, etag);
             let mut response = Response::new(value.into());
+            *response.status_mut() = status;
             *response.headers_mut() = headers;
             response
         }
@@ -51,6 +63,12 @@ pub(super) async fn get_key(
 pub(super) async fn put_key(call: Call) -> Result<Response> {
     let mut request = create_key_request(call.tenant, &call.key, &call.headers)?;
     call.query.reject_unknown()?;
+    let content_type = call.headers.get_text(&CONTENT_TYPE)?.unwrap_or_default();
+    if content_type.split('/').next().is_some_and(|name| name.eq_ignore_ascii_case("multipart")) {
+        return Err(Error::invalid_argument(
+            "Content-Type is multipart; send the value itself as the body, as curl --data-binary does",
+        ));
+    }
     let value = call.payload.read_bytes("value", MAX_VALUE_BYTES).await?;
     request.mutations = vec![v1::Mutation::put(call.key, value)];
     commit_transaction(&call.session, request).await
@@ -59,17 +77,13 @@ pub(super) async fn put_key(call: Call) -> Result<Response> {
 pub(super) async fn delete_key(call: Call) -> Result<Response> {
     let mut request = create_key_request(call.tenant, &call.key, &call.headers)?;
     call.query.reject_unknown()?;
+    call.payload.reject_content().await?;
     request.mutations = vec![v1::Mutation::delete(call.key)];
     commit_transaction(&call.session, request).await
 }
 
 pub(super) async fn transact(call: Call) -> Result<Response> {
     call.query.reject_unknown()?;
-    if parse_precondition(&call.headers)?.is_some() {
-        return Err(Error::invalid_argument(
-            "If-Match and If-None-Match name no key in a transaction; use conditions",
-        ));
-    }
     let request_id = parse_request_id(&call.headers)?;
     let body: json::TransactionRequest = call.payload.read_json(MAX_TRANSACTION_BODY_BYTES).await?;
     let request = v1::TransactRequest { request_id, ..body.into_message(call.tenant)? };
@@ -138,6 +152,12 @@ fn parse_precondition(headers: &Headers) -> Result<Option<u64>> {
             "request has both If-Match and If-None-Match; expected one",
         )),
     }
+}
+
+/// Returns whether the list of entity `tags` matches a key at `txid`, which is 0 if it is absent.
+fn contains_version(tags: &str, txid: u64) -> bool {
+    tags == "*" && txid != 0
+        || tags.split(',').any(|tag| remove_quotes(tag.trim()).parse() == Ok(txid))
 }
 
 fn parse_request_id(headers: &Headers) -> Result<Bytes> {

@@ -28,6 +28,7 @@ use self::call::{Operation, split_path};
 use self::response::create_error_response;
 use crate::connections::Request;
 use crate::context::Context;
+use crate::headers::{IDEMPOTENCY_KEY, LAST_EVENT_ID};
 use crate::telemetry::render_metrics;
 use crate::{AllowedOrigin, ServerConfig};
 
@@ -116,8 +117,8 @@ fn create_cors_layer(origins: Vec<AllowedOrigin>) -> CorsLayer {
             CONTENT_TYPE,
             IF_MATCH,
             IF_NONE_MATCH,
-            keys::IDEMPOTENCY_KEY,
-            changes::LAST_EVENT_ID,
+            IDEMPOTENCY_KEY,
+            LAST_EVENT_ID,
         ])
         .expose_headers([
             ETAG,

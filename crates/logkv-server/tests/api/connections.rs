@@ -46,7 +46,11 @@ fn format_put_head(framing: &str) -> String {
 
 #[tokio::test]
 async fn connection_without_a_complete_request_is_closed() {
-    let config = ServerConfig { receive_timeout: SHORT_TIMEOUT, ..Default::default() };
+    let config = ServerConfig {
+        receive_timeout: SHORT_TIMEOUT,
+        idle_timeout: SHORT_TIMEOUT,
+        ..Default::default()
+    };
     let (_cluster, api) = start_server(config).await;
     let second_head = b"GET /livez HTTP/1.1\r\nhost: node\r\n\r\nGET /livez HTTP/1.1\r\n";
     let mut connections = Vec::new();

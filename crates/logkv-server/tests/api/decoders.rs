@@ -52,6 +52,16 @@ fn check_edits(check: impl AsyncFn(&Api, &[Edit])) {
     result.unwrap();
 }
 
+#[tokio::test]
+async fn overflowing_relative_time_is_an_invalid_argument() {
+    let test = async |api: Api| {
+        let point = Some(v1::Point::from_time("-18446744073709551615s1000ms"));
+        expect_error(api.get("key", point.clone()).await, ErrorCode::InvalidArgument, "get");
+        expect_error(api.watch(None, point).await, ErrorCode::InvalidArgument, "watch");
+    };
+    Cluster::start().await.run_on_each_api(test).await;
+}
+
 #[test]
 fn damaged_cursor_is_an_invalid_argument() {
     check_edits(async |api, edits| {

@@ -1,0 +1,103 @@
+//! Headers that change a request's meaning take effect or are refused.
+
+use logkv_protocol::{ErrorCode, v1};
+
+use crate::support::*;
+
+const KEY_PATH: &str = "/v1/tenants/acme/keys/k";
+
+async fn start_node() -> (Cluster, Api) {
+    let cluster = Cluster::start_single_node(Default::default()).await;
+    let api = cluster.create_api(Interface::Unary, 0, ADMIN_TOKEN).with_tenant("acme");
+    (cluster, api)
+}
+
+#[tokio::test]
+async fn unsupported_header_is_refused_by_name_and_nothing_is_written() {
+    let (_cluster, api) = start_node().await;
+    let txid = api.put("k", "0123456789").await.unwrap();
+    for (method, path, name, value) in [
+        ("PUT", KEY_PATH, "Content-Range", "bytes 6-9/10"),
+        ("PUT", KEY_PATH, "Transfer-Encoding", "gzip, chunked"),
+        ("PUT", KEY_PATH, "Content-Transfer-Encoding", "base64"),
+        ("PUT", KEY_PATH, "Content-Digest", "sha-256=:AAAA:"),
+        ("PUT", KEY_PATH, "Content-Type", "multipart/form-data; boundary=x"),
+        ("PUT", KEY_PATH, "X-Method-Override", "GET"),
+        ("PUT", KEY_PATH, "Authorization", "Bearer second"),
+        ("DELETE", KEY_PATH, "If-Unmodified-Since", "Sat, 01 Jan 2000 00:00:00 GMT"),
+        ("GET", KEY_PATH, "Range", "bytes=6-"),
+        ("GET", "/v1/tenants/acme/keys", "If-Match", "\"1\""),
+        ("GET", "/v1/tenants/acme/history", "Last-Event-Id", "1"),
+        ("PUT", "/v1/tenants/acme/limits", "If-None-Match", "*"),
+    ] {
+        let reply = api.http.send(method, path, &[(name, value)], "{}").await;
+        reply.expect_error(400, "invalid_argument", name);
+    }
+    let reply = api.http.send("DELETE", KEY_PATH, &[], r#"{"txid": 99}"#).await;
+    reply.expect_error(400, "invalid_argument", "has a body");
+    for name in ["if-match", "idempotency-key"] {
+        let put = v1::PutRequest { tenant: "acme".into(), key: "k".into(), ..Default::default() };
+        let mut request = api.create_authorized_request(put);
+        request.metadata_mut().insert(name, 99.into());
+        let result = api.create_grpc_client().put(request).await.map_err(convert_status);
+        expect_error(result, ErrorCode::InvalidArgument, name);
+    }
+    assert_eq!(api.get("k", None).await.unwrap().txid, txid);
+}
+
+#[tokio::test]
+async fn preconditions_apply_to_a_get_and_a_failure_names_the_version() {
+    let (_cluster, api) = start_node().await;
+    let txid = api.put("k", "value").await.unwrap();
+    for (name, tags, expected_status) in [
+        ("if-match", format!("\"999\", \"{txid}\""), 200),
+        ("if-none-match", format!("W/\"{txid}\""), 304),
+        ("if-none-match", "*".into(), 304),
+        ("if-none-match", "\"999\"".into(), 200),
+    ] {
+        let reply = api.http.send("GET", KEY_PATH, &[(name, &tags)], "").await;
+        assert_eq!(reply.status, expected_status, "{name}: {tags}");
+    }
+    for method in ["GET", "PUT"] {
+        let reply = api.http.send(method, KEY_PATH, &[("if-match", "\"999\"")], "").await;
+        reply.expect_error(412, "condition_failed", "999");
+        let error = &reply.parse_json()["error"];
+        assert_eq!((error["key"].as_str(), error["txid"].as_u64()), (Some("k"), Some(txid)));
+    }
+}
+
+#[tokio::test]
+async fn proxied_write_needs_a_request_id_and_the_refusal_supplies_one() {
+    let (_cluster, api) = start_node().await;
+    let transaction = r#"{"mutations": [{"op": "delete", "key": "k"}]}"#;
+    for (method, path, body, name) in [
+        ("PUT", KEY_PATH, "value", "x-forwarded-for"),
+        ("DELETE", KEY_PATH, "", "via"),
+        ("POST", "/v1/tenants/acme/transactions", transaction, "forwarded"),
+    ] {
+        let refusal = api.http.send(method, path, &[(name, "proxy")], body).await;
+        refusal.expect_error(400, "invalid_argument", "Idempotency-Key");
+        let request_id = &refusal.parse_json()["error"]["request_id"];
+        let headers = [(name, "proxy"), ("idempotency-key", request_id.as_str().unwrap())];
+        let first = api.http.send(method, path, &headers, body).await;
+        let repeat = api.http.send(method, path, &headers, body).await;
+        assert_eq!((first.status, first.body), (200, repeat.body));
+    }
+}
+
+#[tokio::test]
+async fn repeated_handoff_ends_one_epoch() {
+    let config = ClusterConfig { sequencer_count: 2, node_count: 1, ..Default::default() };
+    let cluster = Cluster::start_with(config).await;
+    let (api, headers) = (cluster.create_api(Interface::Http, 0, ADMIN_TOKEN), [("via", "proxy")]);
+    let epoch = cluster.admin.get_status().await.unwrap().epoch;
+    for path in ["/v1/handoff", "/v1/handoff?epoch=999"] {
+        let refusal = api.http.send("POST", path, &headers, "").await;
+        refusal.expect_error(400, "invalid_argument", &format!("current epoch, {epoch}"));
+    }
+    for _ in 0..2 {
+        let reply =
+            api.http.send("POST", &format!("/v1/handoff?epoch={epoch}"), &headers, "").await;
+        assert_eq!(reply.parse_json()["epoch"], epoch + 1);
+    }
+}
