@@ -25,6 +25,6 @@ mod write;
 pub use access::{Session, validate_admin_token};
 pub use changes::EncodedBatch;
 pub use logkv_log::feed::PEER_PREFACE;
-pub use memory::MemoryLimits;
+pub use memory::{MemoryAccount, MemoryLimits, MemoryPurpose, Reservation};
 pub use node::{MAX_SMALL_CLUSTER_NODES, Node, NodeConfig};
 pub use read::expand_scan_cursor;

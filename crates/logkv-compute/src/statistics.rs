@@ -78,6 +78,7 @@ impl NodeState {
     }
 
     pub fn update_gauges(&self) {
+        self.admission.memory.update_gauges();
         let cache = self.get_cache_status();
         counter!("logkv_cache_hits_total").absolute(cache.hit_count);
         counter!("logkv_cache_misses_total").absolute(cache.miss_count);

@@ -202,6 +202,10 @@ impl Session {
         at: Txid,
     ) -> Result<()> {
         let read = self.prepare_get(&write.request.tenant, &condition.key, Some(at.into()))?;
+        let state = self.get_state();
+        let _memory = state
+            .limit_wait(async { Ok(state.reserve_read_memory(write.tenant_hash).await) })
+            .await?;
         let actual_txid = match self.route_read(read).await {
             Ok(v1::response::Outcome::Get(response)) => response.txid,
             Err(error) if error.get_code() != ErrorCode::HistoryExpired => return Err(error),

@@ -12,6 +12,7 @@ mod connections;
 mod context;
 mod grpc;
 mod headers;
+mod memory;
 mod rest;
 mod telemetry;
 
@@ -91,7 +92,7 @@ async fn handle_request(
     let is_grpc = request.version() == http::Version::HTTP_2
         && content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"));
     let mut response = if is_grpc {
-        grpc.handle_call(request).await.map(axum::body::Body::new)
+        grpc.handle_call(request).await
     } else {
         routes.handle_request(request).await
     };

@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 
 use super::overload::{OverloadDetector, TARGET_DELAY};
 use super::usage::{DECAY_INTERVAL, TenantUsages, UsageLimit};
+use crate::memory::{MemoryLimits, MemoryPools};
 use crate::node::NodeState;
 
 /// A replay loses nothing by waiting, so it yields at a shorter delay than other requests.
@@ -40,6 +41,7 @@ pub(crate) struct Admission {
     pub waiting_requests: Arc<Semaphore>,
     /// Whether the process has allocated more than its hard limit.
     pub is_memory_exhausted: AtomicBool,
+    pub memory: MemoryPools,
 }
 
 #[derive(Default)]
@@ -73,6 +75,7 @@ impl Admission {
             watch_counts: Arc::default(),
             waiting_requests: Arc::new(Semaphore::new(max_waiting_requests)),
             is_memory_exhausted: false.into(),
+            memory: MemoryPools::new(MemoryLimits::new(0).pool_size_bytes),
         }
     }
 

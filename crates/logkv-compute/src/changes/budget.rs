@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// A queue below this size does not count against the node's limit, so one that keeps up touches no
 /// shared counter and is not cut off because of others.
-const UNCOUNTED_BYTES: usize = 64 << 10;
+pub(super) const UNCOUNTED_BYTES: usize = 64 << 10;
 /// The node's limit, as a multiple of one watch's.
 const NODE_BUFFER_MULTIPLE: usize = 64;
 

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use super::Topic;
-use super::encoding::BatchBuilder;
+use super::encoding::{BatchBuilder, EncodedBatch};
 use super::mailbox::{Mailbox, SubscriptionEnd};
 use super::topics::{Commit, TenantTopics, WatchedTopic};
 
@@ -112,7 +112,8 @@ impl Dispatcher {
             group.iter().for_each(|(.., run)| prefetch_value(*run));
         });
         prefetches.by_ref().take(PREFETCH_DISTANCE).count();
-        let mut commit = Commit { txid, batch: BatchBuilder::default() };
+        let mut commit =
+            Commit { txid, batch: BatchBuilder::default(), shared_batch: EncodedBatch::default() };
         for group in groups {
             prefetches.next();
             for tenant in group[0].1 {
@@ -134,7 +135,8 @@ impl Dispatcher {
         let topics: Vec<&WatchedTopic> = topics.filter(|topic| topic.is_progress_due()).collect();
         topics.iter().for_each(|topic| topic.subscribers.prefetch_mailboxes());
         let mark = BatchBuilder { resume_txid: state.dispatched_txid, ..BatchBuilder::default() };
-        topics.iter().for_each(|topic| topic.subscribers.publish_batch(&mark));
+        let mut shared_mark = EncodedBatch::default();
+        topics.iter().for_each(|topic| topic.subscribers.publish_batch(&mark, &mut shared_mark));
     }
 
     pub fn end_subscriptions(&self, end: &SubscriptionEnd) {
@@ -223,7 +225,7 @@ mod tests {
     /// Returns each queued change as `txid:key`, and then the resume txid.
     fn read_changes(mailbox: &Mailbox) -> String {
         let context = Context::from_waker(Waker::noop());
-        let Poll::Ready(batch) = mailbox.poll_batch(&context, &mut Txid::default()) else {
+        let Poll::Ready(batch) = mailbox.poll_batch(&context, &mut Txid::default(), true) else {
             return String::new();
         };
         let (batch, mut text) = (batch.unwrap().decode_batch(), String::new());

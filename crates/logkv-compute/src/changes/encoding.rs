@@ -4,12 +4,16 @@
 //! transaction. Concatenated protobuf fields form one message, so the subscribers of a topic share the
 //! encoded transactions, and each adds only its own fields.
 
+use std::sync::{Arc, OnceLock};
+
 use bytes::Bytes;
 use logkv_log::record::{ChangeView, TransactionView};
 use logkv_protocol::fields::{Field, Fields, Repeated};
 use logkv_protocol::{Txid, v1};
 use prost::Message;
 use prost::encoding::{message, uint64};
+
+use crate::MemoryAccount;
 
 /// Below this size, a copy costs less than a second HTTP/2 frame.
 const MAX_COPIED_BYTES: usize = 16 << 10;
@@ -40,15 +44,28 @@ pub struct EncodedBatch<B = Bytes> {
     pub(super) transaction_count: usize,
     /// `None` without transactions.
     pub(super) first_txid: Option<Txid>,
+    /// Meaningful only with transactions.
+    pub(super) last_txid: Txid,
     pub(super) resume_txid: Txid,
     pub(super) through_txid: Option<Txid>,
+    /// Present if several watches may hold `transactions`.
+    pub(super) shared_forms: Option<Arc<SharedForms>>,
+}
+
+/// A batch's transactions as each interface sends them. The first watch that needs a form creates it,
+/// so it is encoded, and counted against the tenant's memory, once.
+#[derive(Debug, Default)]
+pub(super) struct SharedForms {
+    protobuf: OnceLock<Bytes>,
+    text: OnceLock<Bytes>,
 }
 
 /// A batch under construction.
 pub(super) type BatchBuilder = EncodedBatch<Vec<u8>>;
 
 impl<B: AsRef<[u8]>> EncodedBatch<B> {
-    fn get_txid_fields(&self) -> v1::ChangeBatch {
+    /// Returns the message without its transactions.
+    pub fn get_txid_fields(&self) -> v1::ChangeBatch {
         let (resume_txid, through_txid) =
             (self.resume_txid.0, self.through_txid.map(|txid| txid.0));
         v1::ChangeBatch { transactions: Vec::new(), resume_txid, through_txid }
@@ -60,12 +77,27 @@ impl<B: AsRef<[u8]>> EncodedBatch<B> {
     }
 
     fn with_transactions<T>(&self, transactions: T) -> EncodedBatch<T> {
-        let Self { transaction_count, first_txid, resume_txid, through_txid, .. } = *self;
-        EncodedBatch { transactions, transaction_count, first_txid, resume_txid, through_txid }
+        let Self { transaction_count, first_txid, last_txid, resume_txid, through_txid, .. } =
+            *self;
+        EncodedBatch {
+            transactions,
+            transaction_count,
+            first_txid,
+            last_txid,
+            resume_txid,
+            through_txid,
+            shared_forms: None,
+        }
     }
 
-    pub(super) fn copy_batch(&self) -> EncodedBatch {
-        self.with_transactions(Bytes::copy_from_slice(self.transactions.as_ref()))
+    /// Returns a copy whose clones share their memory, also with `previous` if that has the same
+    /// transactions. The copy becomes `previous`.
+    pub(super) fn share_batch(&self, previous: &mut EncodedBatch) -> EncodedBatch {
+        if previous.transactions != self.transactions.as_ref() {
+            *previous = self.with_transactions(Bytes::copy_from_slice(self.transactions.as_ref()));
+            previous.shared_forms = Some(Arc::default());
+        }
+        EncodedBatch { resume_txid: self.resume_txid, ..previous.clone() }
     }
 
     /// Appends this batch to `output`, a `WatchUpdateBatch`, as one update of all of `watch_ids`.
@@ -82,7 +114,8 @@ impl<B: AsRef<[u8]>> EncodedBatch<B> {
 }
 
 impl EncodedBatch {
-    pub(super) fn create_progress_mark(resume_txid: Txid) -> Self {
+    /// Returns a batch without transactions.
+    pub fn create_progress_mark(resume_txid: Txid) -> Self {
         Self { resume_txid, ..Self::default() }
     }
 
@@ -93,8 +126,8 @@ impl EncodedBatch {
         batch
     }
 
-    /// Returns the consecutive parts of the message in gRPC's framing.
-    pub fn into_grpc_message(self) -> impl Iterator<Item = Bytes> {
+    /// Returns the consecutive parts of the message in gRPC's framing, counted against `account`.
+    pub fn into_grpc_message(self, account: &MemoryAccount) -> impl Iterator<Item = Bytes> + use<> {
         let mut head = vec![0];
         head.extend((self.get_size() as u32).to_be_bytes());
         self.get_txid_fields().encode_raw(&mut head);
@@ -102,7 +135,30 @@ impl EncodedBatch {
         head.extend_from_slice(
             &rest.take_if(|bytes| bytes.len() <= MAX_COPIED_BYTES).unwrap_or_default(),
         );
-        std::iter::once(head.into()).chain(rest)
+        let rest = rest.map(|bytes| match &self.shared_forms {
+            Some(forms) => forms.protobuf.get_or_init(|| account.track_bytes(bytes)).clone(),
+            None => account.track_bytes(bytes),
+        });
+        std::iter::once(account.track_bytes(head.into())).chain(rest)
+    }
+
+    /// Returns the transactions as `encode` writes them, counted against `account`. All watches must
+    /// pass the same function.
+    pub fn encode_text(
+        &self,
+        account: &MemoryAccount,
+        encode: impl FnOnce(&v1::ChangeBatch) -> Vec<u8>,
+    ) -> Bytes {
+        let create_text = || account.track_bytes(encode(&self.clone().decode_batch()).into());
+        match &self.shared_forms {
+            Some(forms) => forms.text.get_or_init(create_text).clone(),
+            None => create_text(),
+        }
+    }
+
+    /// Returns the txid of the last transaction.
+    pub fn get_last_txid(&self) -> Option<Txid> {
+        self.first_txid.and(Some(self.last_txid))
     }
 
     /// Removes the transactions up to `txid`, inclusive.
@@ -144,7 +200,7 @@ impl BatchBuilder {
             .append_to(&mut self.transactions);
         self.transaction_count += 1;
         self.first_txid.get_or_insert(txid);
-        self.resume_txid = txid;
+        (self.last_txid, self.resume_txid) = (txid, txid);
     }
 
     /// Appends `next`, which follows this batch in the log.
@@ -152,6 +208,7 @@ impl BatchBuilder {
         self.transactions.extend_from_slice(&next.transactions);
         self.transaction_count += next.transaction_count;
         self.first_txid = self.first_txid.or(next.first_txid);
+        self.last_txid = next.get_last_txid().unwrap_or(self.last_txid);
         self.resume_txid = next.resume_txid;
     }
 
@@ -174,6 +231,8 @@ impl From<&v1::ChangeBatch> for BatchBuilder {
             transactions,
             transaction_count: batch.transactions.len(),
             first_txid: batch.transactions.first().map(|transaction| Txid(transaction.txid)),
+            last_txid: Txid(batch.transactions.last().map_or(0, |transaction| transaction.txid)),
+            shared_forms: None,
             resume_txid: Txid(batch.resume_txid),
             through_txid: batch.through_txid.map(Txid),
         }
@@ -212,6 +271,7 @@ pub(super) mod tests {
     use logkv_protocol::{KeySelector, RequestId, Tenant, Timestamp};
 
     use super::*;
+    use crate::memory::{MemoryPools, MemoryPurpose};
 
     pub fn create_record(tenant: Tenant<'_>, txid: u64, mutations: &[Mutation]) -> Vec<u8> {
         let (mut record, writer) = (Vec::new(), ["", "admin"][txid as usize % 2]);
@@ -243,7 +303,9 @@ pub(super) mod tests {
             let (batch, expected) = create_batch(&KeySelector::Prefix(prefix.into()));
             assert_eq!(batch.get_size(), expected.encoded_len());
             assert_eq!(batch.clone().decode_batch(), expected);
-            let message: Vec<u8> = batch.clone().into_grpc_message().flatten().collect();
+            let account =
+                MemoryPools::new(0).get_account(MemoryPurpose::Changes, Default::default());
+            let message: Vec<u8> = batch.clone().into_grpc_message(&account).flatten().collect();
             let (header, message) = message.split_at(GRPC_HEADER_BYTES);
             assert_eq!(header[1..], (message.len() as u32).to_be_bytes());
             assert_eq!(v1::ChangeBatch::decode(message).unwrap(), expected);

@@ -12,7 +12,7 @@ use logkv_protocol::limits::{BATCH_SIZE_BYTES, INITIAL_WATCH_CREDIT_BYTES};
 use logkv_protocol::{Error, Txid};
 use parking_lot::Mutex;
 
-use super::budget::BufferBudget;
+use super::budget::{BufferBudget, UNCOUNTED_BYTES};
 use super::encoding::{BatchBuilder, EncodedBatch};
 use super::outbox::Outbox;
 
@@ -126,11 +126,12 @@ impl Mailbox {
     }
 
     /// Takes the next batches. Every match up to `position` has been sent, and this call advances it
-    /// past the batches that publishers have sent since.
+    /// past the batches that publishers have sent since. Only if `may_join` does it copy several into one.
     pub fn poll_batch(
         &self,
         context: &Context<'_>,
         position: &mut Txid,
+        may_join: bool,
     ) -> Poll<Result<EncodedBatch, SubscriptionEnd>> {
         let state = &mut *self.state.lock();
         state.position = state.position.max(*position);
@@ -143,11 +144,13 @@ impl Mailbox {
             state.waker = Some(context.waker().clone());
             return Poll::Pending;
         };
-        if !state.batches.is_empty() && batch.transactions.len() < BATCH_SIZE_BYTES {
+        // A large batch stays shared with the topic's other subscribers.
+        let is_small = |batch: &EncodedBatch| batch.transactions.len() <= UNCOUNTED_BYTES;
+        if may_join && is_small(&batch) && state.batches.front().is_some_and(is_small) {
             let mut joined = BatchBuilder::default();
             joined.append_batch(&batch);
             while joined.transactions.len() < BATCH_SIZE_BYTES
-                && let Some(next) = state.batches.pop_front()
+                && let Some(next) = state.batches.pop_front_if(|next| is_small(next))
             {
                 joined.append_batch(&next);
             }

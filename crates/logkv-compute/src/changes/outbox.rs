@@ -22,7 +22,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::budget::BufferBudget;
 use super::encoding::{EncodedBatch, encode_update};
-use crate::Session;
+use crate::{MemoryPurpose, Reservation, Session};
 
 /// Publishers write up to this size, which holds the events of a large commit.
 const MAX_DIRECT_BYTES: usize = 2 << 20;
@@ -53,6 +53,8 @@ pub(super) struct Outbox {
     state: Mutex<OutboxState>,
     /// The size of the messages. It changes under the lock.
     size_bytes: AtomicUsize,
+    /// Counts `size_bytes` against the stream's tenant, if it has one.
+    reservation: Option<Reservation>,
     reader_waker: AtomicWaker,
     multiplexer_waker: AtomicWaker,
 }
@@ -77,7 +79,16 @@ impl Outbox {
     pub fn new(session: Session) -> Arc<Self> {
         let id = session.get_state().changes.create_outbox_id();
         let (state, size_bytes, reader_waker, multiplexer_waker) = Default::default();
-        Arc::new(Self { id, session, state, size_bytes, reader_waker, multiplexer_waker })
+        let reservation = session.reserve_for_stream(MemoryPurpose::Changes);
+        Arc::new(Self {
+            id,
+            session,
+            state,
+            size_bytes,
+            reservation,
+            reader_waker,
+            multiplexer_waker,
+        })
     }
 
     fn get_budget(&self) -> &BufferBudget {
@@ -91,6 +102,11 @@ impl Outbox {
     fn set_size(&self, size_bytes: usize) {
         self.get_budget().record_resize(self.get_size(), size_bytes);
         self.size_bytes.store(size_bytes, Relaxed);
+        self.reservation.iter().for_each(|reservation| reservation.set_size(size_bytes));
+    }
+
+    fn has_memory(&self) -> bool {
+        self.reservation.iter().all(|reservation| reservation.get_account().has_capacity())
     }
 
     pub fn lock_writer(&self) -> OutboxWriter<'_> {
@@ -176,7 +192,9 @@ impl OutboxWriter<'_> {
     pub fn has_capacity(&self, watch_count: usize, size_bytes: usize) -> bool {
         let copy_count = if self.state.accepts_shared_updates { 0 } else { watch_count };
         let size_bytes = self.outbox.get_size() + copy_count * size_bytes;
-        size_bytes < MAX_DIRECT_BYTES && !self.outbox.get_budget().is_exceeded(size_bytes)
+        size_bytes < MAX_DIRECT_BYTES
+            && !self.outbox.get_budget().is_exceeded(size_bytes)
+            && self.outbox.has_memory()
     }
 
     pub fn accept_shared_updates(&mut self) {

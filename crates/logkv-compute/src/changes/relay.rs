@@ -102,7 +102,7 @@ impl Drop for Relay {
 impl Fanout {
     fn publish_batch(&self, batch: &v1::ChangeBatch) {
         let (batch, mut state) = (BatchBuilder::from(batch), self.state.lock());
-        state.subscribers.publish_batch(&batch);
+        state.subscribers.publish_batch(&batch, &mut Default::default());
         state.relayed_txid = batch.resume_txid;
     }
 }

@@ -12,7 +12,7 @@ use super::Topic;
 use super::encoding::EncodedBatch;
 use super::read_ahead::TxidRange;
 use super::replay::BatchStream;
-use crate::Session;
+use crate::{MemoryPurpose, Session};
 
 /// Like [`super::replay::replay_locally`], but from another node's replica.
 pub(super) fn replay_remotely(
@@ -26,13 +26,15 @@ pub(super) fn replay_remotely(
         after: Some(after.into()),
     });
     let state = Arc::clone(session.get_state());
+    let memory = session.get_memory_account(MemoryPurpose::Changes, &topic.tenant);
     let read_batch = move |batches: Option<stream::BoxStream<'static, _>>| {
-        let state = state.clone();
+        let (state, memory) = (state.clone(), memory.clone());
         async move {
             let Some(mut batches) = batches else { return Ok(None) };
             // An open watch resumes without a timeout, but gets a progress mark every few seconds.
             let batch = state.limit_wait(batches.try_next()).await?;
             let batch = truncate_batch(batch.expect("a watch ends only after an error"), through);
+            memory.wait_for_capacity(&state.environment).await;
             let batches = (batch.resume_txid < through.0).then_some(batches);
             Ok(Some((EncodedBatch::from(batch), batches)))
         }

@@ -4,18 +4,18 @@ use std::sync::Arc;
 
 use futures::future::OptionFuture;
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use logkv_index::{HistoryQuery, HistoryRecords, ShardIndex};
-use logkv_protocol::limits::BATCH_SIZE_BYTES;
+use logkv_protocol::limits::{BATCH_SIZE_BYTES, STREAM_WINDOW_BYTES};
 use logkv_protocol::{Error, Result, TenantHash, Txid, v1};
 use logkv_runtime::ThreadPool;
 
 use super::Topic;
 use super::encoding::{BatchBuilder, EncodedBatch};
 use super::read_ahead::{Page, PageSource, ReadAhead, TxidRange};
-use crate::Session;
 use crate::node::NodeState;
 use crate::read::get_point_kind;
+use crate::{MemoryPurpose, Session};
 
 /// A page of the index can be small: it also ends with its window, or after a number of files or
 /// matches. One read joins this many, while they hold less than [`MAX_JOINED_BYTES`].
@@ -142,7 +142,11 @@ struct LocalReplay {
 impl LocalReplay {
     async fn read_batch(&mut self) -> Result<Option<EncodedBatch>> {
         let LocalSource { state, topic } = &self.source;
+        let memory = state.admission.memory.get_account(MemoryPurpose::Changes, topic.tenant_hash);
         loop {
+            if self.remaining.0 < self.remaining.1 {
+                memory.wait_for_capacity(&state.environment).await;
+            }
             if let Some(page) = &mut self.page {
                 if let Some(batch) = page.batches.take_batch(state.environment.get_instant()) {
                     let usage = 1 + batch.transactions.len() / BYTES_PER_USAGE_UNIT;
@@ -191,7 +195,24 @@ impl Session {
         let state = self.get_state();
         state.prepare_routes(get_point_kind(&request.through)).await?;
         if self.should_forward(topic.tenant_hash).await {
-            let mut batches = state.routing.peers.history(request).map_ok(EncodedBatch::from);
+            // The replica sends a window ahead of a client that does not read.
+            let account = self.get_memory_account(MemoryPurpose::Forwarding, &topic.tenant);
+            account.wait_for_capacity(&state.environment).await;
+            let reservation = account.reserve_bytes(STREAM_WINDOW_BYTES as usize);
+            let memory = self.get_memory_account(MemoryPurpose::Changes, &topic.tenant);
+            let upstream = (
+                state.routing.peers.history(request),
+                state.environment.clone(),
+                memory,
+                reservation,
+            );
+            let mut batches = stream::try_unfold(upstream, async |mut upstream| {
+                let (batches, environment, memory, _) = &mut upstream;
+                let batch = batches.try_next().await?;
+                memory.wait_for_capacity(environment).await;
+                Ok(batch.map(|batch| (batch.into(), upstream)))
+            })
+            .boxed();
             let first = batches.try_next().await?;
             return Ok(stream::iter(first.map(Ok)).chain(batches).boxed());
         }
@@ -226,15 +247,20 @@ impl Session {
     }
 }
 
+/// The delay follows its batch, which would otherwise wait without counting against the tenant's memory.
 fn pace_batches(state: Arc<NodeState>, hash: TenantHash, batches: BatchStream) -> BatchStream {
-    let delay_batch = move |batch: EncodedBatch| {
-        let (environment, pacer) = (&state.environment, &state.changes.replay_pacer);
-        let send_instant = pacer.schedule_batch(hash, batch.get_size(), environment.get_instant());
-        let delay =
-            OptionFuture::from(send_instant.map(|instant| environment.sleep_until(instant)));
-        delay.map(|_| Ok(batch))
-    };
-    batches.and_then(delay_batch).boxed()
+    let batches = stream::try_unfold(
+        (state, batches, None),
+        move |(state, mut batches, instant)| async move {
+            let (environment, pacer) = (&state.environment, &state.changes.replay_pacer);
+            OptionFuture::from(Option::map(instant, |instant| environment.sleep_until(instant)))
+                .await;
+            let Some(batch) = batches.try_next().await? else { return Ok(None) };
+            let instant = pacer.schedule_batch(hash, batch.get_size(), environment.get_instant());
+            Ok(Some((batch, (state, batches, instant))))
+        },
+    );
+    batches.boxed()
 }
 
 fn end_after_error(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use logkv_runtime::prefetch_value;
 use smallvec::SmallVec;
 
-use super::encoding::BatchBuilder;
+use super::encoding::{BatchBuilder, EncodedBatch};
 use super::mailbox::{Mailbox, SubscriptionEnd};
 
 /// The mailboxes that are prefetched ahead of the one in use.
@@ -50,8 +50,8 @@ impl Subscribers {
     }
 
     /// Writes `batch` to the outboxes of the watches that wait for it, and queues one shared copy for
-    /// the others. The caller publishes one batch of this topic at a time.
-    pub fn publish_batch(&self, batch: &BatchBuilder) {
+    /// the others, which is `shared_batch` if that is equal. The caller publishes one batch of this topic at a time.
+    pub fn publish_batch(&self, batch: &BatchBuilder, shared_batch: &mut EncodedBatch) {
         let (size_bytes, mut copy) = (batch.get_size(), None);
         let mut upcoming = self.mailboxes.iter().skip(PREFETCH_DISTANCE);
         for group in self.mailboxes.chunk_by(|a, b| a.0 == b.0) {
@@ -66,9 +66,9 @@ impl Subscribers {
                 match is_direct.then(|| mailbox.accept_direct_batch(batch, size_bytes)).flatten() {
                     Some(true) => watch_ids.extend(mailbox.destination.as_ref().map(|(_, id)| *id)),
                     Some(false) => {}
-                    None => {
-                        mailbox.push_batch(copy.get_or_insert_with(|| batch.copy_batch()).clone())
-                    }
+                    None => mailbox.push_batch(
+                        copy.get_or_insert_with(|| batch.share_batch(shared_batch)).clone(),
+                    ),
                 }
             }
             if let Some(writer) = &mut writer {

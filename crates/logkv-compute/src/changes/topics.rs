@@ -13,7 +13,7 @@ use logkv_protocol::{KeySelector, Txid};
 use logkv_runtime::{Environment, HashMap, prefetch_value};
 use smallvec::SmallVec;
 
-use super::encoding::BatchBuilder;
+use super::encoding::{BatchBuilder, EncodedBatch};
 use super::mailbox::Mailbox;
 use super::subscribers::Subscribers;
 
@@ -30,25 +30,25 @@ impl WatchedTopic {
         &self,
         transactions: impl Iterator<Item = TransactionView<'a>>,
         is_selected: impl Fn(&[u8]) -> bool,
-        Commit { txid, batch }: &mut Commit,
+        Commit { txid, batch, shared_batch }: &mut Commit,
     ) {
         if self.subscribers.is_empty() {
             return;
         }
         for transaction in transactions {
             if batch.transactions.len() >= BATCH_SIZE_BYTES {
-                self.publish_batch(batch);
+                self.publish_batch(batch, shared_batch);
             }
             batch.push_transaction(transaction, &is_selected);
         }
         if batch.first_txid.is_some() {
             batch.resume_txid = *txid;
-            self.publish_batch(batch);
+            self.publish_batch(batch, shared_batch);
         }
     }
 
-    fn publish_batch(&self, batch: &mut BatchBuilder) {
-        self.subscribers.publish_batch(batch);
+    fn publish_batch(&self, batch: &mut BatchBuilder, shared_batch: &mut EncodedBatch) {
+        self.subscribers.publish_batch(batch, shared_batch);
         self.has_recent_batch.set(true);
         batch.clear_transactions();
     }
@@ -63,6 +63,8 @@ pub(super) struct Commit {
     pub txid: Txid,
     /// Empty between topics, which share its capacity.
     pub batch: BatchBuilder,
+    /// The last batch that was queued. Nested prefixes are dispatched in turn, and often have equal batches.
+    pub shared_batch: EncodedBatch,
 }
 
 /// The topics whose selectors have the same text.

@@ -7,16 +7,17 @@ use futures::{StreamExt, TryStreamExt, stream};
 use logkv_protocol::{Error, ErrorCode, Result, Txid, v1};
 use logkv_runtime::{Backoff, ThreadPool};
 
+use super::budget::UNCOUNTED_BYTES;
 use super::encoding::EncodedBatch;
 use super::mailbox::{Mailbox, SubscriptionEnd};
 use super::relay::Relay;
 use super::remote_replay::replay_remotely;
 use super::replay::{BatchStream, replay_locally};
 use super::{Dispatcher, Topic};
-use crate::Session;
 use crate::access::WatchPermit;
 use crate::read::get_point_kind;
 use crate::routing::Location;
+use crate::{MemoryAccount, MemoryPurpose, Session};
 
 const SUBSCRIBE_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
@@ -50,6 +51,7 @@ struct WatchCursor {
     /// Invariant: it receives every match above the end of `catch_up`, or else above `position`.
     subscription: Option<Subscription>,
     catch_up: Option<BatchStream>,
+    memory: MemoryAccount,
     _permit: WatchPermit,
 }
 
@@ -76,8 +78,17 @@ impl Session {
             state.limit_wait(state.resolve_point("after", get_point_kind(&request.after))).await?;
         state.check_retention(position)?;
         let (session, subscription, catch_up) = (self.clone(), None, None);
-        let mut cursor =
-            WatchCursor { session, topic, position, mailbox, subscription, catch_up, _permit };
+        let memory = self.get_memory_account(MemoryPurpose::Changes, &topic.tenant);
+        let mut cursor = WatchCursor {
+            session,
+            topic,
+            position,
+            mailbox,
+            subscription,
+            catch_up,
+            memory,
+            _permit,
+        };
         cursor.subscribe_to_topic().await?;
         let batches = stream::try_unfold(cursor, |mut cursor| async move {
             match cursor.read_batch().await {
@@ -103,10 +114,21 @@ impl WatchCursor {
                 }
                 (None, Some(_)) => {
                     let (mailbox, position) = (&self.mailbox, &mut self.position);
-                    match std::future::poll_fn(|context| mailbox.poll_batch(context, position))
-                        .await
+                    match std::future::poll_fn(|context| {
+                        mailbox.poll_batch(context, position, self.memory.has_capacity())
+                    })
+                    .await
                     {
-                        Ok(batch) => Some(batch.skip_transactions(self.position)),
+                        Ok(batch) => {
+                            if batch.transactions.len() > UNCOUNTED_BYTES {
+                                Box::pin(
+                                    self.memory
+                                        .wait_for_capacity(&self.session.get_state().environment),
+                                )
+                                .await;
+                            }
+                            Some(batch.skip_transactions(self.position))
+                        }
                         Err(end) => self.handle_end(end).map(|()| None)?,
                     }
                 }

@@ -9,12 +9,13 @@ use logkv_protocol::pipeline::ResponseFrame;
 use logkv_protocol::v1::Response;
 use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{Error, Result, Txid};
+use logkv_runtime::Environment;
 use parking_lot::Mutex;
-
 use tokio::sync::Notify;
 
 use super::RETRY_DELAY;
 use crate::statistics::record_error;
+use crate::{MemoryPurpose, Reservation, Session};
 
 /// No request is read or started while more than this waits for the client.
 pub(super) const MAX_QUEUED_BYTES: usize = 8 << 20;
@@ -69,12 +70,37 @@ struct OutboxState {
 pub(super) struct Outbox {
     state: Mutex<OutboxState>,
     capacity: Notify,
+    /// Counts the queued bytes against the stream's tenant, if it has one.
+    memory: Option<(Reservation, Environment)>,
 }
 
 impl Outbox {
+    pub fn new(session: &Session) -> Self {
+        let reservation = session.reserve_for_stream(MemoryPurpose::Responses);
+        let memory = reservation.zip(Some(session.get_state().environment.clone()));
+        Self { memory, ..Self::default() }
+    }
+
+    fn update_reservation(&self, state: &OutboxState) {
+        self.memory.iter().for_each(|(reservation, _)| reservation.set_size(state.size_bytes));
+    }
+
+    /// Fails if the response to a read must not be queued.
+    fn check_capacity(&self) -> Result<()> {
+        if self.state.lock().size_bytes > MAX_QUEUED_BYTES_FOR_LATE_READS {
+            let message =
+                format!("over {MAX_QUEUED_BYTES_FOR_LATE_READS} bytes wait for the client");
+            return Err(Error::throttled(message, RETRY_DELAY));
+        }
+        self.memory
+            .iter()
+            .try_for_each(|(reservation, _)| reservation.get_account().check_capacity())
+    }
+
     fn update_state(&self, update: impl FnOnce(&mut OutboxState)) {
         let mut state = self.state.lock();
         update(&mut state);
+        self.update_reservation(&state);
         let waker = state.waker.take();
         drop(state);
         waker.into_iter().for_each(Waker::wake);
@@ -96,11 +122,9 @@ impl Outbox {
     /// Queues the response of a request that was forwarded or had to wait.
     pub fn send_response(&self, id: u64, mut result: Result<Outcome>) {
         if matches!(result, Ok(Outcome::Get(_) | Outcome::Scan(_) | Outcome::Diff(_)))
-            && self.state.lock().size_bytes > MAX_QUEUED_BYTES_FOR_LATE_READS
+            && let Err(error) = self.check_capacity()
         {
-            let message =
-                format!("over {MAX_QUEUED_BYTES_FOR_LATE_READS} bytes wait for the client");
-            result = Err(Error::throttled(message, RETRY_DELAY));
+            result = Err(error);
         }
         let mut responses = Responses::default();
         responses.push(id, result);
@@ -139,7 +163,7 @@ impl Outbox {
         self.update_state(|state| state.end = Some(result));
     }
 
-    /// Waits until at most `max_bytes` are queued, which is one of the two limits.
+    /// Waits until at most `max_bytes` are queued, which is one of the two limits, and the tenant has memory.
     pub async fn wait_for_capacity(&self, max_bytes: usize) {
         let has_capacity = || self.state.lock().size_bytes <= max_bytes;
         while !has_capacity() {
@@ -147,6 +171,9 @@ impl Outbox {
             if !has_capacity() {
                 capacity.await;
             }
+        }
+        if let Some((reservation, environment)) = &self.memory {
+            reservation.get_account().wait_for_capacity(environment).await;
         }
     }
 }
@@ -160,6 +187,7 @@ impl OutboxReceiver {
         if let Some(batch) = state.batches.pop_front() {
             let previous_size_bytes = state.size_bytes;
             state.size_bytes -= batch.get_size();
+            self.0.update_reservation(&state);
             let is_crossed = |limit| (state.size_bytes..previous_size_bytes).contains(limit);
             if [MAX_QUEUED_BYTES, MAX_QUEUED_BYTES_FOR_LARGE_READS].iter().any(is_crossed) {
                 self.0.capacity.notify_waiters();

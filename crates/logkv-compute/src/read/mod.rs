@@ -145,6 +145,10 @@ impl Session {
             }
             state.admit_read(read.get_tenant())?;
             let snapshots = read.resolve_snapshots(state).await?;
+            let _memory = match read.query {
+                Query::Get(_) => None,
+                _ => Some(state.reserve_read_memory(read.tenant_hash).await),
+            };
             read.execute_when_applied(state, snapshots).await
         };
         // Each async function that took the future by value would hold another copy of it.

@@ -90,6 +90,8 @@ fn create_builder(environment: &Environment, config: &ServerConfig) -> Builder<E
         .http1()
         .timer(HyperTimer::new(environment.clone()))
         .header_read_timeout(config.idle_timeout)
+        // Otherwise a response could be copied, and the copy would not count against its tenant.
+        .writev(true)
         .max_buf_size(MAX_HEAD_BYTES as usize);
     builder
         .http2()

@@ -7,8 +7,10 @@ mod streams;
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use futures::StreamExt;
 use http::Response;
-use http_body_util::BodyExt;
+use http_body_util::{BodyExt, BodyStream, StreamBody};
 use logkv_protocol::limits::MAX_MESSAGE_BYTES;
 use logkv_protocol::v1::admin_server::{self, AdminServer};
 use logkv_protocol::v1::key_value_server::{self, KeyValueServer};
@@ -24,6 +26,7 @@ use self::services::SessionService;
 use crate::connections::Request;
 use crate::context::Context;
 use crate::headers::{Resource, reject_unsupported_headers};
+use crate::memory::{CallMemory, MessageMeter};
 use crate::telemetry::count_call;
 
 /// The largest message to a service that needs no token.
@@ -94,13 +97,13 @@ impl Services {
         &self.context
     }
 
-    pub async fn handle_call(&self, request: Request) -> Response<Body> {
+    pub async fn handle_call(&self, request: Request) -> axum::response::Response {
         let path = request.uri().path();
         let (service, method) = path.trim_start_matches('/').split_once('/').unwrap_or_default();
         if let Some((_, service)) = self.public_services.iter().find(|(name, _)| *name == service) {
             let Ok(response) =
                 service.clone().oneshot(request.map(|body| body.into_stream())).await;
-            return response;
+            return response.map(axum::body::Body::new);
         }
         let is_admin = service == admin_server::SERVICE_NAME;
         let operation = OPERATIONS.iter().find(|(name, _)| *name == method);
@@ -119,19 +122,36 @@ impl Services {
         is_admin: bool,
         operation: &str,
         request: Request,
-    ) -> Result<Response<Body>> {
+    ) -> Result<axum::response::Response> {
         let session = self.context.open_session(&request)?;
         reject_unsupported_headers(request.headers(), Resource::GrpcMethod)?;
+        let memory = CallMemory::reserve(&session, "", &request)?;
         let request = request.map(|body| match operation {
-            "pipeline" | "multiplex_watches" => body.into_stream(),
-            _ => Body::new(body.map_err(Status::from)),
+            // Such a stream carries many tenants, and a refusal would end it for all.
+            "pipeline" | "multiplex_watches" if session.get_token_tenant().is_none() => {
+                body.into_stream()
+            }
+            "pipeline" | "multiplex_watches" => meter_messages(body.into_stream(), &memory),
+            _ => meter_messages(body.map_err(Status::from), &memory),
         });
+        let service = SessionService(session, memory.clone());
+        let response = self.dispatch_call(service, is_admin, operation, request).await?;
+        Ok(memory.attach_to(response.map(axum::body::Body::new)))
+    }
+
+    async fn dispatch_call(
+        &self,
+        service: SessionService,
+        is_admin: bool,
+        operation: &str,
+        request: http::Request<Body>,
+    ) -> Result<Response<Body>> {
         if streams::OPERATIONS.contains(&operation) && !is_admin {
             let environment = self.context.get_environment();
-            return streams::serve_stream(environment, &session, operation, request.into_body())
+            return streams::serve_stream(environment, &service, operation, request.into_body())
                 .await;
         }
-        let (service, limit) = (SessionService(session), MAX_MESSAGE_BYTES);
+        let limit = MAX_MESSAGE_BYTES;
         let Ok(response) = if is_admin {
             AdminServer::new(service).max_decoding_message_size(limit).oneshot(request).await
         } else {
@@ -143,6 +163,18 @@ impl Services {
             _ => Ok(response),
         }
     }
+}
+
+fn meter_messages(
+    body: impl hyper::body::Body<Data = Bytes, Error = Status> + Send + 'static,
+    memory: &CallMemory,
+) -> Body {
+    let mut meter = MessageMeter::new(memory.clone());
+    Body::new(StreamBody::new(StreamExt::map(BodyStream::new(body), move |frame| {
+        let frame = frame?;
+        frame.data_ref().into_iter().try_for_each(|data| meter.admit_data(data))?;
+        Ok::<_, Status>(frame)
+    })))
 }
 
 /// Converts the status of a failed call or request stream. A status without an [`Error`] comes

@@ -6,14 +6,24 @@ use logkv_compute::Session;
 use logkv_protocol::v1;
 use logkv_protocol::v1::admin_server::Admin;
 use logkv_protocol::v1::key_value_server::KeyValue;
+use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
+
+use crate::memory::CallMemory;
 
 type Reply<T> = Result<Response<T>, Status>;
 type ReplyStream<T> = BoxStream<'static, Result<T, Status>>;
 
 const STREAMING_CALL: &str = "Services::call_service passes streaming calls to serve_stream";
 
-pub(super) struct SessionService(pub Session);
+pub(super) struct SessionService(pub Session, pub CallMemory);
+
+impl SessionService {
+    fn admit_response<T: Message>(&self, response: T) -> Reply<T> {
+        self.1.admit_response(response.encoded_len())?;
+        Ok(response.into())
+    }
+}
 
 #[async_trait]
 impl KeyValue for SessionService {
@@ -23,7 +33,7 @@ impl KeyValue for SessionService {
     type MultiplexWatchesStream = ReplyStream<v1::WatchUpdateBatch>;
 
     async fn get(&self, request: Request<v1::GetRequest>) -> Reply<v1::GetResponse> {
-        Ok(self.0.get(request.into_inner()).await?.into())
+        self.admit_response(self.0.get(request.into_inner()).await?)
     }
 
     async fn put(&self, request: Request<v1::PutRequest>) -> Reply<v1::WriteResponse> {
@@ -39,11 +49,11 @@ impl KeyValue for SessionService {
     }
 
     async fn scan(&self, request: Request<v1::ScanRequest>) -> Reply<v1::ScanResponse> {
-        Ok(self.0.scan(request.into_inner()).await?.into())
+        self.admit_response(self.0.scan(request.into_inner()).await?)
     }
 
     async fn diff(&self, request: Request<v1::DiffRequest>) -> Reply<v1::DiffResponse> {
-        Ok(self.0.diff(request.into_inner()).await?.into())
+        self.admit_response(self.0.diff(request.into_inner()).await?)
     }
 
     async fn history(&self, _: Request<v1::HistoryRequest>) -> Reply<Self::HistoryStream> {

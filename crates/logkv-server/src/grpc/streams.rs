@@ -10,10 +10,10 @@ use http::header::CONTENT_TYPE;
 use http::{HeaderMap, Response};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
-use logkv_compute::{EncodedBatch, Session};
+use logkv_compute::{EncodedBatch, MemoryAccount, MemoryPurpose};
 use logkv_protocol::limits::MAX_MESSAGE_BYTES;
 use logkv_protocol::pipeline::FrameDecoder;
-use logkv_protocol::{BoundedCodec, Error, Result};
+use logkv_protocol::{BoundedCodec, Error, Result, v1};
 use logkv_runtime::{Environment, ThreadPool};
 use prost::Message;
 use tonic::body::Body;
@@ -22,6 +22,7 @@ use tonic::metadata::GRPC_CONTENT_TYPE;
 use tonic::{Status, Streaming};
 
 use super::convert_status;
+use super::services::SessionService;
 
 pub(super) const OPERATIONS: [&str; 4] = ["pipeline", "multiplex_watches", "watch", "history"];
 
@@ -31,17 +32,33 @@ type Messages = BoxStream<'static, Result<Bytes>>;
 /// Serves `operation`, one of [`OPERATIONS`].
 pub(super) async fn serve_stream(
     environment: &Environment,
-    session: &Session,
+    SessionService(session, memory): &SessionService,
     operation: &str,
     body: Body,
 ) -> Result<Response<Body>> {
+    let get_account = |tenant: &str| session.get_memory_account(MemoryPurpose::Changes, tenant);
+    let track_messages =
+        |messages: Messages, account: MemoryAccount| match session.get_token_tenant() {
+            Some(_) => messages.map_ok(move |message| account.track_bytes(message)).boxed(),
+            None => messages,
+        };
     Ok(create_response(match operation {
-        "pipeline" => session.run_pipeline(receive_messages(FrameDecoder, body)),
-        "multiplex_watches" => session.multiplex_watches(decode_requests(body)),
-        "watch" => frame_batches(session.watch(decode_request(body).await?).await?),
+        "pipeline" => {
+            let responses = session.run_pipeline(receive_messages(FrameDecoder, body));
+            track_messages(responses, memory.get_response_account().clone())
+        }
+        "multiplex_watches" => {
+            track_messages(session.multiplex_watches(decode_requests(body)), get_account(""))
+        }
+        "watch" => {
+            let request: v1::WatchRequest = decode_request(body).await?;
+            frame_batches(get_account(&request.tenant), session.watch(request).await?)
+        }
         _ => {
-            let batches = session.history(decode_request(body).await?).await?;
-            frame_batches(poll_in_background(environment, batches))
+            let request: v1::HistoryRequest = decode_request(body).await?;
+            let messages =
+                frame_batches(get_account(&request.tenant), session.history(request).await?);
+            poll_in_background(environment, messages)
         }
     }))
 }
@@ -66,16 +83,22 @@ async fn decode_request<T: Message + Default + 'static>(body: Body) -> Result<T>
     request.ok_or_else(|| Error::invalid_argument("the call has no request message"))
 }
 
-fn frame_batches(batches: BoxStream<'static, Result<EncodedBatch>>) -> Messages {
-    batches.map_ok(|batch| stream::iter(batch.into_grpc_message().map(Ok))).try_flatten().boxed()
+fn frame_batches(
+    account: MemoryAccount,
+    batches: BoxStream<'static, Result<EncodedBatch>>,
+) -> Messages {
+    batches
+        .map_ok(move |batch| stream::iter(batch.into_grpc_message(&account).map(Ok)))
+        .try_flatten()
+        .boxed()
 }
 
-/// Returns `items`, which a background task polls at most two items ahead of the connection.
+/// Returns `items`, which a background task polls at most four items, or two batches, ahead of the connection.
 fn poll_in_background<T: Send + 'static>(
     environment: &Environment,
     items: BoxStream<'static, T>,
 ) -> BoxStream<'static, T> {
-    let (sender, receiver) = mpsc::channel(0);
+    let (sender, receiver) = mpsc::channel(2);
     let forward = items.map(Ok).forward(sender).map(drop);
     let task = environment.with_pool(ThreadPool::Background).spawn_task(forward);
     let keep_task = move |_: &T| {

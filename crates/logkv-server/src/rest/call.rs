@@ -10,7 +10,7 @@ use axum::response::Response;
 use bytes::{Bytes, BytesMut};
 use futures::future::BoxFuture;
 use http::header::{CACHE_CONTROL, X_CONTENT_TYPE_OPTIONS};
-use http::{HeaderMap, HeaderName, HeaderValue};
+use http::{HeaderMap, HeaderName, HeaderValue, Method};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use logkv_compute::Session;
@@ -23,6 +23,7 @@ use super::query::Query;
 use super::response::create_error_response;
 use crate::context::Context;
 use crate::headers::{Resource, reject_unsupported_headers};
+use crate::memory::CallMemory;
 use crate::telemetry::count_call;
 
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
@@ -51,8 +52,17 @@ where
 {
     pub async fn handle_request(&self, context: &Context, request: Request) -> Response {
         let Self(name, handle_call) = self;
+        let is_read = request.method() == Method::GET;
         let result = match parse_call(context, request) {
-            Ok(call) => handle_call(call).await,
+            Ok(call) => {
+                let memory = call.payload.1.clone();
+                handle_call(call).await.and_then(|response| {
+                    if is_read {
+                        memory.admit_response(response.size_hint().lower() as usize)?;
+                    }
+                    Ok(memory.attach_to(response))
+                })
+            }
             Err(error) => Err(error),
         };
         count_call("http", name, &result);
@@ -90,6 +100,8 @@ fn decode_path_part(name: &str, text: &str) -> Result<String> {
 
 fn parse_call(context: &Context, request: Request) -> Result<Call> {
     let session = context.open_session(&request)?;
+    let path_tenant = split_path(request.uri().path()).unwrap_or_default().0;
+    let memory = CallMemory::reserve(&session, path_tenant, &request)?;
     let (parts, body) = request.into_parts();
     let (path, query) = (parts.uri.path(), parts.uri.query().unwrap_or_default());
     let (tenant, key) = split_path(path).unwrap_or_default();
@@ -106,7 +118,7 @@ fn parse_call(context: &Context, request: Request) -> Result<Call> {
         key: decode_path_part("key", key.unwrap_or_default())?,
         query: contain_panic("query", || Query::parse(query))?,
         headers: Headers(parts.headers),
-        payload: Payload(body),
+        payload: Payload(body, memory),
     })
 }
 
@@ -132,7 +144,7 @@ impl Headers {
 }
 
 /// A body that is not read yet.
-pub(super) struct Payload(Body);
+pub(super) struct Payload(Body, CallMemory);
 
 impl Payload {
     /// Reads the body, which errors call `name`. Memory grows with the bytes that arrive, not with
@@ -148,6 +160,7 @@ impl Payload {
             }
             let Some(frame) = self.0.frame().await else { return Ok(bytes.freeze()) };
             if let Some(data) = frame.map_err(recover_error)?.data_ref() {
+                self.1.admit_body_bytes(data.len())?;
                 bytes.extend_from_slice(data);
             }
         }

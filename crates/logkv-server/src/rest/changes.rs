@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt};
 use http::HeaderName;
 use http::header::CONTENT_TYPE;
-use logkv_compute::EncodedBatch;
+use logkv_compute::{EncodedBatch, MemoryAccount, MemoryPurpose};
 use logkv_protocol::json::AppendJson;
 use logkv_protocol::{Error, Result, Txid, json, v1};
 use logkv_runtime::Environment;
@@ -25,7 +26,7 @@ const PROXY_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering")
 /// An idle watch repeats its progress, so that both sides detect a broken connection.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 
-type Batches = BoxStream<'static, Result<v1::ChangeBatch>>;
+type Batches = BoxStream<'static, Result<EncodedBatch>>;
 
 pub(super) async fn replay_history(
     Call { session, tenant, mut query, .. }: Call,
@@ -37,7 +38,8 @@ pub(super) async fn replay_history(
         through: query.take_point("through")?,
     };
     query.reject_unknown()?;
-    let chunks = encode_batches(decode_batches(session.history(request).await?), HistoryEncoder);
+    let account = session.get_memory_account(MemoryPurpose::Changes, &request.tenant);
+    let chunks = encode_batches::<HistoryEncoder>(account, session.history(request).await?);
     Ok(create_stream_response("application/x-ndjson", chunks))
 }
 
@@ -47,54 +49,63 @@ pub(super) async fn watch_changes(mut call: Call) -> Result<Response> {
     if let Some(text) = call.headers.get_text(&LAST_EVENT_ID)?.filter(|text| !text.is_empty()) {
         after = Some(Txid(parse_integer("Last-Event-ID", text)?).into());
     }
+    let account = call.session.get_memory_account(MemoryPurpose::Changes, &call.tenant);
     let batches =
         call.session.watch(v1::WatchRequest { tenant: call.tenant, selector, after }).await?;
-    let chunks =
-        encode_batches(add_heartbeats(call.environment, decode_batches(batches)), EventEncoder);
+    let chunks = encode_batches::<EventEncoder>(account, add_heartbeats(call.environment, batches));
     Ok(create_stream_response("text/event-stream", chunks))
-}
-
-fn decode_batches(batches: BoxStream<'static, Result<EncodedBatch>>) -> Batches {
-    batches.map_ok(EncodedBatch::decode_batch).boxed()
 }
 
 fn create_stream_response(
     content_type: &'static str,
-    chunks: impl Stream<Item = Vec<u8>> + Send + 'static,
+    chunks: impl Stream<Item = Bytes> + Send + 'static,
 ) -> Response {
     let body = Body::from_stream(chunks.map(Ok::<_, Infallible>));
     ([(CONTENT_TYPE, content_type), (PROXY_BUFFERING, "no")], body).into_response()
 }
 
 /// The text form of a stream of changes.
-trait Encoder: Send + 'static {
-    /// Returns whether `batch` completes the stream.
-    fn append_batch(&self, output: &mut Vec<u8>, batch: v1::ChangeBatch) -> bool;
+trait Encoder {
+    fn append_transaction(output: &mut Vec<u8>, transaction: &v1::Transaction);
 
-    fn append_error(&self, output: &mut Vec<u8>, error: &Error);
+    /// Appends what follows the transactions of `batch`, and returns whether it completes the stream.
+    fn append_trailer(output: &mut Vec<u8>, batch: &EncodedBatch) -> bool;
+
+    fn append_error(output: &mut Vec<u8>, error: &Error);
+
+    fn encode_transactions(batch: &v1::ChangeBatch) -> Vec<u8> {
+        let mut output = Vec::with_capacity(estimate_json_size(batch));
+        batch.transactions.iter().for_each(|each| Self::append_transaction(&mut output, each));
+        output
+    }
 }
 
-/// Encodes each batch as one chunk. A stream that is not complete ends with an error.
-fn encode_batches(batches: Batches, encoder: impl Encoder) -> impl Stream<Item = Vec<u8>> {
-    stream::unfold(Some((batches, encoder, None)), |state| async move {
-        let (mut batches, encoder, resume_txid) = state?;
-        let mut output = Vec::new();
+/// Encodes each batch as its transactions, which watches share, and a trailer. A stream that is not
+/// complete ends with an error.
+fn encode_batches<E: Encoder>(
+    account: MemoryAccount,
+    batches: Batches,
+) -> impl Stream<Item = Bytes> {
+    let chunks = stream::unfold(Some((batches, account, None)), |state| async move {
+        let (mut batches, account, resume_txid) = state?;
+        let mut trailer = Vec::new();
         let create_end_error = || Err(Error::unavailable("the node ended the stream; resume it"));
-        let next_state = match batches.next().await.unwrap_or_else(create_end_error) {
+        let (text, next_state) = match batches.next().await.unwrap_or_else(create_end_error) {
             Ok(batch) => {
-                let resume_txid = Some(batch.resume_txid);
-                output.reserve(estimate_json_size(&batch));
-                let is_complete = encoder.append_batch(&mut output, batch);
-                (!is_complete).then_some((batches, encoder, resume_txid))
+                let resume_txid = Some(batch.get_txid_fields().resume_txid);
+                let text = batch.encode_text(&account, E::encode_transactions);
+                let is_complete = E::append_trailer(&mut trailer, &batch);
+                (text, (!is_complete).then_some((batches, account, resume_txid)))
             }
             Err(mut error) => {
                 error.resume_txid = error.resume_txid.or(resume_txid);
-                encoder.append_error(&mut output, &error);
-                None
+                E::append_error(&mut trailer, &error);
+                (Bytes::new(), None)
             }
         };
-        Some((output, next_state))
-    })
+        Some(([text, trailer.into()], next_state))
+    });
+    chunks.flat_map(|chunks| stream::iter(chunks.into_iter().filter(|chunk| !chunk.is_empty())))
 }
 
 /// Inserts an empty batch with the previous `resume_txid` after each silent interval.
@@ -106,11 +117,11 @@ fn add_heartbeats(environment: Environment, batches: Batches) -> Batches {
                 None => batches.next().await?,
                 Some(resume_txid) => {
                     environment.timeout(HEARTBEAT_INTERVAL, batches.next()).await.unwrap_or_else(
-                        |_| Some(Ok(v1::ChangeBatch { resume_txid, ..Default::default() })),
+                        |_| Some(Ok(EncodedBatch::create_progress_mark(Txid(resume_txid)))),
                     )?
                 }
             };
-            let resume_txid = item.as_ref().ok().map(|batch| batch.resume_txid);
+            let resume_txid = item.as_ref().ok().map(|batch| batch.get_txid_fields().resume_txid);
             Some((item, (environment, batches, resume_txid)))
         },
     )
@@ -120,10 +131,12 @@ fn add_heartbeats(environment: Environment, batches: Batches) -> Batches {
 struct HistoryEncoder;
 
 impl Encoder for HistoryEncoder {
-    fn append_batch(&self, output: &mut Vec<u8>, batch: v1::ChangeBatch) -> bool {
-        for transaction in batch.transactions {
-            append_transaction_line(output, &transaction);
-        }
+    fn append_transaction(output: &mut Vec<u8>, transaction: &v1::Transaction) {
+        append_transaction_line(output, transaction);
+    }
+
+    fn append_trailer(output: &mut Vec<u8>, batch: &EncodedBatch) -> bool {
+        let batch = batch.get_txid_fields();
         let end = batch.through_txid.filter(|through_txid| batch.resume_txid >= *through_txid);
         if let Some(through_txid) = end {
             append_json_line(output, &json::HistoryEnd { through_txid });
@@ -131,7 +144,7 @@ impl Encoder for HistoryEncoder {
         end.is_some()
     }
 
-    fn append_error(&self, output: &mut Vec<u8>, error: &Error) {
+    fn append_error(output: &mut Vec<u8>, error: &Error) {
         append_json_line(output, &json::ErrorBody::from(error));
     }
 }
@@ -139,16 +152,15 @@ impl Encoder for HistoryEncoder {
 struct EventEncoder;
 
 impl Encoder for EventEncoder {
-    fn append_batch(&self, output: &mut Vec<u8>, batch: v1::ChangeBatch) -> bool {
-        let v1::ChangeBatch { transactions, resume_txid, .. } = batch;
-        let has_progress = transactions.last().is_none_or(|last| last.txid < resume_txid);
-        for transaction in transactions {
-            let txid = Some(transaction.txid);
-            append_event(output, "transaction", txid, |output| {
-                append_transaction_line(output, &transaction);
-            });
-        }
-        if has_progress {
+    fn append_transaction(output: &mut Vec<u8>, transaction: &v1::Transaction) {
+        append_event(output, "transaction", Some(transaction.txid), |output| {
+            append_transaction_line(output, transaction);
+        });
+    }
+
+    fn append_trailer(output: &mut Vec<u8>, batch: &EncodedBatch) -> bool {
+        let resume_txid = batch.get_txid_fields().resume_txid;
+        if batch.get_last_txid() < Some(Txid(resume_txid)) {
             append_event(output, "progress", Some(resume_txid), |output| {
                 append_json_line(output, &json::Progress { resume_txid });
             });
@@ -156,7 +168,7 @@ impl Encoder for EventEncoder {
         false
     }
 
-    fn append_error(&self, output: &mut Vec<u8>, error: &Error) {
+    fn append_error(output: &mut Vec<u8>, error: &Error) {
         append_event(output, "error", error.resume_txid, |output| {
             append_json_line(output, &json::ErrorBody::from(error));
         });

@@ -6,6 +6,7 @@ mod failover;
 mod grpc;
 mod headers;
 mod limits;
+mod memory;
 mod model;
 mod nginx;
 mod operations;

@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 
 use futures::future::join_all;
 use logkv_client::{Client, ClientConfig};
-use logkv_compute::{Node, NodeConfig};
+use logkv_compute::{MemoryLimits, Node, NodeConfig};
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
 use logkv_protocol::{TenantHash, v1};
 use logkv_runtime::{Environment, Listener, Network, TcpNetwork};
@@ -27,6 +27,7 @@ pub struct ClusterConfig {
     pub server: ServerConfig,
     pub configure_sequencer: fn(&mut SequencerConfig),
     pub configure_node: fn(&mut NodeConfig),
+    pub memory_limits: MemoryLimits,
 }
 
 /// For each tenant, one of the two nodes is the replica and the other forwards.
@@ -39,6 +40,7 @@ impl Default for ClusterConfig {
             server: ServerConfig::default(),
             configure_sequencer: |_| {},
             configure_node: |_| {},
+            memory_limits: MemoryLimits::new(0),
         }
     }
 }
@@ -165,9 +167,12 @@ impl Cluster {
             let mut settings = NodeConfig::new(format_url(&environment, &address), cache);
             settings.admin_token = Some(ADMIN_TOKEN.into());
             (config.configure_node)(&mut settings);
+            let memory_limits = config.memory_limits;
             async move {
-                let node = Node::start(BucketClient::new(environment, bucket), settings).await;
-                serve_node(node.unwrap(), listener, server, shutdown).await;
+                let node =
+                    Node::start(BucketClient::new(environment, bucket), settings).await.unwrap();
+                node.enforce_memory_limits(memory_limits, 0);
+                serve_node(node, listener, server, shutdown).await;
             }
         })
         .await

@@ -1,0 +1,237 @@
+//! Divides the memory that clients can make a node hold among their tenants (journal/client-memory.md).
+//!
+//! A tenant may take more of a pool only while it holds less than is free. So one tenant gets half of
+//! the pool, the next a quarter, and a tenant that holds little always finds capacity. Each purpose has
+//! its own pool, so that a tenant's unread watches do not stop its writes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use logkv_protocol::limits::PAGE_SIZE_BYTES;
+use logkv_protocol::{Error, Result, TenantHash};
+use logkv_runtime::{Backoff, Environment};
+use parking_lot::Mutex;
+
+use crate::Session;
+use crate::node::NodeState;
+
+const LOCK_COUNT: usize = 64;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// What a pool's memory holds.
+#[derive(Clone, Copy)]
+pub enum MemoryPurpose {
+    /// The heads and bodies of open requests.
+    Requests,
+    /// What scans, diffs and conditions have read while they wait for the rest.
+    Reads,
+    /// Responses that wait for their client.
+    Responses,
+    /// Batches of watches and replays that wait for their client.
+    Changes,
+    /// What a replica may send ahead for a replay that this node forwards.
+    Forwarding,
+}
+
+/// In the order of [`MemoryPurpose`].
+const POOL_NAMES: [&str; 5] = ["requests", "reads", "responses", "changes", "forwarding"];
+
+struct MemoryPool {
+    name: &'static str,
+    limit_bytes: AtomicUsize,
+    /// The sum of `usages`.
+    used_bytes: AtomicUsize,
+    /// The bytes of each tenant that holds any.
+    usages: [Mutex<BTreeMap<TenantHash, usize>>; LOCK_COUNT],
+}
+
+pub(crate) struct MemoryPools([Arc<MemoryPool>; POOL_NAMES.len()]);
+
+impl MemoryPools {
+    pub fn new(limit_bytes: usize) -> Self {
+        Self(POOL_NAMES.map(|name| {
+            let usages = std::array::from_fn(|_| Mutex::default());
+            Arc::new(MemoryPool {
+                name,
+                limit_bytes: limit_bytes.into(),
+                used_bytes: 0.into(),
+                usages,
+            })
+        }))
+    }
+
+    pub fn set_limit(&self, limit_bytes: usize) {
+        self.0.iter().for_each(|pool| pool.limit_bytes.store(limit_bytes, Relaxed));
+    }
+
+    pub fn get_account(&self, purpose: MemoryPurpose, tenant_hash: TenantHash) -> MemoryAccount {
+        MemoryAccount { pool: self.0[purpose as usize].clone(), tenant_hash }
+    }
+
+    pub fn update_gauges(&self) {
+        for pool in &self.0 {
+            let used_bytes = pool.used_bytes.load(Relaxed) as f64;
+            metrics::gauge!("logkv_client_memory_bytes", "pool" => pool.name).set(used_bytes);
+        }
+    }
+}
+
+/// One tenant's share of one pool.
+#[derive(Clone)]
+pub struct MemoryAccount {
+    pool: Arc<MemoryPool>,
+    tenant_hash: TenantHash,
+}
+
+impl MemoryAccount {
+    fn get_usages(&self) -> &Mutex<BTreeMap<TenantHash, usize>> {
+        &self.pool.usages[self.tenant_hash.0 as usize % LOCK_COUNT]
+    }
+
+    pub(crate) fn has_capacity(&self) -> bool {
+        let used_bytes = self.pool.used_bytes.load(Relaxed);
+        let free_bytes = self.pool.limit_bytes.load(Relaxed).saturating_sub(used_bytes);
+        used_bytes < free_bytes
+            || self.get_usages().lock().get(&self.tenant_hash).copied().unwrap_or(0) < free_bytes
+    }
+
+    /// Fails with `throttled` if the tenant holds its share.
+    pub fn check_capacity(&self) -> Result<()> {
+        if self.has_capacity() {
+            return Ok(());
+        }
+        let message = format!(
+            "the tenant's pending {} fill its share of the node's memory; read the responses, or \
+             send fewer requests at once",
+            self.pool.name
+        );
+        Err(Error::throttled(message, RETRY_DELAY))
+    }
+
+    pub(crate) async fn wait_for_capacity(&self, environment: &Environment) {
+        let mut backoff = Backoff::new(Duration::from_millis(1), RETRY_DELAY);
+        while !self.has_capacity() {
+            backoff.wait_for_delay(environment).await;
+        }
+    }
+
+    /// Counts `size_bytes`, whether or not the tenant has capacity.
+    pub fn reserve_bytes(&self, size_bytes: usize) -> Reservation {
+        let reservation = Reservation { account: self.clone(), size_bytes: 0.into() };
+        reservation.set_size(size_bytes);
+        reservation
+    }
+
+    /// Counts `bytes` until the last clone of the result is dropped.
+    pub fn track_bytes(&self, bytes: Bytes) -> Bytes {
+        Arc::new(self.reserve_bytes(bytes.len() + size_of::<ReservedBytes>())).attach_to(bytes)
+    }
+}
+
+/// Bytes that count against an account until this is dropped.
+pub struct Reservation {
+    account: MemoryAccount,
+    size_bytes: AtomicUsize,
+}
+
+impl Reservation {
+    /// Returns the account that this counts against.
+    pub fn get_account(&self) -> &MemoryAccount {
+        &self.account
+    }
+
+    /// Returns the counted bytes.
+    pub fn get_size(&self) -> usize {
+        self.size_bytes.load(Relaxed)
+    }
+
+    /// Changes the counted bytes, whether or not the tenant has capacity.
+    pub fn set_size(&self, size_bytes: usize) {
+        if size_bytes == self.get_size() {
+            return;
+        }
+        let mut usages = self.account.get_usages().lock();
+        let change = size_bytes.wrapping_sub(self.size_bytes.swap(size_bytes, Relaxed));
+        self.account.pool.used_bytes.fetch_add(change, Relaxed);
+        let usage = usages.entry(self.account.tenant_hash).or_default();
+        *usage = usage.wrapping_add(change);
+        if *usage == 0 {
+            usages.remove(&self.account.tenant_hash);
+        }
+    }
+
+    /// Returns `bytes`, which now keep this reservation while a connection buffers them.
+    pub fn attach_to(self: Arc<Self>, bytes: Bytes) -> Bytes {
+        Bytes::from_owner(ReservedBytes { bytes, _reservation: self })
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.set_size(0);
+    }
+}
+
+struct ReservedBytes {
+    bytes: Bytes,
+    _reservation: Arc<Reservation>,
+}
+
+impl AsRef<[u8]> for ReservedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Session {
+    /// Returns the account of the token's tenant, or for the admin and for nodes that of `request_tenant`.
+    pub fn get_memory_account(
+        &self,
+        purpose: MemoryPurpose,
+        request_tenant: &str,
+    ) -> MemoryAccount {
+        let tenant = self.get_token_tenant().unwrap_or(request_tenant);
+        self.get_state()
+            .admission
+            .memory
+            .get_account(purpose, TenantHash::from_name(tenant.as_bytes()))
+    }
+
+    /// Returns an empty reservation for the queue of a bidirectional stream. The streams of the admin
+    /// and of nodes have none, since they carry many tenants, which must not wait for each other.
+    pub(crate) fn reserve_for_stream(&self, purpose: MemoryPurpose) -> Option<Reservation> {
+        Some(self.get_memory_account(purpose, self.get_token_tenant()?).reserve_bytes(0))
+    }
+}
+
+impl NodeState {
+    /// Waits until the tenant may start a read of a page or a value. The caller applies the timeout.
+    pub async fn reserve_read_memory(&self, tenant_hash: TenantHash) -> Reservation {
+        let account = self.admission.memory.get_account(MemoryPurpose::Reads, tenant_hash);
+        account.wait_for_capacity(&self.environment).await;
+        account.reserve_bytes(PAGE_SIZE_BYTES)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_tenant_gets_half_of_the_free_memory_until_it_releases_it() {
+        let pools = MemoryPools::new(64);
+        let fill_share = |hash| {
+            let account = pools.get_account(MemoryPurpose::Responses, TenantHash(hash));
+            Vec::from_iter(std::iter::from_fn(|| {
+                account.has_capacity().then(|| account.reserve_bytes(1))
+            }))
+        };
+        let shares = [1, 2, 1, 3].map(fill_share);
+        assert_eq!(shares.each_ref().map(Vec::len), [32, 16, 0, 8]);
+        drop(shares);
+        assert_eq!(fill_share(3).len(), 32);
+    }
+}

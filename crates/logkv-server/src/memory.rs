@@ -1,0 +1,134 @@
+//! Counts what a request holds against its tenant's memory, from its head to its last written byte.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use axum::body::Body;
+use bytes::Bytes;
+use http::{Request, Response};
+use hyper::body::{Frame, SizeHint};
+use logkv_compute::{MemoryAccount, MemoryPurpose, Reservation, Session};
+use logkv_protocol::Result;
+use logkv_protocol::fields::GRPC_HEADER_BYTES;
+use logkv_protocol::limits::MAX_MESSAGE_BYTES;
+
+/// Covers a request's task and stream, and then a response of up to this size.
+const BASE_REQUEST_BYTES: usize = 4 << 10;
+
+/// The memory of one request and its response.
+#[derive(Clone)]
+pub(crate) struct CallMemory {
+    request: Arc<Reservation>,
+    response: Arc<Reservation>,
+}
+
+impl CallMemory {
+    /// Admits `request`, whose path names `tenant` unless that is empty.
+    pub fn reserve<B>(session: &Session, tenant: &str, request: &Request<B>) -> Result<Self> {
+        let account = session.get_memory_account(MemoryPurpose::Requests, tenant);
+        account.check_capacity()?;
+        let headers =
+            request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
+        let target = request.uri().path_and_query().map(|target| target.as_str().len());
+        let request =
+            account.reserve_bytes(BASE_REQUEST_BYTES + headers.chain(target).sum::<usize>());
+        let response =
+            session.get_memory_account(MemoryPurpose::Responses, tenant).reserve_bytes(0);
+        Ok(Self { request: request.into(), response: response.into() })
+    }
+
+    /// Counts `size_bytes` more of the request's body.
+    pub fn admit_body_bytes(&self, size_bytes: usize) -> Result<()> {
+        self.request.get_account().check_capacity()?;
+        self.request.set_size(self.request.get_size() + size_bytes);
+        Ok(())
+    }
+
+    pub fn get_response_account(&self) -> &MemoryAccount {
+        self.response.get_account()
+    }
+
+    /// Admits the response to a read. That to a write is small, and is never refused.
+    pub fn admit_response(&self, size_bytes: usize) -> Result<()> {
+        if size_bytes > BASE_REQUEST_BYTES {
+            self.get_response_account().check_capacity()?;
+            self.response.set_size(size_bytes);
+        }
+        Ok(())
+    }
+
+    /// Keeps the memory counted until the connection has written or dropped `response`.
+    pub fn attach_to(self, response: Response<Body>) -> Response<Body> {
+        let reservation = if self.response.get_size() > 0 { self.response } else { self.request };
+        response.map(|body| Body::new(ReservedBody { body, reservation }))
+    }
+}
+
+struct ReservedBody {
+    body: Body,
+    reservation: Arc<Reservation>,
+}
+
+impl hyper::body::Body for ReservedBody {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        let frame = Pin::new(&mut self.body).poll_frame(context);
+        frame.map_ok(|frame| frame.map_data(|data| self.reservation.clone().attach_to(data)))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+/// Counts the latest message of a gRPC request by its declared length, which the decoder allocates at once.
+pub(crate) struct MessageMeter {
+    memory: CallMemory,
+    head_size_bytes: usize,
+    /// The received part of the next message's header.
+    header: Vec<u8>,
+    /// What has not arrived of the current message.
+    remaining_bytes: usize,
+}
+
+impl MessageMeter {
+    pub fn new(memory: CallMemory) -> Self {
+        Self {
+            head_size_bytes: memory.request.get_size(),
+            memory,
+            header: Vec::new(),
+            remaining_bytes: 0,
+        }
+    }
+
+    /// Admits the messages that start in `data`, which is the next part of the body.
+    pub fn admit_data(&mut self, mut data: &[u8]) -> Result<()> {
+        loop {
+            let skipped_bytes = self.remaining_bytes.min(data.len());
+            self.remaining_bytes -= skipped_bytes;
+            data = &data[skipped_bytes..];
+            let header;
+            (header, data) = data.split_at(data.len().min(GRPC_HEADER_BYTES - self.header.len()));
+            self.header.extend_from_slice(header);
+            let Ok([_, length @ ..]) = <[u8; GRPC_HEADER_BYTES]>::try_from(&self.header[..]) else {
+                return Ok(());
+            };
+            self.header.clear();
+            self.remaining_bytes = u32::from_be_bytes(length) as usize;
+            self.memory.request.set_size(self.head_size_bytes);
+            if self.remaining_bytes > BASE_REQUEST_BYTES {
+                self.memory.admit_body_bytes(self.remaining_bytes.min(MAX_MESSAGE_BYTES))?;
+            }
+        }
+    }
+}
