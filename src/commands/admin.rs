@@ -50,7 +50,7 @@ enum TokenCommand {
         #[arg(long)]
         prefix: Option<String>,
         /// How long the token is valid, such as 12h [default: 90d]
-        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        #[arg(long, value_name = "DURATION", value_parser = logkv_protocol::parse_duration)]
         ttl: Option<Duration>,
     },
     /// Revoke a token on every node
@@ -229,7 +229,7 @@ async fn update_limits(connection: &Connection, arguments: LimitArguments) -> Re
 #[derive(Args)]
 pub struct RetentionArguments {
     /// The new retention, such as 90d [default: show the current one]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = logkv_protocol::parse_duration)]
     duration: Option<Duration>,
     /// Allow a shorter retention, which permanently deletes all tenants' older history
     #[arg(long, requires = "duration")]

@@ -44,7 +44,7 @@ pub struct ConnectionArguments {
     ca_certificate: Option<PathBuf>,
     /// The limit on one request with its retries
     #[arg(long, global = true, env = "LOGKV_TIMEOUT", value_name = "DURATION")]
-    #[arg(default_value = "15s", value_parser = humantime::parse_duration)]
+    #[arg(default_value = "15s", value_parser = logkv_protocol::parse_duration)]
     timeout: Duration,
     /// Contact only the endpoints, not the other nodes that they name
     #[arg(long, global = true)]

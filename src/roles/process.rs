@@ -159,9 +159,13 @@ pub fn check_plaintext_listener(flag: &str, address: SocketAddr, is_allowed: boo
     Ok(())
 }
 
-/// A panic in one task would otherwise leave a process that runs without that task.
+/// A panic in one task would otherwise leave a process that runs without that task, on state that
+/// it may have half changed.
 fn abort_on_panic() {
     std::panic::set_hook(Box::new(|information| {
+        if logkv_protocol::is_panic_contained() {
+            return tracing::error!(%information, "a parser panicked, and its request failed");
+        }
         // The default hook would block on a standard error that nobody reads.
         let backtrace = Backtrace::capture();
         BACKGROUND_STDERR.print_line(&match backtrace.status() {

@@ -124,7 +124,7 @@ impl StoreArguments {
 }
 
 fn parse_retention(text: &str) -> Result<Duration> {
-    let retention = humantime::parse_duration(text)?;
+    let retention = logkv_protocol::parse_duration(text)?;
     ensure!(retention >= MIN_RETENTION, "expected at least {MIN_RETENTION:?}");
     Ok(retention)
 }

@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use humantime::{parse_duration, parse_rfc3339_weak};
+use humantime::parse_rfc3339_weak;
+use logkv_protocol::parse_duration;
 
 /// Runs a workload against a cluster, checks every answer and applies the workload's limits.
 #[derive(Clone, Debug, clap::Args)]
@@ -121,8 +122,8 @@ fn parse_multiple(text: &str) -> Result<f64, String> {
 }
 
 /// A number without a unit is seconds.
-fn parse_run_duration(text: &str) -> Result<Duration, humantime::DurationError> {
-    text.parse().map(Duration::from_secs).or_else(|_| parse_duration(text))
+fn parse_run_duration(text: &str) -> logkv_protocol::Result<Duration> {
+    parse_duration(&text.parse().map_or(text.into(), |seconds: u64| format!("{seconds}s")))
 }
 
 fn parse_tick(text: &str) -> Result<Duration, String> {

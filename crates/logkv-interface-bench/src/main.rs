@@ -36,7 +36,7 @@ struct Arguments {
     #[arg(long, value_delimiter = ',', default_value = "1,256")]
     callers: Vec<usize>,
     /// How long each measurement starts requests
-    #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "1s", value_parser = logkv_protocol::parse_duration)]
     duration: Duration,
     /// The most keys in each tenant
     #[arg(long, default_value_t = 300_000, value_parser = clap::value_parser!(u32).range(24..))]

@@ -8,7 +8,7 @@ use prost::Message;
 use tonic::{Code, Status};
 
 use crate::v1::status_details::Detail;
-use crate::{ErrorCode, RequestId, Txid, v1};
+use crate::{ErrorCode, RequestId, Timestamp, Txid, v1};
 
 /// Identifies a [`v1::Error`] among the details of a gRPC status.
 const TYPE_URL: &str = "type.googleapis.com/logkv.v1.Error";
@@ -118,6 +118,13 @@ impl Error {
     /// Adds the txid after which the stream that this error ends can be resumed.
     pub fn with_resume_txid(mut self, resume_txid: Txid) -> Self {
         self.resume_txid = Some(resume_txid.0);
+        self
+    }
+
+    /// Adds the commit time of the retention floor.
+    pub fn with_earliest_time(mut self, time: Timestamp) -> Self {
+        self.message += &format!("; the earliest time is {time}");
+        self.earliest_time = Some(time.to_string());
         self
     }
 

@@ -54,12 +54,17 @@ class HistoryExpiredError(LogkvError):
 
     code = "history_expired"
     retention_floor_txid: int
+    earliest_time: str | None = None
+    """If the point was a time, the earliest one that can be read."""
 
 
 class ConditionFailedError(LogkvError):
     """A condition does not hold, and the transaction was not applied."""
 
     code = "condition_failed"
+    key: str
+    txid: int
+    """The version of `key`, or 0 if it is absent."""
 
 
 class FutureTxidError(LogkvError):

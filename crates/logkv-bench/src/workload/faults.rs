@@ -8,16 +8,16 @@ use serde::{Deserialize, Serialize};
 #[serde(deny_unknown_fields)]
 pub struct Fault {
     /// The offset from the start of the run.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub at: Duration,
     /// Repeats the fault at this period, as long as a whole period of the run remains.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "crate::workload::duration_text")]
     pub every: Option<Duration>,
     pub action: FaultAction,
     pub target: Option<ProcessTarget>,
     /// The length of a pause, of bucket faults or of an external fault, or the gap between the steps of a
     /// rolling restart.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "crate::workload::duration_text")]
     pub duration: Duration,
     /// The body of the bucket's `PUT /_control/faults`.
     #[serde(default)]

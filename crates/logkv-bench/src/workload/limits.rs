@@ -12,30 +12,30 @@ pub struct Limit {
     pub operation: String,
     /// By default the limits apply to all tenants and to the least active half.
     pub tenants: Option<TenantGroup>,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub from: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub until: Option<Duration>,
     /// Applies the limits once for each fault, from this long after its end until the next fault.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub after_fault: Option<Duration>,
     /// Applies the limits to each second by itself.
     pub every_second: bool,
     /// Omits the limits if the run has no such operation. Otherwise they are not evaluated.
     pub optional: bool,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub p50: Option<Duration>,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub p99: Option<Duration>,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub max: Option<Duration>,
     pub min_success_ratio: Option<f64>,
     /// Successes at multiple 1, by default of all tenants only.
     pub min_rate_per_s: Option<f64>,
     /// The longest time after a fault in which no new operation succeeds.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub median_recovery: Option<Duration>,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub max_recovery: Option<Duration>,
 }
 
@@ -54,7 +54,7 @@ pub enum TenantGroup {
 pub struct ClusterLimits {
     /// The tail, the unmerged deltas, memory and the bucket's size must not grow in the second
     /// half of a run of at least this duration. A shorter run ends before the first deletions.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub level_after: Option<Duration>,
     pub max_tail_record_count: Option<u64>,
     /// GET, HEAD and LIST requests, from the first fault if there is one.

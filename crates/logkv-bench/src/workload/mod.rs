@@ -5,6 +5,12 @@ mod limits;
 mod traffic;
 mod validation;
 
+/// A duration as text, for `#[serde(with)]`.
+pub(crate) mod duration_text {
+    pub use humantime_serde::serialize;
+    pub use logkv_protocol::deserialize_duration as deserialize;
+}
+
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -30,10 +36,10 @@ pub struct Workload {
     #[serde(skip_serializing)]
     base: Option<PathBuf>,
     pub name: String,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub duration: Duration,
     /// The idle time between the load phase and the run.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub settle_time: Duration,
     /// The tenants whose complete history goes through `logkv-check`.
     pub history_tenant_count: u32,
@@ -77,7 +83,7 @@ pub struct ClusterSettings {
     pub compute_nodes: Option<u32>,
     pub sequencers: Option<u32>,
     pub bucket_profile: Option<String>,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub retention: Option<Duration>,
     pub up_options: Vec<String>,
 }

@@ -24,17 +24,17 @@ pub struct OperationGroup {
     /// If set, each request's key count is uniform from `key_count` to this, inclusive.
     pub max_key_count: Option<u32>,
     /// Reads as of the newest txid that had been acknowledged this long ago.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub age: Option<Duration>,
     /// If set, each read's age is uniform from `age` to this.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub max_age: Option<Duration>,
     /// The period at which every tenant's popular keys are replaced with others.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub hot_set_period: Option<Duration>,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub from: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub until: Option<Duration>,
     pub burst: Option<Burst>,
 }
@@ -98,7 +98,7 @@ pub enum OperationKind {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Rotation {
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub period: Duration,
     pub tenant_count: u32,
 }
@@ -107,9 +107,9 @@ pub struct Rotation {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Burst {
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub period: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub duration: Duration,
     pub factor: f64,
 }
@@ -187,15 +187,15 @@ pub struct WatchGroup {
     pub tenants: TenantChoice,
     pub selector: SelectorKind,
     /// When the watches open. By default they are open before the run starts.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub from: Option<Duration>,
     /// Starts after the newest txid that had been acknowledged this long before.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub age: Option<Duration>,
     /// The transactions that each watch takes a second, if it is a slow subscriber.
     pub consume_per_s: Option<f64>,
     /// Closes every watch at this time and resumes it at once.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub resume_at: Option<Duration>,
 }
 
@@ -212,7 +212,7 @@ pub struct ReplayGroup {
     #[serde(default)]
     pub selector: SelectorKind,
     /// Starts after the newest txid that had been acknowledged this long ago.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::workload::duration_text")]
     pub age: Duration,
 }
 

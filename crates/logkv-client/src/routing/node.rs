@@ -141,8 +141,17 @@ impl Node {
 
     /// Converts the result of reading a stream that must not end.
     pub fn require_message<T>(&self, result: Result<Option<T>, Status>) -> Result<T> {
+        let convert_status = |status: Status| {
+            let mut error = self.convert_status(&status);
+            // A node ends a stream with an error of its own, so a reset comes from a proxy.
+            if status.code() == Code::Internal {
+                error.message +=
+                    "; a proxy must not limit the size of a stream (nginx: client_max_body_size 0)";
+            }
+            error
+        };
         result
-            .map_err(|status| self.convert_status(&status))?
+            .map_err(convert_status)?
             .ok_or_else(|| Error::unavailable(format!("{} closed the stream", self.endpoint)))
     }
 

@@ -8,7 +8,7 @@ use blake3::Hash;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use logkv_log::ProtocolVersion;
 use logkv_log::format::StoreDescriptor;
-use logkv_protocol::{Error, ErrorCode, Result, Timestamp};
+use logkv_protocol::{Error, ErrorCode, Result, Timestamp, contain_panic};
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
@@ -149,10 +149,12 @@ impl TokenAuthority {
         let mut validation = Validation::new(Algorithm::HS256);
         validation.validate_exp = false;
         validation.required_spec_claims.clear();
-        let Payload { claims, issuers } = DecodingKey::from_secret(&self.signing_key)
-            .and_then(|key| jsonwebtoken::decode(token, &key, &validation))
-            .map_err(|_| create_refusal("the token is not valid for this store"))?
-            .claims;
+        let Payload { claims, issuers } = contain_panic("token", || {
+            DecodingKey::from_secret(&self.signing_key)
+                .and_then(|key| jsonwebtoken::decode(token, &key, &validation))
+                .map_err(|_| create_refusal("the token is not valid for this store"))
+        })?
+        .claims;
         let is_issued_by = |ids: &[String]| issuers.iter().any(|issuer| ids.contains(issuer));
         let is_own = is_issued_by(&self.issuer_ids);
         match (claims, issuers.first()) {

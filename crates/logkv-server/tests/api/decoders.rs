@@ -86,6 +86,20 @@ fn damaged_cursor_is_an_invalid_argument() {
 }
 
 #[test]
+fn damaged_token_is_unauthenticated() {
+    check_edits(async |api, edits| {
+        let reply =
+            api.http.send("POST", "/v1/tokens", &[], r#"{"tenant":"acme","scope":"read"}"#).await;
+        let original = reply.parse_json()["token"].as_str().unwrap().to_owned();
+        let token = apply_edits(original.as_bytes(), edits).escape_ascii().to_string();
+        if token.trim() != original {
+            let client = http_client::HttpClient { token, ..api.http.clone() };
+            client.get("/v1/tenants/acme/keys/q").await.expect_error(401, "unauthenticated", "");
+        }
+    });
+}
+
+#[test]
 fn damaged_grpc_message_is_served_or_refused() {
     let tenant = || "acme".to_owned();
     let time = || Some(v1::Point::from_time("-1h 30m"));

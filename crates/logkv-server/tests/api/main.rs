@@ -10,6 +10,7 @@ mod memory;
 mod model;
 mod nginx;
 mod operations;
+mod parsers;
 mod rest;
 mod support;
 mod tls;

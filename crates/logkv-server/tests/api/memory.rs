@@ -102,14 +102,14 @@ async fn unread_responses_throttle_only_their_tenant_until_they_are_dropped() {
     let client = StalledClient::start().await;
     let scan = || v1::ScanRequest { tenant: "acme".into(), ..Default::default() };
     let api = client.cluster.create_api(Interface::Http, 0, &client.token).with_tenant("acme");
-    for interface in Interface::ALL {
+    for interface in [Interface::Http, Interface::Unary, Interface::Pipeline] {
         let mut responses = Vec::new();
         for _ in 0..2 * SHARE_VALUE_COUNT {
             let requests = vec![v1::Request { id: 1, operation: Some(Operation::Scan(scan())) }];
             responses.push(match interface {
                 Interface::Http => client.get_resource("keys").await,
                 Interface::Unary => client.call_method("Scan", encode_message(scan())).await,
-                Interface::Pipeline => {
+                _ => {
                     client
                         .call_method("Pipeline", encode_message(v1::RequestBatch { requests }))
                         .await

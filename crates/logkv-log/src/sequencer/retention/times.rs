@@ -82,7 +82,11 @@ pub async fn resolve_time(active: &Arc<ActiveSequencer>, time: Timestamp) -> Res
     match find_time_entry(active, time).await {
         Ok(Some(entry)) if entry.last_txid >= floor_txid() => Ok(entry.last_txid),
         Ok(None) if floor_txid() == Txid::ZERO => Ok(Txid::ZERO),
-        Ok(_) => Err(Error::history_expired(format_args!("time {time}"), floor_txid())),
+        Ok(_) => {
+            let floor = active.appender.lock().state.committed.control.get_floor();
+            Err(Error::history_expired(format_args!("time {time}"), floor.last_txid)
+                .with_earliest_time(floor.commit_time))
+        }
         Err(error) => {
             tracing::warn!(%error, "cannot read the time index");
             Err(Error::unavailable(error.get_public_message()))
