@@ -167,6 +167,7 @@ async fn history_past_retention_is_refused_and_the_state_remains() {
             for (index, result) in use_point(api, point.clone()).await.into_iter().enumerate() {
                 let error = expect_error(result, HistoryExpired, (api, &point, index));
                 assert!(error.retention_floor_txid >= Some(floor_txid), "{error:?}");
+                assert_eq!(error.earliest_time.is_some(), point == Some(Point::from_time("-1h")));
             }
         }
         let next_page = v1::ScanRequest { cursor: page.next_cursor.clone(), ..Default::default() };
