@@ -149,8 +149,9 @@ impl TokenAuthority {
         let mut validation = Validation::new(Algorithm::HS256);
         validation.validate_exp = false;
         validation.required_spec_claims.clear();
+        let signing_key = &self.signing_key;
         let Payload { claims, issuers } = contain_panic("token", || {
-            DecodingKey::from_secret(&self.signing_key)
+            DecodingKey::from_secret(signing_key)
                 .and_then(|key| jsonwebtoken::decode(token, &key, &validation))
                 .map_err(|_| create_refusal("the token is not valid for this store"))
         })?
