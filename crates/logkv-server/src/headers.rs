@@ -11,7 +11,8 @@ pub(crate) const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event
 /// What a request addresses, which decides the headers that take effect.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Resource {
-    Key,
+    /// A key or a transaction, whose handlers examine the preconditions themselves.
+    Keys,
     Watch,
     OtherRoute,
     GrpcMethod,
@@ -38,7 +39,7 @@ pub(crate) fn reject_unsupported_headers(headers: &HeaderMap, resource: Resource
             "x-http-method-override" | "x-http-method" | "x-method-override" => {
                 "send the request with that method"
             }
-            _ if resource != Resource::Key && (name == IF_MATCH || name == IF_NONE_MATCH) => {
+            _ if resource != Resource::Keys && (name == IF_MATCH || name == IF_NONE_MATCH) => {
                 "it applies only to the URL of a key, and a transaction has conditions"
             }
             _ if resource != Resource::Watch && name == LAST_EVENT_ID => "use the parameter after",

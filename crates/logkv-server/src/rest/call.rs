@@ -106,7 +106,8 @@ fn parse_call(context: &Context, request: Request) -> Result<Call> {
     let (path, query) = (parts.uri.path(), parts.uri.query().unwrap_or_default());
     let (tenant, key) = split_path(path).unwrap_or_default();
     let resource = match key {
-        Some(_) => Resource::Key,
+        Some(_) => Resource::Keys,
+        None if path.ends_with("/transactions") => Resource::Keys,
         None if path.ends_with("/watch") => Resource::Watch,
         None => Resource::OtherRoute,
     };

@@ -84,6 +84,11 @@ pub(super) async fn delete_key(call: Call) -> Result<Response> {
 
 pub(super) async fn transact(call: Call) -> Result<Response> {
     call.query.reject_unknown()?;
+    if parse_precondition(&call.headers)?.is_some() {
+        return Err(Error::invalid_argument(
+            "If-Match and If-None-Match name no key in a transaction; use conditions",
+        ));
+    }
     let request_id = parse_request_id(&call.headers)?;
     let body: json::TransactionRequest = call.payload.read_json(MAX_TRANSACTION_BODY_BYTES).await?;
     let request = v1::TransactRequest { request_id, ..body.into_message(call.tenant)? };

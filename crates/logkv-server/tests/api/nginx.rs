@@ -32,7 +32,7 @@ impl Nginx {
             _ => format!("listen {address} http2; location / {{ {grpc_settings} }}"),
         };
         let config = format!(
-            "daemon off; master_process off; pid pid; error_log stderr; events {{}} http {{ \
+            "daemon off; master_process off; pid pid; error_log stderr crit; events {{}} http {{ \
              access_log off; {paths} upstream nodes {{ {upstream_servers} }} server {{ {listener} }} }}"
         );
         std::fs::write(directory.path().join("nginx.conf"), config).unwrap();
