@@ -80,7 +80,7 @@ pub struct StoreArguments {
     ///
     /// A larger step must first persist for a twentieth of the excess. Commit times never decrease, so
     /// following a wrong step cannot be undone.
-    #[arg(long, env = "LOGKV_MAX_CLOCK_STEP", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, env = "LOGKV_MAX_CLOCK_STEP", value_name = "DURATION", value_parser = logkv_protocol::parse_duration)]
     max_clock_step: Option<Duration>,
 
     /// Upload each segment twice at once: lower write latency, for twice the log's PUTs and bandwidth
@@ -130,7 +130,7 @@ fn parse_retention(text: &str) -> Result<Duration> {
 }
 
 fn parse_read_horizon(text: &str) -> Result<Duration> {
-    let length = humantime::parse_duration(text)?;
+    let length = logkv_protocol::parse_duration(text)?;
     let max_length = SequencerConfig::new(String::new()).get_max_read_horizon();
     ensure!(length <= max_length, "expected at most {max_length:?}");
     Ok(length)

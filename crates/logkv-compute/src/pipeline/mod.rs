@@ -80,7 +80,8 @@ impl Session {
         &self,
         requests: BoxStream<'static, Result<Bytes>>,
     ) -> BoxStream<'static, Result<Bytes>> {
-        let (state, receiver) = (self.get_state().clone(), OutboxReceiver(Outbox::new(self).into()));
+        let (state, receiver) =
+            (self.get_state().clone(), OutboxReceiver(Outbox::new(self).into()));
         let clock_readings = Arc::<Mutex<_>>::default();
         let pipeline = Arc::new(Pipeline {
             clock_readings: clock_readings.clone(),
