@@ -30,3 +30,5 @@ because fast readers would each encode it again. Each topic still encodes the ba
 
 The guess that encoding caused the whole stall was wrong: the other tenant's get still took 1.5 to 2.4 s after each of the first three values, on a busy machine,
 and 1 ms after each later one.
+The node also lost its sequencer. The kernel's page allocation had 45% of the samples, while 1,000 send buffers filled. With `net.ipv4.tcp_notsent_lowat`
+at 128 KiB, those gets took at most 3 ms and the sequencer stayed connected. The node does not set that socket option, since its cost at peak traffic is not measured.

@@ -111,7 +111,10 @@ async fn unread_responses_throttle_only_their_tenant_until_they_are_dropped() {
                 Interface::Unary => client.call_method("Scan", encode_message(scan())).await,
                 _ => {
                     client
-                        .call_method("Pipeline", encode_message(v1::RequestBatch { requests }))
+                        .call_method(
+                            "Pipeline",
+                            encode_message(v1::RequestBatch { requests, ..Default::default() }),
+                        )
                         .await
                 }
             });

@@ -101,8 +101,10 @@ async fn grpc_write_through_nginx_needs_a_request_id() {
     let delete = v1::DeleteRequest { tenant: "acme".into(), key: "k".into(), ..Default::default() };
     let requests =
         vec![v1::Request { id: 1, operation: Some(v1::request::Operation::Delete(delete)) }];
-    let input =
-        api.create_authorized_request(futures::stream::iter([v1::RequestBatch { requests }]));
+    let input = api.create_authorized_request(futures::stream::iter([v1::RequestBatch {
+        requests,
+        ..Default::default()
+    }]));
     let mut output = api.create_grpc_client().pipeline(input).await.unwrap().into_inner();
     let outcome = output.message().await.unwrap().unwrap().responses.remove(0).outcome;
     assert!(
