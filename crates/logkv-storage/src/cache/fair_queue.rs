@@ -17,7 +17,8 @@ use crate::BucketError;
 /// A get of history waits for two requests in turn, and each takes up to 200 ms of its second.
 pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
 /// A scan requests all its values at once, and could never succeed if it were refused because of its
-/// own requests. So a tenant's queue accepts everything for this long after it starts.
+/// own requests. So a tenant's queue accepts everything for this long after it starts, unless the
+/// other tenants take longer than that between two of its turns.
 const BURST_DURATION: Duration = Duration::from_millis(10);
 /// The weight of each permit in the moving average of the time for which they are held.
 const SAMPLE_WEIGHT: f64 = 1.0 / 256.0;
@@ -53,10 +54,11 @@ struct State {
 impl State {
     fn can_start_in_time(&self, requester: Requester, now: Instant) -> bool {
         let own = self.waiters.get(&requester);
+        let turn_time = Duration::from_secs_f64(self.mean_hold_time_s / self.permit_count as f64);
         let turn_count = (own.map_or(0, VecDeque::len) + 1) * self.turns.len();
-        let delay_s = turn_count as f64 * self.mean_hold_time_s / self.permit_count as f64;
-        delay_s <= MAX_QUEUE_DELAY.as_secs_f64()
+        turn_time.mul_f64(turn_count as f64) <= MAX_QUEUE_DELAY
             || own.is_some_and(|own| now - own[0].0 < BURST_DURATION)
+                && turn_time * (self.turns.len() as u32 - 1) < BURST_DURATION
     }
 
     fn take_next_waiter(&mut self) -> Option<oneshot::Sender<Permit>> {

@@ -110,6 +110,14 @@ async fn misses_in_the_history_of_many_tenants_leave_their_current_state_readabl
 }
 
 #[tokio::test(start_paused = true)]
+async fn busy_tenant_among_many_waiting_ones_queues_no_burst() {
+    let fixture = Fixture::new(400.0, u64::MAX).await;
+    let get_tenant = |index| if index > 5000 && index % 2 == 0 { 0 } else { index };
+    let (_, max_latency) = fixture.offer_reads((5000, 3), Residency::Current, get_tenant).await;
+    assert!(max_latency < Duration::from_millis(700), "{max_latency:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn neither_one_large_scan_nor_the_nodes_own_reads_are_refused() {
     let fixture = Fixture::new(400.0, u64::MAX).await;
     let read_blocks = || join_all((0..1000).map(|_| fixture.read_block(Residency::Current)));

@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use super::file::read_aligned_range;
 
 /// Without io_uring, this is the device's queue depth: 160,000 reads a second at 100 µs each.
-const THREAD_COUNT: usize = 16;
+pub(super) const THREAD_COUNT: usize = 16;
 
 /// An aligned range of the file, and the receiver of its bytes.
 pub(super) type ReadRequest = (Range<u64>, oneshot::Sender<io::Result<Bytes>>);

@@ -1,6 +1,6 @@
 //! A thread that reads one file through io_uring.
 //!
-//! It submits all waiting requests with one system call, and sleeps in that call until a read completes.
+//! It submits waiting requests in batches, and sleeps in the last system call until a read completes.
 //! A read of an eventfd is always in flight, so that a new request can wake it.
 
 use std::fs::File;
@@ -18,9 +18,12 @@ use slab::Slab;
 use tokio::sync::oneshot;
 
 use super::file::AlignedBuffer;
-use super::reader::ReadRequest;
+use super::reader::{ReadRequest, THREAD_COUNT};
 
 const RING_ENTRY_COUNT: usize = 256;
+/// Submitting a read takes several microseconds. With larger batches the device, this thread and the
+/// readers would work one after another instead of at once.
+const MAX_BATCH_READS: usize = 16;
 
 #[derive(Default)]
 struct Queue {
@@ -44,6 +47,9 @@ impl Ring {
         if !ring.params().is_feature_rw_cur_pos() {
             return Err(io::ErrorKind::Unsupported.into());
         }
+        // The kernel starts a thread for each read that finds the device's queue full. Before Linux 5.15,
+        // their number cannot be limited.
+        drop(ring.submitter().register_iowq_max_workers(&mut [THREAD_COUNT as u32; 2]));
         let event = eventfd(0, EventfdFlags::CLOEXEC)?;
         let shared = Arc::new(Shared { queue: Mutex::default(), event });
         let driver = Driver { ring, file, shared: shared.clone(), reads: Slab::new() };
@@ -90,9 +96,10 @@ impl Driver {
             let mut queue = self.shared.queue.lock();
             let is_closed = queue.is_closed;
             let free_count = (RING_ENTRY_COUNT - 1).saturating_sub(self.reads.len());
-            let request_count = queue.requests.len().min(free_count);
+            let request_count = queue.requests.len().min(free_count).min(MAX_BATCH_READS);
             batch.extend(queue.requests.drain(..request_count));
-            queue.needs_wake = true;
+            let should_wait = request_count < MAX_BATCH_READS;
+            queue.needs_wake = should_wait;
             drop(queue);
             for (range, response) in batch.drain(..) {
                 let length = range.end - range.start;
@@ -104,7 +111,11 @@ impl Driver {
             if self.reads.is_empty() {
                 return;
             }
-            match self.ring.submit_and_wait(1).map_err(|error| Errno::from_io_error(&error)) {
+            match self
+                .ring
+                .submit_and_wait(should_wait.into())
+                .map_err(|error| Errno::from_io_error(&error))
+            {
                 Ok(_) | Err(Some(Errno::INTR | Errno::AGAIN | Errno::BUSY)) => {}
                 Err(error) => panic!("io_uring_enter failed on a valid ring: {error:?}"),
             }
