@@ -19,7 +19,7 @@ use logkv_protocol::limits::BATCH_SIZE_BYTES;
 use logkv_protocol::pipeline::{append_request, decode_responses};
 use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{Error, ErrorCode, Result, Timestamp, v1};
-use logkv_runtime::{Backoff, Instant};
+use logkv_runtime::{Backoff, Instant, is_loopback_address};
 
 use super::in_flight::InFlightRequests;
 use super::stream::{PipelineStream, start_unary_call};
@@ -119,7 +119,8 @@ impl Driver {
     async fn serve_stream(&mut self, stream: PipelineStream) -> Result<()> {
         let (mut senders, mut receivers) = split_stream(stream);
         let mut tick = Fuse::terminated();
-        let mut response_count = 0;
+        let (mut response_count, mut received_bytes) = (0, 0);
+        let is_remote = !is_loopback_address(&self.node.endpoint.address);
         loop {
             self.drain_queue();
             self.send_backlog(&mut senders);
@@ -137,7 +138,7 @@ impl Driver {
             tokio::select! {
                 biased;
                 () = &mut tick => {
-                    if senders.record_tick(!self.backlog.is_empty() && self.silent_tick_count == 0) {
+                    if senders.record_tick(!self.backlog.is_empty() && self.silent_tick_count == 0, mem::take(&mut received_bytes)) {
                         let open = PipelineStream::open(self.router.connector.clone(), self.node.clone());
                         receivers.opening.get_or_insert(open.boxed());
                     }
@@ -145,7 +146,9 @@ impl Driver {
                 }
                 event = receivers.receive_event() => match event {
                     StreamEvent::Received(result) => {
-                        let batch = decode_responses(&self.node.require_message(result)?).map_err(|error| {
+                        let message = self.node.require_message(result)?;
+                        received_bytes += if is_remote { message.len() } else { 0 };
+                        let batch = decode_responses(&message).map_err(|error| {
                             Error::unavailable(format!("{} sent a malformed batch: {error}", self.node.endpoint))
                         })?;
                         response_count += batch.responses.len();

@@ -1,7 +1,7 @@
 //! The pipelines to one node.
 //!
-//! One TCP connection between machines may carry less than one tenant reads. So while every pipeline is
-//! blocked although the node answers, another is opened, and batches go to them in turn
+//! One TCP connection between machines may carry less than one tenant reads. So while the pipelines
+//! are busy, or blocked although the node answers, another is opened, and batches go to them in turn
 //! (journal/separate-machines.md).
 
 use std::future::poll_fn;
@@ -20,6 +20,9 @@ use crate::transport::Channel;
 
 /// Two machines carry two to three times as much as one of their connections.
 const MAX_STREAM_COUNT: usize = 4;
+/// A congestion window follows the shortest round trip, so a connection with more than this in a tick
+/// stalls whenever the round trip rises.
+const BUSY_BYTES_PER_TICK: usize = 2 << 20;
 /// A backlog after a handoff drains sooner.
 const BLOCKED_TICK_COUNT: u32 = 3;
 
@@ -81,11 +84,12 @@ impl BatchSenders {
         select_all(self.senders.iter().map(reserve)).await;
     }
 
-    /// Records whether requests were waiting at a tick, and returns whether to open another pipeline.
-    pub fn record_tick(&mut self, is_blocked: bool) -> bool {
+    /// Records whether requests were waiting at a tick, and the bytes that have crossed a network since
+    /// the previous one. Returns whether to open another pipeline.
+    pub fn record_tick(&mut self, is_blocked: bool, received_bytes: usize) -> bool {
         self.blocked_tick_count = if is_blocked { self.blocked_tick_count + 1 } else { 0 };
-        is_blocked
-            && self.blocked_tick_count.is_multiple_of(BLOCKED_TICK_COUNT)
+        let is_busy = received_bytes > BUSY_BYTES_PER_TICK * self.senders.len();
+        (is_busy || is_blocked && self.blocked_tick_count.is_multiple_of(BLOCKED_TICK_COUNT))
             && self.senders.len() < MAX_STREAM_COUNT
     }
 }
