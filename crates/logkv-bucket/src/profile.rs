@@ -22,16 +22,19 @@ pub enum Profile {
     Degraded,
     /// `Reference`, with delete markers that slow down the listings which cross them.
     Versioned,
+    /// A bucket with a fifth of the median latency of `Reference`, and a long tail.
+    LongTail,
     /// No latency and no request limit.
     Instant,
 }
 
 impl Profile {
-    const NAMES: [(Self, &str); 5] = [
+    const NAMES: [(Self, &str); 6] = [
         (Self::Reference, "reference"),
         (Self::SinglePrefix, "single-prefix"),
         (Self::Degraded, "degraded"),
         (Self::Versioned, "versioned"),
+        (Self::LongTail, "long-tail"),
         (Self::Instant, "instant"),
     ];
 
@@ -39,6 +42,8 @@ impl Profile {
     pub(crate) fn sample_latency(self, method: Method, random: &mut impl Rng) -> Duration {
         Duration::from_secs_f64(match (self, method) {
             (Self::Instant, _) => 0.0,
+            // A Pareto distribution: the median is 30 ms, p99 410 ms and p99.9 1.9 s.
+            (Self::LongTail, _) => 0.019 * random.random_range(1e-4..1f64).powf(-1.0 / 1.5),
             (Self::Degraded, _) if random.random_bool(0.01) => random.random_range(0.5..3.0),
             (_, Method::Put) => random.random_range(0.1..0.2),
             _ => 0.02 * 10f64.powf(random.random()),
@@ -58,7 +63,7 @@ impl Profile {
         match self {
             Self::Instant => None,
             Self::SinglePrefix => Some(""),
-            Self::Reference | Self::Degraded | Self::Versioned => {
+            Self::Reference | Self::Degraded | Self::Versioned | Self::LongTail => {
                 Some(key.match_indices('/').nth(1).map_or(key, |(index, _)| &key[..index]))
             }
         }

@@ -14,16 +14,17 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use logkv_runtime::{Backoff, Environment};
-use tokio::sync::watch;
+use parking_lot::Mutex;
+use tokio::sync::{SemaphorePermit, watch};
 
 use crate::envelope::Stored;
+use crate::hedging::LatencyWindow;
 use crate::limiter::Limiter;
+use crate::pacer::TransferPacer;
 use crate::{Bucket, BucketError, ObjectInfo, Priority};
 
-/// Just above the slowest normal request, so that a healthy bucket sees almost no duplicates.
-const HEDGE_DELAY: Duration = Duration::from_millis(215);
 /// The rate of one connection, which extends the hedge delay and the timeout of large transfers.
-const TRANSFER_BYTES_PER_S: f64 = 80e6;
+pub(crate) const TRANSFER_BYTES_PER_S: f64 = 80e6;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
 /// A listing is slow while the bucket scans delete markers, and duplicates make it slower. So its first
@@ -42,6 +43,13 @@ pub enum CreateOutcome {
     Occupied(Bytes),
 }
 
+/// What the requests that move bytes in one direction share.
+#[derive(Default)]
+struct Direction {
+    latencies: Mutex<LatencyWindow>,
+    pacer: TransferPacer,
+}
+
 /// A cheaply cloned handle to a process's [`Bucket`] and its request limit.
 #[derive(Clone)]
 pub struct BucketClient {
@@ -51,7 +59,9 @@ pub struct BucketClient {
     limiter: Arc<Limiter>,
     priority: Priority,
     is_eager: bool,
-    min_hedge_delay: Duration,
+    uploads: Arc<Direction>,
+    /// Every request other than a PUT.
+    downloads: Arc<Direction>,
 }
 
 impl BucketClient {
@@ -65,7 +75,8 @@ impl BucketClient {
             limiter,
             priority: Priority::Control,
             is_eager: false,
-            min_hedge_delay: Duration::ZERO,
+            uploads: Arc::default(),
+            downloads: Arc::default(),
         }
     }
 
@@ -84,11 +95,6 @@ impl BucketClient {
     /// Returns a handle that, if `is_eager`, starts each request with two attempts.
     pub fn with_eager_hedging(&self, is_eager: bool) -> Self {
         Self { is_eager, ..self.clone() }
-    }
-
-    /// Returns a handle that hedges no request before `min_hedge_delay`.
-    pub fn with_min_hedge_delay(&self, min_hedge_delay: Duration) -> Self {
-        Self { min_hedge_delay, ..self.clone() }
     }
 
     /// Returns a handle whose lease probes use `probe_bucket`: the same objects, through connections
@@ -116,6 +122,13 @@ impl BucketClient {
     /// above it until the bucket throttles.
     pub fn set_request_budget(&self, requests_per_s: f64) {
         self.limiter.set_budget(requests_per_s);
+    }
+
+    /// Records by how much a small message's round trip exceeded the shortest. Bulk transfers yield to it.
+    pub fn record_queue_delay(&self, delay: Duration) {
+        for direction in [&self.uploads, &self.downloads] {
+            direction.pacer.record_queue_delay(delay, self.environment.get_instant());
+        }
     }
 
     /// Lets the request rate grow if it is exhausted.
@@ -196,15 +209,15 @@ impl BucketClient {
         range: Range<u64>,
         mut priorities: watch::Receiver<Priority>,
     ) -> Result<Bytes, BucketError> {
+        let size_bytes = range.end - range.start;
         let (client, _permit) = loop {
             let priority = *priorities.borrow_and_update();
             tokio::select! {
                 biased;
-                permit = self.limiter.acquire_permit(&self.environment, priority) => break (self.with_priority(priority), permit),
+                permit = self.wait_for_start("get", size_bytes, priority) => break (self.with_priority(priority), permit),
                 Ok(()) = priorities.changed() => {}
             }
         };
-        let size_bytes = range.end - range.start;
         client
             .repeat_attempts("get", size_bytes, || self.bucket.get(name, Some(range.clone())))
             .await
@@ -287,13 +300,31 @@ impl BucketClient {
         attempt_count
     }
 
+    fn get_direction(&self, method: &str) -> &Direction {
+        if method == "put" { &self.uploads } else { &self.downloads }
+    }
+
+    /// Waits for the request limit and, unless a commit or a read needs the transfer, for the pacer.
+    async fn wait_for_start(
+        &self,
+        method: &str,
+        size_bytes: u64,
+        priority: Priority,
+    ) -> Option<SemaphorePermit<'_>> {
+        let permit = self.limiter.acquire_permit(&self.environment, priority).await;
+        if !matches!(priority, Priority::Control | Priority::Foreground) {
+            self.get_direction(method).pacer.wait_for_start(&self.environment, size_bytes).await;
+        }
+        permit
+    }
+
     async fn run_attempts<T, F: Future<Output = Result<T, BucketError>>>(
         &self,
         method: &'static str,
         size_bytes: u64,
         start_attempt: impl Fn() -> F,
     ) -> Result<T, BucketError> {
-        let _permit = self.limiter.acquire_permit(&self.environment, self.priority).await;
+        let _permit = self.wait_for_start(method, size_bytes, self.priority).await;
         self.repeat_attempts(method, size_bytes, start_attempt).await
     }
 
@@ -307,14 +338,16 @@ impl BucketClient {
         let transfer_time = Duration::from_secs_f64(size_bytes as f64 / TRANSFER_BYTES_PER_S);
         // Only commits justify the duplicates that a tight delay causes on a busy machine.
         let slack_factor = if self.priority == Priority::Control { 1 } else { 3 };
-        let hedge_delay = self.min_hedge_delay.max((HEDGE_DELAY + transfer_time) * slack_factor);
+        let latencies = &self.get_direction(method).latencies;
+        let hedge_delay = (latencies.lock().get_hedge_delay() + transfer_time) * slack_factor;
         let mut backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(2));
         let (first_timeout, max_attempt_count) = match method {
             "list" => (FIRST_LIST_TIMEOUT, MAX_CONCURRENT_LIST_ATTEMPTS),
             _ => (ATTEMPT_TIMEOUT, MAX_CONCURRENT_ATTEMPTS),
         };
         let mut attempts = FuturesUnordered::new();
-        let mut next_start = environment.get_instant();
+        let start = environment.get_instant();
+        let mut next_start = start;
         let (mut failure_count, mut hedge_permit) = (0, None);
         loop {
             let now = environment.get_instant();
@@ -353,6 +386,11 @@ impl BucketClient {
             let is_failure =
                 matches!(outcome, Err(BucketError::Transient(_) | BucketError::Conflict(_)));
             self.limiter.record_outcome(environment.get_instant(), is_failure);
+            if !is_failure && failure_count == 0 {
+                // The cap keeps one outage or pause from turning hedging off for the operations after it.
+                let latency = (environment.get_instant() - start).min(2 * hedge_delay);
+                latencies.lock().record_latency(latency.saturating_sub(transfer_time));
+            }
             failure_count += 1;
             if !is_failure || failure_count == MAX_FAILED_ATTEMPTS {
                 if let Err(error @ (BucketError::Refused(_) | BucketError::Transient(_))) = &outcome

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use logkv_protocol::Txid;
 use logkv_protocol::v1::ClockSample;
@@ -9,7 +10,7 @@ use logkv_runtime::Instant;
 
 use super::barriers::{BarrierSettings, Barriers, LatestRead};
 use super::{LogClient, Shared};
-use crate::wire::{BarrierReply, NodeMessage, Sender};
+use crate::wire::{BarrierKind, BarrierReply, LeaseProof, NodeMessage, Sender};
 
 /// A node has at most two barriers in flight, and a reading may precede the one after those.
 const MAX_UNANSWERED_READINGS: usize = 3;
@@ -19,6 +20,8 @@ pub(super) struct BarrierChannel {
     pub barriers: Barriers,
     /// The newest control connection, which drops its messages once it has ended.
     sender: Option<Sender<NodeMessage>>,
+    /// Of the barriers on that connection.
+    min_round_trip: Option<Duration>,
 }
 
 /// The result of [`LogClient::find_latest_txid`].
@@ -101,7 +104,7 @@ impl Shared {
         &self,
         update: impl FnOnce(&mut Barriers, Instant, BarrierSettings) -> T,
     ) -> T {
-        let BarrierChannel { barriers, sender } = &mut *self.barrier_channel.lock();
+        let BarrierChannel { barriers, sender, .. } = &mut *self.barrier_channel.lock();
         let view = self.view.load();
         let (epoch, lease, message_interval) = (view.epoch, view.lease, view.message_interval);
         let settings = BarrierSettings { epoch, lease, message_interval };
@@ -116,7 +119,7 @@ impl Shared {
     pub(super) fn resend_barriers(&self, sender: &Sender<NodeMessage>) {
         let mut channel = self.barrier_channel.lock();
         channel.barriers.reset_connection();
-        channel.sender = Some(sender.clone());
+        (channel.sender, channel.min_round_trip) = (Some(sender.clone()), None);
         drop(channel);
         self.barrier_replies.notify_waiters();
     }
@@ -128,5 +131,22 @@ impl Shared {
         self.record_head(reply.head);
         self.update_barriers(|barriers, now, settings| barriers.handle_reply(reply, now, settings));
         self.barrier_replies.notify_waiters();
+        self.record_round_trip(reply);
+    }
+
+    /// Tells the bucket client of the queueing delay, if `reply` has crossed a link and was not held.
+    fn record_round_trip(&self, BarrierReply { barrier, proof, horizon, .. }: &BarrierReply) {
+        if barrier.kind != BarrierKind::Immediate
+            || *proof == LeaseProof::Probed
+            || horizon.is_single_host
+        {
+            return;
+        }
+        let round_trip = self.environment.get_instant() - Instant::from_origin(barrier.send_time);
+        let mut channel = self.barrier_channel.lock();
+        let min_round_trip = channel.min_round_trip.map_or(round_trip, |min| min.min(round_trip));
+        channel.min_round_trip = Some(min_round_trip);
+        drop(channel);
+        self.bucket.record_queue_delay(round_trip - min_round_trip);
     }
 }

@@ -275,10 +275,10 @@ impl ActiveSequencer {
             uploads.push_segment(plan, size_bytes);
         }
         // The feed gets a segment when its upload starts, so it cannot outrun the uploads on the link.
-        while let Some((plan, hedge_delay)) = uploads.start_upload() {
+        while let Some(plan) = uploads.start_upload() {
             let (header, sources) = (plan.header.clone(), plan.list_sources());
             let segment = async { plan.assemble_segment() }.boxed().shared();
-            self.spawn(self.clone().upload_segment(segment.clone(), hedge_delay, now.instant));
+            self.spawn(self.clone().upload_segment(segment.clone(), now.instant));
             self.feed.send_if_modified(|feed| {
                 feed.add_segment(RecentSegment { header, sources, segment });
                 false
@@ -289,7 +289,6 @@ impl ActiveSequencer {
     async fn upload_segment(
         self: Arc<Self>,
         segment: impl Future<Output = Segment>,
-        hedge_delay: Duration,
         start: Instant,
     ) {
         let segment = segment.await;
@@ -298,7 +297,7 @@ impl ActiveSequencer {
         let name = header.position.get_object_name();
         metrics::counter!("logkv_log_bytes_total").increment(bytes.len() as u64);
         let bucket = self.process.bucket.with_eager_hedging(self.process.config.is_hedging_eager);
-        match bucket.with_min_hedge_delay(hedge_delay).create_until_resolved(&name, bytes).await {
+        match bucket.create_until_resolved(&name, bytes).await {
             CreateOutcome::Created => {
                 self.finished_uploads.lock().push((header, start));
                 self.signal.notify_one();

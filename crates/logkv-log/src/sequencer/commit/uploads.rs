@@ -18,10 +18,6 @@ const MIN_LIMIT_BYTES: usize = 32 << 20;
 const MIN_HORIZON: Duration = Duration::from_millis(400);
 const MAX_HORIZON: Duration = Duration::from_secs(1);
 const SAMPLE_RETENTION: Duration = Duration::from_secs(2);
-/// Multiples of the median latency below which an upload is not hedged. While uploads wait, a
-/// duplicate takes bandwidth from them.
-const HEDGE_FACTOR: f64 = 1.3;
-const BACKLOG_HEDGE_FACTOR: f64 = 3.0;
 
 struct Sample {
     end: Instant,
@@ -35,28 +31,26 @@ pub struct UploadQueue<T> {
     waiting: VecDeque<(T, usize)>,
     in_flight_bytes: usize,
     limit_bytes: usize,
-    median_latency: Duration,
     /// The uploads that finished within [`SAMPLE_RETENTION`], oldest first.
     samples: VecDeque<Sample>,
 }
 
 impl<T> UploadQueue<T> {
     pub fn new() -> Self {
-        let (waiting, in_flight_bytes, median_latency, samples) = Default::default();
-        Self { waiting, in_flight_bytes, limit_bytes: MIN_LIMIT_BYTES, median_latency, samples }
+        let (waiting, in_flight_bytes, samples) = Default::default();
+        Self { waiting, in_flight_bytes, limit_bytes: MIN_LIMIT_BYTES, samples }
     }
 
     pub fn push_segment(&mut self, segment: T, size_bytes: usize) {
         self.waiting.push_back((segment, size_bytes));
     }
 
-    /// Returns the next segment if its upload may start, and the least delay before it is hedged.
-    pub fn start_upload(&mut self) -> Option<(T, Duration)> {
+    /// Returns the next segment if its upload may start.
+    pub fn start_upload(&mut self) -> Option<T> {
         let has_capacity = self.in_flight_bytes < self.limit_bytes;
         let (segment, size_bytes) = self.waiting.pop_front_if(|_| has_capacity)?;
         self.in_flight_bytes += size_bytes;
-        let factor = if self.waiting.is_empty() { HEDGE_FACTOR } else { BACKLOG_HEDGE_FACTOR };
-        Some((segment, self.median_latency.mul_f64(factor)))
+        Some(segment)
     }
 
     /// Records that an upload of `size_bytes` ran from `start` to `end`.
@@ -64,11 +58,9 @@ impl<T> UploadQueue<T> {
         self.in_flight_bytes -= size_bytes;
         while self.samples.pop_front_if(|sample| end - sample.end > SAMPLE_RETENTION).is_some() {}
         self.samples.push_back(Sample { end, size_bytes, latency: end - start });
-        let mut latencies: Vec<_> = self.samples.iter().map(|sample| sample.latency).collect();
-        let middle = (latencies.len() - 1) / 2;
-        let (lower, median, _) = latencies.select_nth_unstable(middle);
-        self.median_latency = *median;
-        let horizon = (*lower.iter().min().unwrap_or(median) * 2).clamp(MIN_HORIZON, MAX_HORIZON);
+        let min_latency =
+            self.samples.iter().map(|sample| sample.latency).min().unwrap_or_default();
+        let horizon = (min_latency * 2).clamp(MIN_HORIZON, MAX_HORIZON);
         let recent = self.samples.iter().rev().take_while(|sample| end - sample.end <= horizon);
         self.limit_bytes = MIN_LIMIT_BYTES.max(recent.map(|sample| sample.size_bytes).sum());
     }
@@ -90,7 +82,7 @@ mod tests {
         // The start, the bytes left to send and the time left in the bucket.
         let (mut uploads, mut latencies) = (Vec::new(), Vec::new());
         for now_ms in 0..1000 * duration_s {
-            while let Some((slot, _)) = queue.start_upload() {
+            while let Some(slot) = queue.start_upload() {
                 uploads.push((now_ms, SEGMENT_SIZE_BYTES, latency_ms + slot * 37 % latency_ms));
             }
             let sender_count = uploads.iter().filter(|upload| upload.1 > 0).count();
@@ -125,15 +117,5 @@ mod tests {
             let (count, _) = upload_backlog(1 << 20, latency_ms, duration_s);
             assert!(count > min_count, "{count} uploads at {latency_ms} ms, up to {duration_s} s");
         }
-    }
-
-    #[test]
-    fn hedge_delay_follows_the_median_and_is_longer_behind_a_backlog() {
-        let (mut queue, start) = (UploadQueue::new(), Instant::default());
-        (0..3).for_each(|slot| queue.push_segment(slot, 1));
-        assert_eq!(queue.start_upload(), Some((0, Duration::ZERO)));
-        queue.finish_upload(1, start, start + Duration::from_secs(1));
-        assert_eq!(queue.start_upload(), Some((1, Duration::from_secs(3))));
-        assert_eq!(queue.start_upload(), Some((2, Duration::from_millis(1300))));
     }
 }

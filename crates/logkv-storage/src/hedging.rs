@@ -1,0 +1,49 @@
+//! When a request is slow enough to be sent again. It does no I/O (journal/commit-hedging.md).
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// About two seconds of a busy log's uploads.
+const SAMPLE_COUNT: usize = 256;
+/// At most one operation in this many is hedged, whatever the bucket's latencies. A saturated link
+/// raises the quantile, so duplicates do not keep it saturated.
+const OPERATIONS_PER_HEDGE: usize = 25;
+/// With this margin above the quantile, a bucket without a long tail sees almost no duplicates.
+const QUANTILE_FACTOR: f64 = 1.1;
+/// Until an operation has finished.
+const INITIAL_DELAY: Duration = Duration::from_millis(500);
+/// A thread can wait this long for a core, which no duplicate shortens.
+const MIN_DELAY: Duration = Duration::from_millis(25);
+
+/// The latencies of the recent operations of one kind.
+#[derive(Default)]
+pub(crate) struct LatencyWindow {
+    /// Oldest first.
+    samples: VecDeque<Duration>,
+    /// The same, shortest first.
+    sorted_samples: Vec<Duration>,
+}
+
+impl LatencyWindow {
+    pub fn record_latency(&mut self, latency: Duration) {
+        let Self { samples, sorted_samples } = self;
+        if samples.len() == SAMPLE_COUNT
+            && let Some(oldest) = samples.pop_front()
+        {
+            sorted_samples.remove(sorted_samples.partition_point(|other| *other < oldest));
+        }
+        samples.push_back(latency);
+        sorted_samples.insert(sorted_samples.partition_point(|other| *other < latency), latency);
+    }
+
+    pub fn get_hedge_delay(&self) -> Duration {
+        let sample_count = self.samples.len();
+        let Some(quantile) =
+            self.sorted_samples.iter().nth_back(sample_count / OPERATIONS_PER_HEDGE)
+        else {
+            return INITIAL_DELAY;
+        };
+        // The longest of a few samples is below the quantile.
+        MIN_DELAY.max(quantile.mul_f64(QUANTILE_FACTOR + 2.0 / sample_count as f64))
+    }
+}
