@@ -25,6 +25,7 @@ READ_OPERATIONS = {"get", "scan"}
 STREAM_OPERATIONS = {"watch", "replay"}
 OPERATIONS = WRITE_OPERATIONS | READ_OPERATIONS | STREAM_OPERATIONS | {"final_replay"}
 MAX_PRINTED_VIOLATION_COUNT = 20
+NUMBER_PREFIX = "int:"
 
 
 class Violation(NamedTuple):
@@ -81,6 +82,20 @@ class TenantLog:
                 return False
         return True
 
+    def compute_mutations(self, write: Record, txid: int) -> Mutations | None:
+        """Return what `write` changes if it gets `txid`, or None if one of its adds must fail."""
+        adds = []
+        for add in write.get("adds", []):
+            version = self.get_live_version(add["key"], txid - 1)
+            digest = version.value_hash if version else f"{NUMBER_PREFIX}0"
+            if not (digest and digest.startswith(NUMBER_PREFIX)):
+                return None
+            value = int(digest.removeprefix(NUMBER_PREFIX)) + add["delta"]
+            if not add.get("min", -(2**63)) <= value <= add.get("max", 2**63 - 1):
+                return None
+            adds.append(add | {"value": value})
+        return parse_mutations(write | {"adds": adds})
+
 
 class Timeline:
     """The bounds on the committed txid at each time, from the records of all tenants."""
@@ -98,6 +113,11 @@ class Timeline:
         """Return the highest txid that was observed strictly before `time_us`."""
         index = bisect_left(self.times_us, time_us)
         return self.txids[index - 1] if index else 0
+
+    def get_observation_time(self, txid: int) -> int:
+        """Return the first time at which `txid` or a higher one was observed."""
+        index = bisect_left(self.txids, txid)
+        return self.times_us[index] if index < len(self.txids) else sys.maxsize
 
     def get_uncommitted_txid(self, time_us: int) -> int:
         """Return the lowest txid of the writes that began strictly after `time_us`."""
@@ -124,8 +144,10 @@ def parse_changes(stream: Record) -> list[Change]:
 
 
 def parse_mutations(write: Record) -> Mutations:
-    """Return the (key, value_hash) pairs of a put, delete or transaction."""
-    return frozenset((m["key"], m.get("value_hash")) for m in write.get("mutations", [write]))
+    """Return the (key, value_hash) pairs of a write, including the known results of its adds."""
+    pairs = [(m["key"], m.get("value_hash")) for m in write.get("mutations", [write])]
+    adds = (add for add in write.get("adds", []) if "value" in add)
+    return frozenset(pairs + [(add["key"], f"{NUMBER_PREFIX}{add['value']}") for add in adds])
 
 
 def check_final_replays(replays: list[Record], records: list[Record]) -> Iterator[Violation]:
@@ -154,23 +176,39 @@ def check_writes(log: TenantLog, writes: list[Record], timeline: Timeline) -> It
             yield Violation("txid_order", f"txid {known_txid} was known before {write}")
         if not log.satisfies_conditions(write, txid):
             yield Violation("condition_ignored", f"a condition was false for {write}")
+        if "adds" in write and log.compute_mutations(write, txid) != parse_mutations(write):
+            yield Violation("wrong_sum", f"the previous values do not give the results of {write}")
     yield from check_unacknowledged_transactions(log, unexplained, writes, timeline)
     puts = Counter((c.key, c.value_hash) for c in log.changes if c.value_hash is not None)
     for put, count in puts.items():
-        if count > 1:
+        if count > 1 and not put[1].startswith(NUMBER_PREFIX):
             yield Violation("duplicate_write", f"{put} is in the log {count} times")
 
 
 def check_unacknowledged_transactions(
     log: TenantLog, transactions: dict[int, Mutations], writes: list[Record], timeline: Timeline
 ) -> Iterator[Violation]:
-    """Check that each of `transactions` comes from its own write with an unknown outcome."""
+    """Check that each of `transactions` is an expiry, or its own write with an unknown outcome."""
+    writes_by_txid = {write["txid"]: write for write in writes if write["outcome"] == "ok"}
+    unknown_adds = [w for w in writes if w["outcome"] == "unknown" and "adds" in w]
+    unknown_adds.sort(key=lambda write: write["invoke_us"])
     candidates = defaultdict(list)
     for write in writes:
-        if write["outcome"] == "unknown":
+        if write["outcome"] == "unknown" and "adds" not in write:
             candidates[parse_mutations(write)].append(write)
     applied_counts: Counter[Mutations] = Counter()
     for txid, mutations in transactions.items():
+        deadline_us = find_expiry_deadline(log, txid, writes_by_txid)
+        if deadline_us is not None and deadline_us <= timeline.get_observation_time(txid):
+            continue
+        for index, write in enumerate(unknown_adds):
+            if (
+                timeline.get_known_txid(write["invoke_us"]) < txid
+                and log.compute_mutations(write, txid) == mutations
+                and log.satisfies_conditions(write, txid)
+            ):
+                candidates[mutations].insert(0, unknown_adds.pop(index))
+                break
         # Deletes of one key are indistinguishable, so they are counted instead of matched.
         applied_counts[mutations] += 1
         earlier = [
@@ -178,9 +216,26 @@ def check_unacknowledged_transactions(
         ]
         if len(earlier) < applied_counts[mutations]:
             message = f"txid {txid} is refused, repeated, partial or never sent: {set(mutations)}"
-            yield Violation("unexplained_write", message)
+            rule = "unexplained_write" if deadline_us is None else "early_key_expiry"
+            yield Violation(rule, message)
         elif not any(log.satisfies_conditions(write, txid) for write in earlier):
             yield Violation("condition_ignored", f"a condition was false at txid {txid}")
+        else:
+            writes_by_txid[txid] = earlier[0]
+
+
+def find_expiry_deadline(
+    log: TenantLog, txid: int, writes_by_txid: dict[int, Record]
+) -> int | None:
+    """If `txid` deletes only versions with a `ttl_ms`, return the earliest time when it may."""
+    deadline_us = 0
+    for key, value_hash in log.transactions[txid]:
+        version = log.get_live_version(key, txid - 1)
+        write = writes_by_txid.get(version.txid, {}) if version else {}
+        if value_hash is not None or key not in write.get("ttl_ms", {}):
+            return None
+        deadline_us = max(deadline_us, write["invoke_us"] + 1000 * write["ttl_ms"][key])
+    return deadline_us
 
 
 def check_failed_condition(
@@ -189,14 +244,17 @@ def check_failed_condition(
     """Check that a condition of the refused `write` was false at some txid during the call."""
     first_txid = timeline.get_known_txid(write["invoke_us"])
     last_txid = timeline.get_uncommitted_txid(write["complete_us"]) - 1
-    if not log.satisfies_conditions(write, first_txid + 1):
-        return
-    for condition in write["conditions"]:
-        versions = log.versions.get(condition["key"], [])
+    txids = [first_txid]
+    for operation in write.get("conditions", []) + write.get("adds", []):
+        versions = log.versions.get(operation["key"], [])
         start, end = (
             bisect_right(versions, t, key=lambda c: c.txid) for t in (first_txid, last_txid)
         )
-        if start < end:
+        txids += [version.txid for version in versions[start:end]]
+    for txid in txids:
+        if not (
+            log.satisfies_conditions(write, txid + 1) and log.compute_mutations(write, txid + 1)
+        ):
             return
     yield Violation("condition_wrongly_failed", f"the conditions held through {last_txid}: {write}")
 

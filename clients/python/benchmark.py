@@ -65,6 +65,11 @@ def start_call(client: Any, request: Request, page_rows: int) -> Any:
             return client.history(key=request["key"])
         case "watch":
             return client.watch(after=request["after"])
+        case "add":
+            return client.transact(adds=dict.fromkeys(request["keys"], 1))
+        case "expiring_put":
+            value = os.urandom(request["value_size_bytes"])
+            return client.put(request["key"], value, ttl=request["ttl_ms"] / 1000)
         case "put":
             return client.put(request["key"], os.urandom(request["value_size_bytes"]))
     return client.transact(dict.fromkeys(request["keys"], os.urandom(request["value_size_bytes"])))
@@ -72,6 +77,8 @@ def start_call(client: Any, request: Request, page_rows: int) -> Any:
 
 def list_sizes(request: Request, result: logkv.Entry | logkv.Commit | None) -> list[int]:
     """Returns the sizes of the values that a get read or a write wrote."""
+    if isinstance(result, logkv.Commit) and result.results:
+        return [0] * len(result.results)
     if isinstance(result, logkv.Commit):
         return [request["value_size_bytes"]] * (len(request.get("keys", ())) or 1)
     return [len(result.value)] if result else []

@@ -22,8 +22,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let descriptors = protox::compile(["logkv/v1/logkv.proto", "logkv/v1/admin.proto"], ["proto"])?;
     let output_directory = PathBuf::from(std::env::var("OUT_DIR")?);
     std::fs::write(output_directory.join("descriptors.bin"), descriptors.encode_to_vec())?;
-    let mut builder =
-        tonic_prost_build::configure().bytes(".").codec_path("crate::codec::BoundedCodec");
+    let mut builder = tonic_prost_build::configure()
+        .bytes(".")
+        .boxed(".logkv.v1.Mutation.add")
+        .codec_path("crate::codec::BoundedCodec");
     for message in SERDE_MESSAGES {
         builder = builder.type_attribute(
             format!(".logkv.v1.{message}"),

@@ -1,24 +1,31 @@
-//! `put`, `get`, `delete` and `txn`: one request each.
+//! `put`, `add`, `get`, `delete` and `txn`: one request each.
 
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Args;
 use logkv_protocol::limits::{MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES};
-use logkv_protocol::{Error, ErrorCode, RequestId, json, v1};
+use logkv_protocol::{Error, ErrorCode, RequestId, json, parse_duration, v1};
 
 use super::bulk::restore::delete_prefix;
 use super::connection::Connection;
 use super::input::{Input, get_max_json_bytes};
-use super::output::{print_json_text, print_value};
+use super::output::{escape_field, print_json_text, print_value};
 use super::parameters::SnapshotArguments;
 
 pub const PUT_EXAMPLES: &str = "Examples:
   logkv put config/color blue
   logkv put images/logo < logo.png
-  logkv put locks/deploy job-17 --if-absent
+  logkv put locks/deploy job-17 --if-absent --ttl 30s
   logkv put config/color green --if-txid 42";
+
+pub const ADD_EXAMPLES: &str = "Examples:
+  logkv add visits 1
+  logkv add stock/sku-7 -2 --min 0
+
+It prints the new value. If that would be out of bounds, it writes nothing and the exit code is 4.";
 
 pub const GET_EXAMPLES: &str = "Examples:
   logkv get config/color
@@ -35,6 +42,7 @@ A key that is written meanwhile is kept and listed, and the exit code is 4.";
 
 pub const TRANSACTION_EXAMPLES: &str = r#"Examples:
   logkv txn --if accounts/a 42 --put accounts/a 90 --put accounts/b 110 --delete holds/a
+  logkv txn --add orders/count 1 --put orders/17 paid
   echo '{"conditions": [{"key": "a", "txid": 0}],
          "mutations": [{"op": "put", "key": "a", "value": "1"}]}' | logkv txn"#;
 
@@ -52,7 +60,41 @@ pub struct PutArguments {
     #[arg(long, conflicts_with = "if_txid")]
     if_absent: bool,
     #[command(flatten)]
+    expiry: ExpiryArguments,
+    #[command(flatten)]
     write: KeyWriteArguments,
+}
+
+#[derive(Args)]
+#[command(allow_negative_numbers = true)]
+pub struct AddArguments {
+    /// A key whose value is a decimal 64-bit integer; an absent key is 0
+    key: String,
+    /// The integer to add
+    delta: i64,
+    /// Write only if the result is at least this
+    #[arg(long)]
+    min: Option<i64>,
+    /// Write only if the result is at most this
+    #[arg(long)]
+    max: Option<i64>,
+    #[command(flatten)]
+    expiry: ExpiryArguments,
+    #[command(flatten)]
+    write: KeyWriteArguments,
+}
+
+#[derive(Args)]
+struct ExpiryArguments {
+    /// Delete the key after this duration, such as 30s, unless it is written again
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    ttl: Option<Duration>,
+}
+
+impl ExpiryArguments {
+    fn apply_to(self, mutation: v1::Mutation) -> v1::Mutation {
+        self.ttl.into_iter().fold(mutation, v1::Mutation::with_ttl)
+    }
 }
 
 #[derive(Args)]
@@ -100,11 +142,14 @@ pub struct DeleteArguments {
 #[derive(Args)]
 pub struct TransactionArguments {
     /// A JSON object with `conditions` and `mutations` [default: standard input]
-    #[arg(conflicts_with_all = ["put", "delete", "conditions"])]
+    #[arg(conflicts_with_all = ["put", "add", "delete", "conditions"])]
     file: Option<PathBuf>,
     /// Write a key
     #[arg(long, num_args = 2, value_names = ["KEY", "VALUE"], allow_negative_numbers = true)]
     put: Vec<String>,
+    /// Add an integer to a key, and print the result
+    #[arg(long, num_args = 2, value_names = ["KEY", "DELTA"], allow_negative_numbers = true)]
+    add: Vec<String>,
     /// Delete a key
     #[arg(long, value_name = "KEY")]
     delete: Vec<String>,
@@ -116,7 +161,7 @@ pub struct TransactionArguments {
 }
 
 pub async fn put_key(connection: &Connection, arguments: PutArguments) -> Result<()> {
-    let PutArguments { key, value, file, if_absent, mut write } = arguments;
+    let PutArguments { key, value, file, if_absent, expiry, mut write } = arguments;
     let value = match value {
         Some(value) if value != "-" => value.into_encoded_bytes(),
         _ => {
@@ -125,7 +170,16 @@ pub async fn put_key(connection: &Connection, arguments: PutArguments) -> Result
         }
     };
     write.if_txid = write.if_txid.or(if_absent.then_some(0));
-    write_key(connection, v1::Mutation::put(key, value), write).await
+    write_key(connection, expiry.apply_to(v1::Mutation::put(key, value)), write).await
+}
+
+pub async fn add_to_key(connection: &Connection, arguments: AddArguments) -> Result<()> {
+    let AddArguments { key, delta, min, max, expiry, write } = arguments;
+    let mutation = expiry.apply_to(v1::Add { key, delta, min, max }.into());
+    let request = create_key_request(connection, mutation, write.if_txid);
+    let commit = send_transaction(connection, request, write.retry).await?;
+    let result = commit.results.first().context("the response lacks the result of the add")?;
+    connection.print_result(&commit, &result.value)
 }
 
 pub async fn delete_keys(connection: &Connection, arguments: DeleteArguments) -> Result<()> {
@@ -144,41 +198,59 @@ async fn write_key(
     mutation: v1::Mutation,
     arguments: KeyWriteArguments,
 ) -> Result<()> {
-    let condition = arguments.if_txid.map(|txid| v1::Condition { key: mutation.key.clone(), txid });
-    let request = v1::TransactRequest {
+    let request = create_key_request(connection, mutation, arguments.if_txid);
+    commit_transaction(connection, request, arguments.retry).await
+}
+
+fn create_key_request(
+    connection: &Connection,
+    mutation: v1::Mutation,
+    if_txid: Option<u64>,
+) -> v1::TransactRequest {
+    let condition = if_txid.map(|txid| v1::Condition { key: mutation.get_key().into(), txid });
+    v1::TransactRequest {
         tenant: connection.tenant.clone(),
         conditions: condition.into_iter().collect(),
         mutations: vec![mutation],
         ..Default::default()
-    };
-    commit_transaction(connection, request, arguments.retry).await
+    }
 }
 
 pub async fn run_transaction(
     connection: &Connection,
     arguments: TransactionArguments,
 ) -> Result<()> {
-    let TransactionArguments { file, put, delete, conditions, retry } = arguments;
+    let TransactionArguments { file, put, add, delete, conditions, retry } = arguments;
     let tenant = connection.tenant.clone();
-    if put.is_empty() && delete.is_empty() && conditions.is_empty() {
+    if put.is_empty() && add.is_empty() && delete.is_empty() && conditions.is_empty() {
         let request = read_transaction(file.as_deref())?.into_message(tenant)?;
         return commit_transaction(connection, request, retry).await;
     }
     let puts = put.as_chunks().0.iter().map(|[key, value]| v1::Mutation::put(key, value.clone()));
+    let adds = parse_pairs(["--add", "DELTA"], &add, v1::Mutation::add)?;
+    let create_condition = |key, txid| v1::Condition { key, txid };
     let request = v1::TransactRequest {
         tenant,
-        conditions: conditions.as_chunks().0.iter().map(parse_condition).collect::<Result<_>>()?,
-        mutations: puts.chain(delete.into_iter().map(v1::Mutation::delete)).collect(),
+        conditions: parse_pairs(["--if", "TXID"], &conditions, create_condition)?,
+        mutations: puts.chain(adds).chain(delete.into_iter().map(v1::Mutation::delete)).collect(),
         ..Default::default()
     };
     commit_transaction(connection, request, retry).await
 }
 
-fn parse_condition([key, txid]: &[String; 2]) -> Result<v1::Condition> {
-    let txid = txid.parse().map_err(|_| {
-        Error::invalid_argument(format!("--if {key:?} has TXID {txid:?}; expected an integer"))
-    })?;
-    Ok(v1::Condition { key: key.clone(), txid })
+/// Parses the `arguments` of an `option` that takes a key and an integer with `name`.
+fn parse_pairs<N: std::str::FromStr, T>(
+    [option, name]: [&str; 2],
+    arguments: &[String],
+    create_item: impl Fn(String, N) -> T,
+) -> Result<Vec<T>, Error> {
+    let parse_pair = |[key, text]: &[String; 2]| match text.parse() {
+        Ok(number) => Ok(create_item(key.clone(), number)),
+        Err(_) => Err(Error::invalid_argument(format!(
+            "{option} {key:?} has {name} {text:?}; expected an integer"
+        ))),
+    };
+    arguments.as_chunks().0.iter().map(parse_pair).collect()
 }
 
 fn read_transaction(path: Option<&Path>) -> Result<json::TransactionRequest> {
@@ -189,14 +261,26 @@ fn read_transaction(path: Option<&Path>) -> Result<json::TransactionRequest> {
         .map_err(|error| Error::invalid_argument(format!("{name}: {error}")).into())
 }
 
-async fn commit_transaction(
+async fn send_transaction(
     connection: &Connection,
     mut request: v1::TransactRequest,
     retry: RetryArguments,
-) -> Result<()> {
+) -> Result<json::Commit> {
     request.request_id = retry.request_id.map(RequestId::to_bytes).unwrap_or_default();
-    let commit = json::Commit::from(connection.client.transact(request).await?);
-    connection.print_result(&commit, &format!("txid {}", commit.txid))
+    Ok(connection.client.transact(request).await?.into())
+}
+
+async fn commit_transaction(
+    connection: &Connection,
+    request: v1::TransactRequest,
+    retry: RetryArguments,
+) -> Result<()> {
+    let commit = send_transaction(connection, request, retry).await?;
+    let mut text = format!("txid {}", commit.txid);
+    for json::AddResult { key, value } in &commit.results {
+        text += &format!("\n{}\t{value}", escape_field(key));
+    }
+    connection.print_result(&commit, &text)
 }
 
 pub async fn get_key(connection: &Connection, arguments: GetArguments) -> Result<()> {

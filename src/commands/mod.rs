@@ -30,6 +30,9 @@ pub enum ClientCommand {
     /// Write one key
     #[command(after_help = keys::PUT_EXAMPLES)]
     Put(TenantInvocation<keys::PutArguments>),
+    /// Add to a key's integer value atomically
+    #[command(after_help = keys::ADD_EXAMPLES)]
+    Add(TenantInvocation<keys::AddArguments>),
     /// Read one key, now or in the past
     #[command(after_help = keys::GET_EXAMPLES)]
     Get(TenantInvocation<keys::GetArguments>),
@@ -129,6 +132,7 @@ impl<T: Args> TenantInvocation<T> {
 pub fn run_client_command(command: ClientCommand) -> ExitCode {
     match command {
         ClientCommand::Put(invocation) => invocation.run_with(keys::put_key),
+        ClientCommand::Add(invocation) => invocation.run_with(keys::add_to_key),
         ClientCommand::Get(invocation) => invocation.run_with(keys::get_key),
         ClientCommand::Delete(invocation) => invocation.run_with(keys::delete_keys),
         ClientCommand::Txn(invocation) => invocation.run_with(keys::run_transaction),

@@ -75,3 +75,36 @@ async fn transactions_come_from_options_or_json() {
     cli.commit_write("txn txn.json");
     assert_eq!(cli.read_text("scan"), "b\t-2\nc\t3\n");
 }
+
+#[tokio::test]
+async fn add_prints_its_result_and_keeps_its_bounds() {
+    let cli = Cli::start().await;
+    assert_eq!(cli.read_text("add stock 5"), "5\n");
+    assert_eq!(cli.read_text("add stock -7 --min -2"), "-2\n");
+    cli.run("add stock -1 --min -2").expect_failure(4, "its value -2 plus delta -1");
+    cli.run("add stock -9223372036854775807").expect_failure(4, "to be from -9223372036854775808");
+    cli.run("add stock 1 --min 2 --max 1").expect_failure(2, "min <= max");
+    cli.run("txn --add stock 1 --put stock 2").expect_failure(2, "twice");
+    let commit = cli.run("txn --add stock 3 --put name x --add count -1 --json").parse_json();
+    let expected = json!([{"key": "stock", "value": "1"}, {"key": "count", "value": "-1"}]);
+    assert_eq!(commit["results"], expected);
+    cli.run("txn --add stock 1 --add name 1").expect_failure(4, "decimal 64-bit integer");
+    assert_eq!(cli.read_text("get stock"), "1");
+}
+
+#[tokio::test]
+async fn puts_adds_and_imported_rows_expire() {
+    let cli = Cli::start().await;
+    cli.run("put a 1 --ttl 0s").expect_failure(2, "ttl_ms 0");
+    cli.run("put a 1 --ttl 10ms").expect_success();
+    cli.run("add b 1 --ttl 10ms").expect_success();
+    cli.import_rows(r#"[{"key": "c", "value": "1", "ttl_ms": 10}, {"key": "d", "value": "1"}]"#);
+    crate::support::wait_until("three keys have expired", async || cli.count_keys() == 1).await;
+    let history = cli.run("history --key a --json").parse_json_lines();
+    assert_eq!(
+        history[0]["changes"],
+        json!([{"op": "put", "key": "a", "value": "1", "ttl_ms": 10}])
+    );
+    assert_eq!(history[1]["changes"][0], json!({"op": "delete", "key": "a"}));
+    assert_eq!(history[1]["writer"], "expiry");
+}

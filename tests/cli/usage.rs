@@ -22,6 +22,7 @@ fn list_commands(cli: &Cli, path: &str) -> Vec<(String, String)> {
 fn get_required_arguments(path: &str) -> &'static str {
     match path {
         "put" => "k v",
+        "add" => "n 1",
         "get" | "delete" => "k",
         "txn" => "--delete k",
         "diff" => "--from 0",

@@ -3,6 +3,7 @@
 //! The modules under `stand_in` use the bucket stand-in's faults and counters. The others also run
 //! on another S3 server: see `scripts/test-minio`.
 
+mod expiry;
 mod handoff;
 mod maintenance;
 mod nodes;

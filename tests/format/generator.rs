@@ -75,7 +75,7 @@ pub async fn write_round(admin: &Session, commits: &mut Vec<Commit>) {
         let changes = create_mutations(tenant, round);
         let mutations = changes.clone();
         let request = v1::TransactRequest { tenant: tenant.into(), mutations, ..<_>::default() };
-        let v1::WriteResponse { txid, commit_time_us } = admin.transact(request).await.unwrap();
+        let v1::WriteResponse { txid, commit_time_us, .. } = admin.transact(request).await.unwrap();
         Commit::new(tenant, v1::Transaction { txid, commit_time_us, changes, ..<_>::default() })
     };
     commits.extend(join_all(TENANTS.map(write_transaction)).await);

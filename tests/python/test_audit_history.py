@@ -41,18 +41,36 @@ RECORDS = {
 }
 
 
-def find_broken_rules(corrupted_name=None, fields=None):
+ADD = {"key": "n", "delta": 2, "max": 4}
+COUNTER_CHANGES = [(1, "n", "int:2"), (2, "n", "int:4"), (3, "n", None)]
+COUNTER_RECORDS = {
+    "add": {"op": "txn", "mutations": [], "adds": [ADD | {"value": 2}], "txid": 1},
+    "unknown": {
+        "op": "txn",
+        "mutations": [],
+        "adds": [ADD],
+        "ttl_ms": {"n": 1},
+        "outcome": "unknown",
+    },
+    "full": RECORDS["conflict"] | {"conditions": [], "mutations": [], "adds": [ADD]},
+    "get": {"op": "get", "key": "n", "value_hash": None, "read_txid": 3, "complete_us": 1010},
+    "log": RECORDS["log"] | {"events": build_events(*COUNTER_CHANGES), "invoke_us": 2000},
+}
+
+
+def find_broken_rules(corrupted_name=None, fields=None, history=RECORDS):
     records = [
         {"tenant": "t", "invoke_us": 10 * index, "complete_us": 10 * index + 5, "outcome": "ok"}
         | record
         | (fields if name == corrupted_name else {})
-        for index, (name, record) in enumerate(RECORDS.items())
+        for index, (name, record) in enumerate(history.items())
     ]
     return {violation.rule for violation in check_history(records, RETENTION_US)}
 
 
 def test_accepts_valid_history():
     assert find_broken_rules() == set()
+    assert find_broken_rules(history=COUNTER_RECORDS) == set()
 
 
 def test_accepts_failed_condition_on_concurrent_write():
@@ -90,3 +108,18 @@ def test_accepts_failed_condition_on_concurrent_write():
 )
 def test_rejects_corrupted_history(name, fields, expected_rule):
     assert expected_rule in find_broken_rules(name, fields)
+
+
+@pytest.mark.parametrize(
+    ("name", "fields", "expected_rule"),
+    [
+        ("add", {"adds": [ADD | {"delta": 1, "value": 2}]}, "wrong_sum"),
+        ("add", {"adds": [ADD | {"max": 1, "value": 2}]}, "wrong_sum"),
+        ("unknown", {"adds": [ADD | {"delta": 1}]}, "unexplained_write"),
+        ("unknown", {"ttl_ms": {}}, "unexplained_write"),
+        ("full", {"adds": [ADD | {"max": 6}]}, "condition_wrongly_failed"),
+        ("get", {"complete_us": 1009}, "early_key_expiry"),
+    ],
+)
+def test_rejects_wrong_add_or_expiry(name, fields, expected_rule):
+    assert expected_rule in find_broken_rules(name, fields, COUNTER_RECORDS)

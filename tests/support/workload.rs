@@ -227,7 +227,7 @@ fn create_mutations(prefix: &str, sequence: usize) -> Vec<v1::Mutation> {
     let value = (sequence % 7 != 6).then(|| value.into());
     vec![
         v1::Mutation::put(format!("{prefix}counter"), sequence.to_string()),
-        v1::Mutation { key, value },
+        v1::Mutation::put_or_delete(key, value),
     ]
 }
 
@@ -315,7 +315,7 @@ fn convert_batch(batch: v1::ChangeBatch) -> impl Iterator<Item = Commit> {
 fn replay_commits(commits: &[Commit], through_txid: u64) -> Snapshot {
     let mut snapshot = Snapshot::new();
     for (txid, mutations) in commits.iter().take_while(|(txid, _)| *txid <= through_txid) {
-        for v1::Mutation { key, value } in mutations.iter().cloned() {
+        for v1::Mutation { key, value, .. } in mutations.iter().cloned() {
             match value {
                 Some(value) => snapshot.insert(key, (value, *txid)),
                 None => snapshot.remove(&key),

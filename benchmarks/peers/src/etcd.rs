@@ -146,7 +146,7 @@ impl Backend for KvClient {
 
     async fn write_keys(mut self, request: v1::TransactRequest) -> Result<u64> {
         let get_key = |key: &str| join_key(&request.tenant, key);
-        if let ([], [v1::Mutation { key, value: Some(value) }]) =
+        if let ([], [v1::Mutation { key, value: Some(value), .. }]) =
             (&*request.conditions, &*request.mutations)
         {
             let response =
@@ -156,7 +156,7 @@ impl Backend for KvClient {
         let conditions = request.conditions.iter().map(|condition| {
             Compare::mod_revision(get_key(&condition.key), CompareOp::Equal, condition.txid as i64)
         });
-        let mutations = request.mutations.iter().map(|v1::Mutation { key, value }| match value {
+        let mutations = request.mutations.iter().map(|v1::Mutation { key, value, .. }| match value {
             Some(value) => TxnOp::put(get_key(key), value.to_vec(), None),
             None => TxnOp::delete(get_key(key), None),
         });

@@ -78,7 +78,7 @@ async fn execute_operation(backend: impl Backend, operation: Operation) -> Resul
         Operation::Transact(request) => request,
     };
     let txid = backend.write_keys(request).await?;
-    Ok(Outcome::Write(v1::WriteResponse { txid, commit_time_us: 0 }))
+    Ok(Outcome::Write(v1::WriteResponse { txid, commit_time_us: 0, results: Vec::new() }))
 }
 
 /// A peer's error does not say whether a write was applied.

@@ -171,7 +171,7 @@ impl Backend for Arc<Db> {
             return Err(create_unsupported_error("conditions"));
         }
         let mut batch = WriteBatch::new();
-        for v1::Mutation { key, value } in request.mutations {
+        for v1::Mutation { key, value, .. } in request.mutations {
             let key = join_key(&request.tenant, &key);
             match value {
                 Some(value) => batch.put_bytes(key.into(), value),

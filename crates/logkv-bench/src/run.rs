@@ -19,7 +19,7 @@ use crate::plan::Plan;
 use crate::progress::Progress;
 use crate::store::Connector;
 use crate::verifier::Peers;
-use crate::workload::Workload;
+use crate::workload::{OperationKind, Workload};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// The least time between the decision to start and the start, in which every thread learns of it.
@@ -137,6 +137,9 @@ impl<'a> Run<'a> {
             max_age_us: self.plan.max_age_us,
             initial_txid: target.initial_txid,
             replay_period: target.replay_period,
+            has_companions: (self.workload.operations.iter()).any(|group| {
+                matches!(group.kind, OperationKind::Add | OperationKind::ExpiringWrite)
+            }),
         })
     }
 

@@ -1,10 +1,13 @@
 //! One tenant's records, validated and in a compact form in which every string is a symbol.
 
 use std::collections::HashSet;
+use std::ops::RangeInclusive;
 
 use indexmap::IndexSet;
 
-use crate::record::{self, End, KeyValue, Operation, Outcome, REASON_CONDITION_FAILED, Record};
+use crate::record::{
+    self, End, KeyValue, NUMBER_DIGEST_PREFIX, Operation, Outcome, REASON_CONDITION_FAILED, Record,
+};
 
 /// The index of a key, prefix, digest or subscription name in [`TenantHistory::symbols`].
 pub type Symbol = u32;
@@ -21,10 +24,19 @@ pub struct Call {
     pub outcome: Outcome,
 }
 
+pub struct Add {
+    pub key: Symbol,
+    pub delta: i64,
+    pub bounds: RangeInclusive<i64>,
+}
+
 pub struct Write {
     pub call: Call,
-    /// Sorted, with no key twice.
+    /// Sorted, with no key twice. It includes the results of the adds, if those were acknowledged.
     pub mutations: Box<[Change]>,
+    pub adds: Box<[Add]>,
+    /// Each key that has a time to live, with that in microseconds.
+    pub ttls_us: Box<[(Symbol, u64)]>,
     pub conditions: Box<[(Symbol, u64)]>,
     /// `Some` if and only if the write was acknowledged.
     pub txid: Option<u64>,
@@ -113,7 +125,7 @@ impl TenantHistory {
             Operation::Put(write) | Operation::Delete(write) => {
                 let record::Write { key, value_hash, txid } = write;
                 let mutations = vec![KeyValue { key, value_hash }];
-                let transaction = record::Transaction { conditions: Vec::new(), mutations, txid };
+                let transaction = record::Transaction { mutations, txid, ..Default::default() };
                 self.add_write(call, transaction, reason)
             }
             Operation::Txn(transaction) => self.add_write(call, transaction, reason),
@@ -135,6 +147,12 @@ impl TenantHistory {
     /// Returns the string of `symbol`.
     pub fn get_text(&self, symbol: Symbol) -> &str {
         &self.symbols[symbol as usize]
+    }
+
+    /// Returns the integer that an add finds in a key with the digest `value`.
+    pub fn parse_number(&self, value: Option<Symbol>) -> Option<i64> {
+        let Some(value) = value else { return Some(0) };
+        self.get_text(value).strip_prefix(NUMBER_DIGEST_PREFIX)?.parse().ok()
     }
 
     /// Formats a digest for a message.
@@ -174,9 +192,22 @@ impl TenantHistory {
     fn add_write(
         &mut self,
         call: Call,
-        transaction: record::Transaction,
+        mut transaction: record::Transaction,
         reason: Option<&str>,
     ) -> Result<(), String> {
+        let mut adds = Vec::new();
+        for record::Add { key, delta, min, max, value } in transaction.adds {
+            if call.outcome == Outcome::Ok {
+                let value = value.ok_or("each add of an ok txn needs value")?;
+                let value_hash = Some(format!("{NUMBER_DIGEST_PREFIX}{value}"));
+                transaction.mutations.push(KeyValue { key: key.clone(), value_hash });
+            }
+            let bounds = min.unwrap_or(i64::MIN)..=max.unwrap_or(i64::MAX);
+            adds.push(Add { key: self.intern_text(key), delta, bounds });
+        }
+        let ttls_us = (transaction.ttl_ms.into_iter())
+            .map(|(key, ttl_ms)| (self.intern_text(key), ttl_ms.saturating_mul(1000)))
+            .collect();
         let mut mutations = self.intern_changes(transaction.mutations);
         mutations.sort_unstable();
         let mut txid = None;
@@ -194,7 +225,15 @@ impl TenantHistory {
             .collect();
         let has_failed_condition =
             call.outcome == Outcome::Refused && reason == Some(REASON_CONDITION_FAILED);
-        self.writes.push(Write { call, mutations, conditions, txid, has_failed_condition });
+        self.writes.push(Write {
+            call,
+            mutations,
+            adds: adds.into(),
+            ttls_us,
+            conditions,
+            txid,
+            has_failed_condition,
+        });
         Ok(())
     }
 

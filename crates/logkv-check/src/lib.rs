@@ -18,6 +18,7 @@
 mod checker;
 mod history;
 mod log;
+mod messages;
 mod reader;
 mod record;
 mod report;
@@ -27,7 +28,7 @@ mod timeline;
 pub use checker::{Checker, check_records};
 pub use reader::{InputError, check_reader, read_json_lines};
 pub use record::{
-    Condition, End, Event, Get, KeyValue, Operation, Outcome, REASON_CONDITION_FAILED,
-    REASON_EXPIRED, Record, Scan, Stream, Transaction, Write,
+    Add, Condition, End, Event, Get, KeyValue, Operation, Outcome, REASON_CONDITION_FAILED,
+    REASON_EXPIRED, Record, Scan, Stream, Transaction, Write, format_number_digest,
 };
 pub use report::{RegisterCounts, Report, Rule, Violation};

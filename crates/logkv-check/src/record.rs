@@ -1,11 +1,23 @@
 //! The records of a history file, one JSON object per line.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 /// The `reason` of a request for history past retention.
 pub const REASON_EXPIRED: &str = "expired";
 /// The `reason` of a transaction that was refused because a condition did not hold.
 pub const REASON_CONDITION_FAILED: &str = "condition_failed";
+
+/// Starts the digest of a value that is a decimal 64-bit integer. The value itself follows.
+pub(crate) const NUMBER_DIGEST_PREFIX: &str = "int:";
+
+/// Returns the digest that `value` must have if it is a decimal 64-bit integer.
+pub fn format_number_digest(value: &[u8]) -> Option<String> {
+    const MAX_NUMBER_BYTES: usize = 20;
+    let text = (value.len() <= MAX_NUMBER_BYTES).then(|| str::from_utf8(value))?.ok()?;
+    text.parse::<i64>().is_ok().then(|| [NUMBER_DIGEST_PREFIX, text].concat())
+}
 
 /// One request, with its retries, and its answer. All times are from one monotonic clock.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,9 +94,33 @@ pub struct Transaction {
     pub conditions: Vec<Condition>,
     /// Its puts and deletes.
     pub mutations: Vec<KeyValue>,
+    /// Its adds.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub adds: Vec<Add>,
+    /// The time to live of each key that has one.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub ttl_ms: BTreeMap<String, u64>,
     /// The acknowledged txid.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub txid: Option<u64>,
+}
+
+/// An add of a transaction.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Add {
+    /// The key.
+    pub key: String,
+    /// What is added.
+    pub delta: i64,
+    /// The lowest result.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min: Option<i64>,
+    /// The highest result.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max: Option<i64>,
+    /// The acknowledged result.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub value: Option<i64>,
 }
 
 /// A condition of a transaction.

@@ -30,6 +30,10 @@ pub enum Rule {
     ConditionIgnored,
     /// A transaction was refused although its conditions held throughout.
     ConditionWronglyFailed,
+    /// An add committed although its result is not the key's value plus its delta, within its bounds.
+    WrongSum,
+    /// A version was deleted before its time to live had passed, and by no client.
+    EarlyKeyExpiry,
     /// A get differs from the log prefix at its txid.
     WrongGet,
     /// A scan differs from the log prefix at its txid.

@@ -30,6 +30,11 @@ impl Frontier {
             .last()
             .copied()
     }
+
+    /// Returns the first observation that shows that `txid` was committed.
+    pub fn find_first_covering(&self, txid: u64) -> Option<Observation> {
+        self.0.get(self.0.partition_point(|observation| observation.txid < txid)).copied()
+    }
 }
 
 pub struct Timeline {

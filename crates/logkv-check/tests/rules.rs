@@ -342,3 +342,47 @@ fn malformed_record_is_an_error_with_its_line() {
         );
     }
 }
+
+/// Returns a transaction with one add of 2 to the key `n`, whose result must be at most 4.
+fn create_add(times: [u64; 2], value: Option<i64>, fields: Value) -> Value {
+    let adds = json!([{"key": "n", "delta": 2, "max": 4, "value": value}]);
+    set_fields(create_record("txn", times, json!({"mutations": [], "adds": adds})), fields)
+}
+
+#[test]
+fn add_writes_the_previous_value_plus_its_delta_once() {
+    let first = create_add([1, 2], Some(2), json!({"txid": 1}));
+    let check_second = |second: Value, logged: &[Change], expected: &[Rule]| {
+        let log = create_log(&[&[(1, "n", "int:2")], logged].concat());
+        assert_rules(&[first.clone(), second, log], expected);
+    };
+    let acknowledge = |value| create_add([3, 4], Some(value), json!({"txid": 2}));
+    check_second(acknowledge(4), &[(2, "n", "int:4")], &[]);
+    check_second(acknowledge(2), &[(2, "n", "int:2")], &[Rule::WrongSum]);
+    check_second(acknowledge(3), &[(2, "n", "int:4")], &[Rule::LostWrite, Rule::UnexplainedWrite]);
+    let unknown = create_add([3, 4], None, json!({"outcome": "unknown"}));
+    check_second(unknown.clone(), &[(2, "n", "int:4")], &[]);
+    check_second(unknown, &[(2, "n", "int:3")], &[Rule::UnexplainedWrite]);
+    let refused =
+        create_add([5, 6], None, json!({"outcome": "refused", "reason": "condition_failed"}));
+    check_second(refused.clone(), &[], &[Rule::ConditionWronglyFailed]);
+    let log = [(1, "n", "int:2"), (2, "n", "int:4"), (3, "n", "int:6")];
+    assert_rules(&[first.clone(), acknowledge(4), refused, create_log(&log[..2])], &[]);
+    let excessive = create_add([5, 6], Some(6), json!({"txid": 3}));
+    assert_rules(&[first, acknowledge(4), excessive, create_log(&log)], &[Rule::WrongSum]);
+}
+
+#[test]
+fn only_a_version_with_a_time_to_live_expires_and_not_early() {
+    let mutations = json!([{"key": "k", "value_hash": "a"}]);
+    let fields = json!({"mutations": mutations, "ttl_ms": {"k": 1}, "txid": 1});
+    let (put, log) =
+        (create_record("txn", [0, 1], fields), create_log(&[(1, "k", "a"), (3, "k", "")]));
+    assert_rules(&[put.clone(), create_get([998, 1000], "k", None, 3), log.clone()], &[]);
+    assert_rules(
+        &[put.clone(), create_get([998, 999], "k", None, 3), log],
+        &[Rule::EarlyKeyExpiry],
+    );
+    let log = create_log(&[(1, "k", "a"), (2, "k", "b"), (3, "k", "")]);
+    assert_rules(&[put, create_put([2, 3], "k", "b", 2), log], &[Rule::UnexplainedWrite]);
+}

@@ -125,6 +125,16 @@ impl Client {
         self.execute_write(Operation::Put(request)).await
     }
 
+    /// Applies one mutation, such as an add or a put with a time to live.
+    pub async fn apply_mutation(
+        &self,
+        tenant: impl Into<String>,
+        mutation: impl Into<v1::Mutation>,
+    ) -> Result<v1::WriteResponse> {
+        let (tenant, mutations) = (tenant.into(), vec![mutation.into()]);
+        self.transact(v1::TransactRequest { tenant, mutations, ..Default::default() }).await
+    }
+
     /// Deletes one key.
     pub async fn delete(
         &self,

@@ -12,6 +12,7 @@
 mod access;
 mod admin;
 mod changes;
+mod expiry;
 mod gateway;
 mod memory;
 mod node;

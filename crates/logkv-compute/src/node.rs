@@ -13,6 +13,7 @@ use logkv_protocol::pipeline::compute_clock_id;
 use logkv_protocol::{Error, Result, Timestamp, Txid};
 use logkv_runtime::{Backoff, Connection, Environment, Task, ThreadPool};
 use logkv_storage::{BucketClient, BucketError, CacheConfig, ObjectCache, Priority};
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::Session;
@@ -21,6 +22,7 @@ use crate::access::{
     run_lease_renewal, validate_admin_token,
 };
 use crate::changes::ChangeResources;
+use crate::expiry::MAX_TIMERS_IN_FLIGHT;
 use crate::replica::run_replica_manager;
 use crate::routing::Routing;
 use crate::statistics::Statistics;
@@ -93,6 +95,8 @@ pub(crate) struct NodeState {
     pub admission: Admission,
     pub changes: ChangeResources,
     pub statistics: Statistics,
+    /// A permit for each timer whose expiry is being read or committed.
+    pub expiry_permits: Arc<Semaphore>,
     /// Cancelled when the node is about to exit.
     pub shutdown: CancellationToken,
 }
@@ -151,6 +155,7 @@ impl Node {
             revocations: RevocationLease::new(environment.get_instant()),
             clock_id: compute_clock_id(&environment.get_clock_id()),
             statistics: Statistics::default(),
+            expiry_permits: Arc::new(Semaphore::new(MAX_TIMERS_IN_FLIGHT)),
             shutdown: CancellationToken::new(),
             environment: environment.clone(),
             cache,

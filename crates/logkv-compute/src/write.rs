@@ -1,31 +1,33 @@
-//! Transactions, with and without conditions.
+//! Transactions, with and without conditions and adds.
 //!
-//! Conditions are evaluated here, at the snapshot of a barrier. The sequencer then accepts the write
-//! only if none of their keys changed after that snapshot, and otherwise they are evaluated again.
+//! The keys of conditions and adds are read here, at the snapshot of a barrier. The sequencer knows the
+//! writes after that snapshot, so it evaluates them against each key's newest state.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use logkv_log::feed::{Commit, ReadSet, WriteBatch, WriteOutcome, WriteSink};
-use logkv_log::format::RequestIdentity;
+use logkv_log::feed::{
+    Commit, KeyRead, KeyRule, KeyState, ReadSet, WriteBatch, WriteOutcome, WriteSink,
+};
+use logkv_log::record::Contents;
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::validate_transaction;
-use logkv_protocol::{
-    Error, ErrorCode, RequestId, Result, Tenant, TenantHash, Txid, describe_version,
-};
+use logkv_protocol::{Error, ErrorCode, RequestId, Result, Tenant, TenantHash, Txid};
 use logkv_runtime::Backoff;
+use logkv_storage::envelope::FormatVersion;
 use parking_lot::Mutex;
+use prost::Message;
 use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Session;
+use crate::node::NodeState;
 use crate::statistics::OperationKind;
 
-/// A conflicting write commits within about one upload.
-const CONFLICT_BACKOFF: Backoff =
-    Backoff::new(Duration::from_millis(10), Duration::from_millis(50));
+/// Between the attempts of a write whose snapshot was stale, which a handoff causes.
+const SNAPSHOT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(1), Duration::from_millis(50));
 
 /// A mutation is indexed by each replica, matched to watches, flushed and compacted. In gets, it
 /// costs this much, and one more for each of these bytes.
@@ -39,6 +41,8 @@ pub(crate) struct Write {
     request_id: RequestId,
     /// Equal for every attempt of the transaction, and part of the stored format.
     content_hash: u64,
+    /// See [`Contents::clock_offset`].
+    clock_offset: Duration,
 }
 
 fn compute_content_hash(request: &v1::TransactRequest) -> u64 {
@@ -49,14 +53,37 @@ fn compute_content_hash(request: &v1::TransactRequest) -> u64 {
         )
     });
     request.mutations.iter().fold(!hash, |hash, mutation| {
-        let hash = xxh3_64_with_seed(mutation.key.as_bytes(), hash);
+        let mut hash = xxh3_64_with_seed(mutation.key.as_bytes(), hash);
+        if mutation.add.is_some() || mutation.ttl_ms.is_some() {
+            let (add, ttl_ms) = (mutation.add.clone(), mutation.ttl_ms);
+            let options = v1::Mutation { add, ttl_ms, ..Default::default() };
+            hash = xxh3_64_with_seed(&options.encode_to_vec(), !hash);
+        }
         mutation.value.as_ref().map_or(!hash, |value| xxh3_64_with_seed(value, hash))
     })
 }
 
 impl Write {
-    pub fn has_conditions(&self) -> bool {
-        !self.request.conditions.is_empty()
+    /// Returns whether it has a condition or an add.
+    pub fn has_reads(&self) -> bool {
+        !self.request.conditions.is_empty() || self.iterate_adds().next().is_some()
+    }
+
+    fn iterate_adds(&self) -> impl Iterator<Item = &v1::Add> {
+        self.request.mutations.iter().filter_map(|mutation| mutation.add.as_deref())
+    }
+
+    fn iterate_rules(&self) -> impl Iterator<Item = (&str, KeyRule)> {
+        let conditions = self.request.conditions.iter();
+        let adds = self.iterate_adds().map(|v1::Add { key, delta, min, max }| {
+            let (min, max) = (min.unwrap_or(i64::MIN), max.unwrap_or(i64::MAX));
+            (&**key, KeyRule::Add { delta: *delta, min, max })
+        });
+        conditions.map(|each| (&*each.key, KeyRule::Condition(Txid(each.txid)))).chain(adds)
+    }
+
+    fn get_contents(&self) -> Contents<'_> {
+        Contents { clock_offset: self.clock_offset, ..Contents::from(&self.request.mutations) }
     }
 
     /// Returns the write's cost, in gets.
@@ -71,7 +98,7 @@ impl Write {
     }
 
     pub fn get_encoded_size(&self, writer: &str) -> usize {
-        logkv_log::record::get_encoded_size(self.get_tenant(), writer, &self.request.mutations)
+        logkv_log::record::get_encoded_size(self.get_tenant(), writer, self.get_contents())
     }
 
     pub fn add_to_batch(
@@ -82,27 +109,22 @@ impl Write {
         read_set: Option<ReadSet>,
     ) {
         let identity = (self.request_id, self.content_hash);
-        batch.add_write(
-            tag,
-            self.get_tenant(),
-            identity,
-            writer,
-            &self.request.mutations,
-            read_set,
-        );
+        batch.add_write(tag, self.get_tenant(), identity, writer, self.get_contents(), read_set);
     }
 }
 
 fn convert_commit(commit: Commit) -> v1::WriteResponse {
-    v1::WriteResponse { txid: commit.txid.0, commit_time_us: commit.time.0 }
+    v1::WriteResponse { txid: commit.txid.0, commit_time_us: commit.time.0, results: Vec::new() }
 }
 
-/// Returns the result of a write that is not attempted again.
+/// Returns the result of a write that is not attempted again, without the results of its adds.
 pub(crate) fn convert_outcome(outcome: WriteOutcome) -> Result<v1::WriteResponse> {
     match outcome {
-        WriteOutcome::Committed(commit) => Ok(convert_commit(commit)),
-        WriteOutcome::Conflict => Err(Error::unavailable(format!(
-            "other writes changed the keys of the conditions for {AVAILABILITY_TIMEOUT:?}"
+        WriteOutcome::Committed(commit) | WriteOutcome::Added(commit, _) => {
+            Ok(convert_commit(commit))
+        }
+        WriteOutcome::StaleSnapshot => Err(Error::unavailable(format!(
+            "the reads of the conditions and adds were too slow for {AVAILABILITY_TIMEOUT:?}"
         ))),
         WriteOutcome::Failed(error) => Err(error),
     }
@@ -120,6 +142,17 @@ impl WriteSink for OneshotSink {
     }
 }
 
+impl NodeState {
+    /// Sends `batch`, whose only write has `request_id`.
+    pub async fn submit_write(&self, batch: WriteBatch, request_id: RequestId) -> WriteOutcome {
+        let (sender, outcome) = oneshot::channel();
+        self.log.submit_writes(batch, Arc::new(OneshotSink(Mutex::new(Some(sender)))));
+        outcome.await.unwrap_or_else(|_| {
+            WriteOutcome::Failed(Error::outcome_unknown("the node is stopping", request_id))
+        })
+    }
+}
+
 impl Session {
     /// Applies mutations under one txid, if every condition holds.
     pub async fn transact(&self, request: v1::TransactRequest) -> Result<v1::WriteResponse> {
@@ -127,7 +160,7 @@ impl Session {
             self.check_token()?;
             let write = self.prepare_write(request)?;
             self.get_state().admission.admit_task(write.tenant_hash, write.get_cost())?;
-            if write.has_conditions() {
+            if write.has_reads() {
                 return Box::pin(self.run_conditional_write(write)).await;
             }
             convert_outcome(self.submit_write(&write, None).await)
@@ -138,13 +171,24 @@ impl Session {
     pub(crate) fn prepare_write(&self, request: v1::TransactRequest) -> Result<Write> {
         validate_transaction(&request.conditions, &request.mutations)?;
         let condition_keys = request.conditions.iter().map(|condition| &*condition.key);
-        let keys = condition_keys.chain(request.mutations.iter().map(|mutation| &*mutation.key));
+        let keys = condition_keys.chain(request.mutations.iter().map(v1::Mutation::get_key));
         let tenant_hash = self.authorize_keys(&request.tenant, Scope::Write, keys)?.hash;
         let request_id = match &*request.request_id {
             [] => self.generate_request_id()?,
             bytes => RequestId::from_slice(bytes)?,
         };
-        Ok(Write { content_hash: compute_content_hash(&request), request, tenant_hash, request_id })
+        let mut clock_offset = Duration::ZERO;
+        if request.mutations.iter().any(|mutation| mutation.ttl_ms.is_some()) {
+            let view = self.get_state().log.get_view();
+            if view.shards.is_empty() {
+                return Err(Error::unavailable("the node does not know the store's format yet"));
+            }
+            let format = view.settings.require_format(FormatVersion::V2, "ttl_ms");
+            format.map_err(Error::invalid_argument)?;
+            clock_offset = view.settings.clock_offset;
+        }
+        let content_hash = compute_content_hash(&request);
+        Ok(Write { request, tenant_hash, request_id, content_hash, clock_offset })
     }
 
     /// Returns the ID of a write that has none. Each copy of a repeated write would get another.
@@ -163,69 +207,71 @@ impl Session {
     }
 
     async fn submit_write(&self, write: &Write, read_set: Option<ReadSet>) -> WriteOutcome {
-        let (mut batch, (sender, outcome)) = (WriteBatch::default(), oneshot::channel());
+        let mut batch = WriteBatch::default();
         write.add_to_batch(&mut batch, 0, self.get_writer(), read_set);
-        self.get_state().log.submit_writes(batch, Arc::new(OneshotSink(Mutex::new(Some(sender)))));
-        outcome.await.unwrap_or_else(|_| {
-            WriteOutcome::Failed(Error::outcome_unknown("the node is stopping", write.request_id))
-        })
+        self.get_state().submit_write(batch, write.request_id).await
     }
 
     pub(crate) async fn run_conditional_write(&self, write: Write) -> Result<v1::WriteResponse> {
         let state = self.get_state();
         let deadline = state.environment.get_instant() + AVAILABILITY_TIMEOUT;
-        let mut backoff = CONFLICT_BACKOFF;
-        loop {
+        let mut backoff = SNAPSHOT_BACKOFF;
+        let (commit, sums) = loop {
             let snapshot_txid = state.request_barrier().await?;
-            let conditions = &write.request.conditions;
-            let checks: Vec<_> = conditions
-                .iter()
-                .map(|condition| self.check_condition(&write, condition, snapshot_txid))
+            let keys = write.iterate_rules().map(|(key, _)| key).collect();
+            let states = self.read_states(&write, keys, snapshot_txid).await?;
+            let reads = (write.iterate_rules().zip(states))
+                .map(|((key, rule), state)| KeyRead { key: key.into(), state, rule })
                 .collect();
-            if let Err(error) = try_join_all(checks).await {
-                return self.find_earlier_attempt(&write, error).await;
-            }
-            let keys = conditions.iter().map(|condition| condition.key.clone()).collect();
-            match self.submit_write(&write, Some(ReadSet { snapshot_txid, keys })).await {
-                WriteOutcome::Conflict if state.environment.get_instant() < deadline => {
+            let read_set = ReadSet { snapshot_txid, reads, due_time: None };
+            match self.submit_write(&write, Some(read_set)).await {
+                WriteOutcome::Added(commit, sums) => break (commit, sums),
+                WriteOutcome::Committed(commit) => {
+                    break (commit, self.read_sums(&write, commit.txid).await?);
+                }
+                WriteOutcome::StaleSnapshot if state.environment.get_instant() < deadline => {
                     backoff.wait_for_delay(&state.environment).await;
                 }
                 outcome => return convert_outcome(outcome),
             }
-        }
+        };
+        let results = (write.iterate_adds().zip(sums))
+            .map(|(add, value)| v1::AddResult { key: add.key.clone(), value });
+        Ok(v1::WriteResponse { results: results.collect(), ..convert_commit(commit) })
     }
 
-    async fn check_condition(
-        &self,
-        write: &Write,
-        condition: &v1::Condition,
-        at: Txid,
-    ) -> Result<()> {
-        let read = self.prepare_get(&write.request.tenant, &condition.key, Some(at.into()))?;
+    /// Returns the results of an earlier attempt's adds, which are their keys' values at its `txid`.
+    async fn read_sums(&self, write: &Write, txid: Txid) -> Result<Vec<i64>> {
+        let keys = write.iterate_adds().map(|add| &*add.key).collect();
+        let get_sum = |state: KeyState| {
+            let sum = state.number.filter(|_| state.txid == txid);
+            sum.ok_or_else(|| Error::unavailable("the key does not have that version"))
+        };
+        let states = self.read_states(write, keys, txid).await;
+        states.and_then(|states| states.into_iter().map(get_sum).collect()).map_err(|error| {
+            let cause =
+                format!("the write has txid {txid}, but its results are unreadable: {error}");
+            Error::outcome_unknown(cause, write.request_id)
+        })
+    }
+
+    async fn read_states(&self, write: &Write, keys: Vec<&str>, at: Txid) -> Result<Vec<KeyState>> {
+        let reads: Vec<_> = keys.into_iter().map(|key| self.read_state(write, key, at)).collect();
+        try_join_all(reads).await
+    }
+
+    async fn read_state(&self, write: &Write, key: &str, at: Txid) -> Result<KeyState> {
+        let read = self.prepare_get(&write.request.tenant, key, Some(at.into()))?;
         let state = self.get_state();
         let _memory = state
             .limit_wait(async { Ok(state.reserve_read_memory(write.tenant_hash).await) })
             .await?;
-        let actual_txid = match self.route_read(read).await {
-            Ok(v1::response::Outcome::Get(response)) => response.txid,
-            Err(error) if error.get_code() != ErrorCode::HistoryExpired => return Err(error),
-            _ => {
-                return Err(Error::unavailable(format!("cannot read the conditions at txid {at}")));
+        match self.route_read(read).await {
+            Ok(v1::response::Outcome::Get(response)) => {
+                Ok(KeyState::new(Txid(response.txid), response.value.as_deref()))
             }
-        };
-        if actual_txid == condition.txid {
-            return Ok(());
+            Err(error) if error.get_code() != ErrorCode::HistoryExpired => Err(error),
+            _ => Err(Error::unavailable(format!("cannot read key {key:?} at txid {at}"))),
         }
-        Err(Error::condition_failed(&condition.key, actual_txid, describe_version(condition.txid)))
-    }
-
-    /// A condition may fail because this write is a retry of one that was committed.
-    async fn find_earlier_attempt(&self, write: &Write, error: Error) -> Result<v1::WriteResponse> {
-        if error.get_code() != ErrorCode::ConditionFailed {
-            return Err(error);
-        }
-        let identity =
-            RequestIdentity::new(write.tenant_hash, write.request_id, write.content_hash);
-        self.get_state().log.find_request(identity).await?.map(convert_commit).ok_or(error)
     }
 }

@@ -23,6 +23,6 @@ pub use context::{IndexConfig, IndexContext};
 pub use indexer::{IndexLog, planner, run_garbage_collector, run_indexer};
 pub use maintenance::{Progress, RebuildReport, VerifyReport, rebuild_index, verify_store};
 pub use read::{
-    DiffPage, HistoryPage, HistoryQuery, HistoryRecords, RangeQuery, ScanPage, Version,
+    DiffPage, HistoryPage, HistoryQuery, HistoryRecords, NewTimers, RangeQuery, ScanPage, Version,
 };
 pub use shard::ShardIndex;

@@ -50,6 +50,15 @@ pub enum Request {
         key: String,
         value_size_bytes: usize,
     },
+    /// Adds 1 to each key, in one transaction.
+    Add {
+        keys: Vec<String>,
+    },
+    ExpiringPut {
+        key: String,
+        value_size_bytes: usize,
+        ttl_ms: u64,
+    },
     Transaction {
         keys: Vec<String>,
         value_size_bytes: usize,
@@ -114,9 +123,11 @@ impl Case {
 
     pub fn get_max_request_count(&self) -> usize {
         match self.requests[0].0 {
-            Request::Put { .. } | Request::Transaction { .. } | Request::Import { .. } => {
-                MAX_WRITTEN_BYTES.div_ceil(self.get_request_size())
-            }
+            Request::Put { .. }
+            | Request::Add { .. }
+            | Request::ExpiringPut { .. }
+            | Request::Transaction { .. }
+            | Request::Import { .. } => MAX_WRITTEN_BYTES.div_ceil(self.get_request_size()),
             _ => usize::MAX,
         }
     }
@@ -144,6 +155,11 @@ pub async fn create_cases(client: &Client, datasets: &[Dataset]) -> Result<Vec<C
         for (name, requests) in list_writes(dataset) {
             cases.push(create_case(&format!("{name}/{}", dataset.label), "writes", requests));
         }
+    }
+    for key_count in [1, 100] {
+        let add = Request::Add { keys: (0..key_count).map(format_key).collect() };
+        let requests = vec![(add, Count::from_rows(key_count, 0))];
+        cases.push(create_case(&format!("add/{key_count}"), "counters", requests));
     }
     Ok(cases)
 }
@@ -229,12 +245,18 @@ fn list_writes(dataset: &Dataset) -> NamedRequests {
         let request = Request::Put { key: format_key(index), value_size_bytes };
         (request, Count::from_rows(1, value_size_bytes))
     };
+    let create_expiring_put = |index| {
+        let request =
+            Request::ExpiringPut { key: format_key(index), value_size_bytes, ttl_ms: 1000 };
+        (request, Count::from_rows(1, value_size_bytes))
+    };
     let row_count = ((3 << 20) / value_size_bytes.max(1)).min(100);
     let keys = (0..row_count).map(format_key).collect();
     let transaction = Request::Transaction { keys, value_size_bytes };
     let import = Request::Import { row_count: key_count, value_size_bytes };
     vec![
         ("put", sample_requests(key_count, create_put)),
+        ("expiring_put", sample_requests(key_count, create_expiring_put)),
         ("transaction", vec![(transaction, Count::from_rows(row_count, value_size_bytes))]),
         ("import", vec![(import, Count::from_rows(key_count, value_size_bytes))]),
     ]

@@ -18,6 +18,7 @@ pub mod record;
 pub mod sequencer;
 pub mod shard;
 pub mod state;
+pub mod timer;
 mod wire;
 
 pub use wire::ProtocolVersion;

@@ -6,15 +6,20 @@
 //!
 //! ```text
 //! header    size_bytes u32 | checksum u64 | txid u64 | commit_time_us u64
-//! body      tenant_hash u64 | request_id [16] | change_count u16 | tenant_length u8 |
-//!           writer_length u8 | tenant | writer | change...
-//! change    key_length u16 | value_length u32 (all ones for a delete) | key | value
+//! body      tenant_hash u64 | request_id [16] | record_count u16 | tenant_length u8 |
+//!           writer_length u8 | tenant | writer | [timers] | change...
+//! timers    clock_offset_us u64 | size_bytes u32 | a delete for each timer that has fired...
+//! change    key_length u16 | value_length u32 (all ones for a delete) | [ttl_ms u64] | key | value
 //! checksum  XXH3(body) xor XXH3(txid and commit_time_us)
 //! ```
+//!
+//! The highest bit of `record_count` marks the `timers` (see [`crate::timer`]), and that of `key_length`
+//! marks `ttl_ms`. Format 1 has neither.
 //!
 //! A *slice* is a concatenation of transactions.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use logkv_protocol::v1::{Mutation, Transaction};
@@ -22,15 +27,19 @@ use logkv_protocol::{KeySelector, RequestId, Tenant, TenantHash, Timestamp, Txid
 use logkv_runtime::prefetch_value;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::timer::Timer;
+
 const CHECKSUM: Range<usize> = 4..12;
 const STAMP: Range<usize> = 12..28;
 const TENANT_HASH_OFFSET: usize = STAMP.end;
 const REQUEST_ID_OFFSET: usize = 36;
-const CHANGE_COUNT_OFFSET: usize = 52;
+const RECORD_COUNT_OFFSET: usize = 52;
 const TENANT_LENGTH_OFFSET: usize = 54;
 const WRITER_LENGTH_OFFSET: usize = 55;
 const TENANT_OFFSET: usize = 56;
 const CHANGE_HEADER_BYTES: usize = 6;
+const TIMERS_HEADER_BYTES: usize = 12;
+const EXTENSION_FLAG: u16 = 1 << 15;
 const DELETE_MARKER: u32 = u32::MAX;
 
 /// Bytes that are not a valid transaction.
@@ -44,44 +53,110 @@ pub enum RecordError {
     ChecksumMismatch(Txid),
 }
 
+/// What a transaction writes. A list of mutations converts into it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Contents<'a> {
+    /// An add is encoded as a delete, which the sequencer replaces.
+    pub mutations: &'a [Mutation],
+    /// The encoded timers that it removes.
+    pub fired_timers: &'a [String],
+    /// See [`crate::state::StoreSettings::clock_offset`]. The sequencer corrects an outdated one.
+    pub clock_offset: Duration,
+}
+
+impl<'a, T: AsRef<[Mutation]> + ?Sized> From<&'a T> for Contents<'a> {
+    fn from(mutations: &'a T) -> Self {
+        Self { mutations: mutations.as_ref(), ..Self::default() }
+    }
+}
+
+impl Contents<'_> {
+    fn count_timers(self) -> usize {
+        let ttls = self.mutations.iter().filter_map(|mutation| mutation.ttl_ms);
+        self.fired_timers.len() + ttls.count()
+    }
+
+    fn get_fired_timers_size(self) -> usize {
+        self.fired_timers.iter().map(|timer| CHANGE_HEADER_BYTES + timer.len()).sum()
+    }
+}
+
 /// Returns the number of bytes that [`encode_transaction`] appends.
-pub fn get_encoded_size(tenant: Tenant<'_>, writer: &str, mutations: &[Mutation]) -> usize {
-    let get_change_size = |Mutation { key, value }: &Mutation| {
-        CHANGE_HEADER_BYTES + key.len() + value.as_ref().map_or(0, |value| value.len())
+pub fn get_encoded_size(tenant: Tenant<'_>, writer: &str, contents: Contents<'_>) -> usize {
+    let get_change_size = |mutation: &Mutation| {
+        CHANGE_HEADER_BYTES
+            + mutation.ttl_ms.as_ref().map_or(0, size_of_val)
+            + mutation.get_key().len()
+            + mutation.value.as_ref().map_or(0, Bytes::len)
     };
-    let changes_size_bytes: usize = mutations.iter().map(get_change_size).sum();
-    TENANT_OFFSET + tenant.name.len() + writer.len() + changes_size_bytes
+    let changes_size_bytes: usize = contents.mutations.iter().map(get_change_size).sum();
+    let timers_size_bytes = match contents.count_timers() {
+        0 => 0,
+        _ => TIMERS_HEADER_BYTES + contents.get_fired_timers_size(),
+    };
+    TENANT_OFFSET + tenant.name.len() + writer.len() + timers_size_bytes + changes_size_bytes
 }
 
 /// Appends a validated transaction to `buffer`, with a txid and a commit time of 0.
-pub fn encode_transaction(
+pub fn encode_transaction<'a>(
     buffer: &mut Vec<u8>,
     tenant: Tenant<'_>,
     request_id: RequestId,
     writer: &str,
-    mutations: &[Mutation],
+    contents: impl Into<Contents<'a>>,
 ) {
-    let start = buffer.len();
-    let size_bytes = get_encoded_size(tenant, writer, mutations);
+    let (start, contents) = (buffer.len(), contents.into());
+    let (size_bytes, timer_count) =
+        (get_encoded_size(tenant, writer, contents), contents.count_timers());
     buffer.reserve(size_bytes);
     buffer.put_u32_le(size_bytes as u32);
     buffer.put_bytes(0, CHECKSUM.len() + STAMP.len());
     buffer.put_u64_le(tenant.hash.0);
     buffer.put_slice(&request_id.0);
-    buffer.put_u16_le(mutations.len() as u16);
+    buffer.put_u16_le(add_flag(contents.mutations.len() + timer_count, timer_count > 0));
     buffer.put_u8(tenant.name.len() as u8);
     buffer.put_u8(writer.len().try_into().expect("writer must be at most 255 bytes"));
     buffer.put_slice(tenant.name.as_bytes());
     buffer.put_slice(writer.as_bytes());
-    for Mutation { key, value } in mutations {
-        buffer.put_u16_le(key.len() as u16);
-        buffer.put_u32_le(value.as_ref().map_or(DELETE_MARKER, |value| value.len() as u32));
-        buffer.put_slice(key.as_bytes());
-        buffer.put_slice(value.as_deref().unwrap_or_default());
+    if timer_count > 0 {
+        buffer.put_u64_le(contents.clock_offset.as_micros() as u64);
+        buffer.put_u32_le(contents.get_fired_timers_size() as u32);
+        contents.fired_timers.iter().for_each(|timer| encode_change(buffer, timer, None, None));
+    }
+    for mutation in contents.mutations {
+        encode_change(buffer, mutation.get_key(), mutation.value.as_deref(), mutation.ttl_ms);
     }
     let record = &mut buffer[start..];
     let checksum = compute_checksum(record);
     record[CHECKSUM].copy_from_slice(&checksum.to_le_bytes());
+}
+
+fn add_flag(number: usize, has_extension: bool) -> u16 {
+    number as u16 | if has_extension { EXTENSION_FLAG } else { 0 }
+}
+
+fn encode_change(buffer: &mut Vec<u8>, key: &str, value: Option<&[u8]>, ttl_ms: Option<u64>) {
+    buffer.put_u16_le(add_flag(key.len(), ttl_ms.is_some()));
+    buffer.put_u32_le(value.map_or(DELETE_MARKER, |value| value.len() as u32));
+    ttl_ms.into_iter().for_each(|ttl_ms| buffer.put_u64_le(ttl_ms));
+    buffer.put_slice(key.as_bytes());
+    buffer.put_slice(value.unwrap_or_default());
+}
+
+/// Encodes `view` again, with `clock_offset` and with its changes as `edit_changes` leaves them.
+pub(crate) fn rewrite_transaction(
+    view: TransactionView<'_>,
+    clock_offset: Duration,
+    edit_changes: impl FnOnce(&mut Vec<Mutation>),
+) -> Bytes {
+    let mut mutations: Vec<_> = view.iterate_changes().map(Mutation::from).collect();
+    edit_changes(&mut mutations);
+    let fired_timers: Vec<_> =
+        view.iterate_fired_timers().map(|change| Mutation::from(change).key).collect();
+    let contents = Contents { mutations: &mutations, fired_timers: &fired_timers, clock_offset };
+    let (mut record, writer) = (Vec::new(), String::from_utf8_lossy(view.get_writer()));
+    encode_transaction(&mut record, view.get_tenant(), view.get_request_id(), &writer, contents);
+    record.into()
 }
 
 /// Sets the txid and the commit time of the transaction at the start of `record`, which has been
@@ -114,7 +189,7 @@ fn compute_checksum(record: &[u8]) -> u64 {
 /// An encoded transaction, read in place.
 #[derive(Clone, Copy, Debug)]
 pub struct TransactionView<'a> {
-    /// Invariant: exactly one transaction, which is long enough for its tenant and writer.
+    /// Invariant: exactly one transaction, which is long enough for what precedes its changes.
     bytes: &'a [u8],
 }
 
@@ -125,6 +200,15 @@ pub struct ChangeView<'a> {
     pub key: &'a [u8],
     /// `None` for a delete.
     pub value: Option<&'a [u8]>,
+    /// The time to live of a put.
+    pub ttl_ms: Option<u64>,
+}
+
+impl From<ChangeView<'_>> for Mutation {
+    fn from(ChangeView { key, value, ttl_ms }: ChangeView<'_>) -> Self {
+        let key = String::from_utf8_lossy(key).into_owned();
+        Self { key, value: value.map(Bytes::copy_from_slice), add: None, ttl_ms }
+    }
 }
 
 impl<'a> TransactionView<'a> {
@@ -133,7 +217,11 @@ impl<'a> TransactionView<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self, RecordError> {
         let size_bytes = { bytes }.try_get_u32_le().map_err(|_| RecordError::Malformed)?;
         let view = Self { bytes: bytes.get(..size_bytes as usize).ok_or(RecordError::Malformed)? };
-        if view.bytes.len() < TENANT_OFFSET || view.bytes.len() < view.get_changes_offset() {
+        let length = view.bytes.len();
+        if length < TENANT_OFFSET
+            || view.has_timers() && length < view.get_timers_offset() + TIMERS_HEADER_BYTES
+            || length < view.get_changes_offset()
+        {
             return Err(RecordError::Malformed);
         }
         Ok(view)
@@ -145,7 +233,9 @@ impl<'a> TransactionView<'a> {
             return Err(RecordError::ChecksumMismatch(self.get_txid()));
         }
         let mut changes = self.iterate_changes();
-        if changes.by_ref().count() != self.get_change_count() || !changes.remaining.is_empty() {
+        let counts = changes.by_ref().map(|change| 1 + usize::from(change.ttl_ms.is_some()));
+        let record_count = counts.sum::<usize>() + self.iterate_fired_timers().count();
+        if record_count != self.get_record_count() || !changes.remaining.is_empty() {
             return Err(RecordError::Malformed);
         }
         Ok(())
@@ -198,16 +288,44 @@ impl<'a> TransactionView<'a> {
 
     /// Returns the ID of the token that wrote the transaction, as UTF-8.
     pub fn get_writer(self) -> &'a [u8] {
-        &self.bytes[self.get_writer_offset()..self.get_changes_offset()]
+        &self.bytes[self.get_writer_offset()..self.get_timers_offset()]
     }
 
-    /// Returns the number of changes, which is the transaction's share of a tail's record count.
-    pub fn get_change_count(self) -> usize {
-        usize::from((&self.bytes[CHANGE_COUNT_OFFSET..]).get_u16_le())
+    /// Returns the number of changes of keys and of timers, which is its share of a tail's records.
+    pub fn get_record_count(self) -> usize {
+        usize::from((&self.bytes[RECORD_COUNT_OFFSET..]).get_u16_le() & !EXTENSION_FLAG)
     }
 
-    /// Returns the encoded changes, which are equal for every attempt of one write.
-    pub fn get_encoded_changes(self) -> &'a [u8] {
+    /// Returns whether the transaction sets or removes a timer.
+    pub fn has_timers(self) -> bool {
+        (&self.bytes[RECORD_COUNT_OFFSET..]).get_u16_le() & EXTENSION_FLAG != 0
+    }
+
+    /// Returns the clock offset of its timers, or 0 without timers.
+    pub(crate) fn get_clock_offset(self) -> Duration {
+        let offset_us = self.has_timers().then(|| self.read_u64(self.get_timers_offset()));
+        Duration::from_micros(offset_us.unwrap_or(0))
+    }
+
+    /// Returns the encoded timers that it removes, without a value, and those that it sets, with an
+    /// empty value that is located in the record.
+    pub fn iterate_timer_changes(self) -> impl Iterator<Item = (String, Option<&'a [u8]>)> {
+        let (txid, start_time) =
+            (self.get_txid(), self.get_commit_time() - self.get_clock_offset());
+        let new_timers =
+            self.iterate_changes().filter_map(move |ChangeView { key, ttl_ms, .. }| {
+                let time = start_time + Duration::from_millis(ttl_ms?);
+                Some((
+                    Timer { time, txid, key: str::from_utf8(key).ok()? }.encode(),
+                    Some(&key[..0]),
+                ))
+            });
+        self.iterate_fired_timers()
+            .map(|change| (Mutation::from(change).key, None))
+            .chain(new_timers)
+    }
+
+    fn get_encoded_changes(self) -> &'a [u8] {
         &self.bytes[self.get_changes_offset()..]
     }
 
@@ -220,12 +338,8 @@ impl<'a> TransactionView<'a> {
     pub fn select_changes(self, selector: &KeySelector) -> Option<Transaction> {
         let matches = self.iterate_changes().filter(|change| selector.matches(change.key));
         prefetch_value(self.bytes);
-        let copy_change = |ChangeView { key, value }| Mutation {
-            key: String::from_utf8_lossy(key).into_owned(),
-            value: value.map(Bytes::copy_from_slice),
-        };
         let mut changes = Vec::with_capacity(matches.clone().count());
-        changes.extend(matches.map(copy_change));
+        changes.extend(matches.map(Mutation::from));
         (!changes.is_empty()).then(|| Transaction {
             txid: self.get_txid().0,
             commit_time_us: self.get_commit_time().0,
@@ -240,6 +354,23 @@ impl<'a> TransactionView<'a> {
     }
 
     fn get_changes_offset(self) -> usize {
+        self.get_fired_timers_range().end
+    }
+
+    fn get_fired_timers_range(self) -> Range<usize> {
+        let offset = self.get_timers_offset();
+        if !self.has_timers() {
+            return offset..offset;
+        }
+        let start = offset + TIMERS_HEADER_BYTES;
+        start..start + (&self.bytes[start - size_of::<u32>()..]).get_u32_le() as usize
+    }
+
+    fn iterate_fired_timers(self) -> Changes<'a> {
+        Changes { remaining: &self.bytes[self.get_fired_timers_range()] }
+    }
+
+    fn get_timers_offset(self) -> usize {
         self.get_writer_offset() + usize::from(self.bytes[WRITER_LENGTH_OFFSET])
     }
 
@@ -261,13 +392,15 @@ impl<'a> Iterator for Changes<'a> {
         let mut bytes = self.remaining;
         let key_length = bytes.try_get_u16_le().ok()?;
         let value_length = bytes.try_get_u32_le().ok()?;
-        let key = bytes.split_off(..usize::from(key_length))?;
+        let has_ttl = key_length & EXTENSION_FLAG != 0;
+        let ttl_ms = has_ttl.then(|| bytes.try_get_u64_le()).transpose().ok()?;
+        let key = bytes.split_off(..usize::from(key_length & !EXTENSION_FLAG))?;
         let value = match value_length {
             DELETE_MARKER => None,
             length => Some(bytes.split_off(..length as usize)?),
         };
         self.remaining = bytes;
-        Some(ChangeView { key, value })
+        Some(ChangeView { key, value, ttl_ms })
     }
 }
 
@@ -310,6 +443,25 @@ mod tests {
         assert_eq!((view.get_request_id(), view.get_writer()), (RequestId([7; 16]), &b"admin"[..]));
         let changes: Vec<_> = view.iterate_changes().map(|c| (c.key, c.value)).collect();
         assert_eq!(changes, [(&b"b"[..], Some(&b"1"[..])), (b"a", None), (b"c", Some(b""))]);
+    }
+
+    #[test]
+    fn rewritten_transaction_keeps_its_timers_apart_from_its_changes() {
+        let put = Mutation::put("k", "v").with_ttl(Duration::from_millis(2));
+        let (mutations, fired_timers) = (&[Mutation::delete("d"), put.clone()], &["fired".into()]);
+        let contents = Contents { mutations, fired_timers, clock_offset: Duration::ZERO };
+        let (mut record, tenant) = (Vec::new(), Tenant::parse("acme").unwrap());
+        encode_transaction(&mut record, tenant, RequestId([7; 16]), "admin", contents);
+        let (view, offset) = (TransactionView::parse(&record).unwrap(), Duration::from_micros(9));
+        let mut record = rewrite_transaction(view, offset, |all| drop(all.remove(0))).to_vec();
+        stamp_transaction(&mut record, Txid(42), Timestamp(99));
+        let view = TransactionView::parse(&record).unwrap();
+        view.verify_checksum().unwrap();
+        assert_eq!((view.get_writer(), view.get_record_count()), (&b"admin"[..], 3));
+        assert_eq!(view.iterate_changes().map(Mutation::from).collect::<Vec<_>>(), [put]);
+        let timer = Timer { time: Timestamp(2090), txid: Txid(42), key: "k" };
+        let expected = [("fired".into(), None), (timer.encode(), Some(&b""[..]))];
+        assert_eq!(view.iterate_timer_changes().collect::<Vec<_>>(), expected);
     }
 
     #[test]

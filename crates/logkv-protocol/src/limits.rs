@@ -12,6 +12,8 @@ pub const MAX_VALUE_BYTES: usize = 1 << 20;
 pub const MAX_TRANSACTION_OPERATIONS: usize = 1000;
 /// The most bytes of keys and values in a transaction.
 pub const MAX_TRANSACTION_BYTES: usize = 4 << 20;
+/// The longest time to live, which is 100 years.
+pub const MAX_TTL_MS: u64 = 36_525 * 24 * 3_600_000;
 /// The highest txid, which a JSON number holds exactly.
 pub const MAX_TXID: u64 = (1 << 53) - 1;
 /// The rows in a page whose request names no limit.

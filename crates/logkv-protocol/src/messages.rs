@@ -1,8 +1,10 @@
 //! Constructors and conversions for the generated messages.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
-use crate::v1::{DeleteRequest, Mutation, Point, PutRequest, TransactRequest, point};
+use crate::v1::{Add, DeleteRequest, Mutation, Point, PutRequest, TransactRequest, point};
 use crate::{Timestamp, Txid};
 
 impl From<Txid> for Point {
@@ -27,12 +29,39 @@ impl Point {
 impl Mutation {
     /// Sets `key` to `value`.
     pub fn put(key: impl Into<String>, value: impl Into<Bytes>) -> Self {
-        Self { key: key.into(), value: Some(value.into()) }
+        Self { key: key.into(), value: Some(value.into()), ..Self::default() }
     }
 
     /// Deletes `key`.
     pub fn delete(key: impl Into<String>) -> Self {
-        Self { key: key.into(), value: None }
+        Self { key: key.into(), ..Self::default() }
+    }
+
+    /// Sets `key` to `value`, or deletes it if that is `None`.
+    pub fn put_or_delete(key: impl Into<String>, value: Option<Bytes>) -> Self {
+        Self { key: key.into(), value, ..Self::default() }
+    }
+
+    /// Adds `delta` to `key`. For bounds, convert an [`Add`].
+    pub fn add(key: impl Into<String>, delta: i64) -> Self {
+        Add { key: key.into(), delta, min: None, max: None }.into()
+    }
+
+    /// Makes the version of this put or add expire after `ttl`, rounded up to milliseconds.
+    pub fn with_ttl(self, ttl: Duration) -> Self {
+        let ttl_ms = ttl.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX);
+        Self { ttl_ms: Some(ttl_ms), ..self }
+    }
+
+    /// Returns the key, which an add has in a field of its own.
+    pub fn get_key(&self) -> &str {
+        self.add.as_ref().map_or(&self.key, |add| &add.key)
+    }
+}
+
+impl From<Add> for Mutation {
+    fn from(add: Add) -> Self {
+        Self { add: Some(add.into()), ..Self::default() }
     }
 }
 

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use crate::limits::{
     DEFAULT_PAGE_ROWS, MAX_KEY_BYTES, MAX_PAGE_ROWS, MAX_TRANSACTION_BYTES,
-    MAX_TRANSACTION_OPERATIONS, MAX_TXID, MAX_VALUE_BYTES,
+    MAX_TRANSACTION_OPERATIONS, MAX_TTL_MS, MAX_TXID, MAX_VALUE_BYTES,
 };
-use crate::v1::{Condition, Mutation};
+use crate::v1::{Add, Condition, Mutation};
 use crate::{Error, KeySelector, Result, Txid};
 
 fn validate_size(name: &str, unit: &str, size: usize, limit: usize) -> Result<()> {
@@ -73,12 +73,31 @@ pub fn validate_transaction(conditions: &[Condition], mutations: &[Mutation]) ->
     }
     for mutation in mutations {
         let value_size_bytes = mutation.value.as_ref().map_or(0, |value| value.len());
-        validate_key(&mutation.key)?;
+        validate_mutation(mutation)?;
         validate_size("value", "bytes", value_size_bytes, MAX_VALUE_BYTES)?;
-        size_bytes += mutation.key.len() + value_size_bytes;
+        size_bytes += mutation.get_key().len() + value_size_bytes;
     }
     validate_size("transaction", "bytes of keys and values", size_bytes, MAX_TRANSACTION_BYTES)?;
     validate_distinct_keys(mutations)
+}
+
+fn validate_mutation(mutation: &Mutation) -> Result<()> {
+    let Mutation { key, value, add, ttl_ms } = mutation;
+    validate_key(mutation.get_key())?;
+    let cause = match (add.as_deref(), ttl_ms) {
+        (Some(_), _) if !key.is_empty() || value.is_some() => {
+            "has add together with key or value; expected only add.key".into()
+        }
+        (Some(Add { min: Some(min), max: Some(max), .. }), _) if min > max => {
+            format!("has min {min} and max {max}; expected min <= max")
+        }
+        (None, Some(_)) if value.is_none() => "is a delete with ttl_ms; expected none".into(),
+        (_, Some(ttl_ms)) if !(1..=MAX_TTL_MS).contains(ttl_ms) => {
+            format!("has ttl_ms {ttl_ms}; expected 1 to {MAX_TTL_MS}")
+        }
+        _ => return Ok(()),
+    };
+    Err(Error::invalid_argument(format!("mutation of key {:?} {cause}", mutation.get_key())))
 }
 
 fn validate_distinct_keys(mutations: &[Mutation]) -> Result<()> {
@@ -86,10 +105,8 @@ fn validate_distinct_keys(mutations: &[Mutation]) -> Result<()> {
         return Ok(());
     }
     let mut keys = BTreeSet::new();
-    match mutations.iter().find(|mutation| !keys.insert(&mutation.key)) {
-        Some(Mutation { key, .. }) => {
-            Err(Error::invalid_argument(format!("transaction mutates key {key:?} twice")))
-        }
+    match mutations.iter().map(Mutation::get_key).find(|key| !keys.insert(*key)) {
+        Some(key) => Err(Error::invalid_argument(format!("transaction mutates key {key:?} twice"))),
         None => Ok(()),
     }
 }

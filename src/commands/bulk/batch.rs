@@ -43,7 +43,7 @@ impl Batch {
     /// Identifies the keys and the values.
     pub fn compute_digest(&self) -> String {
         let mut hasher = Xxh3::new();
-        for Mutation { key, value } in &self.mutations {
+        for Mutation { key, value, .. } in &self.mutations {
             for field in [key.as_bytes(), value.as_deref().unwrap_or_default()] {
                 hasher.update(&(field.len() as u32).to_le_bytes());
                 hasher.update(field);

@@ -77,7 +77,7 @@ pub async fn restore_prefix(connection: &Connection, arguments: RestoreArguments
         ..Default::default()
     });
     let revert_difference = |v1::Difference { key, from, to }| Change {
-        mutation: v1::Mutation { key, value: from.map(|version| version.value) },
+        mutation: v1::Mutation::put_or_delete(key, from.map(|version| version.value)),
         if_txid: Some(to.map_or(0, |version| version.txid)),
     };
     let convert_page = move |page: v1::DiffResponse| {

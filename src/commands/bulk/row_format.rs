@@ -1,7 +1,7 @@
 //! The meaning of an imported row's fields.
 //!
 //! Text such as `test` is valid Base64, so an encoding is never guessed. A field which says that the
-//! row is anything but a permanent put of its `value` is either understood or refused.
+//! row is anything but a plain put of its `value` is either understood or refused.
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -52,12 +52,14 @@ impl FormatArguments {
     /// Returns the put that `row` describes.
     pub fn decode_row(&self, row: Row) -> Result<v1::Mutation> {
         let Row { mut key, mut value, value_base64, other_fields, .. } = row;
-        let mut is_encoded = self.format != Format::Logkv;
+        let (mut is_encoded, mut ttl_ms) = (self.format != Format::Logkv, None);
         for (name, field) in
             other_fields.iter().filter(|(name, _)| !self.ignore_field.contains(name))
         {
             if name == "base64" && *field == true {
                 is_encoded = true;
+            } else if name == "ttl_ms" && field.as_u64().is_some_and(|number| number > 0) {
+                ttl_ms = field.as_u64();
             } else if let Some(cause) = describe_unsupported_field(self.format, name, field) {
                 return Err(Error::invalid_argument(format!(
                     "field {name:?} {cause}, or pass --ignore-field {name}"
@@ -77,9 +79,10 @@ impl FormatArguments {
                 v1::Mutation::put(key, decode_base64("value", &text)?)
             }
             (value, value_base64) => {
-                json::Mutation { op: json::Operation::Put, key, value, value_base64 }.try_into()?
+                json::Mutation { key, value, value_base64, ..Default::default() }.try_into()?
             }
         };
+        let put = v1::Mutation { ttl_ms, ..put };
         validate_transaction(&[], std::slice::from_ref(&put))?;
         Ok(put)
     }
@@ -117,7 +120,7 @@ fn describe_unsupported_field(format: Format, name: &str, field: &Value) -> Opti
         _ if names_encoding && !is_any_of(&["utf-8", "utf8", "text"]) => {
             Some("names an encoding; use \"value_base64\" or \"base64\": true instead")
         }
-        _ if names_expiry => Some("names an expiry, but an imported key is permanent; remove it"),
+        _ if names_expiry => Some("names an expiry; write it as a positive integer \"ttl_ms\""),
         _ => None,
     }
 }

@@ -25,9 +25,10 @@ from logkv._errors import (
 )
 from logkv._streams import AsyncStream
 from logkv._sync_client import Client, Stream
-from logkv._types import Change, Commit, Difference, Entry, Point, Transaction, Value
+from logkv._types import Add, Change, Commit, Difference, Entry, Point, Transaction, Value
 
 __all__ = [
+    "Add",
     "AsyncClient",
     "AsyncStream",
     "Change",

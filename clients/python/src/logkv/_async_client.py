@@ -13,16 +13,20 @@ from logkv._requests import execute_request, execute_requests, require_response
 from logkv._routing import Router, RouterPool
 from logkv._streams import AsyncStream, open_stream
 from logkv._types import (
+    Add,
     Commit,
     Difference,
+    Duration,
     Entry,
     Point,
     Transaction,
     Value,
     decode_commit,
     decode_entry,
+    encode_add,
     encode_point,
     encode_selector,
+    encode_ttl,
     encode_value,
 )
 from logkv.v1 import logkv_pb2 as v1
@@ -87,13 +91,42 @@ class AsyncClient:
         }
 
     async def put(
-        self, key: str, value: Value, *, if_txid: int | None = None, request_id: UUID | None = None
+        self,
+        key: str,
+        value: Value,
+        *,
+        if_txid: int | None = None,
+        ttl: Duration | None = None,
+        request_id: UUID | None = None,
     ) -> Commit:
-        """Writes `key`. `if_txid` requires that version, or with 0 that the key is absent."""
-        if if_txid is None and request_id is None:
+        """Writes `key`. `if_txid` requires that version, or with 0 that the key is absent.
+
+        With `ttl`, the store deletes this version after that time, unless it is replaced.
+        """
+        if if_txid is None and ttl is None and request_id is None:
             return decode_commit((await self._execute_request(self._create_put(key, value))).write)
         conditions = None if if_txid is None else {key: if_txid}
-        return await self.transact({key: value}, conditions=conditions, request_id=request_id)
+        return await self.transact(
+            {key: value}, conditions=conditions, ttl=ttl, request_id=request_id
+        )
+
+    async def add(
+        self,
+        key: str,
+        delta: int = 1,
+        *,
+        min: int | None = None,
+        max: int | None = None,
+        ttl: Duration | None = None,
+        request_id: UUID | None = None,
+    ) -> int:
+        """Adds `delta` to the decimal integer in `key`, or to 0, and returns the result.
+
+        Raises:
+            ConditionFailedError: The result is out of bounds, or the value is not an integer.
+        """
+        adds = {key: Add(delta, min, max)}
+        return (await self.transact(adds=adds, ttl=ttl, request_id=request_id)).results[key]
 
     async def put_many(self, values: Mapping[str, Value]) -> dict[str, Commit]:
         """Writes each key in a transaction of its own, in no particular order.
@@ -130,12 +163,15 @@ class AsyncClient:
         puts: Mapping[str, Value] | None = None,
         deletes: Iterable[str] = (),
         *,
+        adds: Mapping[str, int | Add] | None = None,
         conditions: Mapping[str, int] | None = None,
+        ttl: Duration | Mapping[str, Duration] | None = None,
         request_id: UUID | None = None,
     ) -> Commit:
-        """Applies `puts` and `deletes` under one txid.
+        """Applies `puts`, `deletes` and `adds` under one txid.
 
         `conditions` maps keys to their required versions, where 0 requires an absent key.
+        `ttl` is the time to live of every put and add, or maps some of their keys to one.
         `request_id` repeats a write that raised `OutcomeUnknownError`.
         """
         # Filled in place, because a constructor copies the messages that it takes.
@@ -145,8 +181,16 @@ class AsyncClient:
         for key, txid in (conditions or {}).items():
             # Assigned, because the constructor would read `None` as 0.
             request.conditions.add(key=key).txid = txid
-        for key, value in (puts or {}).items():
-            request.mutations.add(key=key, value=encode_value(value))
+        puts, adds = puts or {}, adds or {}
+        ttls = ttl if isinstance(ttl, Mapping) else dict.fromkeys([*puts, *adds], ttl)
+        if unknown_keys := ttls.keys() - puts.keys() - adds.keys():
+            raise ValueError(f"ttl names {sorted(unknown_keys)}; expected keys of puts or adds")
+        for key, value in puts.items():
+            request.mutations.add(
+                key=key, value=encode_value(value), ttl_ms=encode_ttl(ttls.get(key))
+            )
+        for key, add in adds.items():
+            request.mutations.add(add=encode_add(key, add), ttl_ms=encode_ttl(ttls.get(key)))
         for key in _list_keys(deletes):
             request.mutations.add(key=key)
         return decode_commit((await self._execute_request(message)).write)

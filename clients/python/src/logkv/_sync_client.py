@@ -101,6 +101,7 @@ class Client:
     get = _wrap_call(AsyncClient.get)
     get_many = _wrap_call(AsyncClient.get_many)
     put = _wrap_call(AsyncClient.put)
+    add = _wrap_call(AsyncClient.add)
     put_many = _wrap_call(AsyncClient.put_many)
     delete = _wrap_call(AsyncClient.delete)
     transact = _wrap_call(AsyncClient.transact)

@@ -1,6 +1,6 @@
 """The public value types, and their conversion from and to gRPC messages."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 from typing import TypeAlias
 from uuid import UUID
@@ -12,6 +12,9 @@ Point: TypeAlias = int | str | datetime | timedelta
 
 Value: TypeAlias = bytes | bytearray | memoryview | str
 """A value to write. A `str` is stored as UTF-8."""
+
+Duration: TypeAlias = float | timedelta
+"""A number is in seconds."""
 
 _UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
@@ -27,18 +30,29 @@ class Entry:
 
 @dataclass(slots=True)
 class Commit:
-    """The result of a write."""
+    """The result of a write. `results` has the value that each add wrote."""
 
     txid: int
     commit_time: datetime
+    results: dict[str, int] = field(default_factory=dict)
+
+
+@dataclass(slots=True)
+class Add:
+    """An add whose result must be from `min` to `max`, inclusive."""
+
+    delta: int
+    min: int | None = None
+    max: int | None = None
 
 
 @dataclass(slots=True)
 class Change:
-    """A put, or a delete if `value` is `None`."""
+    """A put, or a delete if `value` is `None`. `ttl` is the time to live of a put, in seconds."""
 
     key: str
     value: bytes | None
+    ttl: float | None = None
 
 
 @dataclass(slots=True)
@@ -88,6 +102,24 @@ def encode_value(value: Value) -> bytes:
     raise TypeError(f"value has type {type(value).__name__}; expected bytes or str")
 
 
+def encode_ttl(ttl: Duration | None) -> int | None:
+    """Returns milliseconds, rounded up."""
+    if ttl is None:
+        return None
+    duration = ttl if isinstance(ttl, timedelta) else timedelta(seconds=ttl)
+    if duration <= timedelta(0):
+        raise ValueError(f"ttl is {ttl}; expected a positive duration")
+    return -(-duration // timedelta(milliseconds=1))
+
+
+def encode_add(key: str, add: int | Add) -> v1.Add:
+    add = add if isinstance(add, Add) else Add(add)
+    message = v1.Add(key=key, min=add.min, max=add.max)
+    # Assigned, because the constructor would read `None` as 0.
+    message.delta = add.delta
+    return message
+
+
 def encode_selector(prefix: str | None, key: str | None) -> v1.Selector:
     if key is None:
         return v1.Selector(prefix=prefix or "")
@@ -101,12 +133,17 @@ def decode_entry(key: str, response: v1.GetResponse) -> Entry | None:
 
 
 def decode_commit(response: v1.WriteResponse) -> Commit:
-    return Commit(response.txid, _decode_time(response.commit_time_us))
+    results = {result.key: result.value for result in response.results}
+    return Commit(response.txid, _decode_time(response.commit_time_us), results)
 
 
 def decode_transaction(message: v1.Transaction) -> Transaction:
     changes = [
-        Change(change.key, change.value or (b"" if change.HasField("value") else None))
+        Change(
+            change.key,
+            change.value or (b"" if change.HasField("value") else None),
+            change.ttl_ms / 1000 or None,
+        )
         for change in message.changes
     ]
     commit_time, request_id = _decode_time(message.commit_time_us), UUID(bytes=message.request_id)

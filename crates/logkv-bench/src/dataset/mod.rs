@@ -35,6 +35,14 @@ pub struct Tenant {
 }
 
 impl Tenant {
+    /// Returns the tenant that takes this one's adds and expiring writes. The store decides their changes,
+    /// so only the history check covers them, and the verifier's model of this tenant stays exact.
+    pub fn get_companion_name(&self) -> String {
+        format!("{}-c", self.name)
+    }
+}
+
+impl Tenant {
     /// Returns the ID of `value`, or a message that no write produced it.
     pub fn identify_value(&self, key: u32, value: Option<&[u8]>) -> Result<ValueId, String> {
         let Some(value) = value else { return Ok(ValueId::ABSENT) };

@@ -50,6 +50,8 @@ pub struct Settings {
     pub initial_txid: u64,
     /// The period at which the sampled tenants' logs are collected, before they expire.
     pub replay_period: Duration,
+    /// See [`Tenant::get_companion_name`].
+    pub has_companions: bool,
 }
 
 /// What the threads and the coordinator exchange.

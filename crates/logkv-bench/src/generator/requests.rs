@@ -81,7 +81,30 @@ impl ThreadState {
                 let snapshot = self.choose_snapshot(call, scan.age_us);
                 self.begin_scan(call, *scan, snapshot);
             }
+            Action::Add { key } => {
+                self.begin_companion_write(
+                    call,
+                    vec![v1::Mutation::add(format!("counters/{key}"), 1)],
+                );
+            }
+            Action::ExpiringWrite { first_key, key_count, ttl_ms } => {
+                let create_put = |key| {
+                    let size_bytes = self.value_sizes.sample_size(&mut self.random);
+                    let (_, value) = self.encoder.encode_value(0, key, size_bytes);
+                    let ttl_ms = Some(ttl_ms.into());
+                    v1::Mutation { ttl_ms, ..v1::Mutation::put(format!("sessions/{key}"), value) }
+                };
+                let mutations = (first_key..first_key + key_count).map(create_put).collect();
+                self.begin_companion_write(call, mutations);
+            }
         }
+    }
+
+    fn begin_companion_write(&mut self, call: Call, mutations: Vec<v1::Mutation>) {
+        let tenant = self.tenants[call.tenant as usize].get_companion_name();
+        let size_bytes = mutations.iter().flat_map(|each| &each.value).map(Bytes::len).sum();
+        let request = v1::TransactRequest { tenant, mutations, ..Default::default() };
+        self.queue_request(call, Work::CompanionWrite { size_bytes }, Operation::Transact(request));
     }
 
     fn choose_snapshot(&self, call: Call, age_us: Option<u64>) -> Snapshot {
@@ -112,7 +135,7 @@ impl ThreadState {
         let request_id = Bytes::new();
         let operation = if write.key_count == 1 && condition.is_none() {
             match mutations.next().expect("key_count is 1") {
-                v1::Mutation { key, value: Some(value) } => {
+                v1::Mutation { key, value: Some(value), .. } => {
                     Operation::Put(v1::PutRequest { tenant, key, value, request_id })
                 }
                 v1::Mutation { key, .. } => {
@@ -152,7 +175,7 @@ impl ThreadState {
         let key = tenant.keys.get_key(key);
         pending.values.push(id.unwrap_or(ValueId::ABSENT));
         pending.size_bytes += key.len() + size_bytes.unwrap_or(0);
-        v1::Mutation { key, value: value.map(Bytes::from) }
+        v1::Mutation::put_or_delete(key, value.map(Bytes::from))
     }
 
     pub fn queue_request(&mut self, call: Call, work: Work, operation: Operation) {

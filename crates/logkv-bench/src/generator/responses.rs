@@ -66,8 +66,8 @@ impl ThreadState {
                 Work::Write(pending) => Some((request.call.tenant, pending.write.first_key)),
                 _ => None,
             }));
-            for &(tag, response, time_us) in batch {
-                self.complete_request(tag, Ok(Outcome::Write(response)), time_us);
+            for (tag, response, time_us) in batch {
+                self.complete_request(*tag, Ok(Outcome::Write(response.clone())), *time_us);
             }
         }
         acknowledgements.drain(..count);
@@ -83,6 +83,7 @@ impl ThreadState {
         let size_bytes = match (work, result) {
             (Work::Write(write), result) => self.complete_write(call, &write, result, now_us),
             (_, Err(error)) => Err(error),
+            (Work::CompanionWrite { size_bytes }, Ok(Outcome::Write(_))) => Ok(size_bytes),
             (Work::Get { key, snapshot }, Ok(Outcome::Get(response))) => {
                 self.check_get(call, key, snapshot, &response);
                 Ok(response.value.map_or(0, |value| value.len()))

@@ -58,6 +58,7 @@ pub enum Work {
     GetAbsent { key: u32, snapshot: Snapshot },
     Update { key: u32, snapshot: Snapshot, is_conditional: bool },
     Scan(Box<ScanProgress>),
+    CompanionWrite { size_bytes: usize },
 }
 
 pub struct PendingRequest {

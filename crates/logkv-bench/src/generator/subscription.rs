@@ -159,7 +159,7 @@ impl Subscription {
     pub fn record_batch(&mut self, batch: &v1::ChangeBatch, received_us: u64) {
         // A watch reports only the size of its catch-up.
         if self.plan.replay_metric.is_some() || self.catch_up_txid.is_some() {
-            for v1::Mutation { key, value } in
+            for v1::Mutation { key, value, .. } in
                 batch.transactions.iter().flat_map(|item| &item.changes)
             {
                 self.size_bytes += key.len() + value.as_ref().map_or(0, |value| value.len());
@@ -175,7 +175,7 @@ impl Subscription {
         let (tenant, selection) = (&self.tenants[self.plan.tenant as usize], &self.plan.selection);
         for v1::Transaction { txid, changes, .. } in &batch.transactions {
             let first_index = events.len();
-            for v1::Mutation { key, value } in changes {
+            for v1::Mutation { key, value, .. } in changes {
                 let index =
                     tenant.keys.find_index(key).filter(|index| selection.keys.contains(index));
                 let index = index.ok_or_else(|| {

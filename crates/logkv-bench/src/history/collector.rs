@@ -47,8 +47,10 @@ impl LogCollector {
         history: HistorySender,
     ) -> Self {
         let sampled = tenants.iter().filter(|tenant| tenant.is_sampled);
-        let mut positions: Vec<Position> =
-            sampled.map(|tenant| (tenant.name.clone(), None)).collect();
+        let companions = sampled.clone().filter(|_| settings.has_companions);
+        let names = sampled.map(|tenant| tenant.name.clone());
+        let names = names.chain(companions.map(Tenant::get_companion_name));
+        let mut positions: Vec<Position> = names.map(|name| (name, None)).collect();
         let Settings { clock, initial_txid, replay_period, .. } = *settings;
         let replayer = Replayer { store, clock, initial_txid, history };
         let (finish, mut finished) = oneshot::channel();

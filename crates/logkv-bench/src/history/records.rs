@@ -1,8 +1,8 @@
 //! Converts requests and responses into history records, independently of the verifier's model.
 
 use logkv_check::{
-    Condition, End, Event, Get, KeyValue, Operation, Outcome, REASON_EXPIRED, Record, Scan, Stream,
-    Transaction, Write,
+    End, Event, Get, KeyValue, Operation, Outcome, REASON_EXPIRED, Record, Scan, Stream,
+    Transaction, Write, format_number_digest,
 };
 use logkv_client::v1::{point, request, response};
 use logkv_client::{Error, ErrorCode, KeySelector, Result, v1};
@@ -11,7 +11,8 @@ use crate::dataset::Tenant;
 use crate::plan::StreamPlan;
 
 fn hash_value(value: &[u8]) -> String {
-    format!("{:016x}", xxhash_rust::xxh3::xxh3_64(value))
+    format_number_digest(value)
+        .unwrap_or_else(|| format!("{:016x}", xxhash_rust::xxh3::xxh3_64(value)))
 }
 
 fn convert_mutation(mutation: &v1::Mutation) -> KeyValue {
@@ -40,14 +41,8 @@ pub fn begin_record(request: &request::Operation, row_count: usize, invoke_us: u
         request::Operation::Delete(v1::DeleteRequest { tenant, key, .. }) => {
             (tenant, Operation::Delete(Write { key: key.clone(), ..Default::default() }))
         }
-        request::Operation::Transact(v1::TransactRequest {
-            tenant, conditions, mutations, ..
-        }) => {
-            let conditions = (conditions.iter())
-                .map(|condition| Condition { key: condition.key.clone(), txid: condition.txid })
-                .collect();
-            let mutations = mutations.iter().map(convert_mutation).collect();
-            (tenant, Operation::Txn(Transaction { conditions, mutations, txid: None }))
+        request::Operation::Transact(request) => {
+            (&request.tenant, Operation::Txn(Transaction::from_request(request, hash_value)))
         }
         request::Operation::Get(v1::GetRequest { tenant, key, as_of }) => {
             let as_of_txid = get_txid(as_of.as_ref());
@@ -75,11 +70,12 @@ pub fn complete_record(record: &mut Record, result: &Result<response::Outcome>, 
     match (&mut record.operation, result) {
         (_, Err(error)) => record_error(record, error),
         (
-            Operation::Put(Write { txid, .. })
-            | Operation::Delete(Write { txid, .. })
-            | Operation::Txn(Transaction { txid, .. }),
+            Operation::Put(Write { txid, .. }) | Operation::Delete(Write { txid, .. }),
             Ok(response::Outcome::Write(response)),
         ) => *txid = Some(response.txid),
+        (Operation::Txn(transaction), Ok(response::Outcome::Write(response))) => {
+            transaction.record_response(response)
+        }
         (Operation::Get(get), Ok(response::Outcome::Get(response))) => {
             get.value_hash = response.value.as_deref().map(hash_value);
             get.read_txid = Some(response.read_txid);

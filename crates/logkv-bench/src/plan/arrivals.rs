@@ -222,6 +222,11 @@ impl Arrivals {
                     if group.keys == KeyChoice::First { Selection::ALL } else { selection };
                 Action::Scan(Box::new(Scan { selection, first_key, row_count: key_count, age_us }))
             }
+            OperationKind::Add => Action::Add { key },
+            OperationKind::ExpiringWrite => {
+                let ttl_ms = group.ttl.expect("the workload is validated").as_millis() as u32;
+                Action::ExpiringWrite { first_key: key, key_count, ttl_ms }
+            }
             OperationKind::Update => Action::Update { key, is_conditional: false },
             OperationKind::ConditionalUpdate => Action::Update { key, is_conditional: true },
         };

@@ -46,6 +46,14 @@ pub enum Action {
         key: u32,
         is_conditional: bool,
     },
+    Add {
+        key: u32,
+    },
+    ExpiringWrite {
+        first_key: u32,
+        key_count: u32,
+        ttl_ms: u32,
+    },
 }
 
 /// One transaction on consecutive keys.

@@ -29,6 +29,9 @@ pub struct OperationGroup {
     /// If set, each read's age is uniform from `age` to this.
     #[serde(with = "crate::workload::duration_text")]
     pub max_age: Option<Duration>,
+    /// The time to live of an expiring write.
+    #[serde(with = "crate::workload::duration_text")]
+    pub ttl: Option<Duration>,
     /// The period at which every tenant's popular keys are replaced with others.
     #[serde(with = "crate::workload::duration_text")]
     pub hot_set_period: Option<Duration>,
@@ -53,6 +56,7 @@ impl Default for OperationGroup {
             max_key_count: None,
             age: None,
             max_age: None,
+            ttl: None,
             hot_set_period: None,
             from: Duration::ZERO,
             until: None,
@@ -78,6 +82,8 @@ impl OperationGroup {
             (OperationKind::Scan, Some(_)) => "as_of_scan",
             (OperationKind::Update, _) => "update",
             (OperationKind::ConditionalUpdate, _) => "conditional_update",
+            (OperationKind::Add, _) => "add",
+            (OperationKind::ExpiringWrite, _) => "expiring_write",
         })
     }
 }
@@ -92,6 +98,10 @@ pub enum OperationKind {
     Update,
     /// A get, then a put on the condition that the key is unchanged. It is not retried.
     ConditionalUpdate,
+    /// Adds 1 to a counter of the tenant's companion.
+    Add,
+    /// Puts keys of the tenant's companion, with a time to live.
+    ExpiringWrite,
 }
 
 /// Moves the requests to the tenant of the next rank every `period`, among `tenant_count` tenants.

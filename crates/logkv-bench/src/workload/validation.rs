@@ -50,13 +50,24 @@ impl OperationGroup {
         check_range(&get_field("rate_per_s"), self.rate_per_s, 0.001..=1e9)?;
         check_range(&get_field("delete_fraction"), self.delete_fraction, 0.0..=1.0)?;
         let max_key_count = match self.kind {
-            OperationKind::Write => 1000,
+            OperationKind::Write | OperationKind::ExpiringWrite => 1000,
             OperationKind::Scan => 10_000,
             _ => 1,
         };
         check_range(&get_field("key_count"), self.key_count, 1..=max_key_count)?;
         let key_count = self.max_key_count.unwrap_or(self.key_count);
         check_range(&get_field("max_key_count"), key_count, self.key_count..=max_key_count)?;
+        let has_valid_ttl = match self.kind {
+            OperationKind::ExpiringWrite => {
+                self.ttl.is_some_and(|ttl| (1..=u32::MAX.into()).contains(&ttl.as_millis()))
+            }
+            _ => self.ttl.is_none(),
+        };
+        ensure!(
+            has_valid_ttl,
+            "{} must be 1 ms to 49 days in an expiring_write, and otherwise absent",
+            get_field("ttl")
+        );
         let is_read = matches!(self.kind, OperationKind::Get | OperationKind::Scan);
         ensure!(is_read || self.age.is_none(), "{} needs a get or a scan", get_field("age"));
         let is_ordered = self.max_age.is_none() || self.age.is_some() && self.age <= self.max_age;

@@ -74,7 +74,7 @@ impl Log {
     fn replay_state(&self, tenant: &str, txid: u64) -> BTreeMap<&str, (&bytes::Bytes, u64)> {
         let mut state = BTreeMap::new();
         for transaction in self.get_transactions(tenant, 0, txid) {
-            for v1::Mutation { key, value } in &transaction.changes {
+            for v1::Mutation { key, value, .. } in &transaction.changes {
                 match value {
                     Some(value) => state.insert(key.as_str(), (value, transaction.txid)),
                     None => state.remove(key.as_str()),
@@ -104,7 +104,11 @@ impl Log {
         match defect {
             Defect::UnknownOutcome => Err(Error::new(ErrorCode::OutcomeUnknown, "injected")),
             Defect::Refusal | Defect::RefusedWriteApplied => Err(Error::unavailable("injected")),
-            _ => Ok(Outcome::Write(v1::WriteResponse { txid, commit_time_us: 0 })),
+            _ => Ok(Outcome::Write(v1::WriteResponse {
+                txid,
+                commit_time_us: 0,
+                results: Vec::new(),
+            })),
         }
     }
 

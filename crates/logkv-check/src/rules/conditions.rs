@@ -3,7 +3,7 @@
 
 use super::TenantCheck;
 use crate::Rule;
-use crate::history::{Symbol, Write};
+use crate::history::{Add, Symbol, Write};
 use crate::log::Entry;
 
 /// Returns the txid that a condition must name to hold after `entry`.
@@ -46,19 +46,27 @@ impl TenantCheck<'_> {
             if end_txid > self.log.through_txid && self.log.incomplete_reason.is_some() {
                 continue;
             }
-            let becomes_false = |&(key, required_txid): &(Symbol, u64)| {
+            let iterate_concurrent = |key| {
                 let versions = self.log.get_versions(key);
                 (versions[versions.partition_point(|entry| entry.txid <= first_txid)..].iter())
                     .take_while(|entry| entry.txid < end_txid)
-                    .any(|entry| get_version_txid(entry) != required_txid)
+            };
+            let becomes_false = |&(key, required_txid): &(Symbol, u64)| {
+                iterate_concurrent(key).any(|entry| get_version_txid(entry) != required_txid)
+            };
+            let can_fail = |add: &Add| {
+                let mut txids =
+                    iterate_concurrent(add.key).map(|entry| entry.txid).chain([first_txid]);
+                txids.any(|txid| self.compute_sum(add, txid).is_none())
             };
             if self.find_false_condition(write, first_txid).is_none()
                 && !write.conditions.iter().any(becomes_false)
+                && !write.adds.iter().any(can_fail)
             {
                 let message = format!(
                     "the transaction failed a condition, but all {} held from txid {first_txid} \
                      until it completed",
-                    write.conditions.len()
+                    write.conditions.len() + write.adds.len()
                 );
                 self.add_violation(write.call.line, Rule::ConditionWronglyFailed, message);
             }

@@ -1,6 +1,8 @@
 //! The rules, one module per kind of request.
 
+mod adds;
 mod conditions;
+mod expiry;
 mod reads;
 mod registers;
 mod streams;

@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
+use foldhash::HashSet;
 use porcupine_rs::{CheckResult, Model, Operation};
 use rayon::prelude::*;
 
@@ -59,9 +60,19 @@ impl TenantCheck<'_> {
             .map(|get| (get.result.0, &get.call, Access::Read(get.result.1)));
         let mut accesses: Vec<KeyAccess<'_>> = writes.chain(reads).collect();
         accesses.par_sort_unstable_by_key(|(key, call, _)| (*key, call.invoke_us, call.line));
+        // These keys have writes that no record describes.
+        let mut opaque_keys = HashSet::default();
+        for write in &self.history.writes {
+            let adds = write.adds.iter().filter(|_| write.call.outcome == Outcome::Unknown);
+            opaque_keys
+                .extend(adds.map(|add| add.key).chain(write.ttls_us.iter().map(|ttl| ttl.0)));
+        }
         let results: Vec<_> = (accesses.par_chunk_by(|left, right| left.0 == right.0))
             .filter(|accesses| accesses.iter().any(|access| matches!(access.2, Access::Read(_))))
-            .map(|accesses| (accesses, search_linearization(accesses)))
+            .map(|accesses| match opaque_keys.contains(&accesses[0].0) {
+                true => (accesses, CheckResult::Unknown),
+                false => (accesses, search_linearization(accesses)),
+            })
             .collect();
         for (accesses, result) in results {
             if result == CheckResult::Unknown {

@@ -3,7 +3,8 @@
 //! An acknowledged write names its txid. The other transactions must come from writes with an
 //! unknown outcome and the same mutations. Deletes have no unique value, so several writes may
 //! qualify. A write that began earlier can explain every txid that a later one can, so it is enough
-//! to pair transactions in txid order with writes in invocation order.
+//! to pair transactions in txid order with writes in invocation order. The mutations of an add
+//! depend on its txid, so such writes are tried in that order. The store itself writes expiries.
 
 use std::collections::VecDeque;
 
@@ -11,6 +12,7 @@ use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
 
 use super::TenantCheck;
+use super::expiry::Deadlines;
 use crate::history::{Change, Write};
 use crate::log::{Entry, collect_changes};
 use crate::{Outcome, Report, Rule};
@@ -27,12 +29,13 @@ struct Candidates<'a> {
 
 impl<'a> TenantCheck<'a> {
     pub(super) fn check_writes(&mut self) {
-        let mut acknowledged_txids = HashSet::default();
+        let (mut acknowledged_txids, mut deadlines) = (HashSet::default(), Deadlines::default());
         for write in &self.history.writes {
             if let Some(txid) = write.txid {
                 self.check_txid_order(write, txid);
                 if self.check_presence(write, txid) {
                     acknowledged_txids.insert(txid);
+                    deadlines.add_write(write, txid);
                 }
             }
         }
@@ -40,10 +43,15 @@ impl<'a> TenantCheck<'a> {
             .filter(|entries| !acknowledged_txids.contains(&entries[0].txid))
             .collect();
         let mut candidates = self.collect_candidates(&unattributed);
+        let mut unknown_adds: Vec<_> = (self.history.writes.iter())
+            .filter(|write| write.call.outcome == Outcome::Unknown && !write.adds.is_empty())
+            .collect();
+        unknown_adds.sort_by_key(|write| write.call.invoke_us);
         for entries in unattributed {
             let changes = collect_changes(entries);
             let candidates = candidates.get_mut(&changes).expect("every transaction has an entry");
-            self.attribute_transaction(entries[0], &changes, candidates);
+            let sources = (&mut unknown_adds, &mut deadlines);
+            self.attribute_transaction(entries[0], &changes, candidates, sources);
         }
     }
 
@@ -69,6 +77,7 @@ impl<'a> TenantCheck<'a> {
         let logged = collect_changes(self.log.get_transaction(txid));
         if *write.mutations == *logged {
             self.check_conditions_at_commit(write, txid);
+            self.check_sums(write, txid);
             return true;
         }
         let is_partial = logged.iter().any(|change| write.mutations.binary_search(change).is_ok());
@@ -109,16 +118,28 @@ impl<'a> TenantCheck<'a> {
         entry: Entry,
         changes: &[Change],
         candidates: &mut Candidates<'a>,
+        (unknown_adds, deadlines): (&mut Vec<&'a Write>, &mut Deadlines),
     ) {
         let txid = entry.txid;
+        let expiry_lead_us = self.find_expiry_lead(deadlines, txid, changes);
+        if expiry_lead_us == Some(0) {
+            return;
+        }
         let index = self.choose_unknown_write(&candidates.unknown, txid);
-        if let Some(write) = candidates.unknown.remove(index) {
+        let write = candidates.unknown.remove(index).or_else(|| {
+            unknown_adds.extract_if(.., |write| self.explains_sums(write, txid, changes)).next()
+        });
+        if let Some(write) = write {
             self.check_txid_order(write, txid);
             self.check_conditions_at_commit(write, txid);
+            deadlines.add_write(write, txid);
             candidates.applied = Some(write);
             return;
         }
         let (line, rule, detail) = match (candidates.refused, candidates.applied) {
+            _ if expiry_lead_us.is_some() => {
+                (entry.line, Rule::EarlyKeyExpiry, "a time to live had not passed")
+            }
             (Some(write), _) => (write.call.line, Rule::RefusedWriteApplied, "it was refused"),
             (None, Some(write)) => (write.call.line, Rule::DuplicateWrite, "it has another txid"),
             (None, None) => (entry.line, Rule::UnexplainedWrite, "no write has these mutations"),

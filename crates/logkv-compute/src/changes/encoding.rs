@@ -30,6 +30,7 @@ mod field {
     pub const CHANGES: u8 = 5;
     pub const KEY: u8 = 1;
     pub const VALUE: u8 = 2;
+    pub const TTL_MS: u8 = 4;
     pub const UPDATES: u8 = 1;
     pub const WATCH_ID: u8 = 1;
     pub const UPDATE_BATCH: u8 = 2;
@@ -183,9 +184,10 @@ impl BatchBuilder {
         if changes.clone().next().is_none() {
             return;
         }
-        let changes = changes.map(|ChangeView { key, value }| {
+        let changes = changes.map(|ChangeView { key, value, ttl_ms }| {
             let value = Repeated(value.map(|value| Field(field::VALUE, value)));
-            Field(field::CHANGES, (Field(field::KEY, key), value))
+            let ttl = Repeated(ttl_ms.map(|ttl_ms| Field(field::TTL_MS, ttl_ms)));
+            Field(field::CHANGES, (Field(field::KEY, key), value, ttl))
         });
         let (txid, request_id) = (transaction.get_txid(), transaction.get_request_id().0);
         let time = create_number_field(field::COMMIT_TIME_US, transaction.get_commit_time().0);

@@ -231,7 +231,7 @@ impl Pipeline {
     ) -> Result<()> {
         let write = self.session.prepare_write(request)?;
         arrivals.admit_request(write.tenant_hash, write.get_cost())?;
-        if !write.has_conditions() {
+        if !write.has_reads() {
             sorted.writes.push((id, write));
             return Ok(());
         }

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::join;
 use logkv_index::{IndexLog, ShardIndex, run_garbage_collector, run_indexer};
 use logkv_log::feed::{ClusterView, NodeReport, ShardReport, ShardRoute};
 use logkv_log::shard::{Generation, ShardId};
@@ -16,6 +18,7 @@ use super::Replica;
 use super::catch_up::CatchUp;
 use super::loading::LoadSchedule;
 use crate::changes::{Dispatcher, SubscriptionEnd};
+use crate::expiry::run_expiry;
 use crate::node::NodeState;
 use crate::routing::{Location, RoutingTable, ShardEntry, create_topology};
 
@@ -201,7 +204,8 @@ impl Manager {
             });
             managed.indexer = running.or_else(|| {
                 let indexer = run_indexer(index.clone(), generation, self.log.clone());
-                Some((generation, index, environment.spawn_task(indexer)))
+                let expiry = run_expiry(self.state.clone(), index.clone());
+                Some((generation, index, environment.spawn_task(join(indexer, expiry).map(drop))))
             });
         }
         if self.view.shards.first().and_then(get_generation).is_none() {

@@ -68,7 +68,7 @@ impl Workload {
     pub fn draw_write(&mut self) -> Write {
         let (tenant, key) = self.draw_key();
         let value = (!self.random.random_bool(DELETE_SHARE)).then(|| self.draw_value());
-        (tenant, vec![Mutation { key, value }])
+        (tenant, vec![Mutation::put_or_delete(key, value)])
     }
 
     /// Returns a put of every key.

@@ -15,6 +15,7 @@ use super::key_file::{BlockMeta, KeyFileIndex};
 use super::source::{SourceChunk, SourceDirectory};
 use crate::IndexConfig;
 use crate::manifest::{KeyFileMeta, ObjectMeta, RunMeta, SourceMeta};
+use crate::read::iterate_timers;
 
 /// The unit in which a replay reads a tenant's transactions.
 const SOURCE_CHUNK_BYTES: usize = 256 << 10;
@@ -167,6 +168,7 @@ pub(crate) fn build_delta(
     let size_bytes = slices.iter().map(Bytes::len).sum();
     let mut source = SourceBuilder::new(size_bytes, config.flush_file_size_bytes);
     let (mut keys, mut changes, mut checksum_sum) = (KeyFileBuilder::default(), Vec::new(), 0u64);
+    let mut timers: Vec<(SortKey, Entry<'_>)> = Vec::new();
     for group in transactions.chunk_by(|a, b| a.0.0 == b.0.0) {
         for &(order, view) in group {
             let (source_index, transaction) =
@@ -174,17 +176,31 @@ pub(crate) fn build_delta(
             let (tenant, txid) = (view.get_tenant(), view.get_txid());
             checksum_sum = checksum_sum.wrapping_add(view.get_checksum());
             run.first_commit_time = run.first_commit_time.min(view.get_commit_time());
-            changes.extend(view.iterate_changes().map(|change| {
-                let value = locate_value(change.value, view, transaction, config);
-                let entry = Entry { sort_key: &[], txid, source_index, transaction, value };
-                ((tenant, change.key), entry)
-            }));
+            let create_entry = |value| {
+                let value = locate_value(value, view, transaction, config);
+                Entry { sort_key: &[], txid, source_index, transaction, value }
+            };
+            let entries = view.iterate_changes();
+            changes
+                .extend(entries.map(|change| ((tenant, change.key), create_entry(change.value))));
+            if view.has_timers() {
+                timers.extend(iterate_timers(view).map(|(key, value)| (key, create_entry(value))));
+            }
         }
         changes.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(b.1.txid.cmp(&a.1.txid)));
+        timers.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(b.1.txid.cmp(&a.1.txid)));
+        let mut timers = timers.drain(..).peekable();
+        let mut add_entry = |sort_key: &SortKey, entry: Entry<'_>| {
+            keys.add_entry(&Entry { sort_key, ..entry }, config, run, sink)
+        };
         for ((tenant, key), entry) in changes.drain(..) {
             let sort_key = SortKey::new(tenant, key);
-            keys.add_entry(&Entry { sort_key: &sort_key, ..entry }, config, run, sink);
+            while let Some((timer_key, timer)) = timers.next_if(|(key, _)| *key < sort_key) {
+                add_entry(&timer_key, timer);
+            }
+            add_entry(&sort_key, entry);
         }
+        timers.for_each(|(timer_key, timer)| add_entry(&timer_key, timer));
     }
     source.finish_file(run, sink);
     keys.finish_file(run, sink);

@@ -10,6 +10,7 @@ use crate::layer::{
     EntryMerger, Extent, Run, SortKey, StoredValue, compute_digest, compute_value_checksum,
     read_extents,
 };
+use crate::read::iterate_timers;
 
 const VALUE_BATCH_BYTES: usize = 16 << 20;
 
@@ -38,10 +39,11 @@ fn locate_digest(digest: u64, source_index: u32, transaction: Extent) -> u64 {
 }
 
 fn sum_change_digests(view: TransactionView<'_>, source_index: u32, extent: Extent) -> u64 {
-    view.iterate_changes().fold(0, |sum, change| {
-        let sort_key = SortKey::new(view.get_tenant(), change.key);
-        let digest =
-            compute_digest(&sort_key, view.get_txid(), change.value.map(compute_value_checksum));
+    let tenant = view.get_tenant();
+    let changes =
+        view.iterate_changes().map(|change| (SortKey::new(tenant, change.key), change.value));
+    changes.chain(iterate_timers(view)).fold(0, |sum, (sort_key, value)| {
+        let digest = compute_digest(&sort_key, view.get_txid(), value.map(compute_value_checksum));
         sum.wrapping_add(locate_digest(digest, source_index, extent))
     })
 }

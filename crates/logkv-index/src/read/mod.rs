@@ -12,6 +12,7 @@ mod merge;
 mod read_ahead;
 mod scan;
 mod tenants;
+mod timers;
 
 pub use diff::DiffPage;
 pub use get::Version;
@@ -19,6 +20,8 @@ pub use history::{HistoryPage, HistoryQuery, HistoryRecords};
 pub use merge::RangeQuery;
 pub(crate) use read_ahead::ReadAheadTable;
 pub use scan::ScanPage;
+pub use timers::NewTimers;
+pub(crate) use timers::iterate_timers;
 
 /// Above every byte of UTF-8, so a prefix followed by it is above all the prefix's keys.
 const PREFIX_END: u8 = 0xff;

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use logkv_log::timer::TimerTenant;
 use logkv_protocol::v1::TenantSummary;
 use logkv_protocol::{Result, Tenant, TenantHash, Txid};
 use logkv_storage::{BucketError, Priority};
@@ -156,14 +157,15 @@ impl ShardIndex {
             }));
         // A view that is read after the tails covers whatever was trimmed from them.
         let view = self.partitions.get_view().ok_or(ReadError::NotLoaded)?;
-        let position = SortKey::new(start, &[PREFIX_END]);
+        let position = SortKey::new(TimerTenant::new(start).as_tenant(), &[PREFIX_END]);
         for run in &view.open_window.runs {
             let cursor = RunCursor::open(run, (&position, Txid::MAX), Priority::CatchUp).await?;
             names.extend(
                 cursor.get_position().map(|(key, _)| parse_sort_key(key).0.name.to_owned()),
             );
         }
-        let tenants = names.iter().flat_map(|name| Tenant::parse(name));
+        let owners = names.iter().map(|name| TimerTenant::parse_owner(name).unwrap_or(name));
+        let tenants = owners.flat_map(Tenant::parse);
         Ok(tenants
             .filter(|tenant| self.range.contains(tenant.hash))
             .min()

@@ -209,7 +209,7 @@ impl Partitions {
             (hashes.first, last_txid) = (hash, last_txid.max(txid));
             let index = self.get_index(hash);
             end += transaction.as_bytes().len();
-            record_count += transaction.get_change_count();
+            record_count += transaction.get_record_count();
             let next_index = transactions.peek().map(|next| self.get_index(next.get_tenant_hash()));
             if next_index != Some(index) || record_count >= MAX_RECORDS_PER_LOCK {
                 self.partitions[index].append_slice(slice.slice(start..end));

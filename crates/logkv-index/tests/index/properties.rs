@@ -126,7 +126,7 @@ impl Scenario {
             let value = vec![self.random.random_range(0..4); length];
             mutations.retain(|mutation| mutation.key != key);
             let is_delete = self.random.random_bool(self.delete_share);
-            mutations.push(Mutation { key, value: (!is_delete).then(|| value.into()) });
+            mutations.push(Mutation::put_or_delete(key, (!is_delete).then(|| value.into())));
         }
         (self.generate_tenant(), mutations)
     }

@@ -10,7 +10,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 
 use super::Interface;
-use super::json::{append_line_sizes, encode_transaction};
+use super::json::{append_line_sizes, count_results, encode_adds, encode_transaction};
 use crate::cases::{Count, Request};
 use crate::cluster::Target;
 use crate::dataset::{create_value, format_key};
@@ -31,7 +31,11 @@ impl Cli {
     /// Prepares for requests of the same operation and size as `request`.
     pub fn new(binary: &Path, target: Target, request: &Request) -> Self {
         let input = match request {
-            Request::Put { value_size_bytes, .. } => create_value(*value_size_bytes).into(),
+            Request::Add { keys } => encode_adds(keys),
+            Request::Put { value_size_bytes, .. }
+            | Request::ExpiringPut { value_size_bytes, .. } => {
+                create_value(*value_size_bytes).into()
+            }
             Request::Transaction { keys, value_size_bytes } => {
                 encode_transaction(keys, *value_size_bytes)
             }
@@ -84,6 +88,11 @@ impl Interface for Cli {
             }
             Request::Export { is_history: false } => "export".to_owned(),
             Request::Export { is_history: true } => "export --history".to_owned(),
+            Request::Add { .. } => return count_results(self.run_command("txn").await?.as_bytes()),
+            Request::ExpiringPut { key, value_size_bytes, ttl_ms } => {
+                self.run_command(&format!("put {key} --ttl={ttl_ms}ms")).await?;
+                return Ok(Count::from_rows(1, *value_size_bytes));
+            }
             Request::Put { key, value_size_bytes } => {
                 self.run_command(&format!("put {key}")).await?;
                 return Ok(Count::from_rows(1, *value_size_bytes));

@@ -171,6 +171,14 @@ async fn count_changes(mut batches: Batches, max_row_count: usize) -> Result<Cou
     Ok(Count::from_sizes(sizes.into_iter().take(max_row_count)))
 }
 
+fn create_transaction(
+    tenant: String,
+    mutations: impl IntoIterator<Item = v1::Mutation>,
+) -> Operation {
+    let mutations = mutations.into_iter().collect();
+    Operation::Transact(v1::TransactRequest { tenant, mutations, ..Default::default() })
+}
+
 impl Interface for Grpc {
     async fn execute_request(&self, request: &Request) -> Result<Count> {
         let (transport, tenant) = (&self.transport, self.tenant.clone());
@@ -219,12 +227,18 @@ impl Interface for Grpc {
                 let written = Count::from_rows(keys.len(), value_size_bytes);
                 let value = create_value(value_size_bytes);
                 let mutations = keys.into_iter().map(|key| v1::Mutation::put(key, value.clone()));
-                let transaction = v1::TransactRequest {
-                    tenant,
-                    mutations: mutations.collect(),
-                    ..Default::default()
-                };
-                transport.count_outcome(Operation::Transact(transaction), written).await
+                transport.count_outcome(create_transaction(tenant, mutations), written).await
+            }
+            Request::Add { keys } => {
+                let written = Count::from_rows(keys.len(), 0);
+                let adds = keys.into_iter().map(|key| v1::Mutation::add(key, 1));
+                transport.count_outcome(create_transaction(tenant, adds), written).await
+            }
+            Request::ExpiringPut { key, value_size_bytes, ttl_ms } => {
+                let put = v1::Mutation::put(key, create_value(value_size_bytes));
+                let put = v1::Mutation { ttl_ms: Some(ttl_ms), ..put };
+                let written = Count::from_rows(1, value_size_bytes);
+                transport.count_outcome(create_transaction(tenant, [put]), written).await
             }
             Request::Import { .. } | Request::Export { .. } => bail!("only a command does this"),
         }

@@ -4,7 +4,7 @@ use anyhow::{Result, bail};
 use reqwest::header::{AUTHORIZATION, HeaderMap};
 use reqwest::{Client, RequestBuilder, StatusCode};
 
-use super::json::{Document, append_line_sizes, encode_transaction};
+use super::json::{Document, append_line_sizes, count_results, encode_adds, encode_transaction};
 use super::{Interface, PAGE_ROWS};
 use crate::cases::{Count, Request};
 use crate::cluster::Target;
@@ -91,6 +91,16 @@ impl Interface for Http {
             }
             Request::Watch { after, row_count, .. } => {
                 count_changes(self.create_get("watch").query(&[("after", after)]), *row_count).await
+            }
+            Request::Add { keys } => {
+                let request =
+                    client.post(format!("{tenant_url}/transactions")).body(encode_adds(keys));
+                count_results(&request.send().await?.error_for_status()?.bytes().await?)
+            }
+            Request::ExpiringPut { key, value_size_bytes, ttl_ms } => {
+                let request = client.put(format!("{tenant_url}/keys/{key}?ttl_ms={ttl_ms}"));
+                let request = request.body(create_value(*value_size_bytes));
+                send_request(request, Count::from_rows(1, *value_size_bytes)).await
             }
             Request::Put { key, value_size_bytes } => {
                 let request = client.put(format!("{tenant_url}/keys/{key}"));

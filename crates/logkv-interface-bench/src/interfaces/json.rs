@@ -3,10 +3,12 @@
 use std::borrow::Cow;
 
 use anyhow::Result;
-use logkv_protocol::json::AppendJson;
+use logkv_protocol::json::{AppendJson, Commit};
 use logkv_protocol::v1;
 use serde::Deserialize;
+use serde_json::json;
 
+use crate::cases::Count;
 use crate::dataset::create_value;
 
 /// A page, a transaction, a difference or a row: any object that holds values.
@@ -37,6 +39,17 @@ pub fn append_line_sizes(lines: &str, sizes: &mut Vec<usize>) -> Result<()> {
         serde_json::from_str::<Document>(line)?.append_value_sizes(sizes);
     }
     Ok(())
+}
+
+pub fn encode_adds(keys: &[String]) -> Vec<u8> {
+    let adds: Vec<_> =
+        keys.iter().map(|key| json!({"op": "add", "key": key, "delta": 1})).collect();
+    json!({"mutations": adds}).to_string().into()
+}
+
+/// Counts the results in the response to [`encode_adds`].
+pub fn count_results(body: &[u8]) -> Result<Count> {
+    Ok(Count::from_rows(serde_json::from_slice::<Commit>(body)?.results.len(), 0))
 }
 
 pub fn encode_transaction(keys: &[String], value_size_bytes: usize) -> Vec<u8> {

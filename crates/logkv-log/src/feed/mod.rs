@@ -37,12 +37,13 @@ use self::peers::Peers;
 use self::received::ReceivedSlices;
 use self::writes::WriteLane;
 pub use self::writes::{WriteBatch, WriteSink};
-use crate::format::{Epoch, RequestIdentity, StoreDescriptor};
+use crate::format::{Epoch, StoreDescriptor};
 use crate::shard::{ManifestCommit, NodeId, ShardId, ShardSink};
 use crate::state::{ControlState, SettingsChange};
 use crate::wire::{Call, Credentials, Head, NodeMessage, Reply, Sender};
 pub use crate::wire::{
-    ClusterView, Commit, NodeReport, PEER_PREFACE, ReadSet, ShardReport, ShardRoute, WriteOutcome,
+    ClusterView, Commit, KeyRead, KeyRule, KeyState, NodeReport, PEER_PREFACE, ReadSet,
+    ShardReport, ShardRoute, WriteOutcome,
 };
 
 /// One TCP connection between machines may carry less than a node writes.
@@ -294,12 +295,6 @@ impl LogClient {
     /// Commits a change of the settings.
     pub async fn change_settings(&self, change: SettingsChange) -> Result<()> {
         self.call_sequencer(Call::ChangeSettings(change), |_| Some(())).await
-    }
-
-    /// Returns the commit of an earlier attempt of a write, if there is one.
-    pub async fn find_request(&self, request: RequestIdentity) -> Result<Option<Commit>> {
-        let unpack = |reply| if let Reply::Request(commit) = reply { Some(commit) } else { None };
-        self.call_sequencer(Call::FindRequest(request), unpack).await
     }
 
     /// Returns the highest txid that is, or will ever be, committed at or before `time`.

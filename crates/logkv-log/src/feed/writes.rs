@@ -2,7 +2,7 @@
 //!
 //! A write stays pending until the sequencer replies, and is sent again on each new connection. Once a
 //! connection has ended with it unanswered, a refusal is not definite: that attempt may still be
-//! waiting in the sequencer. A conflict is, because it holds for every attempt with the same read set.
+//! waiting in the sequencer. A stale snapshot is, because it holds for every attempt with the same read set.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
-use logkv_protocol::v1::Mutation;
 use logkv_protocol::{Error, RequestId, Tenant, TenantHash};
 use logkv_runtime::Instant;
 use parking_lot::Mutex;
@@ -72,17 +71,17 @@ impl WriteBatch {
     }
 
     /// Adds a validated transaction. `content_hash` is equal for all attempts of one write.
-    pub fn add_write(
+    pub fn add_write<'a>(
         &mut self,
         tag: u64,
         tenant: Tenant<'_>,
         (request_id, content_hash): (RequestId, u64),
         writer: &str,
-        mutations: &[Mutation],
+        contents: impl Into<record::Contents<'a>>,
         read_set: Option<ReadSet>,
     ) {
         let start = self.buffer.len();
-        record::encode_transaction(&mut self.buffer, tenant, request_id, writer, mutations);
+        record::encode_transaction(&mut self.buffer, tenant, request_id, writer, contents);
         let (read_set, bytes) = (read_set.map(Box::new), start..self.buffer.len());
         self.writes.push(Some(PendingWrite {
             tag,
@@ -120,12 +119,17 @@ impl PendingBatch {
                 .into()
         };
         let routes = peers.routes.load();
-        let shared_ids = peers.queue_writes(payload.clone(), self.unanswered_count)..;
-        let headers = unanswered().zip(shared_ids).map(|((write, id), shared_id)| WriteHeader {
+        // The sequencer often refuses or rewrites a write with a read set, so a copy would go unused.
+        let is_shared = unanswered().any(|(write, _)| write.read_set.is_none());
+        let first_shared_id =
+            is_shared.then(|| peers.queue_writes(payload.clone(), self.unanswered_count));
+        let headers = unanswered().zip(0..).map(|((write, id), offset)| WriteHeader {
             id,
             content_hash: write.content_hash,
             read_set: write.read_set.clone(),
-            shared_id: routes.find_destinations(write.tenant_hash).first().map(|_| shared_id),
+            shared_id: first_shared_id
+                .filter(|_| !routes.find_destinations(write.tenant_hash).is_empty())
+                .map(|first_id| first_id + offset),
         });
         sender.send_with_payload(&headers.collect(), payload);
         self.send_count += 1;

@@ -4,9 +4,11 @@
 //! transaction, which is taken while its bytes are in the processor's cache. Copying the values takes longer, and can then run on any thread.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use logkv_protocol::TenantHash;
+use logkv_protocol::v1::Mutation;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -39,6 +41,7 @@ pub(crate) struct SummarizedTransaction {
     pub tenant_hash: TenantHash,
     pub request: RequestIdentity,
     pub change_count: u32,
+    pub has_timers: bool,
     pub source: Option<WriteSource>,
     body_checksum: u64,
     /// Tells apart tenants with one hash.
@@ -52,12 +55,24 @@ impl SummarizedTransaction {
         Self {
             tenant_hash: view.get_tenant_hash(),
             request,
-            change_count: view.get_change_count() as u32,
+            change_count: view.get_record_count() as u32,
+            has_timers: view.has_timers(),
             source: None,
             body_checksum: view.compute_body_checksum(),
             name_hash: xxh3_64_with_seed(view.get_tenant_name(), seed),
             record,
         }
+    }
+
+    /// See [`record::rewrite_transaction`].
+    pub fn rewrite_record(
+        &mut self,
+        clock_offset: Duration,
+        edit_changes: impl FnOnce(&mut Vec<Mutation>),
+    ) {
+        let record = record::rewrite_transaction(self.get_view(), clock_offset, edit_changes);
+        // The new summary has no source, since the replicas have other bytes.
+        *self = Self { name_hash: self.name_hash, ..Self::new(record, self.request, 0) };
     }
 
     pub fn get_view(&self) -> TransactionView<'_> {

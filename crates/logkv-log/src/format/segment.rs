@@ -56,7 +56,7 @@ pub struct DirectoryEntry {
     pub txid_offset: u32,
     /// Where the transaction ends, from the end of the header.
     pub end_offset: u32,
-    /// The number of puts and deletes.
+    /// The number of puts and deletes, including those of timers.
     pub change_count: u32,
 }
 

@@ -85,6 +85,7 @@ impl ActiveSequencer {
     ) -> Arc<Self> {
         let (config, (writes, queue)) = (process.config.clone(), mpsc::unbounded_channel());
         let cluster = Cluster::new(&process, term.epoch, state.committed.control.clone());
+        let secret = process.environment.get_random_u128();
         let active = Arc::new(Self {
             feed_budget: FeedBudget::default(),
             head: HeadPublisher::new(config.clone(), cluster.node_count.clone()),
@@ -92,7 +93,13 @@ impl ActiveSequencer {
             cluster: Mutex::new(cluster),
             min_commit_time_us: state.committed.head.commit_time.0.into(),
             feed: watch::Sender::new(RecentSegments::new(&state)),
-            appender: Mutex::new(Appender::new(config, process.store_id, term.epoch, state)),
+            appender: Mutex::new(Appender::new(
+                config,
+                process.store_id,
+                term.epoch,
+                state,
+                secret,
+            )),
             clock: Mutex::new(clock),
             committed_headers: broadcast::Sender::new(MAX_QUEUED_STANDBY_HEADERS),
             time_chunks: ChunkCache::default(),

@@ -7,9 +7,7 @@ use logkv_protocol::v1::{NodeStatus, ShardStatus, Status};
 use logkv_protocol::{Error, Result};
 
 use super::active::ActiveSequencer;
-use super::commit::appender::{REQUEST_LOOKUP_INTERVAL, RequestLookup};
 use super::retention::times::resolve_time;
-use crate::format::RequestIdentity;
 use crate::shard::{ManifestCommit, NodeId};
 use crate::state::{ControlRecord, SettingsChange};
 use crate::wire::{Call, Reply};
@@ -33,7 +31,6 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
                 .map_err(Error::invalid_argument)?;
             active.wait_until_accepted_is_committed().await;
         }
-        Call::FindRequest(request) => return find_request(&active, &request).await,
         Call::ResolveTime(time) => return resolve_time(&active, time).await.map(Reply::Txid),
         Call::WaitForUploads => {
             // A successor uploads segments before this epoch's lease has expired.
@@ -74,22 +71,6 @@ async fn commit_manifest(active: &Arc<ActiveSequencer>, commit: ManifestCommit) 
     }
     active.wait_until_accepted_is_committed().await;
     Ok(())
-}
-
-async fn find_request(active: &ActiveSequencer, request: &RequestIdentity) -> Result<Reply> {
-    let txid = loop {
-        let now = active.get_now();
-        let lookup = active.appender.lock().find_request(request, now)?;
-        match lookup {
-            RequestLookup::Absent => return Ok(Reply::Request(None)),
-            RequestLookup::Found(txid) => break txid,
-            RequestLookup::Unknown => {
-                active.process.environment.sleep(REQUEST_LOOKUP_INTERVAL).await
-            }
-        }
-    };
-    drop(active.head.subscribe().wait_for(|head| head.head.committed_txid >= txid).await);
-    Ok(Reply::Request(active.appender.lock().find_commit(txid)))
 }
 
 fn get_status(active: &ActiveSequencer) -> Status {

@@ -31,6 +31,8 @@ pub struct ClockRecord {
     origins: Vec<(String, Timestamp)>,
     /// Oldest first.
     steps: Vec<ClockStep>,
+    /// Includes the steps that were removed.
+    step_sum_us: u64,
 }
 
 impl ClockRecord {
@@ -79,6 +81,7 @@ impl ClockRecord {
         if duration.is_zero() {
             return;
         }
+        self.step_sum_us = self.step_sum_us.saturating_add(duration.as_micros() as u64);
         let shortest = (0..self.steps.len()).min_by_key(|index| self.steps[*index].duration);
         self.steps.push(ClockStep { end_time, duration });
         // Moving a step later only delays the expiry of the commits in between.
@@ -86,6 +89,11 @@ impl ClockRecord {
             let duration = self.steps.remove(index).duration;
             self.steps[index].duration = self.steps[index].duration.saturating_add(duration);
         }
+    }
+
+    /// Returns the sum of all steps so far.
+    pub fn get_step_sum(&self) -> Duration {
+        Duration::from_micros(self.step_sum_us)
     }
 
     /// Forgets the steps that ended at or before `time`.

@@ -159,7 +159,12 @@ impl ControlState {
             }
             ControlRecord::AdvanceFloor(floor) => self.floors.push(*floor),
             ControlRecord::ArchiveTimes(_) => {}
-            ControlRecord::RecordClock(clock) => self.clock = Some(clock.clone()),
+            ControlRecord::RecordClock(clock) => {
+                self.clock = Some(clock.clone());
+                if self.settings.clock_offset != clock.get_step_sum() {
+                    Arc::make_mut(&mut self.settings).clock_offset = clock.get_step_sum();
+                }
+            }
             ControlRecord::ChangeSettings(SettingsChange::SetRetention(Duration::ZERO)) => {
                 return Err("retention is 0; expected a positive duration".into());
             }

@@ -27,6 +27,10 @@ pub struct StoreSettings {
     pub revoked_tokens: OrdMap<String, Timestamp>,
     /// The newest format that any process may write. It never decreases.
     pub format_version: FormatVersion,
+    /// The sum of the commit clock's forward steps, which is its lead over the [timer](crate::timer) clock.
+    pub clock_offset: Duration,
+    /// Whether a put has ever had a time to live. Until then no node searches for timers.
+    pub has_timers: bool,
 }
 
 impl StoreSettings {
@@ -48,6 +52,7 @@ impl StoreSettings {
         match change.clone() {
             SettingsChange::SetRetention(retention) => settings.retention = retention,
             SettingsChange::UpgradeFormat(version) => settings.format_version = version,
+            SettingsChange::RecordFirstTimer => settings.has_timers = true,
             SettingsChange::SetTenantLimits { tenant, limits } => {
                 let limits = Some(limits).filter(|limits| *limits != TenantLimits::default());
                 apply_entries(&mut settings.tenant_limits, [(tenant, limits)]);
@@ -67,7 +72,7 @@ impl StoreSettings {
     }
 }
 
-/// An operator's change of the [`StoreSettings`].
+/// A change of the [`StoreSettings`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields mirror StoreSettings")]
 pub enum SettingsChange {
@@ -75,6 +80,7 @@ pub enum SettingsChange {
     SetTenantLimits { tenant: String, limits: TenantLimits },
     RevokeToken { token_id: String, expiry_time: Timestamp },
     UpgradeFormat(FormatVersion),
+    RecordFirstTimer,
 }
 
 /// The difference between two versions of the [`StoreSettings`].

@@ -9,8 +9,8 @@ use logkv_protocol::{Error, HashRange, Timestamp, Txid};
 use logkv_runtime::{Instant, ThreadPool};
 use serde::{Deserialize, Serialize};
 
-use super::{SliceOrder, ViewChange};
-use crate::format::{Epoch, RequestIdentity};
+use super::{ReadSet, SliceOrder, ViewChange};
+use crate::format::Epoch;
 use crate::shard::{Generation, ManifestCommit, NodeId, ShardId, ShardState};
 use crate::state::{ControlState, SettingsChange, StoreSettings};
 
@@ -211,7 +211,6 @@ pub struct ShardRoute {
 pub enum Call {
     CommitManifest(ManifestCommit),
     ChangeSettings(SettingsChange),
-    FindRequest(RequestIdentity),
     ResolveTime(Timestamp),
     /// Answered once everything that has a txid is committed.
     WaitForUploads,
@@ -223,19 +222,9 @@ pub enum Call {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
     Done,
-    Request(Option<Commit>),
     Txid(Txid),
     ControlState(ControlState),
     Status(Box<Status>),
-}
-
-/// The keys that a conditional transaction read, and the snapshot at which it read them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReadSet {
-    /// The txid of a read barrier.
-    pub snapshot_txid: Txid,
-    /// The keys of the conditions.
-    pub keys: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -263,8 +252,11 @@ pub struct Commit {
 pub enum WriteOutcome {
     /// The write is in the log, through this attempt or an earlier one.
     Committed(Commit),
-    /// Not applied: the read set may have changed, so the conditions must be evaluated again.
-    Conflict,
+    /// This attempt is in the log, and its adds wrote these values.
+    Added(Commit, Vec<i64>),
+    /// Not applied: the sequencer does not know every write after the read set's snapshot. The next
+    /// barrier returns one that is recent enough.
+    StaleSnapshot,
     /// The error says whether the write may have been applied.
     Failed(Error),
 }

@@ -7,6 +7,7 @@ mod channel;
 mod handshake;
 mod messages;
 mod order;
+mod read_set;
 mod sender;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ pub use channel::Receiver;
 pub use handshake::{Credentials, PEER_PREFACE, accept_connection, open_connection};
 pub use messages::*;
 pub use order::SliceOrder;
+pub use read_set::{KeyRead, KeyRule, KeyState, ReadSet};
 pub use sender::{Frame, Sender};
 pub use version::ProtocolVersion;
 pub use view_change::ViewChange;

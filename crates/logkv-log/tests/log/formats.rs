@@ -31,7 +31,7 @@ fn build_segment(inputs: &[Input]) -> Segment {
     let encode = |(hash, name, value): &Input| {
         let (tenant, id) =
             (Tenant { hash: TenantHash(*hash), name }, RequestId::new(Timestamp(5), 1));
-        let mutation = Mutation { key: "key".into(), value: value.clone().map(Into::into) };
+        let mutation = Mutation::put_or_delete("key", value.clone().map(Into::into));
         let mut record = Vec::new();
         encode_transaction(&mut record, tenant, id, "writer", &[mutation]);
         let request = RequestIdentity::new(tenant.hash, id, 9);

@@ -1,6 +1,6 @@
 //! The limits on tenants' write rates.
 
-use logkv_log::feed::{ReadSet, WriteOutcome};
+use logkv_log::feed::WriteOutcome;
 use logkv_log::state::SettingsChange;
 use logkv_protocol::v1::TenantLimits;
 use logkv_protocol::{ErrorCode, Txid};
@@ -18,11 +18,10 @@ async fn only_a_write_that_gets_a_txid_is_charged() {
     let (_active, _standby, node) = store.start_cluster().await;
     node.put_key("k").await;
     set_write_limit(&node, "acme", Some(1)).await;
-    let [mut conflicting, first, second] =
-        ["k", "a", "b"].map(|key| node.create_write("acme", key));
-    conflicting.read_set = Some(ReadSet { snapshot_txid: Txid::ZERO, keys: vec!["k".into()] });
-    assert_eq!(node.submit_write(&conflicting).await, WriteOutcome::Conflict);
-    assert_eq!(node.submit_write(&conflicting).await, WriteOutcome::Conflict);
+    let [conflicting, first, second] = ["k", "a", "b"].map(|key| node.create_write("acme", key));
+    let conflicting = conflicting.with_condition(Txid::ZERO, Txid::ZERO);
+    assert_eq!(node.submit_write(&conflicting).await, WriteOutcome::StaleSnapshot);
+    assert_eq!(node.submit_write(&conflicting).await, WriteOutcome::StaleSnapshot);
     let txid = get_txid(node.submit_write(&first).await);
     assert_eq!(get_txid(node.submit_write(&first).await), txid);
     // This one overdraws the burst.

@@ -95,26 +95,42 @@ async fn reused_expired_and_future_request_ids_are_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn of_two_writes_with_one_read_set_the_second_conflicts() {
+async fn of_two_writes_with_one_condition_the_second_fails() {
     let store = Store::new(6);
     let (active, _standby, node) = store.start_cluster().await;
-    let submit_conditional = |snapshot_txid, key: &str| {
-        let read_set = Some(ReadSet { snapshot_txid, keys: vec![key.into()] });
-        node.submit_write(&Write { read_set, ..node.create_write("acme", key) })
+    let submit_conditional = |snapshot_txid, key: &str, txid| {
+        node.submit_write(&node.create_write("acme", key).with_condition(txid, snapshot_txid))
     };
     let snapshot_txid = node.put_key("k").await;
-    let first = submit_conditional(snapshot_txid, "k");
+    let first = submit_conditional(snapshot_txid, "k", snapshot_txid);
     sleep_ms(20).await;
-    assert_eq!(submit_conditional(snapshot_txid, "k").await, WriteOutcome::Conflict);
-    // The conflict is reported only once a new snapshot would show its cause.
+    let second = submit_conditional(snapshot_txid, "k", snapshot_txid).await;
+    assert_eq!(get_error_code(&second), Some(ErrorCode::ConditionFailed));
+    // The failure is reported only once a new snapshot would show its cause.
     let txid = node.client.request_barrier().await;
     assert_eq!(get_txid(first.await), txid);
-    get_txid(submit_conditional(snapshot_txid, "unchanged").await);
+    get_txid(submit_conditional(snapshot_txid, "unchanged", Txid::ZERO).await);
     // The successor does not know what changed before its takeover.
     active.host.kill_process();
     let latest_txid = node.put_key("other").await;
-    assert_eq!(submit_conditional(txid, "k").await, WriteOutcome::Conflict);
-    get_txid(submit_conditional(latest_txid, "k").await);
+    assert_eq!(submit_conditional(txid, "k", txid).await, WriteOutcome::StaleSnapshot);
+    get_txid(submit_conditional(latest_txid, "k", txid).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn early_expiry_waits_or_is_refused() {
+    let store = Store::new(6);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let snapshot_txid = node.put_key("k").await;
+    let submit_expiry = |due_time| {
+        let read_set = Some(ReadSet { snapshot_txid, reads: Vec::new(), due_time: Some(due_time) });
+        node.submit_write(&Write { read_set, ..node.create_write("acme", "k") })
+    };
+    let due_time = node.get_time() + Duration::from_millis(700);
+    let outcome = submit_expiry(due_time).await;
+    assert!(matches!(outcome, WriteOutcome::Committed(commit) if commit.time >= due_time));
+    let outcome = submit_expiry(due_time + Duration::from_secs(10)).await;
+    assert_eq!(get_error_code(&outcome), Some(ErrorCode::Unavailable));
 }
 
 #[tokio::test(start_paused = true)]

@@ -21,26 +21,47 @@ pub struct Commit {
     pub txid: u64,
     /// RFC 3339.
     pub commit_time: String,
+    /// One for each add, in request order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub results: Vec<AddResult>,
+}
+
+/// The value that an add wrote.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AddResult {
+    /// The key.
+    pub key: String,
+    /// Decimal, as a read returns it. Many JSON parsers round a number above 2^53.
+    pub value: String,
 }
 
 impl From<v1::WriteResponse> for Commit {
     fn from(response: v1::WriteResponse) -> Self {
-        Self { txid: response.txid, commit_time: Timestamp(response.commit_time_us).to_string() }
+        let convert_result =
+            |v1::AddResult { key, value }| AddResult { key, value: value.to_string() };
+        Self {
+            txid: response.txid,
+            commit_time: Timestamp(response.commit_time_us).to_string(),
+            results: response.results.into_iter().map(convert_result).collect(),
+        }
     }
 }
 
 /// The kind of a mutation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Operation {
     /// Sets a key.
+    #[default]
     Put,
     /// Deletes a key.
     Delete,
+    /// Adds to a key's integer value.
+    Add,
 }
 
-/// A put or a delete. A put has exactly one of the value fields, and a delete has neither.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+/// A put, a delete or an add. A put has exactly one of the value fields, and the others have neither.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Mutation {
     /// The kind.
@@ -51,30 +72,56 @@ pub struct Mutation {
     pub value: Option<String>,
     /// Any value, in standard Base64 with padding.
     pub value_base64: Option<String>,
+    /// Required in an add.
+    #[serde(default, deserialize_with = "refuse_null")]
+    pub delta: Option<i64>,
+    /// The lowest result of an add.
+    #[serde(default, deserialize_with = "refuse_null")]
+    pub min: Option<i64>,
+    /// The highest result of an add.
+    #[serde(default, deserialize_with = "refuse_null")]
+    pub max: Option<i64>,
+    /// The time to live of a put or an add.
+    #[serde(default, deserialize_with = "refuse_null")]
+    pub ttl_ms: Option<u64>,
+}
+
+/// JavaScript encodes NaN as null, which must not remove a bound or make a key permanent.
+fn refuse_null<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(deserializer).map(Some)
 }
 
 impl TryFrom<Mutation> for v1::Mutation {
     type Error = Error;
 
-    fn try_from(Mutation { op, key, value, value_base64 }: Mutation) -> Result<Self> {
-        let value = match (op, value, value_base64) {
-            (Operation::Put, Some(text), None) => text.into_bytes(),
-            (Operation::Put, None, Some(text)) => STANDARD.decode(text).map_err(|error| {
-                Error::invalid_argument(format!("value_base64 is not standard Base64: {error}"))
-            })?,
-            (Operation::Delete, None, None) => return Ok(Self::delete(key)),
+    fn try_from(mutation: Mutation) -> Result<Self> {
+        let Mutation { op, key, value, value_base64, delta, min, max, ttl_ms } = mutation;
+        let create_error =
+            |cause| Error::invalid_argument(format!("mutation of key {key:?} {cause}"));
+        if op != Operation::Add && delta.or(min).or(max).is_some() {
+            return Err(create_error("has delta, min or max; expected them only in an add"));
+        }
+        let mutation = match (op, value, value_base64) {
+            (Operation::Put, Some(text), None) => Self::put(key, text),
+            (Operation::Put, None, Some(text)) => {
+                let value = STANDARD.decode(text).map_err(|error| {
+                    Error::invalid_argument(format!("value_base64 is not standard Base64: {error}"))
+                })?;
+                Self::put(key, value)
+            }
             (Operation::Put, ..) => {
-                return Err(Error::invalid_argument(format!(
-                    "put of key {key:?} needs exactly one of value and value_base64"
-                )));
+                return Err(create_error("needs exactly one of value and value_base64"));
             }
-            (Operation::Delete, ..) => {
-                return Err(Error::invalid_argument(format!(
-                    "delete of key {key:?} has a value; expected none"
-                )));
+            (Operation::Delete, None, None) => Self::delete(key),
+            (Operation::Add, None, None) => {
+                let delta = delta.ok_or_else(|| create_error("is an add without delta"))?;
+                v1::Add { key, delta, min, max }.into()
             }
+            _ => return Err(create_error("has a value; expected one only in a put")),
         };
-        Ok(Self::put(key, value))
+        Ok(Self { ttl_ms, ..mutation })
     }
 }
 
@@ -217,6 +264,9 @@ mod tests {
             json!({"op": "put", "key": "k", "value": "", "value_base64": ""}),
             json!({"op": "put", "key": "k", "value_base64": "*"}),
             json!({"op": "delete", "key": "k", "value": ""}),
+            json!({"op": "add", "key": "k"}),
+            json!({"op": "add", "key": "k", "delta": 1, "value": "1"}),
+            json!({"op": "put", "key": "k", "value": "1", "max": 1}),
         ] {
             let mutation: Mutation = from_value(input.clone()).unwrap();
             assert!(v1::Mutation::try_from(mutation).is_err(), "{input} was accepted");

@@ -53,6 +53,10 @@ impl<'a> Object<'a> {
         self
     }
 
+    fn add_optional(self, name: &str, number: Option<u64>) -> Self {
+        number.iter().fold(self, |object, number| object.add_field(name, number))
+    }
+
     /// Adds a string whose text needs no escapes.
     fn add_formatted(mut self, name: &str, text: impl Display) -> Self {
         write!(self.start_field(name), "\"{text}\"").expect("a Vec accepts every write");
@@ -225,12 +229,14 @@ impl AppendJson for v1::DiffResponse {
     }
 }
 
+/// A change in the log, which is never an add.
 impl AppendJson for v1::Mutation {
     fn append_json(&self, output: &mut Vec<u8>) {
         Object::open(output)
             .add_field("op", if self.value.is_some() { "put" } else { "delete" })
             .add_field("key", &self.key)
             .add_value(self.value.as_deref())
+            .add_optional("ttl_ms", self.ttl_ms)
             .close();
     }
 }

@@ -68,7 +68,11 @@ fn read_response(batch: &Bytes, mut response: FieldReader<'_>) -> Option<Respons
         get.finish_with(Outcome::Get(GetResponse { value, txid, read_txid }))?
     } else if let Some(mut write) = response.take_bytes(WRITE_FIELD).map(FieldReader) {
         let (txid, commit_time_us) = (write.take_integer(1), write.take_integer(2));
-        write.finish_with(Outcome::Write(WriteResponse { txid, commit_time_us }))?
+        write.finish_with(Outcome::Write(WriteResponse {
+            txid,
+            commit_time_us,
+            results: Vec::new(),
+        }))?
     } else {
         Outcome::Scan(read_scan(batch, FieldReader(response.take_bytes(SCAN_FIELD)?))?)
     };

@@ -48,7 +48,7 @@ fn generate_outcome() -> impl Strategy<Value = Outcome> {
             |(value, txid, read_txid)| Outcome::Get(v1::GetResponse { value, txid, read_txid })
         ),
         (generate_integer(), generate_integer()).prop_map(|(txid, commit_time_us)| Outcome::Write(
-            v1::WriteResponse { txid, commit_time_us }
+            v1::WriteResponse { txid, commit_time_us, results: Vec::new() }
         )),
         (generate_integer(), vec(entry, 0..3), vec(generate_text(), 0..2), generate_text())
             .prop_map(|(read_txid, items, prefixes, next_cursor)| Outcome::Scan(

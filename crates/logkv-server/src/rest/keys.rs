@@ -60,8 +60,9 @@ pub(super) async fn get_key(
     Ok(response)
 }
 
-pub(super) async fn put_key(call: Call) -> Result<Response> {
+pub(super) async fn put_key(mut call: Call) -> Result<Response> {
     let mut request = create_key_request(call.tenant, &call.key, &call.headers)?;
+    let ttl_ms = call.query.take_integer("ttl_ms")?;
     call.query.reject_unknown()?;
     let content_type = call.headers.get_text(&CONTENT_TYPE)?.unwrap_or_default();
     if content_type.split('/').next().is_some_and(|name| name.eq_ignore_ascii_case("multipart")) {
@@ -70,7 +71,7 @@ pub(super) async fn put_key(call: Call) -> Result<Response> {
         ));
     }
     let value = call.payload.read_bytes("value", MAX_VALUE_BYTES).await?;
-    request.mutations = vec![v1::Mutation::put(call.key, value)];
+    request.mutations = vec![v1::Mutation { ttl_ms, ..v1::Mutation::put(call.key, value) }];
     commit_transaction(&call.session, request).await
 }
 

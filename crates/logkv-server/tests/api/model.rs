@@ -29,7 +29,7 @@ impl Log {
         let mut state = State::new();
         for (txid, changes) in self.select_changes(&KeySelector::Prefix(prefix.into()), 0, as_of).0
         {
-            for Mutation { key, value } in changes {
+            for Mutation { key, value, .. } in changes {
                 match value {
                     Some(value) => state.insert(key, v1::Version { value, txid }),
                     None => state.remove(&key),
@@ -91,7 +91,7 @@ impl Workload {
         let generate_mutation = |key| {
             let size_bytes = [None, Some(0), Some(1), Some(300)].choose(&mut self.random).unwrap();
             let value = size_bytes.map(|size| Bytes::from(vec![self.random.random::<u8>(); size]));
-            Mutation { key, value }
+            Mutation::put_or_delete(key, value)
         };
         keys.into_iter().map(generate_mutation).collect()
     }

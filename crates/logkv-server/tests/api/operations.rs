@@ -111,7 +111,11 @@ async fn request_id_applies_a_write_once_across_interfaces_and_nodes() {
             panic!("expected one transaction in {transactions:?}");
         };
         assert_eq!(*request_id, request.request_id);
-        let commit = Ok(v1::WriteResponse { txid: *txid, commit_time_us: *commit_time_us });
+        let commit = Ok(v1::WriteResponse {
+            txid: *txid,
+            commit_time_us: *commit_time_us,
+            results: Vec::new(),
+        });
         for (api, attempt) in apis.iter().zip(attempts) {
             assert_eq!(attempt, commit, "{api:?}");
             assert_eq!(api.transact(request.clone()).await, commit, "{api:?}");

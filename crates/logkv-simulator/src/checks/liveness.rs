@@ -28,6 +28,7 @@ pub(crate) async fn check_liveness(simulation: &Simulation) -> Result<()> {
     let requests = cluster.world.run_with_timeout(RECOVERY_TIMEOUT * 2, workload.stop_requests());
     requests.await.context("a request does not complete")?;
     simulation.wait_until_serving().await?;
+    simulation.wait_for_timers().await?;
     let watches = cluster.world.run_with_timeout(RECOVERY_TIMEOUT, workload.finish_watches());
     watches.await.context("a watch does not reach the head")?;
     let is_healthy = |status: &Status| {
@@ -100,6 +101,17 @@ impl Simulation {
         });
         let checks: Vec<_> = pairs.map(check_client).collect();
         try_join_all(checks).await.map(drop)
+    }
+
+    /// Waits until every version with a time to live has expired, and every timer has fired.
+    pub async fn wait_for_timers(&self) -> Result<()> {
+        self.wait_until("every timer has fired", || async {
+            let log = CommittedLog::read(&self.cluster.store.copy_archive())?;
+            let (versions, timers) = (log.check_expiries()?.pending, log.timers);
+            ensure!(versions.is_empty() && timers.is_empty(), "{versions:?} and {timers:?} remain");
+            Ok(())
+        })
+        .await
     }
 
     /// Waits for a status that satisfies `is_expected`.

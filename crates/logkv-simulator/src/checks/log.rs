@@ -2,7 +2,7 @@
 //!
 //! It shares only the decoders with the production code, and includes expired segments.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -32,6 +32,8 @@ pub(crate) struct CommittedLog {
     /// The end of each segment.
     pub links: Vec<SegmentLink>,
     pub floors: Vec<Floor>,
+    /// The encoded timers that have not fired.
+    pub timers: BTreeSet<String>,
     pub summary: Summary,
     requests: BTreeMap<Bytes, Transaction>,
     retention: Duration,
@@ -91,9 +93,16 @@ impl CommittedLog {
         self.summary.add_events("epochs", (header.position.slot == 0).into());
         for view in iterate_transactions(&segment.get_slice(HashRange::ALL)) {
             let view = view?;
-            let transaction = view
-                .select_changes(&KeySelector::Prefix(String::new()))
-                .context("a transaction is empty")?;
+            for (timer, value) in view.iterate_timer_changes() {
+                match value {
+                    Some(_) => self.timers.insert(timer),
+                    None => self.timers.remove(&timer),
+                };
+            }
+            let Some(transaction) = view.select_changes(&KeySelector::Prefix(String::new())) else {
+                ensure!(view.has_timers(), "a transaction is empty");
+                continue;
+            };
             let txid = transaction.txid;
             if let Some(first) =
                 self.requests.insert(transaction.request_id.clone(), transaction.clone())

@@ -1,9 +1,10 @@
 //! The checks of a run.
 
+mod expiry;
 mod liveness;
 mod log;
 mod safety;
 
 pub(crate) use liveness::check_liveness;
 pub(crate) use log::CommittedLog;
-pub(crate) use safety::check_safety;
+pub(crate) use safety::{check_safety, create_expected_response};

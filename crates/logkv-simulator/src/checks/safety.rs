@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use logkv_check::{End, Event, Operation, Outcome, Record, Rule, Stream};
 use logkv_log::format::{LOG_PREFIX, SEAL};
 use logkv_protocol::Timestamp;
-use logkv_protocol::v1::Transaction;
+use logkv_protocol::v1::{AddResult, Transaction, WriteResponse};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::CommittedLog;
@@ -33,6 +33,8 @@ pub(crate) async fn check_safety(simulation: &Simulation, is_complete: bool) -> 
     let lost_time = simulation.lost_clock_time.try_lock().map_or(Duration::MAX / 2, |time| *time);
     let start_time = Timestamp::from(world.get_wall_time() - world.get_time());
     check_floors(&log, &records, start_time, COMMIT_TIME_TOLERANCE + lost_time)?;
+    summary.add_events("expired versions", log.check_expiries()?.expired_count);
+    shorten_ttls(&mut records, COMMIT_TIME_TOLERANCE + lost_time);
     let tenants = simulation.workload.tenants.iter();
     records
         .extend(tenants.map(|tenant| create_final_replay(&log, tenant, world.get_time_us() + 1)));
@@ -55,8 +57,31 @@ pub(crate) async fn check_safety(simulation: &Simulation, is_complete: bool) -> 
 fn resolve_outcome(record: &mut Record, logged: Option<&Transaction>, time_us: u64) {
     record.complete_us = Some(time_us);
     record.outcome = if logged.is_some() { Outcome::Ok } else { Outcome::Refused };
-    if let Operation::Txn(transaction) = &mut record.operation {
-        transaction.txid = logged.map(|logged| logged.txid);
+    if let (Operation::Txn(transaction), Some(logged)) = (&mut record.operation, logged) {
+        transaction.record_response(&create_expected_response(transaction, logged));
+    }
+}
+
+/// Returns the answer to `request`, which the log holds as `logged`.
+pub(crate) fn create_expected_response(
+    request: &logkv_check::Transaction,
+    logged: &Transaction,
+) -> WriteResponse {
+    let find_result = |add: &logkv_check::Add| {
+        let value = logged.changes.iter().find(|change| change.key == add.key)?.value.as_ref()?;
+        Some(AddResult { key: add.key.clone(), value: str::from_utf8(value).ok()?.parse().ok()? })
+    };
+    let results = request.adds.iter().filter_map(find_result).collect();
+    WriteResponse { txid: logged.txid, commit_time_us: logged.commit_time_us, results }
+}
+
+/// The history checker compares each time to live with true time, from which commit times differ.
+fn shorten_ttls(records: &mut [Record], tolerance: Duration) {
+    for record in records {
+        let Operation::Txn(transaction) = &mut record.operation else { continue };
+        for ttl_ms in transaction.ttl_ms.values_mut() {
+            *ttl_ms = Duration::from_millis(*ttl_ms).saturating_sub(tolerance).as_millis() as u64;
+        }
     }
 }
 

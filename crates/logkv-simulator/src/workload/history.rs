@@ -35,7 +35,7 @@ pub(super) struct Invocation {
 }
 
 pub(crate) fn compute_digest(value: &[u8]) -> String {
-    format!("{:016x}", xxh3_64(value))
+    logkv_check::format_number_digest(value).unwrap_or_else(|| format!("{:016x}", xxh3_64(value)))
 }
 
 impl Workload {

@@ -163,7 +163,8 @@ impl Workload {
             let [from, to] = [from_txid, to_txid].map(|txid| log.collect_state(&tenant, &prefix, txid));
             let create_difference = |key: &String| Difference { key: key.clone(), from: from.get(key).cloned(), to: to.get(key).cloned() };
             let keys: BTreeSet<_> = from.keys().chain(to.keys()).collect();
-            let expected: Vec<_> = keys.into_iter().map(create_difference).filter(|item| item.from != item.to).collect();
+            let differs = |key: &&String| from.get(*key).map(|old| &old.value) != to.get(*key).map(|new| &new.value);
+            let expected: Vec<_> = keys.into_iter().filter(differs).map(create_difference).collect();
             ensure!(items == expected, "the diff of {tenant} {prefix:?} from {from_txid} to {to_txid} is {items:?}; expected {expected:?}");
             Ok(())
         });

@@ -3,13 +3,16 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, ensure};
-use logkv_check::{Condition, KeyValue, Operation, Transaction};
+use logkv_check::{Operation, Transaction};
 use logkv_client::v1::{Mutation, TransactRequest, WriteResponse};
 use logkv_client::{Client, Error, ErrorCode, Result, v1};
 use parking_lot::Mutex;
 
 use super::history::Invocation;
 use super::{Workload, compute_digest};
+use crate::checks::create_expected_response;
+
+const COUNTER_KEYS: [&str; 3] = ["a/n0", "a/n1", "b/n2"];
 
 /// One write and the outcome of its attempts so far. Dropping it adds it to the history.
 pub struct Write<'a> {
@@ -30,16 +33,16 @@ impl Write<'_> {
             Ok(response) => workload.observe_txid(response.txid),
             Err(error) => workload.count_event(error.get_code().get_name()),
         }
-        let answer = outcome.clone();
+        let (answer, transaction) = (outcome.clone(), self.describe_request());
         workload.defer_check(move |log| {
-            check_attempt(log.find_request(&request_id), committed_txid, answer)
+            check_attempt(log.find_request(&request_id), &transaction, committed_txid, answer)
         });
         let mut recorded = self.outcome.lock();
         match (&*recorded, &outcome) {
             (Some(Ok(_)), Ok(_)) => workload.count_event("deduplicated writes"),
             (Some(Ok(_)), Err(_)) => {}
             (_, Ok(response)) => {
-                self.record_success(response.txid);
+                self.record_success(response);
                 *recorded = Some(outcome.clone());
             }
             (Some(Err(error)), Err(_)) if error.get_code() == ErrorCode::OutcomeUnknown => {}
@@ -48,30 +51,27 @@ impl Write<'_> {
         outcome
     }
 
-    fn record_success(&self, txid: u64) {
+    fn record_success(&self, response: &WriteResponse) {
         self.workload.count_event("acknowledged writes");
         if !self.request.conditions.is_empty() {
             self.workload.count_event("acknowledged conditional writes");
         }
-        for Mutation { key, value } in &self.request.mutations {
-            let name = (self.request.tenant.clone(), key.clone());
-            self.workload.versions.lock().insert(name, value.as_ref().map_or(0, |_| txid));
+        response.results.iter().for_each(|_| self.workload.count_event("acknowledged adds"));
+        for mutation in &self.request.mutations {
+            let name = (self.request.tenant.clone(), mutation.get_key().to_owned());
+            let is_delete = mutation.value.is_none() && mutation.add.is_none();
+            self.workload.versions.lock().insert(name, if is_delete { 0 } else { response.txid });
         }
-        self.add_record(Some(txid), None);
+        self.add_record(Some(response), None);
     }
 
-    fn add_record(&self, txid: Option<u64>, error: Option<&Error>) {
-        let TransactRequest { tenant, conditions, mutations, .. } = &self.request;
-        let convert_condition = |v1::Condition { key, txid }| Condition { key, txid };
-        let convert_mutation = |Mutation { key, value }| KeyValue {
-            key,
-            value_hash: value.as_deref().map(compute_digest),
-        };
-        let transaction = Transaction {
-            conditions: conditions.iter().cloned().map(convert_condition).collect(),
-            mutations: mutations.iter().cloned().map(convert_mutation).collect(),
-            txid,
-        };
+    fn describe_request(&self) -> Transaction {
+        Transaction::from_request(&self.request, compute_digest)
+    }
+
+    fn add_record(&self, response: Option<&WriteResponse>, error: Option<&Error>) {
+        let (tenant, mut transaction) = (&self.request.tenant, self.describe_request());
+        response.into_iter().for_each(|response| transaction.record_response(response));
         self.workload.add_record(tenant, self.invocation, Operation::Txn(transaction), error);
     }
 }
@@ -94,14 +94,15 @@ impl Drop for Write<'_> {
 /// when the attempt began.
 fn check_attempt(
     logged: Option<&v1::Transaction>,
+    transaction: &Transaction,
     committed_txid: u64,
     outcome: Result<WriteResponse>,
 ) -> anyhow::Result<()> {
     let error = match outcome {
         Ok(response) => {
-            let &v1::Transaction { txid, commit_time_us, .. } =
+            let logged =
                 logged.with_context(|| format!("the log lacks the request ID of {response:?}"))?;
-            let expected = WriteResponse { txid, commit_time_us };
+            let expected = create_expected_response(transaction, logged);
             ensure!(
                 response == expected,
                 "a write was answered with {response:?}; expected {expected:?}"
@@ -165,13 +166,21 @@ impl Workload {
             match random.draw_index(500) {
                 0 => self.create_put(&key, 100_000),
                 1..100 => Mutation::delete(key),
+                100..175 => self.add_random_ttl(self.create_put(&key, 100)),
                 _ => self.create_put(
                     &key,
                     random.draw_integer(0..=self.cluster.settings.max_value_bytes),
                 ),
             }
         });
-        let write = self.create_write(client, tenant, conditions.collect(), mutations.collect());
+        let mut mutations: Vec<_> = mutations.collect();
+        if random.draw_bool(0.3) {
+            mutations.truncate(random.choose_item(&[0, 0, 5]));
+            let first_index = random.draw_index(COUNTER_KEYS.len());
+            let keys = COUNTER_KEYS[first_index..].iter().take(random.choose_item(&[1, 1, 3]));
+            mutations.extend(keys.map(|key| self.create_counter_mutation(key)));
+        }
+        let write = self.create_write(client, tenant, conditions.collect(), mutations);
         let send_again = async |max_delay_ms| {
             self.world.sleep(random.draw_duration(0..=max_delay_ms)).await;
             write.send(&random.choose_item(&self.clients)).await
@@ -185,6 +194,22 @@ impl Workload {
         while !self.stop.is_cancelled() && random.draw_bool(if outcome.is_ok() { 0.1 } else { 0.4 })
         {
             outcome = send_again(random.choose_item(&[10, 1000, 8000])).await;
+        }
+    }
+
+    fn add_random_ttl(&self, mutation: Mutation) -> Mutation {
+        mutation.with_ttl(self.random.draw_duration(1..=self.random.choose_item(&[5, 500, 8000])))
+    }
+
+    fn create_counter_mutation(&self, key: &str) -> Mutation {
+        let delta = self.random.draw_integer(0..=7) as i64 - 3;
+        match self.random.draw_index(40) {
+            0 => self.add_random_ttl(self.create_put(key, 10)),
+            1 => Mutation::put(key, delta.to_string()),
+            2..5 => Mutation::delete(key),
+            5..9 => self.add_random_ttl(Mutation::add(key, delta)),
+            9..22 => v1::Add { key: key.into(), delta, min: Some(0), max: Some(8) }.into(),
+            _ => Mutation::add(key, delta),
         }
     }
 

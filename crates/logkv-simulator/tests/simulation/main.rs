@@ -3,7 +3,9 @@
 
 mod at_most_once;
 mod clock_steps;
+mod contention;
 mod drain;
+mod expiry;
 mod handoff;
 mod index;
 mod large_cluster;

@@ -59,6 +59,7 @@ fn key_that_was_written_before_the_floor_outlives_its_segment() {
 fn head_and_floor_survive_restart_during_deletion() {
     run_scenario(use_short_retention, |scenario| async move {
         scenario.workload.stop_requests().await;
+        scenario.wait_for_timers().await?;
         let txid = scenario.put_value(0, "c/last").await?;
         scenario
             .wait_for_status("the floor is at the head", |status| {

@@ -16,12 +16,14 @@ fn run_seeds(seeds: impl IntoIterator<Item = u64>) -> Summary {
 fn run_seeds_and_check_coverage(seeds: Range<u64>) {
     let summary = run_seeds(seeds);
     for name in [
+        "acknowledged adds",
         "acknowledged conditional writes",
         "condition_failed",
         "deduplicated writes",
         "deleted index objects",
         "deleted segments",
         "diffs",
+        "expired versions",
         "history_expired",
         "outcome_unknown",
         "replays",

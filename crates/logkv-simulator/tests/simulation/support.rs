@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use logkv_client::v1::Status;
+use logkv_client::v1::{Condition, Mutation, Status};
 use logkv_simulator::cluster::Server;
 use logkv_simulator::world::{BucketFault, Effect, Method, RequestFilter};
 use logkv_simulator::{Settings, Simulation, Summary, install_logger, run_script};
@@ -121,6 +121,17 @@ impl Scenario {
     pub async fn put_value(&self, client_index: usize, key: &str) -> logkv_client::Result<u64> {
         let workload = &self.workload;
         workload.put_value(&workload.clients[client_index], &workload.tenants[0], key).await
+    }
+
+    /// Applies `mutation` to the first tenant, and returns its txid.
+    pub async fn send_write(
+        &self,
+        conditions: Vec<Condition>,
+        mutation: Mutation,
+    ) -> logkv_client::Result<u64> {
+        let (client, tenant) = (&self.workload.clients[0], &self.workload.tenants[0]);
+        let write = self.workload.create_write(client, tenant, conditions, vec![mutation]);
+        Ok(write.send(client).await?.txid)
     }
 
     /// Runs `step`, and fails unless the bucket deletes an object under each of `prefixes` meanwhile.

@@ -7,18 +7,20 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
 use logkv_log::record::{TransactionView, iterate_transactions};
+use logkv_log::timer::{Timer, TimerTenant};
 use logkv_protocol::{Tenant, Txid};
 use logkv_runtime::{Environment, HashMap, prefetch_value};
 use smallvec::SmallVec;
 
 use super::dead_ranges::{DeadRange, DeadRanges};
+use crate::NewTimers;
 use crate::layer::{SortKey, parse_sort_key};
 use crate::memory::RowKey;
 
@@ -101,6 +103,8 @@ pub(crate) struct Tail {
     keys: HashTable<TailKey>,
     tenants: HashMap<Box<str>, TenantTail>,
     pub dead_ranges: DeadRanges,
+    /// By tenant, since they were last taken.
+    pub new_timers: BTreeMap<String, NewTimers>,
 }
 
 /// A key's newest version at some txid: its txid, and its value unless it is a delete.
@@ -142,6 +146,7 @@ impl Tail {
             keys,
             tenants,
             dead_ranges,
+            new_timers: BTreeMap::new(),
         }
     }
 
@@ -172,8 +177,11 @@ impl Tail {
                     let hash = RowKey::new(self.seed, tenant, change.key).hash;
                     self.dead_ranges.sample_delete((tenant, change.key), hash, txid);
                 }
-                record_count += 1;
             }
+            if view.has_timers() {
+                self.record_new_timers(view);
+            }
+            record_count += view.get_record_count() as u64;
             last_txid = last_txid.max(txid);
         }
         if record_count > 0 {
@@ -184,6 +192,17 @@ impl Tail {
                 record_count,
                 key_hashes: SmallVec::new(),
             });
+        }
+    }
+
+    fn record_new_timers(&mut self, view: TransactionView<'_>) {
+        let (owner, last_txid) = (view.get_tenant(), view.get_txid());
+        let timer_tenant = TimerTenant::new(owner);
+        for (key, _) in view.iterate_timer_changes().filter(|(_, value)| value.is_some()) {
+            self.dead_ranges.remove_key(timer_tenant.as_tenant(), key.as_bytes());
+            let first_time = Timer::decode(&key).expect("it was just encoded").time;
+            let timers = NewTimers { first_time, last_txid };
+            self.new_timers.entry(owner.name.into()).or_insert(timers).merge_with(timers);
         }
     }
 
@@ -213,13 +232,35 @@ impl Tail {
         key_hashes: &mut impl Extend<u64>,
     ) {
         let (tenant, txid) = (view.get_tenant(), view.get_txid());
+        let create_version = |value: Option<&[u8]>| TailVersion { txid, value: value.map(&locate) };
+        if view.has_timers() {
+            let timers =
+                view.iterate_timer_changes().map(|(key, value)| (key, create_version(value)));
+            self.add_versions(TimerTenant::new(tenant).as_tenant(), timers, key_hashes, None);
+            // An expiry whose versions were all replaced is in no history.
+            if view.iterate_changes().next().is_none() {
+                return;
+            }
+        }
+        let changes =
+            view.iterate_changes().map(|change| (change.key, create_version(change.value)));
+        self.add_versions(tenant, changes, key_hashes, Some((txid, locate(view.as_bytes()))));
+    }
+
+    fn add_versions(
+        &mut self,
+        tenant: Tenant<'_>,
+        versions: impl Iterator<Item = (impl AsRef<[u8]>, TailVersion)>,
+        key_hashes: &mut impl Extend<u64>,
+        transaction: Option<(Txid, SliceRange)>,
+    ) {
         let tenant_tail = match self.tenants.get_mut(tenant.name) {
             Some(tenant_tail) => tenant_tail,
             None => self.tenants.entry(tenant.name.into()).or_default(),
         };
-        tenant_tail.transactions.push_back((txid, locate(view.as_bytes())));
-        for change in view.iterate_changes() {
-            let key = RowKey::new(self.seed, tenant, change.key);
+        tenant_tail.transactions.extend(transaction);
+        for (key, version) in versions {
+            let key = RowKey::new(self.seed, tenant, key.as_ref());
             key_hashes.extend([key.hash]);
             let entry = self.keys.entry(key.hash, |item| item.matches(&key), |item| item.hash);
             let create_key = || {
@@ -227,7 +268,6 @@ impl Tail {
                 tenant_tail.encoded_keys.insert(OrderedKey::new(key.key, encoded_key.clone()));
                 TailKey { hash: key.hash, encoded_key, versions: SmallVec::new() }
             };
-            let version = TailVersion { txid, value: change.value.map(&locate) };
             entry.or_insert_with(create_key).get_mut().versions.push(version);
         }
     }

@@ -16,10 +16,12 @@ use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
 use logkv_protocol::{Error, ErrorCode, TenantHash, Timestamp, Txid};
 use logkv_runtime::Instant;
 use logkv_storage::envelope::FormatVersion;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::admission::{Admission, Verdict};
-use super::conflicts::ConflictWindow;
+use super::evaluation::{Rejection, evaluate_reads};
 use super::quotas::WriteQuotas;
+use super::recent_keys::RecentKeys;
 use super::window::CommitWindow;
 use crate::format::{
     Epoch, Position, RequestIdentity, SegmentHeader, SegmentLink, SegmentPlan,
@@ -37,7 +39,12 @@ const MAX_UPLOAD_BYTES: usize = 512 << 20;
 const MAX_DELAYED_BYTES: usize = 256 << 20;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How often a request ID is looked up again while the IDs of its age are being loaded.
-pub const REQUEST_LOOKUP_INTERVAL: Duration = Duration::from_millis(100);
+const REQUEST_LOOKUP_INTERVAL: Duration = Duration::from_millis(100);
+/// A write that competes for a version waits for a random part of this. It is long against the
+/// differences between clients' round trips, which would otherwise pick the same winner each time.
+const MAX_CONTENTION_DELAY_US: u64 = 25_000;
+/// A node's reading of the timer clock leads by less than this, unless the clock has stepped.
+const MAX_EXPIRY_LEAD: Duration = Duration::from_secs(2);
 
 /// One reading of both clocks.
 #[derive(Clone, Copy, Debug)]
@@ -53,13 +60,28 @@ pub struct Write<R> {
     pub waiter: R,
 }
 
+impl<R> Write<R> {
+    fn get_size(&self) -> TailSize {
+        let SummarizedTransaction { change_count, record, .. } = &self.transaction;
+        TailSize { record_count: (*change_count).into(), size_bytes: record.len() as u64 }
+    }
+}
+
 /// What the log holds of a valid request ID.
-pub enum RequestLookup {
+enum RequestLookup {
     Absent,
     /// An earlier attempt got this txid.
     Found(Txid),
     /// The IDs of its age are not loaded yet.
     Unknown,
+}
+
+/// The delays that a write has had. It gets each at most once.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Stage {
+    New,
+    AfterBackpressure,
+    AfterContention,
 }
 
 pub struct Upload {
@@ -75,7 +97,7 @@ pub struct Appender<R> {
     pub replies: Vec<(R, WriteOutcome)>,
     /// Set when a request ID is refused as being from the future.
     pub is_clock_suspect: bool,
-    /// The oldest creation time of the [`RequestLookup::Unknown`] IDs, until the driver takes it.
+    /// The oldest creation time of the IDs that were not loaded at their lookup, until the driver takes it.
     pub required_request_time: Option<Timestamp>,
     config: SequencerConfig,
     store_id: u128,
@@ -93,22 +115,29 @@ pub struct Appender<R> {
     is_segment_required: bool,
     upload_size_bytes: usize,
     uploads: CommitWindow<Upload>,
-    /// In txid order.
-    waiters: VecDeque<(Txid, R)>,
-    /// Writes that are answered with a conflict once the txid is committed, so that they do not spin.
-    conflict_waiters: BTreeMap<Txid, Vec<R>>,
-    /// By release time and arrival, each with whether the admission control may delay it again.
-    delayed_writes: BTreeMap<(Instant, u64), (Write<R>, bool)>,
+    /// In txid order. The attempt that got the txid has the sums of its adds.
+    waiters: VecDeque<(Txid, R, Vec<i64>)>,
+    /// By [`Rejection::cause_txid`].
+    rejections: BTreeMap<Txid, Vec<(R, WriteOutcome)>>,
+    /// By release time and arrival.
+    delayed_writes: BTreeMap<(Instant, u64), (Write<R>, Stage)>,
     delayed_write_count: u64,
     delayed_size_bytes: usize,
     admission: Admission,
     quotas: WriteQuotas,
-    conflicts: ConflictWindow,
+    recent_keys: RecentKeys,
+    secret: u128,
 }
 
 impl<R> Appender<R> {
-    /// Continues the log in `state`, which ends at the predecessor's seal.
-    pub fn new(config: SequencerConfig, store_id: u128, epoch: Epoch, state: LogState) -> Self {
+    /// Continues the log in `state`, which ends at the predecessor's seal. `secret` is random.
+    pub fn new(
+        config: SequencerConfig,
+        store_id: u128,
+        epoch: Epoch,
+        state: LogState,
+        secret: u128,
+    ) -> Self {
         let end = state.committed.head.end;
         assert!(end.epoch < epoch, "the log ends at {end:?}; expected an epoch below {epoch}");
         let mut appender = Self {
@@ -130,13 +159,14 @@ impl<R> Appender<R> {
             upload_size_bytes: 0,
             uploads: CommitWindow::new(),
             waiters: VecDeque::new(),
-            conflict_waiters: BTreeMap::new(),
+            rejections: BTreeMap::new(),
             delayed_writes: BTreeMap::new(),
             delayed_write_count: 0,
             delayed_size_bytes: 0,
             admission: Admission::new(config.max_tail_size),
             quotas: WriteQuotas::default(),
-            conflicts: ConflictWindow::default(),
+            recent_keys: RecentKeys::new(secret),
+            secret,
             config,
             state,
         };
@@ -182,7 +212,7 @@ impl<R> Appender<R> {
     }
 
     /// Looks for an earlier attempt. Returns an error if the ID must not be applied.
-    pub fn find_request(
+    fn find_request(
         &mut self,
         request: &RequestIdentity,
         now: Now,
@@ -217,7 +247,7 @@ impl<R> Appender<R> {
     }
 
     /// Returns the acknowledgement of a recent `txid`, if it is committed.
-    pub fn find_commit(&self, txid: Txid) -> Option<Commit> {
+    fn find_commit(&self, txid: Txid) -> Option<Commit> {
         self.state
             .committed
             .times
@@ -227,16 +257,16 @@ impl<R> Appender<R> {
 
     /// Gives `write` a txid, delays it, or replies to it.
     pub fn submit_write(&mut self, write: Write<R>, now: Now) {
-        self.judge_write(write, now, true);
+        self.judge_write(write, now, Stage::New);
     }
 
-    fn judge_write(&mut self, write: Write<R>, now: Now, may_delay: bool) {
-        let SummarizedTransaction { tenant_hash, request, change_count, .. } = write.transaction;
+    fn judge_write(&mut self, write: Write<R>, now: Now, stage: Stage) {
+        let SummarizedTransaction { tenant_hash, request, .. } = write.transaction;
         match self.find_request(&request, now) {
             Ok(RequestLookup::Absent) => {}
             Ok(RequestLookup::Found(txid)) => return self.wait_for_commit(txid, write.waiter),
-            Ok(RequestLookup::Unknown) if self.delayed_size_bytes < MAX_DELAYED_BYTES => {
-                return self.delay_write(write, now.instant + REQUEST_LOOKUP_INTERVAL, may_delay);
+            Ok(RequestLookup::Unknown) if self.has_delay_capacity() => {
+                return self.delay_write(write, now.instant + REQUEST_LOOKUP_INTERVAL, stage);
             }
             Ok(RequestLookup::Unknown) => {
                 let error = Error::throttled("earlier request IDs are being loaded", RETRY_DELAY);
@@ -244,42 +274,85 @@ impl<R> Appender<R> {
             }
             Err(error) => return self.replies.push((write.waiter, WriteOutcome::Failed(error))),
         }
-        let size = TailSize {
-            record_count: change_count.into(),
-            size_bytes: write.transaction.record.len() as u64,
-        };
-        let limiter = match self.quotas.check_write(&write.transaction, now.instant) {
+        let due_time = write.read_set.as_ref().and_then(|read_set| read_set.due_time);
+        if let Some(due_time) = due_time
+            && let lead =
+                due_time + self.proposed_control.settings.clock_offset - self.min_commit_time
+            && !lead.is_zero()
+        {
+            if lead <= MAX_EXPIRY_LEAD && self.has_delay_capacity() {
+                return self.delay_write(write, now.instant + lead, stage);
+            }
+            let error = Error::unavailable(format!("the expiry is {lead:?} early"));
+            return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
+        }
+        // An expiry does not count toward its tenant's quota.
+        let quota =
+            due_time.is_none().then(|| self.quotas.check_write(&write.transaction, now.instant));
+        let limiter = match quota.unwrap_or(Ok(None)) {
             Ok(limiter) => limiter,
             Err(error) => return self.replies.push((write.waiter, WriteOutcome::Failed(error))),
         };
-        match self.judge_load(tenant_hash, size) {
-            Verdict::Delay(delay) if may_delay && self.delayed_size_bytes < MAX_DELAYED_BYTES => {
-                return self.delay_write(write, now.instant + delay, false);
-            }
-            Verdict::Delay(_) if !may_delay => {}
+        match self.judge_load(tenant_hash, write.get_size()) {
             Verdict::Admit => {}
+            Verdict::Delay(_) if stage >= Stage::AfterBackpressure => {}
+            Verdict::Delay(delay) if self.has_delay_capacity() => {
+                return self.delay_write(write, now.instant + delay, Stage::AfterBackpressure);
+            }
             Verdict::Delay(_) | Verdict::Refuse => {
                 let error = Error::throttled("indexing or uploads lag behind writes", RETRY_DELAY);
                 return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
             }
         }
-        let last_txid = self.get_last_txid();
-        if let Some(read_set) = &write.read_set
-            && let Some(txid) = self.conflicts.find_conflict(tenant_hash, read_set, last_txid)
-        {
-            self.conflict_waiters.entry(txid).or_default().push(write.waiter);
-            return self.answer_conflicts();
-        }
-        let txid = Txid(last_txid.0 + 1);
+        let Some((write, sums)) = self.apply_read_set(write, now, stage) else { return };
+        let (txid, size) = (Txid(self.get_last_txid().0 + 1), write.get_size());
         if let Some(limiter) = limiter {
             self.quotas.charge_write(&write.transaction, limiter);
         }
-        self.conflicts.record_write(&write.transaction, txid);
+        self.recent_keys.record_write(&write.transaction, txid);
         self.admission.record_write(tenant_hash, size, now.instant);
         self.state.requests.insert_request(&request, txid);
-        self.waiters.push_back((txid, write.waiter));
+        self.waiters.push_back((txid, write.waiter, sums));
         self.batch.push(write.transaction);
         self.batch_size.add(size);
+    }
+
+    /// Returns `write` as it is logged at the next txid, with the sums of its adds. Otherwise rejects or
+    /// delays it.
+    #[inline]
+    fn apply_read_set(
+        &mut self,
+        mut write: Write<R>,
+        now: Now,
+        stage: Stage,
+    ) -> Option<(Write<R>, Vec<i64>)> {
+        let Some(read_set) = &write.read_set else { return Some((write, Vec::new())) };
+        let (tenant, last_txid) =
+            (write.transaction.get_view().get_tenant_name(), self.get_last_txid());
+        let acceptance = match evaluate_reads(&mut self.recent_keys, tenant, read_set, last_txid) {
+            Ok(acceptance) => acceptance,
+            Err(Rejection { cause_txid, outcome }) => {
+                self.rejections.entry(cause_txid).or_default().push((write.waiter, outcome));
+                self.release_rejections();
+                return None;
+            }
+        };
+        if acceptance.is_contended && stage < Stage::AfterContention && self.has_delay_capacity() {
+            let random = xxh3_64_with_seed(&self.secret.to_le_bytes(), self.delayed_write_count);
+            let delay = Duration::from_micros(random % MAX_CONTENTION_DELAY_US);
+            self.delay_write(write, now.instant + delay, Stage::AfterContention);
+            return None;
+        }
+        if acceptance.has_edits() {
+            let clock_offset = self.proposed_control.settings.clock_offset;
+            write.transaction.rewrite_record(clock_offset, |all| acceptance.edit_changes(all));
+        }
+        let sums = acceptance.list_sums();
+        Some((write, sums))
+    }
+
+    fn has_delay_capacity(&self) -> bool {
+        self.delayed_size_bytes < MAX_DELAYED_BYTES
     }
 
     fn judge_load(&self, tenant_hash: TenantHash, size: TailSize) -> Verdict {
@@ -296,38 +369,38 @@ impl<R> Appender<R> {
         self.admission.update_pressures(&self.state, self.batch_size, upload_share, now);
     }
 
-    fn answer_conflicts(&mut self) {
-        while let Some(entry) = self.conflict_waiters.first_entry()
+    fn release_rejections(&mut self) {
+        while let Some(entry) = self.rejections.first_entry()
             && *entry.key() <= self.state.committed.head.last_txid
         {
-            let waiters = entry.remove().into_iter();
-            self.replies.extend(waiters.map(|waiter| (waiter, WriteOutcome::Conflict)));
+            self.replies.extend(entry.remove());
         }
     }
 
-    fn delay_write(&mut self, mut write: Write<R>, release_instant: Instant, may_delay: bool) {
+    fn delay_write(&mut self, mut write: Write<R>, release_instant: Instant, stage: Stage) {
         // A copy, so that the write does not keep its whole frame in memory.
         write.transaction.record = Bytes::copy_from_slice(&write.transaction.record);
         self.delayed_write_count += 1;
         self.delayed_size_bytes += write.transaction.record.len();
-        self.delayed_writes.insert((release_instant, self.delayed_write_count), (write, may_delay));
+        self.delayed_writes.insert((release_instant, self.delayed_write_count), (write, stage));
     }
 
     /// Judges one delayed write whose time has come. Returns whether there was one.
     pub fn release_delayed_write(&mut self, now: Now) -> bool {
         let entry = self.delayed_writes.first_entry().filter(|entry| entry.key().0 <= now.instant);
-        let Some((write, may_delay)) = entry.map(|entry| entry.remove()) else { return false };
+        let Some((write, stage)) = entry.map(|entry| entry.remove()) else { return false };
         self.delayed_size_bytes -= write.transaction.record.len();
-        self.judge_write(write, now, may_delay);
+        self.judge_write(write, now, stage);
         true
     }
 
     fn wait_for_commit(&mut self, txid: Txid, waiter: R) {
         match self.find_commit(txid) {
             Some(commit) => self.replies.push((waiter, WriteOutcome::Committed(commit))),
-            None => self
-                .waiters
-                .insert(self.waiters.partition_point(|(other, _)| *other <= txid), (txid, waiter)),
+            None => {
+                let index = self.waiters.partition_point(|(other, ..)| *other <= txid);
+                self.waiters.insert(index, (txid, waiter, Vec::new()));
+            }
         }
     }
 
@@ -377,10 +450,26 @@ impl<R> Appender<R> {
         self.get_cut_instant().into_iter().chain(release_instant).min()
     }
 
+    /// Gives the timers of the open batch the clock offset that belongs to its commit time.
+    fn prepare_timers(&mut self) {
+        let (clock_offset, mut has_timers) = (self.proposed_control.settings.clock_offset, false);
+        for transaction in self.batch.iter_mut().filter(|transaction| transaction.has_timers) {
+            has_timers = true;
+            if transaction.get_view().get_clock_offset() != clock_offset {
+                transaction.rewrite_record(clock_offset, |_| {});
+            }
+        }
+        if has_timers && !self.proposed_control.settings.has_timers {
+            let record = ControlRecord::ChangeSettings(SettingsChange::RecordFirstTimer);
+            self.propose_record(record).expect("nodes accept a ttl_ms only from format 2 on");
+        }
+    }
+
     /// Returns the next segment to upload, if one is due.
     pub fn cut_segment(&mut self, now: Now) -> Option<SegmentPlan> {
         self.get_cut_instant().filter(|instant| *instant <= now.instant)?;
         self.min_commit_time = self.advance_time(now.time);
+        self.prepare_timers();
         let mut header = SegmentHeader::new(
             self.store_id,
             self.next_position,
@@ -431,17 +520,17 @@ impl<R> Appender<R> {
                 .expect("a proposed record must be valid at its commit");
             let SegmentLink { last_txid, commit_time: time, .. } = self.state.committed.head;
             let waiters =
-                self.waiters.drain(..self.waiters.partition_point(|(txid, _)| *txid <= last_txid));
-            self.replies
-                .extend(waiters.map(|(txid, waiter)| {
-                    (waiter, WriteOutcome::Committed(Commit { txid, time }))
-                }));
+                self.waiters.drain(..self.waiters.partition_point(|(txid, ..)| *txid <= last_txid));
+            self.replies.extend(waiters.map(|(txid, waiter, sums)| match sums.is_empty() {
+                true => (waiter, WriteOutcome::Committed(Commit { txid, time })),
+                false => (waiter, WriteOutcome::Added(Commit { txid, time }, sums)),
+            }));
             self.upload_size_bytes -= header.get_segment_size();
         }
         if !Arc::ptr_eq(&settings, &self.state.committed.control.settings) {
             self.quotas.update_limits(&settings, &self.state.committed.control.settings);
         }
-        self.answer_conflicts();
+        self.release_rejections();
         self.update_pressures();
         segments
     }

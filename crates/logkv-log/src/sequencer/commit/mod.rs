@@ -2,8 +2,9 @@
 
 pub mod admission;
 pub mod appender;
-pub mod conflicts;
+mod evaluation;
 pub mod quotas;
+mod recent_keys;
 pub mod request_loader;
 pub mod uploads;
 pub mod weights;

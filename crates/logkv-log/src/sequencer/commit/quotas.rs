@@ -56,12 +56,11 @@ impl WriteQuotas {
         let Some(&mut Quota { writes_per_s, mut limiter, .. }) = self.find_quota(tenant) else {
             return Ok(None);
         };
-        limiter.admit_request(transaction.change_count.into(), writes_per_s, now).map_err(
-            |delay| {
-                let message = format!("tenant {tenant} is over its writes_per_s of {writes_per_s}");
-                Error::throttled(message, delay + RETRY_MARGIN)
-            },
-        )?;
+        let change_count = transaction.get_view().iterate_changes().count() as u64;
+        limiter.admit_request(change_count, writes_per_s, now).map_err(|delay| {
+            let message = format!("tenant {tenant} is over its writes_per_s of {writes_per_s}");
+            Error::throttled(message, delay + RETRY_MARGIN)
+        })?;
         Ok(Some(limiter))
     }
 

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use logkv_log::feed::{LogClient, ReadSet, WriteBatch, WriteOutcome, WriteSink};
+use logkv_log::feed::{
+    KeyRead, KeyRule, KeyState, LogClient, ReadSet, WriteBatch, WriteOutcome, WriteSink,
+};
 use logkv_log::format::StoreDescriptor;
 use logkv_protocol::v1::Mutation;
 use logkv_protocol::{ErrorCode, RequestId, Tenant, Timestamp, Txid};
@@ -21,6 +23,15 @@ pub struct Write {
     pub key: String,
     pub request_id: RequestId,
     pub read_set: Option<ReadSet>,
+}
+
+impl Write {
+    /// Requires that the key still has the version `txid`, which it had at `snapshot_txid`.
+    pub fn with_condition(self, txid: Txid, snapshot_txid: Txid) -> Self {
+        let (state, rule) = (KeyState { txid, number: None }, KeyRule::Condition(txid));
+        let reads = vec![KeyRead { key: self.key.clone(), state, rule }];
+        Self { read_set: Some(ReadSet { snapshot_txid, reads, due_time: None }), ..self }
+    }
 }
 
 struct OutcomeSender(mpsc::UnboundedSender<WriteOutcome>);

@@ -76,11 +76,11 @@ pub async fn execute_operation(client: &HttpClient, operation: Operation) -> Res
     let headers: Vec<_> = request_id.iter().map(|id| ("idempotency-key", &**id)).collect();
     let commit = parse_reply(&client.send(method, &target.0, &headers, body).await)?;
     let (txid, commit_time_us) = (parse_u64(&commit["txid"]), parse_time(&commit["commit_time"]));
-    Ok(Outcome::Write(v1::WriteResponse { txid, commit_time_us }))
+    Ok(Outcome::Write(v1::WriteResponse { txid, commit_time_us, results: Vec::new() }))
 }
 
 fn format_transaction(request: &v1::TransactRequest) -> Value {
-    let format_mutation = |v1::Mutation { key, value }: &v1::Mutation| match value {
+    let format_mutation = |v1::Mutation { key, value, .. }: &v1::Mutation| match value {
         None => json!({"op": "delete", "key": key}),
         Some(value) => match std::str::from_utf8(value) {
             Ok(text) => json!({"op": "put", "key": key, "value": text}),
@@ -213,7 +213,7 @@ fn parse_stream_item(text: &str, progress_field: &str) -> Result<v1::ChangeBatch
     let parse_change = |change: &Value| {
         let value = parse_value(change);
         assert_eq!(change["op"], if value.is_some() { "put" } else { "delete" });
-        v1::Mutation { key: parse_text(&change["key"]), value }
+        v1::Mutation::put_or_delete(parse_text(&change["key"]), value)
     };
     let transaction = v1::Transaction {
         txid: parse_u64(&item["txid"]),

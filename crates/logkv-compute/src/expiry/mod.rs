@@ -1,0 +1,84 @@
+//! Deletes the versions whose time to live has ended. Each shard's indexer runs it (journal/expiry.md).
+//!
+//! The [timers](logkv_log::timer) are in the index, and memory holds only one time for each tenant. The
+//! sequencer checks each expiry's time and versions again, so a node that lags, has a wrong clock or is
+//! no longer the indexer deletes nothing early or twice.
+
+mod pass;
+mod schedule;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use logkv_index::ShardIndex;
+use logkv_protocol::Timestamp;
+use logkv_runtime::ThreadPool;
+
+use self::pass::Pass;
+use self::schedule::Schedule;
+use crate::node::NodeState;
+
+/// Bounds the memory of a node's expiries.
+pub(crate) const MAX_TIMERS_IN_FLIGHT: usize = 64 << 10;
+/// A tenant's timers that are due within one interval share a transaction.
+const TICK_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_PASSES_PER_SHARD: usize = 4096;
+/// A pass fails during every handoff, so only a longer delay is a problem.
+const MAX_NORMAL_DELAY: Duration = Duration::from_secs(30);
+
+/// Expires the versions in `index` until the future is dropped.
+pub(crate) async fn run_expiry(state: Arc<NodeState>, index: Arc<ShardIndex>) {
+    let environment = state.environment.with_pool(ThreadPool::Stream);
+    let mut views = state.log.watch_view();
+    while !state.log.get_view().settings.has_timers {
+        views.changed().await.expect("the log client holds the sender");
+    }
+    let (problem, mut schedule) = (environment.create_problem("expiry"), Schedule::default());
+    let owners = loop {
+        environment.sleep(TICK_INTERVAL).await;
+        // A cold replica leaves its bucket requests to its clients.
+        if index.is_warm() {
+            match index.list_timer_owners().await {
+                Ok(owners) => break owners,
+                Err(error) => problem.set_message(format_args!("cannot find the timers: {error}")),
+            }
+        }
+    };
+    owners.into_iter().for_each(|tenant| schedule.add_due_time(tenant, Timestamp(0)));
+    let (mut passes, mut last_error) = (FuturesUnordered::new(), None);
+    loop {
+        let now = environment.get_instant();
+        let timer_time = state.get_time() - state.log.get_view().settings.clock_offset;
+        schedule.add_new_timers(index.take_new_timers(), index.get_applied_txid());
+        for (tenant, start_time) in schedule.start_passes(timer_time, now, MAX_PASSES_PER_SHARD) {
+            let pass = Pass { state: state.clone(), index: index.clone(), tenant };
+            passes.push(environment.spawn_task(async move {
+                (pass.fire_timers(start_time, timer_time).await, pass.tenant)
+            }));
+        }
+        environment.sleep(TICK_INTERVAL).await;
+        while let Some(Some((outcome, tenant))) =
+            tokio::task::unconstrained(passes.next()).now_or_never()
+        {
+            match outcome {
+                Ok(next_time) => schedule.complete_pass(tenant, next_time),
+                Err(error) => {
+                    schedule.repeat_pass(tenant);
+                    last_error = Some(error);
+                }
+            }
+        }
+        match schedule.find_delayed_tenant(now, MAX_NORMAL_DELAY) {
+            Some(tenant) => problem.set_message(format_args!(
+                "keys of tenant {tenant} expire over {MAX_NORMAL_DELAY:?} late{}",
+                last_error
+                    .as_ref()
+                    .map(|error| format!("; the last error was {error}"))
+                    .unwrap_or_default()
+            )),
+            None => problem.clear_message(),
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! One pass over the timers of one tenant that are due.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::try_join_all;
+use logkv_index::{RangeQuery, ShardIndex};
+use logkv_log::feed::{KeyRead, KeyRule, KeyState, ReadSet, WriteBatch};
+use logkv_log::record::Contents;
+use logkv_log::timer::{EXPIRY_WRITER, Timer, TimerTenant};
+use logkv_protocol::limits::MAX_TRANSACTION_OPERATIONS;
+use logkv_protocol::v1::Mutation;
+use logkv_protocol::{Error, ErrorCode, RequestId, Result, Tenant, Timestamp, Txid};
+
+use crate::node::NodeState;
+use crate::write::convert_outcome;
+
+/// Most passes find few timers that are due, so their pages start small and grow by this factor.
+const PAGE_GROWTH_FACTOR: usize = 4;
+
+pub(super) struct Pass {
+    pub state: Arc<NodeState>,
+    pub index: Arc<ShardIndex>,
+    pub tenant: String,
+}
+
+fn decode_timer(key: &str) -> Result<Timer<'_>> {
+    Timer::decode(key)
+        .ok_or_else(|| Error::new(ErrorCode::DataCorrupt, format!("timer {key:?} is malformed")))
+}
+
+impl Pass {
+    /// Fires the timers from `start_time` to `end_time`, inclusive, and returns the time of the next.
+    pub async fn fire_timers(
+        &self,
+        start_time: Timestamp,
+        end_time: Timestamp,
+    ) -> Result<Option<Timestamp>> {
+        let owner = Tenant::parse(&self.tenant)?;
+        let (timer_tenant, mut commits) = (TimerTenant::new(owner), VecDeque::new());
+        let mut start = Timer { time: start_time, txid: Txid::ZERO, key: "" }.encode().into_bytes();
+        let mut limit = 1;
+        let next_time = loop {
+            limit = (limit * PAGE_GROWTH_FACTOR).min(MAX_TRANSACTION_OPERATIONS);
+            let permits = self.state.expiry_permits.clone().acquire_many_owned(limit as u32).await;
+            let (tenant, at) = (timer_tenant.as_tenant(), self.index.get_applied_txid());
+            let query = RangeQuery { tenant, prefix: &[], start: &start, limit };
+            let page = self.index.scan(query, at, "", true).await?;
+            let (mut due_timers, mut next_time) = (Vec::new(), None);
+            for entry in page.items {
+                match decode_timer(&entry.key)?.time {
+                    time if time > end_time => next_time = next_time.or(Some(time)),
+                    _ => due_timers.push(entry.key),
+                }
+            }
+            if !due_timers.is_empty() {
+                let permits = permits.ok().and_then(|mut permits| permits.split(due_timers.len()));
+                let commit = self.prepare_expiry(owner, &due_timers, at).await?;
+                let commit = commit.inspect(|_| drop(permits));
+                commits.push_back(self.state.environment.spawn_task(commit));
+            }
+            while let Some(outcome) = commits.front_mut().and_then(FutureExt::now_or_never) {
+                commits.pop_front();
+                outcome?;
+            }
+            match page.next_start {
+                Some(next_start) if next_time.is_none() => start = next_start,
+                _ => break next_time,
+            }
+            tokio::task::yield_now().await;
+        };
+        try_join_all(commits).await.map(|_| next_time)
+    }
+
+    /// Returns the commit of a transaction that removes `fired_timers`, and deletes those of their
+    /// versions that are current.
+    async fn prepare_expiry(
+        &self,
+        tenant: Tenant<'_>,
+        fired_timers: &[String],
+        snapshot_txid: Txid,
+    ) -> Result<impl Future<Output = Result<()>> + use<>> {
+        let timers: Vec<_> =
+            fired_timers.iter().map(|key| decode_timer(key)).collect::<Result<_>>()?;
+        let lookups: Vec<_> = (timers.iter())
+            .map(|timer| self.index.find_last_write(tenant, timer.key.as_bytes(), snapshot_txid))
+            .collect();
+        let due_time = timers.last().map(|timer| timer.time);
+        let (mut reads, mut mutations) = (Vec::new(), Vec::new());
+        let last_txids = try_join_all(lookups).await?;
+        for (Timer { txid, key, .. }, last_txid) in timers.into_iter().zip(last_txids) {
+            if last_txid == Some(txid) {
+                let state = KeyState { txid, number: None };
+                reads.push(KeyRead { key: key.into(), state, rule: KeyRule::Expire });
+                mutations.push(Mutation::delete(key));
+            }
+        }
+        let (state, mut batch) = (self.state.clone(), WriteBatch::default());
+        let request_id = RequestId::new(state.get_time(), state.environment.get_random_u128());
+        let clock_offset = state.log.get_view().settings.clock_offset;
+        let contents = Contents { mutations: &mutations, fired_timers, clock_offset };
+        let read_set = ReadSet { snapshot_txid, reads, due_time };
+        batch.add_write(0, tenant, (request_id, 0), EXPIRY_WRITER, contents, Some(read_set));
+        Ok(async move { convert_outcome(state.submit_write(batch, request_id).await).map(drop) })
+    }
+}

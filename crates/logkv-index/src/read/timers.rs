@@ -1,0 +1,110 @@
+//! What expiry reads besides the [timers](logkv_log::timer) themselves, which a scan returns.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::try_join_all;
+use logkv_log::record::TransactionView;
+use logkv_log::timer::TimerTenant;
+use logkv_protocol::{Result, Tenant, Timestamp, Txid};
+use logkv_storage::{BucketError, Priority};
+
+use super::PREFIX_END;
+use super::get::find_in_window;
+use crate::ShardIndex;
+use crate::layer::{Run, RunCursor, SortKey, parse_sort_key};
+use crate::shard::ReadError;
+
+/// Timers of one tenant that have entered the tail. They may not be committed.
+#[derive(Clone, Copy, Debug)]
+pub struct NewTimers {
+    /// When the first of them is due.
+    pub first_time: Timestamp,
+    /// A scan at this txid finds all of them that are in the log.
+    pub last_txid: Txid,
+}
+
+impl NewTimers {
+    /// Extends the description to `other`.
+    pub fn merge_with(&mut self, other: Self) {
+        self.first_time = self.first_time.min(other.first_time);
+        self.last_txid = self.last_txid.max(other.last_txid);
+    }
+}
+
+/// Returns the sort key and the value of each timer that `view` sets or removes.
+pub(crate) fn iterate_timers(
+    view: TransactionView<'_>,
+) -> impl Iterator<Item = (SortKey, Option<&[u8]>)> {
+    let tenant = TimerTenant::new(view.get_tenant());
+    let timers = view.iterate_timer_changes();
+    timers.map(move |(key, value)| (SortKey::new(tenant.as_tenant(), key.as_bytes()), value))
+}
+
+impl ShardIndex {
+    /// Returns the timers that were set since the previous call, by tenant.
+    pub fn take_new_timers(&self) -> BTreeMap<String, NewTimers> {
+        let partitions = self.partitions.iterate_partitions();
+        partitions
+            .filter(|partition| !partition.read_unindexed().tail.new_timers.is_empty())
+            .flat_map(|partition| std::mem::take(&mut partition.write_unindexed().tail.new_timers))
+            .collect()
+    }
+
+    /// Returns every tenant that has a timer, and some whose timers have all fired.
+    pub async fn list_timer_owners(&self) -> Result<BTreeSet<String>> {
+        self.retry_read(|| self.collect_timer_owners()).await
+    }
+
+    async fn collect_timer_owners(&self) -> Result<BTreeSet<String>, ReadError> {
+        let mut owners = BTreeSet::new();
+        for partition in self.partitions.iterate_partitions() {
+            let tail = &partition.read().tail;
+            owners.extend(
+                tail.iterate_tenants().filter_map(TimerTenant::parse_owner).map(Into::into),
+            );
+        }
+        // A view that is read after the tails covers whatever was trimmed from them.
+        let view = self.partitions.get_view().ok_or(ReadError::NotLoaded)?;
+        let searches: Vec<_> =
+            view.open_window.runs.iter().map(|run| self.list_owners_in_run(run)).collect();
+        owners.extend(try_join_all(searches).await?.into_iter().flatten());
+        Ok(owners)
+    }
+
+    async fn list_owners_in_run(&self, run: &Run) -> Result<Vec<String>, BucketError> {
+        let start = SortKey::new(Tenant { hash: self.range.first, name: "" }, &[]);
+        let mut cursor = RunCursor::open(run, (&start, Txid::MAX), Priority::CatchUp).await?;
+        let mut owners = Vec::new();
+        while let Some((tenant, _)) = cursor.get_position().map(|(key, _)| parse_sort_key(key))
+            && self.range.contains(tenant.hash)
+        {
+            owners.extend(TimerTenant::parse_owner(tenant.name).map(Into::into));
+            let end = SortKey::new(tenant, &[PREFIX_END]);
+            cursor.seek_to((&end, Txid::MAX)).await?;
+            tokio::task::consume_budget().await;
+        }
+        Ok(owners)
+    }
+
+    /// Returns the txid of the last put or delete of `key` up to `at`, if the index still has it. Unlike
+    /// [`Self::get`], it neither reads nor caches the value.
+    pub async fn find_last_write(
+        &self,
+        tenant: Tenant<'_>,
+        key: &[u8],
+        at: Txid,
+    ) -> Result<Option<Txid>> {
+        let read_txid = || async {
+            let view = {
+                let contents = self.read_partition(tenant).await;
+                match contents.tail.find_version(&self.create_row_key(tenant, key), at) {
+                    Some((txid, _)) => return Ok(Some(txid)),
+                    None => contents.get_view()?,
+                }
+            };
+            let window = view.load_window(&self.context, at).await?;
+            Ok(find_in_window(&window, &SortKey::new(tenant, key), at).await?.map(|(txid, _)| txid))
+        };
+        self.retry_read(read_txid).await
+    }
+}

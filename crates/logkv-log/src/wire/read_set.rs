@@ -1,0 +1,59 @@
+//! What a transaction read, and what it requires of those keys immediately before its txid.
+
+use logkv_protocol::{Timestamp, Txid};
+use serde::{Deserialize, Serialize};
+
+/// The length of the lowest 64-bit integer.
+const MAX_NUMBER_BYTES: usize = 20;
+
+/// The keys that a transaction depends on, as a node read them at one snapshot.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReadSet {
+    /// A committed txid. For a client's write, that of a read barrier.
+    pub snapshot_txid: Txid,
+    /// Invariant: the reads that decide a mutation are in the order of their mutations.
+    pub reads: Vec<KeyRead>,
+    /// For an expiry: when its last timer is due, on the timer clock.
+    pub due_time: Option<Timestamp>,
+}
+
+/// One key of a [`ReadSet`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyRead {
+    /// The key.
+    pub key: String,
+    /// At the snapshot.
+    pub state: KeyState,
+    /// What the transaction does with the key's newest state.
+    pub rule: KeyRule,
+}
+
+/// What conditions and adds need to know of a key.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct KeyState {
+    /// The key's version, or 0 if it is absent.
+    pub txid: Txid,
+    /// Its value if that is a decimal 64-bit integer, or 0 if it is absent.
+    pub number: Option<i64>,
+}
+
+impl KeyState {
+    /// Returns the state after `txid` has put `value`, or deleted the key.
+    pub fn new(txid: Txid, value: Option<&[u8]>) -> Self {
+        let Some(value) = value else { return Self { txid: Txid::ZERO, number: Some(0) } };
+        let parse_number = || str::from_utf8(value).ok()?.parse().ok();
+        Self { txid, number: (value.len() <= MAX_NUMBER_BYTES).then(parse_number).flatten() }
+    }
+}
+
+/// How a key's state decides a transaction.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum KeyRule {
+    /// The transaction fails unless the key has this version, or with 0 is absent.
+    Condition(Txid),
+    /// The key's mutation becomes a put of the sum. The transaction fails if that is out of bounds.
+    #[allow(missing_docs, reason = "the fields mirror the message Add")]
+    Add { delta: i64, min: i64, max: i64 },
+    /// The key's delete is omitted unless the key still has its version of the snapshot.
+    Expire,
+}
