@@ -22,8 +22,10 @@ pub struct StoreSettings {
     /// How long history stays readable.
     pub retention: Duration,
     /// By tenant name.
+    #[serde(deserialize_with = "deserialize_map")]
     pub tenant_limits: OrdMap<String, TenantLimits>,
     /// The ID of each revoked token, and when it expires anyway.
+    #[serde(deserialize_with = "deserialize_map")]
     pub revoked_tokens: OrdMap<String, Timestamp>,
     /// The newest format that any process may write. It never decreases.
     pub format_version: FormatVersion,
@@ -81,6 +83,13 @@ pub enum SettingsChange {
     RevokeToken { token_id: String, expiry_time: Timestamp },
     UpgradeFormat(FormatVersion),
     RecordFirstTimer,
+}
+
+/// `OrdMap` itself allocates the declared length at once, and panics if that is corrupt.
+fn deserialize_map<'de, D: serde::Deserializer<'de>, V: Clone + Deserialize<'de>>(
+    deserializer: D,
+) -> Result<OrdMap<String, V>, D::Error> {
+    Ok(std::collections::BTreeMap::<String, V>::deserialize(deserializer)?.into_iter().collect())
 }
 
 /// The difference between two versions of the [`StoreSettings`].

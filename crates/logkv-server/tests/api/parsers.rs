@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use logkv_log::format::{EpochClaim, SegmentHeader, StoreDescriptor};
-use logkv_log::state::TimeChunk;
+use logkv_log::state::{Checkpoint, TimeChunk};
 use logkv_protocol::{RequestId, Tenant, Timestamp, parse_duration};
 use logkv_server::AllowedOrigin;
 use logkv_storage::envelope::{PREAMBLE_BYTES, Preamble, Stored};
@@ -62,5 +62,6 @@ fn damaged_log_metadata_is_decoded_or_refused() {
     decode_damaged_bodies::<StoreDescriptor>(&objects);
     decode_damaged_bodies::<EpochClaim>(&objects);
     decode_damaged_bodies::<SegmentHeader>(&objects);
+    decode_damaged_bodies::<Checkpoint>(&objects);
     decode_damaged_bodies::<TimeChunk>(&objects);
 }
