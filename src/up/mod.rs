@@ -57,7 +57,7 @@ pub struct UpArguments {
     #[arg(long)]
     demo: bool,
 
-    /// Latency and failures of the bucket: reference, single-prefix, degraded, versioned or instant
+    /// Latency and failures of the bucket: reference, single-prefix, degraded, versioned, long-tail or instant
     #[arg(long, default_value_t, value_name = "NAME")]
     bucket_profile: Profile,
 

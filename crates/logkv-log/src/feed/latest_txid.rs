@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use logkv_protocol::Txid;
 use logkv_protocol::v1::ClockSample;
-use logkv_runtime::Instant;
+use logkv_runtime::{Instant, is_loopback_address};
 
 use super::barriers::{BarrierSettings, Barriers, LatestRead};
 use super::{LogClient, Shared};
@@ -135,10 +135,15 @@ impl Shared {
     }
 
     /// Tells the bucket client of the queueing delay, if `reply` has crossed a link and was not held.
-    fn record_round_trip(&self, BarrierReply { barrier, proof, horizon, .. }: &BarrierReply) {
+    fn record_round_trip(&self, BarrierReply { barrier, proof, .. }: &BarrierReply) {
         if barrier.kind != BarrierKind::Immediate
             || *proof == LeaseProof::Probed
-            || horizon.is_single_host
+            || self
+                .view
+                .load()
+                .sequencer_addresses
+                .iter()
+                .all(|address| is_loopback_address(address))
         {
             return;
         }

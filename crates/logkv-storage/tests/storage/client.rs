@@ -178,3 +178,38 @@ async fn listing_succeeds_although_each_attempt_is_slower_than_the_usual_timeout
     bucket.set_faults(|_| Some(Fault::Delay(Duration::from_secs(15))));
     assert_eq!(client.find_first("p/", "", |_| true).await, Ok(None));
 }
+
+#[tokio::test(start_paused = true)]
+async fn hedge_delay_follows_the_latency_of_the_bucket() {
+    let (client, bucket) = create_client(false);
+    for latency in [40, 900, 40].map(Duration::from_millis) {
+        bucket.set_faults(move |_| Some(Fault::Delay(latency)));
+        for _ in 0..300 {
+            client.head("absent").await.unwrap_err();
+        }
+        let (start, previous_count) = (Instant::now(), bucket.count_requests("HEAD", ""));
+        script_faults(&bucket, &[STALL]);
+        client.head("absent").await.unwrap_err();
+        assert!((latency..latency * 5 / 4).contains(&start.elapsed()), "{:?}", start.elapsed());
+        assert!(bucket.count_requests("HEAD", "") > previous_count + 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bulk_uploads_are_spread_only_while_there_is_queueing_delay() {
+    let (client, _) = create_client(false);
+    let payload = Bytes::from(vec![0; 8 << 20]);
+    let time_uploads_ms = async |prefix: &str, priority| {
+        let (client, start) = (client.with_priority(priority), Instant::now());
+        let upload =
+            async |index| client.create(&format!("{prefix}{index}"), payload.clone()).await;
+        join_all((0..20).map(upload)).await;
+        start.elapsed().as_millis()
+    };
+    assert!(time_uploads_ms("before", Priority::Flush).await < 20);
+    client.record_queue_delay(Duration::from_millis(50));
+    assert!((900..1200).contains(&time_uploads_ms("paced", Priority::Flush).await));
+    assert!(time_uploads_ms("log", Priority::Control).await < 20);
+    sleep(Duration::from_secs(100)).await;
+    assert!(time_uploads_ms("after", Priority::Flush).await < 20);
+}
