@@ -29,11 +29,11 @@ pub fn parse_duration(text: &str) -> Result<Duration> {
 }
 
 /// Reads a `Duration` or an `Option<Duration>` with [`parse_duration`], for `deserialize_with`.
-pub fn deserialize_duration<'de, D: Deserializer<'de>, T: From<Duration>>(
+pub fn deserialize_duration<'de, D: Deserializer<'de>, T: From<Duration> + Default>(
     deserializer: D,
 ) -> Result<T, D::Error> {
-    let duration = parse_duration(&String::deserialize(deserializer)?);
-    duration.map(T::from).map_err(|error| serde::de::Error::custom(&error.message))
+    let Some(text) = Option::<String>::deserialize(deserializer)? else { return Ok(T::default()) };
+    parse_duration(&text).map(T::from).map_err(|error| serde::de::Error::custom(&error.message))
 }
 
 #[cfg(test)]
