@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_runtime::Instant;
 
 use crate::format::WriteSource;
@@ -14,8 +15,9 @@ use crate::record::{RecordError, iterate_transactions};
 use crate::shard::NodeId;
 use crate::wire::SliceOrder;
 
-/// A refused write gets no txid. Backpressure delays the others by at most half of this.
-const BATCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// A refused write gets no txid. Any other may wait this long in an overloaded sequencer, which would
+/// stay overloaded if it had to send the write back.
+const BATCH_TIMEOUT: Duration = AVAILABILITY_TIMEOUT;
 const MAX_SIZE_BYTES: usize = 256 << 20;
 
 /// Writes of one node.
@@ -60,9 +62,15 @@ impl SharedWrites {
         // An abandoned connection may deliver a batch after its replacement has delivered a later one.
         let is_next =
             batches.back().and_then(|last| last.write_ids.last()) < batch.write_ids.first();
-        if is_next && self.size_bytes < MAX_SIZE_BYTES {
+        if is_next {
             self.size_bytes += batch.records.len();
             batches.push_back(batch);
+        }
+        while self.size_bytes > MAX_SIZE_BYTES {
+            let queues = self.batches.values_mut().filter(|batches| !batches.is_empty());
+            let oldest =
+                queues.min_by_key(|batches| batches[0].arrival).and_then(VecDeque::pop_front);
+            self.size_bytes -= oldest.expect("size_bytes is that of the batches").records.len();
         }
     }
 

@@ -76,7 +76,7 @@ impl FeedCursor {
             self.state.clone_from(self.control.find_shard(self.state.id)?);
         }
         let (mut steps, head, watermark) = (Vec::new(), feed.get_head(), self.state.watermark);
-        let sends_slices = std::mem::take(&mut self.is_first_update) || self.has_backlog(feed);
+        let sends_slices = std::mem::take(&mut self.is_first_update);
         if self.sent_txid.is_none_or(|txid| txid < watermark) {
             steps.push(FeedStep::Message(ShardMessage::Reset(self.state.clone(), head.floor_txid)));
             self.mark = (watermark, watermark);
