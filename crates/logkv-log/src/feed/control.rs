@@ -42,8 +42,6 @@ pub(super) async fn run_control_connection(shared: Arc<Shared>) {
             current.replace(link.clone()).is_none_or(|previous| previous.epoch != link.epoch)
         });
         shared.link.send_replace(Some(link));
-        let _standby =
-            shared.environment.spawn_task(send_barriers_to_standby(shared.clone(), sender.clone()));
         let _heartbeats = shared.environment.spawn_task(send_heartbeats(shared.clone(), sender));
         let Err(error) = receive_messages(&shared, receiver, view, &mut addresses).await;
         tracing::warn!(%error, "lost the sequencer");
@@ -158,26 +156,6 @@ fn advance_write_link(shared: &Shared, link: Link) {
         }
         is_later
     });
-}
-
-/// Sends the barriers to the first standby while it answers, and otherwise through `sequencer`.
-async fn send_barriers_to_standby(shared: Arc<Shared>, sequencer: Sender<NodeMessage>) {
-    loop {
-        let view = shared.view.load_full();
-        if let [active, standby, ..] = &view.sequencer_addresses[..]
-            && let purpose =
-                Purpose::Barriers(view.epoch, active.clone(), shared.environment.get_clock_id())
-            && let Ok((sender, mut receiver)) =
-                open_connection(&shared.environment, &shared.credentials, standby, purpose).await
-        {
-            shared.resend_barriers(&sender);
-            while let Ok((reply, _)) = receiver.receive().await {
-                shared.handle_barrier_reply(&reply);
-            }
-            shared.resend_barriers(&sequencer);
-        }
-        shared.environment.sleep(MAX_HEARTBEAT_GAP).await;
-    }
 }
 
 async fn send_heartbeats(shared: Arc<Shared>, sender: Sender<NodeMessage>) {

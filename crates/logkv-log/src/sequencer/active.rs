@@ -58,7 +58,6 @@ pub(super) struct ActiveSequencer {
     /// A copy of [`Appender::min_commit_time`] that is readable without the appender's lock.
     min_commit_time_us: AtomicU64,
     pub head: HeadPublisher,
-    pub confirmations: super::standby_barriers::Confirmations,
     pub feed: watch::Sender<RecentSegments>,
     pub feed_budget: FeedBudget,
     pub committed_headers: broadcast::Sender<Bytes>,
@@ -110,7 +109,6 @@ impl ActiveSequencer {
             writers: Mutex::default(),
             finished_uploads: Mutex::default(),
             signal: Notify::new(),
-            confirmations: <_>::default(),
             process,
             term,
         });
@@ -308,7 +306,6 @@ impl ActiveSequencer {
         let bucket = self.process.bucket.with_eager_hedging(self.process.config.is_hedging_eager);
         match bucket.create_until_resolved(&name, bytes).await {
             CreateOutcome::Created => {
-                super::standby_barriers::confirm_segment(&self, &header).await;
                 self.finished_uploads.lock().push((header, start));
                 self.signal.notify_one();
             }

@@ -78,18 +78,8 @@ async fn serve_purpose(
         Purpose::Control { .. } => wait_for_term(&process, &mut receiver).await,
         Purpose::Standby { epoch, .. }
         | Purpose::Heartbeats(epoch)
-        | Purpose::Confirmations(epoch)
         | Purpose::Writes { epoch, .. }
         | Purpose::Shard { epoch, .. } => find_term(&process, epoch).await,
-        Purpose::Barriers(epoch, address, clock_id) => {
-            return super::standby_barriers::serve_barriers(
-                process,
-                (epoch, address, clock_id),
-                sender,
-                receiver,
-            )
-            .await;
-        }
         Purpose::Peer(_) => return Err(io::Error::other("this process is not a compute node")),
     };
     let term = term.ok_or_else(|| io::Error::other("this process does not hold the epoch"))?;
@@ -134,17 +124,7 @@ async fn serve_purpose(
                 serve_shard(&active, shard_id, applied_txid, &sender.cast_message_type(), receiver)
                     .await
             }
-            Purpose::Confirmations(_) => {
-                super::standby_barriers::serve_confirmations(
-                    &active,
-                    sender.cast_message_type(),
-                    receiver,
-                )
-                .await
-            }
-            Purpose::Barriers(..) | Purpose::Heartbeats(_) | Purpose::Peer(_) => {
-                unreachable!("they are handled above")
-            }
+            Purpose::Heartbeats(_) | Purpose::Peer(_) => unreachable!("they are handled above"),
             Purpose::Writes { node_id, .. } => {
                 let connection_id = process.environment.get_random_u64();
                 active.writers.lock().insert(connection_id, sender.cast_message_type());

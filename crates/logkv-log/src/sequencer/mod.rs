@@ -21,7 +21,6 @@ mod node_connection;
 mod placement;
 mod replication;
 mod retention;
-mod standby_barriers;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -77,7 +76,6 @@ struct Process {
     node_connections: Arc<()>,
     /// Updated while this process is active, and copied from the active one otherwise.
     roster: watch::Sender<Roster>,
-    standby_head: watch::Sender<standby_barriers::StandbyHead>,
     shutdown: CancellationToken,
 }
 
@@ -139,7 +137,6 @@ pub async fn run_sequencer(
         clock_origin_time: Mutex::default(),
         waiting_node_instant: Mutex::default(),
         node_connections: Arc::default(),
-        standby_head: watch::Sender::default(),
         roster: watch::Sender::default(),
         shutdown,
     });

@@ -44,9 +44,6 @@ impl BarrierConnection {
         let mut responder = self.responder.lock();
         let context = self.read_context();
         let reply = self.active.head.try_answer_barrier(&mut responder, barrier, &context)?;
-        if reply.head.committed_txid < *self.active.confirmations.durable_txid.borrow() {
-            return Err(AwaitedEvent::Commit);
-        }
         self.sender.send(&SequencerMessage::Barrier(reply));
         Ok(())
     }

@@ -29,20 +29,13 @@ pub enum Purpose {
     Heartbeats(Epoch),
     /// From this node to another: `Vec<u64>` of write IDs, with the transactions as payload.
     Peer(NodeId),
-    /// From a standby that answers barriers to its sequencer.
-    Confirmations(Epoch),
-    /// From a node to a standby, with the address of the sequencer and the ID of its own clock.
-    Barriers(Epoch, String, String),
 }
 
 impl Purpose {
     /// Returns the threads that serve the connection.
     pub fn get_pool(&self) -> ThreadPool {
         match self {
-            Self::Control { .. }
-            | Self::Confirmations(_)
-            | Self::Barriers(..)
-            | Self::Heartbeats(_) => ThreadPool::Request,
+            Self::Control { .. } | Self::Heartbeats(_) => ThreadPool::Request,
             Self::Writes { .. } | Self::Peer(_) | Self::Shard { .. } | Self::Standby { .. } => {
                 ThreadPool::Stream
             }
