@@ -1,4 +1,4 @@
-"""Generates `logkv.v1.logkv_pb2` from the repository's protocol definition during each build."""
+"""Generates the modules of `logkv.v1` from the repository's protocol definitions in each build."""
 
 from pathlib import Path
 from typing import Any
@@ -18,6 +18,7 @@ class ProtocolBuildHook(BuildHookInterface):
         proto_directory = root.parents[1] / "crates/logkv-protocol/proto"
         output_directory = root / "src"
         arguments = [f"--python_out={output_directory}", f"--pyi_out={output_directory}"]
-        if protoc.main(["protoc", f"-I{proto_directory}", *arguments, "logkv/v1/logkv.proto"]):
-            raise RuntimeError(f"cannot compile logkv/v1/logkv.proto in {proto_directory}")
+        names = ["logkv/v1/logkv.proto", "logkv/v1/admin.proto"]
+        if protoc.main(["protoc", f"-I{proto_directory}", *arguments, *names]):
+            raise RuntimeError(f"cannot compile {names} in {proto_directory}")
         (output_directory / "logkv/v1/__init__.py").touch()

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use prost::Message;
 
 /// Messages that are also serialized field by field, as JSON or between nodes.
-const SERDE_MESSAGES: [&str; 9] = [
+const SERDE_MESSAGES: &[&str] = &[
     "Error",
     "Status",
     "NodeStatus",
@@ -14,6 +14,7 @@ const SERDE_MESSAGES: [&str; 9] = [
     "CacheStatus",
     "TenantSummary",
     "TenantLimits",
+    "Retention",
     "ListTenantsResponse",
 ];
 

@@ -12,6 +12,9 @@ use serde_json::json;
 use super::connection::{Connection, TENANT_VARIABLE, TenantOption};
 use super::input::Input;
 use super::output::{print_json, print_table};
+use super::tenants::{
+    TenantDeletionArguments, TenantRetentionArguments, delete_tenant, manage_tenant_retention,
+};
 
 const MAX_TOKEN_BYTES: usize = 16 << 10;
 
@@ -23,7 +26,9 @@ pub const TOKEN_EXAMPLES: &str = "Examples:
 pub const TENANT_EXAMPLES: &str = "Examples:
   logkv tenant list
   logkv tenant limits --tenant acme
-  logkv tenant limits --tenant acme --writes-per-s 500 --watch-count unlimited";
+  logkv tenant limits --tenant acme --writes-per-s 500 --watch-count unlimited
+  logkv tenant retention acme 7d --destroy-history
+  logkv tenant delete acme --destroy-history";
 
 pub const RETENTION_EXAMPLES: &str = "Examples:
   logkv retention
@@ -109,7 +114,7 @@ async fn revoke_token(connection: &Connection, token: Option<String>) -> Result<
     connection.print_result(&json!({"revoked": true}), "revoked")
 }
 
-fn convert_to_milliseconds(duration: Duration) -> u64 {
+pub fn convert_to_milliseconds(duration: Duration) -> u64 {
     duration.as_millis().try_into().unwrap_or(u64::MAX)
 }
 
@@ -126,6 +131,12 @@ enum TenantCommand {
     /// Show a tenant's limits, or change those that are given
     #[command(after_help = TENANT_EXAMPLES)]
     Limits(LimitArguments),
+    /// Show or change how long a tenant's history is readable
+    #[command(after_help = TENANT_EXAMPLES)]
+    Retention(TenantRetentionArguments),
+    /// Destroy a tenant's keys, history, settings and tokens
+    #[command(after_help = TENANT_EXAMPLES)]
+    Delete(TenantDeletionArguments),
 }
 
 #[derive(Args)]
@@ -160,6 +171,10 @@ fn parse_limit(text: &str) -> Result<Limit, &'static str> {
 pub async fn manage_tenants(connection: &Connection, arguments: TenantArguments) -> Result<()> {
     match arguments.command {
         None | Some(TenantCommand::List) => print_tenants(connection).await,
+        Some(TenantCommand::Retention(arguments)) => {
+            manage_tenant_retention(connection, arguments).await
+        }
+        Some(TenantCommand::Delete(arguments)) => delete_tenant(connection, arguments).await,
         Some(TenantCommand::Limits(limits)) => update_limits(connection, limits).await,
     }
 }

@@ -12,6 +12,7 @@ mod output;
 mod pages;
 mod parameters;
 mod status;
+mod tenants;
 
 use std::process::ExitCode;
 
@@ -69,7 +70,7 @@ pub enum ClientCommand {
     /// Create or revoke a tenant's tokens
     #[command(after_help = admin::TOKEN_EXAMPLES)]
     Token(Invocation<admin::TokenArguments>),
-    /// List the tenants, or show and set a tenant's limits
+    /// List the tenants, set a tenant's limits or retention, or delete one
     #[command(after_help = admin::TENANT_EXAMPLES)]
     Tenant(Invocation<admin::TenantArguments>),
     /// Describe the cluster and name what is wrong

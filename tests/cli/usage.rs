@@ -31,7 +31,8 @@ fn get_required_arguments(path: &str) -> &'static str {
         "restore" => "--prefix k --as-of 0",
         "token create" => "--scope read",
         "token revoke" => "0123456789abcdef",
-        "tenant limits" => "acme",
+        "tenant limits" | "tenant retention" => "acme",
+        "tenant delete" => "unused --destroy-history",
         "upgrade-format" => "2",
         _ => "",
     }

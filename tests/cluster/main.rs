@@ -12,6 +12,7 @@ mod retention;
 mod stand_in;
 #[path = "../support/mod.rs"]
 mod support;
+mod tenants;
 mod tls;
 mod tokens;
 mod transactions;

@@ -10,7 +10,7 @@ use crate::support::{
 };
 
 /// Sends every kind of request that names `txid`, and returns their errors.
-async fn collect_errors(client: &Client, txid: u64, cursor: &str) -> Vec<Error> {
+pub async fn collect_errors(client: &Client, txid: u64, cursor: &str) -> Vec<Error> {
     let (tenant, point) = (String::from("acme"), Some(v1::Point::from(Txid(txid))));
     let scan = v1::ScanRequest { tenant: tenant.clone(), cursor: cursor.into(), ..<_>::default() };
     let diff = v1::DiffRequest { tenant: tenant.clone(), from: point.clone(), ..<_>::default() };

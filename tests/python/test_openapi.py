@@ -12,7 +12,7 @@ positive_data_acceptance.enabled = false
 negative_data_rejection.expected-statuses = [400, 401, 404, 405, 413]
 """
 # These would make the cluster refuse the requests of the other operations.
-SETTINGS = "set_tenant_limits|set_retention|upgrade_format"
+SETTINGS = "set_tenant_limits|set_retention|set_tenant_retention|delete_tenant|upgrade_format"
 # A watch never ends, and each handoff pauses the cluster.
 UNTESTED = "watch_changes|request_handoff"
 
@@ -20,8 +20,8 @@ UNTESTED = "watch_changes|request_handoff"
 @pytest.mark.parametrize(
     ("selection", "operation_count"),
     [
-        (f"--exclude-operation-id-regex={SETTINGS}|{UNTESTED}", 16),
-        (f"--include-operation-id-regex={SETTINGS}", 3),
+        (f"--exclude-operation-id-regex={SETTINGS}|{UNTESTED}", 18),
+        (f"--include-operation-id-regex={SETTINGS}", 5),
     ],
     ids=["data", "settings"],
 )

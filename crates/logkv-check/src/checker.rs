@@ -25,7 +25,8 @@ impl Checker {
     }
 
     /// Checks every rule.
-    pub fn into_report(self) -> Report {
+    pub fn into_report(mut self) -> Report {
+        self.tenants.values_mut().for_each(TenantHistory::expand_deletions);
         let histories: Vec<_> = self.tenants.iter().collect();
         let timeline = Timeline::build(self.tenants.values());
         let logs: Vec<Log> = histories.par_iter().map(|(_, history)| Log::build(history)).collect();

@@ -101,6 +101,10 @@ pub struct TenantHistory {
     pub gets: Vec<Read<Change>>,
     pub scans: Vec<Read<ScanResult>>,
     pub streams: Vec<Stream>,
+    /// The acknowledged deletions of the tenant, with their txids.
+    pub deletions: Vec<(Call, u64)>,
+    /// The floors that were read.
+    pub floors: Vec<(Call, u64)>,
     /// The record that completed last, of those that are not a final replay.
     pub last_call: Option<Call>,
 }
@@ -136,6 +140,11 @@ impl TenantHistory {
                 Ok(())
             }
             Operation::Scan(scan) => self.add_scan(call, scan),
+            Operation::DeleteTenant { txid } => self.add_deletion(call, txid),
+            Operation::Retention { floor_txid, .. } => {
+                self.floors.extend(floor_txid.map(|txid| (call, txid)));
+                Ok(())
+            }
             Operation::Watch(stream) => self.add_stream(call, StreamKind::Watch, stream, reason),
             Operation::Replay(stream) => self.add_stream(call, StreamKind::Replay, stream, reason),
             Operation::FinalReplay(stream) => {
@@ -174,7 +183,7 @@ impl TenantHistory {
         format!("{{{}}}", parts.join(", "))
     }
 
-    fn intern_text(&mut self, text: String) -> Symbol {
+    pub fn intern_text(&mut self, text: String) -> Symbol {
         self.symbols.insert_full(text.into()).0 as Symbol
     }
 

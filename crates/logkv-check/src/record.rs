@@ -72,6 +72,21 @@ pub enum Operation {
     /// A part of the tenant's whole log. The parts are contiguous from txid 0, and the last one
     /// starts after the tenant's other records have completed.
     FinalReplay(Stream),
+    /// Destroys the tenant. The final replays must cover its writes up to the deletion.
+    DeleteTenant {
+        /// The acknowledged txid.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        txid: Option<u64>,
+    },
+    /// Sets the tenant's retention, or reads its floor.
+    Retention {
+        /// The retention that was set.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        retention_ms: Option<u64>,
+        /// The floor that was read.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        floor_txid: Option<u64>,
+    },
 }
 
 /// A put or a delete.

@@ -50,6 +50,8 @@ pub enum Rule {
     WrongEvent,
     /// `porcupine-rs` found no linearization of a key's writes and latest gets.
     NotLinearizable,
+    /// History was read over 20 s after its tenant's deletion or floor had passed it.
+    ReadBelowFloor,
 }
 
 /// One broken guarantee.

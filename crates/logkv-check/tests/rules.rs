@@ -75,6 +75,48 @@ fn assert_rules_on_log(records: &[Value], expected: &[Rule]) {
 }
 
 #[test]
+fn deletion_empties_the_tenant_and_no_stream_passes_it() {
+    let check_record = |record: Value, expected: &[Rule]| {
+        let records = [
+            create_put([1, 2], "k", "old", 5),
+            set_fields(create_log(&[(5, "k", "old")]), json!({"through_txid": 6})),
+            create_record("delete_tenant", [10, 11], json!({"txid": 8})),
+            create_put([12, 13], "j", "new", 9),
+            set_fields(create_log(&[(9, "j", "new")]), json!({"after_txid": 8})),
+            record,
+        ];
+        assert_rules(&records, expected);
+    };
+    let create_watch = |txid| {
+        let events = create_events(&[(txid, "", "")]);
+        create_record("watch", [3, 20], json!({"after_txid": 5, "events": events}))
+    };
+    check_record(create_get([20, 21], "k", None, 9), &[]);
+    check_record(
+        create_get([20, 21], "k", Some("old"), 9),
+        &[Rule::WrongGet, Rule::NotLinearizable],
+    );
+    check_record(create_get([12, 13], "j", None, 7), &[Rule::StaleRead]);
+    check_record(create_watch(7), &[]);
+    check_record(create_watch(8), &[Rule::StreamGap]);
+}
+
+#[test]
+fn history_below_a_known_floor_is_not_read() {
+    for (time_s, floor_txid, expected) in
+        [(19, 6, &[][..]), (21, 5, &[]), (21, 6, &[Rule::ReadBelowFloor])]
+    {
+        let times = [time_s * 1_000_000; 2];
+        let records = [
+            create_record("retention", [1, 2], json!({"floor_txid": floor_txid})),
+            create_record("get", times, json!({"key": "k", "value_hash": null, "as_of_txid": 5})),
+            create_record("final_replay", times, json!({"through_txid": 9})),
+        ];
+        assert_rules(&records, expected);
+    }
+}
+
+#[test]
 fn acknowledged_write_is_in_the_log_once() {
     let put = create_put([1, 2], "k", "v", 5);
     assert_rules(&[put.clone(), create_log(&[(5, "k", "v")])], &[]);

@@ -1,7 +1,7 @@
 //! Operator calls, which need an admin token. They go to the first available configured endpoint.
 
 use logkv_protocol::v1::admin_client::AdminClient;
-use logkv_protocol::{Result, v1};
+use logkv_protocol::{Error, ErrorCode, RequestId, Result, v1};
 use tonic::{Response, Status};
 
 use crate::Client;
@@ -57,7 +57,47 @@ impl Client {
         .map(drop)
     }
 
-    /// Changes the retention. Shortening it needs `destroy_history`.
+    /// Reads the retention that applies to `tenant`, and its floor.
+    pub async fn get_tenant_retention(&self, tenant: impl Into<String>) -> Result<v1::Retention> {
+        let request = v1::GetTenantRetentionRequest { tenant: tenant.into() };
+        self.call_admin(Effect::None, request, |mut admin, request| async move {
+            admin.get_tenant_retention(request).await
+        })
+        .await
+    }
+
+    /// Changes a tenant's retention. Shortening it needs `destroy_history`.
+    pub async fn set_tenant_retention(&self, request: v1::SetTenantRetentionRequest) -> Result<()> {
+        self.call_admin(Effect::Idempotent, request, |mut admin, request| async move {
+            admin.set_tenant_retention(request).await
+        })
+        .await
+        .map(drop)
+    }
+
+    /// Destroys a tenant's keys, history, settings and tokens. Like a write, it is applied at most once
+    /// for its request ID, which is generated if it is empty.
+    pub async fn delete_tenant(
+        &self,
+        mut request: v1::DeleteTenantRequest,
+    ) -> Result<v1::DeleteTenantResponse> {
+        if request.request_id.is_empty() {
+            // The response has the cluster's time, which the ID needs.
+            self.get_tenant_retention(&request.tenant).await?;
+            request.request_id = self.create_request_id().to_bytes();
+        }
+        let request_id = RequestId::from_slice(&request.request_id)?;
+        let deletion =
+            self.call_admin(Effect::Idempotent, request, |mut admin, request| async move {
+                admin.delete_tenant(request).await
+            });
+        deletion.await.map_err(|error| match error.get_code() {
+            ErrorCode::OutcomeUnknown => Error::outcome_unknown(&error.message, request_id),
+            _ => error,
+        })
+    }
+
+    /// Changes the store's retention. Shortening it needs `destroy_history`.
     pub async fn set_retention(&self, request: v1::SetRetentionRequest) -> Result<()> {
         self.call_admin(Effect::Idempotent, request, |mut admin, request| async move {
             admin.set_retention(request).await

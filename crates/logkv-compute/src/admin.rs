@@ -1,12 +1,12 @@
 //! The operator's calls.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryFutureExt;
 use logkv_client::{Client, ClientConfig};
 use logkv_log::format::Epoch;
-use logkv_log::state::SettingsChange;
-use logkv_protocol::limits::MIN_RETENTION;
+use logkv_log::state::{SettingsChange, StoreSettings};
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::{parse_page_limit, validate_key_part};
 use logkv_protocol::{Error, Result, Tenant, TenantHash};
@@ -67,15 +67,14 @@ impl Session {
         self.get_status(v1::GetStatusRequest {}).await
     }
 
-    /// Reads a tenant's limits. The sequencer sends each change before any later barrier's reply.
+    /// Reads a tenant's limits.
     pub async fn get_tenant_limits(
         &self,
         request: v1::GetTenantLimitsRequest,
     ) -> Result<v1::TenantLimits> {
         self.authorize_admin()?;
         Tenant::parse(&request.tenant)?;
-        self.get_state().request_barrier().await?;
-        let settings = &self.get_state().log.get_view().settings;
+        let settings = self.read_latest_settings().await?;
         Ok(settings.tenant_limits.get(&request.tenant).copied().unwrap_or_default())
     }
 
@@ -91,36 +90,13 @@ impl Session {
             .await
     }
 
-    /// Changes the retention. Shortening it needs `destroy_history`.
-    pub async fn set_retention(
-        &self,
-        request: v1::SetRetentionRequest,
-    ) -> Result<v1::Acknowledgement> {
-        self.authorize_admin()?;
-        let retention = Duration::from_millis(request.retention_ms);
-        if retention < MIN_RETENTION {
-            let message =
-                format!("retention is {retention:?}; expected at least {MIN_RETENTION:?}");
-            return Err(Error::invalid_argument(message));
-        }
-        let current = self.get_state().log.get_control_state().await?.settings.retention;
-        if retention < current && !request.destroy_history {
-            return Err(Error::invalid_argument(format!(
-                "retention {retention:?} is shorter than the current {current:?}, and would \
-                 permanently delete all tenants' older history; confirm with destroy_history \
-                 (--destroy-history)"
-            )));
-        }
-        self.change_settings(SettingsChange::SetRetention(retention)).await
-    }
-
     /// Creates a token for one tenant.
     pub async fn create_token(
         &self,
         request: v1::CreateTokenRequest,
     ) -> Result<v1::CreateTokenResponse> {
         self.authorize_admin()?;
-        Tenant::parse(&request.tenant)?;
+        let tenant = Tenant::parse(&request.tenant)?;
         if request.prefix.as_deref() == Some("") {
             return Err(Error::invalid_argument(
                 "prefix is empty; omit it for a token that covers the whole tenant",
@@ -138,7 +114,9 @@ impl Session {
             )));
         }
         let state = self.get_state();
+        let settings = self.read_latest_settings().await?;
         let claims = Claims {
+            generation: settings.get_tenant_state(tenant).token_generation,
             token_id: format!("{:0TOKEN_ID_DIGITS$x}", state.environment.get_random_u64()),
             expiry_time_s: (state.get_time() + ttl).0.div_ceil(1_000_000),
             may_write: request.scope() == Scope::Write,
@@ -182,7 +160,16 @@ impl Session {
         self.change_settings(SettingsChange::UpgradeFormat(version)).await
     }
 
-    async fn change_settings(&self, change: SettingsChange) -> Result<v1::Acknowledgement> {
+    /// The sequencer sends each change before any later barrier's reply.
+    pub(crate) async fn read_latest_settings(&self) -> Result<Arc<StoreSettings>> {
+        self.get_state().request_barrier().await?;
+        Ok(self.get_state().log.get_view().settings.clone())
+    }
+
+    pub(crate) async fn change_settings(
+        &self,
+        change: SettingsChange,
+    ) -> Result<v1::Acknowledgement> {
         self.get_state().log.change_settings(change).await?;
         Ok(v1::Acknowledgement {})
     }
@@ -239,11 +226,13 @@ impl Session {
                     next_cursor: next.map(|next| next.encode()),
                 });
             };
-            summary.limits =
-                state.log.get_view().settings.tenant_limits.get(&summary.tenant).copied();
-            let hash = TenantHash::from_name(summary.tenant.as_bytes());
-            cursor = TenantCursor { hash, previous_name: summary.tenant.clone() };
-            tenants.push(summary);
+            let (tenant, view) = (Tenant::from_stored_name(&summary.tenant), state.log.get_view());
+            cursor = TenantCursor { hash: tenant.hash, previous_name: summary.tenant.clone() };
+            if view.settings.is_current_tenant(tenant) {
+                summary.tenant = tenant.get_public_name().to_owned();
+                summary.limits = view.settings.tenant_limits.get(&summary.tenant).copied();
+                tenants.push(summary);
+            }
         }
         Ok(v1::ListTenantsResponse { tenants, next_cursor: Some(cursor.encode()) })
     }

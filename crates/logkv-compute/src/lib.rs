@@ -21,6 +21,7 @@ mod read;
 mod replica;
 mod routing;
 mod statistics;
+mod tenants;
 mod write;
 
 pub use access::{Session, validate_admin_token};

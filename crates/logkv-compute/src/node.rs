@@ -26,6 +26,7 @@ use crate::expiry::MAX_TIMERS_IN_FLIGHT;
 use crate::replica::run_replica_manager;
 use crate::routing::Routing;
 use crate::statistics::Statistics;
+use crate::tenants::run_cache_erasure;
 
 /// The default of [`NodeConfig::max_small_cluster_nodes`].
 pub const MAX_SMALL_CLUSTER_NODES: usize = 48;
@@ -130,7 +131,7 @@ pub struct Node(Arc<RunningNode>);
 
 struct RunningNode {
     state: Arc<NodeState>,
-    _tasks: [Task; 3],
+    _tasks: Vec<Task>,
 }
 
 impl Node {
@@ -161,11 +162,12 @@ impl Node {
             cache,
             tokens,
         });
-        let _tasks = [
+        let _tasks = vec![
             environment
                 .with_pool(ThreadPool::Stream)
                 .spawn_task(run_replica_manager(state.clone())),
             environment.spawn_task(run_admission_controller(state.clone())),
+            environment.spawn_task(run_cache_erasure(state.clone())),
             environment
                 .with_pool(ThreadPool::Stream)
                 .spawn_task(run_lease_renewal(state.clone(), retained_log)),

@@ -38,6 +38,8 @@ const BYTES_PER_COST_UNIT: usize = 512;
 pub(crate) struct Write {
     request: v1::TransactRequest,
     pub tenant_hash: TenantHash,
+    /// See [`Session::find_stored_name`].
+    stored_name: Option<Box<str>>,
     request_id: RequestId,
     /// Equal for every attempt of the transaction, and part of the stored format.
     content_hash: u64,
@@ -94,7 +96,10 @@ impl Write {
     }
 
     fn get_tenant(&self) -> Tenant<'_> {
-        Tenant { hash: self.tenant_hash, name: &self.request.tenant }
+        Tenant {
+            hash: self.tenant_hash,
+            name: self.stored_name.as_deref().unwrap_or(&self.request.tenant),
+        }
     }
 
     pub fn get_encoded_size(&self, writer: &str) -> usize {
@@ -158,21 +163,29 @@ impl Session {
     pub async fn transact(&self, request: v1::TransactRequest) -> Result<v1::WriteResponse> {
         let run = async {
             self.check_token()?;
-            let write = self.prepare_write(request)?;
-            self.get_state().admission.admit_task(write.tenant_hash, write.get_cost())?;
-            if write.has_reads() {
-                return Box::pin(self.run_conditional_write(write)).await;
-            }
-            convert_outcome(self.submit_write(&write, None).await)
+            self.run_write(self.prepare_write(request)?).await
         };
         self.get_state().measure_request(OperationKind::Write, run).await
     }
 
+    pub(crate) async fn run_write(&self, write: Write) -> Result<v1::WriteResponse> {
+        self.get_state().admission.admit_task(write.tenant_hash, write.get_cost())?;
+        if write.has_reads() {
+            return Box::pin(self.run_conditional_write(write)).await;
+        }
+        convert_outcome(self.submit_write(&write, None).await)
+    }
+
     pub(crate) fn prepare_write(&self, request: v1::TransactRequest) -> Result<Write> {
         validate_transaction(&request.conditions, &request.mutations)?;
+        self.authorize_write(request)
+    }
+
+    pub(crate) fn authorize_write(&self, request: v1::TransactRequest) -> Result<Write> {
         let condition_keys = request.conditions.iter().map(|condition| &*condition.key);
         let keys = condition_keys.chain(request.mutations.iter().map(v1::Mutation::get_key));
-        let tenant_hash = self.authorize_keys(&request.tenant, Scope::Write, keys)?.hash;
+        let tenant = self.authorize_keys(&request.tenant, Scope::Write, keys)?;
+        let (tenant_hash, stored_name) = (tenant.hash, self.find_stored_name(tenant)?);
         let request_id = match &*request.request_id {
             [] => self.generate_request_id()?,
             bytes => RequestId::from_slice(bytes)?,
@@ -188,7 +201,7 @@ impl Session {
             clock_offset = view.settings.clock_offset;
         }
         let content_hash = compute_content_hash(&request);
-        Ok(Write { request, tenant_hash, request_id, content_hash, clock_offset })
+        Ok(Write { request, tenant_hash, stored_name, request_id, content_hash, clock_offset })
     }
 
     /// Returns the ID of a write that has none. Each copy of a repeated write would get another.

@@ -117,6 +117,11 @@ impl IndexContext {
         self.rows.prefetch_rows(hashes.iter().copied(), true);
     }
 
+    /// Removes the cached rows of each tenant whose stored name `is_removed`. It visits every row.
+    pub fn remove_tenant_rows(&self, is_removed: impl Fn(&str) -> bool) {
+        self.rows.remove_tenants(is_removed);
+    }
+
     /// Returns the memory that the caches use.
     pub fn get_memory_size(&self) -> u64 {
         self.parts.get_size() + self.rows.get_size()

@@ -42,6 +42,10 @@ const TIMERS_HEADER_BYTES: usize = 12;
 const EXTENSION_FLAG: u16 = 1 << 15;
 const DELETE_MARKER: u32 = u32::MAX;
 
+/// No client can write this key. The transaction that deletes it is the deletion of its tenant, and the
+/// last one under that stored name.
+pub const TENANT_DELETION_KEY: &str = "";
+
 /// Bytes that are not a valid transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RecordError {
@@ -327,6 +331,12 @@ impl<'a> TransactionView<'a> {
 
     fn get_encoded_changes(self) -> &'a [u8] {
         &self.bytes[self.get_changes_offset()..]
+    }
+
+    /// See [`TENANT_DELETION_KEY`].
+    pub fn is_tenant_deletion(self) -> bool {
+        let first_change = self.iterate_changes().next();
+        first_change.is_some_and(|change| change.key == TENANT_DELETION_KEY.as_bytes())
     }
 
     /// Returns the changes in the order of the request.

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 /// The longest tenant name.
 pub const MAX_TENANT_BYTES: usize = 63;
+/// The longest stored name of a tenant: a name, a separator and a 32-bit incarnation.
+pub const MAX_STORED_TENANT_BYTES: usize = MAX_TENANT_BYTES + 11;
 /// The longest key.
 pub const MAX_KEY_BYTES: usize = 1024;
 /// The longest value.

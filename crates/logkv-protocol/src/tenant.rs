@@ -1,4 +1,8 @@
 //! Tenant names and the hash order in which shards divide them.
+//!
+//! A deletion ends one *incarnation* of a name. The log and the index hold the first under the name
+//! itself, and the later ones under the *stored names* `NAME.1`, `NAME.2` and so on. All have the hash of
+//! `NAME`, so they share a shard and their request IDs, and nothing else.
 
 use std::fmt;
 
@@ -6,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_TENANT_BYTES;
 use crate::{Error, Result};
+
+const INCARNATION_SEPARATOR: char = '.';
 
 /// The XXH3 hash of a tenant's name. It is part of the stored format.
 #[derive(
@@ -24,9 +30,9 @@ impl TenantHash {
 /// order of segments and layers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Tenant<'a> {
-    /// Invariant: the hash of `name`.
+    /// Invariant: the hash of [`Self::get_public_name`].
     pub hash: TenantHash,
-    /// Invariant: matches `[a-z0-9-]{1,63}`.
+    /// Invariant: matches `[a-z0-9-]{1,63}`, or is a stored name.
     pub name: &'a str,
 }
 
@@ -42,11 +48,35 @@ impl<'a> Tenant<'a> {
         }
         Ok(Self { hash: TenantHash::from_name(name.as_bytes()), name })
     }
+
+    /// Hashes a name that the log or the index holds.
+    pub fn from_stored_name(name: &'a str) -> Self {
+        let public_name = Self { hash: TenantHash::default(), name }.get_public_name();
+        Self { hash: TenantHash::from_name(public_name.as_bytes()), name }
+    }
+
+    /// Returns the name that clients use.
+    pub fn get_public_name(self) -> &'a str {
+        self.name.split_once(INCARNATION_SEPARATOR).map_or(self.name, |(name, _)| name)
+    }
+
+    /// Returns the number of deletions that precede this stored name.
+    pub fn get_incarnation(self) -> u32 {
+        let suffix = self.name.split_once(INCARNATION_SEPARATOR).map(|(_, suffix)| suffix);
+        suffix.and_then(|suffix| suffix.parse().ok()).unwrap_or(0)
+    }
+
+    /// Returns the stored name of `incarnation`, unless it is the public name.
+    pub fn create_stored_name(self, incarnation: u32) -> Option<Box<str>> {
+        (incarnation > 0).then(|| {
+            format!("{}{INCARNATION_SEPARATOR}{incarnation}", self.get_public_name()).into()
+        })
+    }
 }
 
 impl fmt::Display for Tenant<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.name.fmt(formatter)
+        self.get_public_name().fmt(formatter)
     }
 }
 

@@ -56,6 +56,8 @@ pub struct Settings {
     pub watch_count: usize,
     /// Whether the run lasts until every write has expired and its segment is deleted.
     pub waits_for_expiry: bool,
+    /// Whether tenants are deleted, and get retentions of their own.
+    pub changes_tenants: bool,
 }
 
 impl Settings {
@@ -84,6 +86,7 @@ impl Settings {
             key_count: random.choose_item(&[2, 8, 40]),
             max_value_bytes: random.choose_item(&[10, 150, 1500]),
             watch_count: random.choose_item(&[1, 3, 6]),
+            changes_tenants: false,
         };
         // A compaction takes a round trip for each tiny file or uncached block. On the slow bucket,
         // that alone would exceed the deadlines of the liveness checks.
@@ -93,6 +96,8 @@ impl Settings {
             settings.index.block_size_bytes = settings.index.block_size_bytes.max(256);
             settings.index.key_file_entry_count = settings.index.key_file_entry_count.max(16);
         }
+        // Derived instead of drawn, so that the other settings of a seed do not depend on it.
+        settings.changes_tenants = settings.requests_per_s == 30;
         // Four nodes then follow the rules, and have the message interval, of hundreds.
         if random.draw_bool(0.3) {
             settings.max_small_cluster_nodes = random.choose_item(&[0, 1, 2]);

@@ -5,6 +5,7 @@ with logkv.Client("http://127.0.0.1:7480", token, tenant="acme") as client:
     entry = client.get("users/1", as_of=commit.txid)
 """
 
+from logkv._admin import Retention
 from logkv._async_client import AsyncClient
 from logkv._errors import (
     ClientClosedError,
@@ -48,6 +49,7 @@ __all__ = [
     "PermissionDeniedError",
     "Point",
     "RequestIdExpiredError",
+    "Retention",
     "Stream",
     "ThrottledError",
     "TooLargeError",

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Self
 from uuid import UUID
 
+from logkv._admin import AdminCalls
 from logkv._config import load_config, require_setting
 from logkv._errors import LogkvError, PartialWriteError
 from logkv._pages import generate_change_pages, generate_diff_pages, generate_scan_pages
@@ -36,7 +37,7 @@ DEFAULT_TIMEOUT_S = 15.0
 _DEFAULT_PAGE_SIZE = 1000
 
 
-class AsyncClient:
+class AsyncClient(AdminCalls):
     """A client for one tenant. It connects at the first call on each event loop.
 
     Args:

@@ -110,6 +110,9 @@ class Client:
     diff = _wrap_stream(AsyncClient.diff)
     history = _wrap_stream(AsyncClient.history)
     watch = _wrap_stream(AsyncClient.watch)
+    get_tenant_retention = _wrap_call(AsyncClient.get_tenant_retention)
+    set_tenant_retention = _wrap_call(AsyncClient.set_tenant_retention)
+    delete_tenant = _wrap_call(AsyncClient.delete_tenant)
 
     @property
     def tenant(self) -> str:

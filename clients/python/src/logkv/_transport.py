@@ -22,6 +22,7 @@ M = TypeVar("M", bound=Message)
 
 _CONNECTION_WINDOW_BYTES = 2**31 - 1
 """The maximum, so that unread streams, which each hold 4 MiB of it, do not stall the others."""
+_KEY_VALUE_METHODS = frozenset(v1.DESCRIPTOR.services_by_name["KeyValue"].methods_by_name)
 _HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 _TLS_ALERT_PREFIX = b"\x15\x03"
 
@@ -72,7 +73,8 @@ class Transport:
 
         grpclib interrupts a failed call by cancelling its task, so that must not be a caller's.
         """
-        path, cardinality = f"/logkv.v1.KeyValue/{method}", Cardinality.STREAM_STREAM
+        service = "KeyValue" if method in _KEY_VALUE_METHODS else "Admin"
+        path, cardinality = f"/logkv.v1.{service}/{method}", Cardinality.STREAM_STREAM
         call = self._channel.request(
             path, cardinality, bytes, response_type, metadata=self._metadata
         )

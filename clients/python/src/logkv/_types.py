@@ -134,7 +134,7 @@ def decode_entry(key: str, response: v1.GetResponse) -> Entry | None:
 
 def decode_commit(response: v1.WriteResponse) -> Commit:
     results = {result.key: result.value for result in response.results}
-    return Commit(response.txid, _decode_time(response.commit_time_us), results)
+    return Commit(response.txid, decode_time(response.commit_time_us), results)
 
 
 def decode_transaction(message: v1.Transaction) -> Transaction:
@@ -146,7 +146,7 @@ def decode_transaction(message: v1.Transaction) -> Transaction:
         )
         for change in message.changes
     ]
-    commit_time, request_id = _decode_time(message.commit_time_us), UUID(bytes=message.request_id)
+    commit_time, request_id = decode_time(message.commit_time_us), UUID(bytes=message.request_id)
     return Transaction(message.txid, commit_time, request_id, message.writer, changes)
 
 
@@ -160,5 +160,5 @@ def decode_difference(message: v1.Difference) -> Difference:
     )
 
 
-def _decode_time(time_us: int) -> datetime:
+def decode_time(time_us: int) -> datetime:
     return _UNIX_EPOCH + timedelta(microseconds=time_us)

@@ -3,6 +3,7 @@
 mod adds;
 mod conditions;
 mod expiry;
+mod lifecycle;
 mod reads;
 mod registers;
 mod streams;
@@ -43,6 +44,7 @@ impl<'a> TenantCheck<'a> {
         self.check_gets();
         self.check_scans();
         self.check_streams();
+        self.check_floors();
         self.check_registers();
         if let Some(reason) = &self.incomplete_reason {
             self.report.add_incomplete_tenant(self.tenant, reason);

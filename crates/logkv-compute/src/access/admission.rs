@@ -170,7 +170,15 @@ impl NodeState {
     /// Counts one read against the `reads_per_s` of `tenant`, if it has one.
     pub fn check_read_rate(&self, tenant: Tenant<'_>) -> Result<()> {
         let view = self.log.get_view();
-        match view.settings.tenant_limits.get(tenant.name).and_then(|limits| limits.reads_per_s) {
+        if view.settings.tenant_limits.is_empty() {
+            return Ok(());
+        }
+        match view
+            .settings
+            .tenant_limits
+            .get(tenant.get_public_name())
+            .and_then(|limits| limits.reads_per_s)
+        {
             Some(reads_per_s) => self.apply_rate_limit(tenant, reads_per_s),
             None => Ok(()),
         }
@@ -190,7 +198,8 @@ impl NodeState {
     /// Admits one watch. A forwarded one was counted against its tenant by the first node.
     pub fn admit_watch(&self, tenant: Tenant<'_>, is_forwarded: bool) -> Result<WatchPermit> {
         let view = self.log.get_view();
-        let limits = view.settings.tenant_limits.get(tenant.name).filter(|_| !is_forwarded);
+        let limits =
+            view.settings.tenant_limits.get(tenant.get_public_name()).filter(|_| !is_forwarded);
         let hash = if is_forwarded { TenantHash::default() } else { tenant.hash };
         let mut counts = self.admission.watch_counts.lock();
         let count = counts.by_tenant.get(&hash).copied().unwrap_or(0);

@@ -88,7 +88,30 @@ impl Session {
         if !claims.has_issuer {
             state.revocations.check_token(RELEASE_0_1_TOKENS_ID, &view, now)?;
         }
-        state.revocations.check_token(id, &view, now)
+        state.revocations.check_token(id, &view, now)?;
+        self.find_incarnation(Tenant::from_stored_name(&claims.tenant)).map(drop)
+    }
+
+    /// Fails if the token is of an earlier generation, and so perhaps of an earlier incarnation.
+    fn find_incarnation(&self, tenant: Tenant<'_>) -> Result<u32> {
+        let state = self.get_state().find_tenant_state(tenant).unwrap_or_default();
+        match &self.principal {
+            Principal::Tenant(claims) if claims.generation < state.token_generation => {
+                let id = &claims.token_id;
+                let message = format!("token {id} was revoked with all tokens of tenant {tenant}");
+                Err(Error::new(ErrorCode::Unauthenticated, message))
+            }
+            _ => Ok(state.incarnation),
+        }
+    }
+
+    /// Returns the stored name of an authorized `tenant`, unless it is the public name.
+    #[inline]
+    pub(crate) fn find_stored_name(&self, tenant: Tenant<'_>) -> Result<Option<Box<str>>> {
+        if !self.get_state().log.get_tenant_filter().may_have_generation(tenant.hash) {
+            return Ok(None);
+        }
+        Ok(tenant.create_stored_name(self.find_incarnation(tenant)?))
     }
 
     /// Parses `tenant`, and requires `scope` on each key or prefix in `keys`.

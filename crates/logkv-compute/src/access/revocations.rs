@@ -32,7 +32,7 @@ pub(crate) struct RevocationLease {
     /// When the lease ends, since the origin of the monotonic clock.
     end_ms: AtomicU64,
     /// The settings in the bucket's log. Absent while the sequencer answers.
-    durable_settings: ArcSwapOption<StoreSettings>,
+    pub durable_settings: ArcSwapOption<StoreSettings>,
     /// Whether a token was refused because the node has no list at all.
     has_demand: AtomicBool,
 }
@@ -103,6 +103,10 @@ async fn renew_from_bucket(state: &NodeState, log: &RetainedLog) -> std::convert
         match log.update_state(known_state.take()).await {
             Ok(durable_state) => {
                 let settings = &known_state.insert(durable_state).committed.control.settings;
+                state
+                    .log
+                    .get_tenant_filter()
+                    .add_settings(&state.log.get_view().settings, settings);
                 lease.durable_settings.store(Some(settings.clone()));
                 lease.renew_lease(start);
             }

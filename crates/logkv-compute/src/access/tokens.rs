@@ -34,6 +34,9 @@ pub(crate) struct Claims {
     pub expiry_time_s: u64,
     pub may_write: bool,
     pub prefix: String,
+    /// The tenant's token generation when the token was created.
+    #[serde(default)]
+    pub generation: u64,
     #[serde(skip)]
     pub has_issuer: bool,
 }

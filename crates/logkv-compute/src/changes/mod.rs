@@ -48,6 +48,7 @@ const PAGE_BUFFER_MULTIPLE: usize = 32;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Topic {
     tenant_hash: TenantHash,
+    /// The stored name.
     tenant: Box<str>,
     selector: KeySelector,
 }
@@ -97,7 +98,8 @@ impl Session {
         self.check_token()?;
         let selector = KeySelector::from(selector);
         validate_selector(&selector)?;
-        let tenant_hash = self.authorize_keys(tenant, Scope::Read, [selector.as_str()])?.hash;
-        Ok(Arc::new(Topic { tenant_hash, tenant: tenant.into(), selector }))
+        let tenant = self.authorize_keys(tenant, Scope::Read, [selector.as_str()])?;
+        let stored_name = self.find_stored_name(tenant)?.unwrap_or_else(|| tenant.name.into());
+        Ok(Arc::new(Topic { tenant_hash: tenant.hash, tenant: stored_name, selector }))
     }
 }

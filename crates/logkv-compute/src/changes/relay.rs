@@ -114,7 +114,11 @@ async fn run_upstream(
     fanout: Arc<Fanout>,
 ) {
     let selector = Some(topic.selector.clone().into());
-    let request = v1::WatchRequest { tenant: topic.tenant.to_string(), selector, after: None };
+    let request = v1::WatchRequest {
+        tenant: topic.get_tenant().get_public_name().into(),
+        selector,
+        after: None,
+    };
     let mut batches = client.watch_once(request);
     let mut has_started = false;
     let end = loop {

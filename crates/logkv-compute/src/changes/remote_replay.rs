@@ -21,7 +21,7 @@ pub(super) fn replay_remotely(
     (after, through): TxidRange,
 ) -> BatchStream {
     let batches = session.select_watch_client().watch(v1::WatchRequest {
-        tenant: topic.tenant.to_string(),
+        tenant: topic.get_tenant().get_public_name().into(),
         selector: Some(topic.selector.clone().into()),
         after: Some(after.into()),
     });

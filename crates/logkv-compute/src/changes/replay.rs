@@ -172,13 +172,17 @@ impl Session {
     pub async fn history(&self, request: v1::HistoryRequest) -> Result<BatchStream> {
         let topic = self.authorize_topic(&request.tenant, request.selector.clone())?;
         let (state, hash) = (self.get_state(), topic.tenant_hash);
-        let batches = state.limit_wait(self.start_history(topic, request)).await?;
+        let batches = state.limit_wait(self.start_history(topic.clone(), request)).await?;
         // A node that forwards a replay paces it itself.
         let batches =
             if self.is_forwarded() { batches } else { pace_batches(state.clone(), hash, batches) };
         let (session, mut resume_txid) = (self.clone(), None);
         let batches = batches.map(move |batch| {
-            let batch = batch.and_then(|batch| session.check_token().map(|()| batch));
+            let batch = batch.and_then(|batch| {
+                session.check_token()?;
+                let position = resume_txid.map_or(batch.resume_txid, Txid);
+                session.get_state().check_incarnation(topic.get_tenant(), position).map(|()| batch)
+            });
             batch.inspect(|batch| resume_txid = Some(batch.resume_txid.0)).map_err(|mut error| {
                 error.resume_txid = resume_txid;
                 error
@@ -223,7 +227,7 @@ impl Session {
             None => None,
         };
         let through = state.resolve_point("through", get_point_kind(&request.through)).await?;
-        let after = after.unwrap_or_else(|| state.log.get_floor_txid().min(through));
+        let after = after.unwrap_or_else(|| state.get_floor_txid(topic.get_tenant()).min(through));
         if after > through && get_point_kind(&request.through).is_none() {
             // `after` was read from a durable segment that the sequencer has not committed yet.
             return Err(Error::unavailable(format!(
@@ -236,9 +240,9 @@ impl Session {
             )));
         }
         if get_point_kind(&request.after).is_some() {
-            state.check_retention(after)?;
+            state.check_retention(topic.get_tenant(), after)?;
         }
-        state.check_retention(through)?;
+        state.check_retention(topic.get_tenant(), through)?;
         let first = EncodedBatch::create_progress_mark(after);
         let batches = replay_locally(state, &topic, (after, through), ThreadPool::Background);
         Ok((stream::iter([Ok(first)]).chain(batches))

@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use arrayvec::ArrayString;
 use logkv_log::record::TransactionView;
-use logkv_protocol::limits::{BATCH_SIZE_BYTES, MAX_TENANT_BYTES};
+use logkv_protocol::limits::{BATCH_SIZE_BYTES, MAX_STORED_TENANT_BYTES};
 use logkv_protocol::{KeySelector, Txid};
 use logkv_runtime::{Environment, HashMap, prefetch_value};
 use smallvec::SmallVec;
 
 use super::encoding::{BatchBuilder, EncodedBatch};
-use super::mailbox::Mailbox;
+use super::mailbox::{Mailbox, SubscriptionEnd};
 use super::subscribers::Subscribers;
 
 #[derive(Default)]
@@ -91,7 +91,7 @@ struct NarrowTopics {
 
 /// What a match reads is inline, so that one prefetch loads it.
 pub(super) struct TenantTopics {
-    pub name: ArrayString<MAX_TENANT_BYTES>,
+    pub name: ArrayString<MAX_STORED_TENANT_BYTES>,
     /// The topic with the empty prefix.
     whole: WatchedTopic,
     /// Invariant: not empty.
@@ -166,6 +166,11 @@ impl TenantTopics {
         transactions: impl Iterator<Item = TransactionView<'a>> + Clone,
         commit: &mut Commit,
     ) {
+        if transactions.clone().any(TransactionView::is_tenant_deletion) {
+            // No position may pass the deletion. Each watch finds it when it subscribes again.
+            let subscribers = self.iterate_topics().map(|topic| &topic.subscribers);
+            return subscribers.for_each(|list| list.end_subscriptions(&SubscriptionEnd::Detached));
+        }
         self.whole.publish_transactions(transactions.clone(), |_| true, commit);
         let Some(narrow) = &self.narrow else { return };
         let mut matches = Vec::new();

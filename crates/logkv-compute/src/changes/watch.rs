@@ -76,7 +76,7 @@ impl Session {
         }
         let position =
             state.limit_wait(state.resolve_point("after", get_point_kind(&request.after))).await?;
-        state.check_retention(position)?;
+        state.check_retention(topic.get_tenant(), position)?;
         let (session, subscription, catch_up) = (self.clone(), None, None);
         let memory = self.get_memory_account(MemoryPurpose::Changes, &topic.tenant);
         let mut cursor = WatchCursor {
@@ -135,7 +135,7 @@ impl WatchCursor {
                 // Boxed, so that a live watch does not hold the memory of this future.
                 (None, None) => Box::pin(self.subscribe_to_topic()).await.map(|()| None)?,
             };
-            self.session.check_token()?;
+            self.check_access()?;
             if let Some(batch) = batch.filter(|batch| batch.resume_txid > self.position) {
                 self.position = batch.resume_txid;
                 let statistics = &self.session.get_state().statistics;
@@ -143,6 +143,11 @@ impl WatchCursor {
                 return Ok(EncodedBatch { through_txid: None, ..batch });
             }
         }
+    }
+
+    fn check_access(&self) -> Result<()> {
+        self.session.check_token()?;
+        self.session.get_state().check_incarnation(self.topic.get_tenant(), self.position)
     }
 
     /// A subscriber that is still catching up is not cut off: it replays what its mailbox lost.
@@ -184,6 +189,11 @@ impl WatchCursor {
         let state = self.session.get_state().clone();
         let (subscription, start_txid) =
             state.limit_wait(open_subscription(&self.session, &self.topic, &self.mailbox)).await?;
+        // The dispatcher reports a deletion above `start_txid`, and the view must have any other.
+        if state.log.get_settings_txid() < start_txid {
+            state.request_barrier().await?;
+        }
+        self.check_access()?;
         let txids = (self.position, start_txid);
         self.catch_up = (self.position < start_txid).then(|| match subscription.source {
             // The catch-up is usually one small page, so that page has the normal priority.

@@ -37,7 +37,15 @@ impl Pass {
         start_time: Timestamp,
         end_time: Timestamp,
     ) -> Result<Option<Timestamp>> {
-        let owner = Tenant::parse(&self.tenant)?;
+        let owner = Tenant::from_stored_name(&self.tenant);
+        // A deleted tenant's timers leave the index with its keys.
+        if self
+            .state
+            .find_tenant_state(owner)
+            .is_some_and(|state| state.incarnation > owner.get_incarnation())
+        {
+            return Ok(None);
+        }
         let (timer_tenant, mut commits) = (TimerTenant::new(owner), VecDeque::new());
         let mut start = Timer { time: start_time, txid: Txid::ZERO, key: "" }.encode().into_bytes();
         let mut limit = 1;

@@ -70,7 +70,7 @@ impl<'a> ReadExecutor<'a> {
             return self.responses.push(*id, Err(error));
         }
         if let Some(key) = read.get_key()
-            && state.check_retention(*txid).is_ok()
+            && state.check_retention(read.get_tenant(), *txid).is_ok()
             && index.get_cached((read.get_tenant(), key), *txid, |version| {
                 self.responses.push_get(*id, version, *txid);
             })

@@ -78,7 +78,7 @@ impl LocalReads {
                 return pipeline.start_routed_read(id, read);
             }
             None => (&mut group.latest, Txid::ZERO),
-            Some(&point::Kind::Txid(txid)) if txid <= state.log.get_committed_txid().0 => {
+            Some(&point::Kind::Txid(txid)) if txid <= state.log.get_settings_txid().0 => {
                 (&mut group.committed, Txid(txid))
             }
             Some(_) => return pipeline.start_routed_read(id, read),

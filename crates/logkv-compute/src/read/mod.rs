@@ -32,6 +32,8 @@ const PREFIX_END: u8 = 0xff;
 /// A read that is valid and that its session may do.
 pub(crate) struct Read {
     pub tenant_hash: TenantHash,
+    /// See [`Session::find_stored_name`].
+    stored_name: Option<Box<str>>,
     query: Query,
 }
 
@@ -96,7 +98,7 @@ impl Session {
         validate_key(key)?;
         let tenant = self.authorize_keys(tenant, Scope::Read, [key])?;
         let query = Query::Get(GetQuery::new(tenant, key, as_of));
-        Ok(Read { tenant_hash: tenant.hash, query })
+        Ok(Read { tenant_hash: tenant.hash, stored_name: self.find_stored_name(tenant)?, query })
     }
 
     pub(crate) fn prepare_scan(&self, mut request: v1::ScanRequest) -> Result<Read> {
@@ -109,7 +111,7 @@ impl Session {
             first.start = get_scan_start(&request);
             first
         });
-        Ok(Read { tenant_hash, query: Query::Scan(Box::new((request, continuation))) })
+        self.create_read(tenant_hash, Query::Scan(Box::new((request, continuation))))
     }
 
     pub(crate) fn prepare_diff(&self, mut request: v1::DiffRequest) -> Result<Read> {
@@ -118,7 +120,12 @@ impl Session {
         if get_point_kind(&request.from).is_none() {
             return Err(Error::invalid_argument("from is absent; expected a txid or a time"));
         }
-        Ok(Read { tenant_hash, query: Query::Diff(Box::new((request, continuation))) })
+        self.create_read(tenant_hash, Query::Diff(Box::new((request, continuation))))
+    }
+
+    fn create_read(&self, tenant_hash: TenantHash, query: Query) -> Result<Read> {
+        let read = Read { tenant_hash, stored_name: None, query };
+        Ok(Read { stored_name: self.find_stored_name(read.get_tenant())?, ..read })
     }
 
     fn authorize_page(&self, tenant: &str, prefix: &str, limit: Option<u32>) -> Result<TenantHash> {
@@ -161,13 +168,14 @@ fn create_mismatch_error() -> Error {
 }
 
 impl Read {
+    /// Returns the tenant with its stored name.
     pub fn get_tenant(&self) -> Tenant<'_> {
         let name = match &self.query {
             Query::Get(get) => get.tenant.as_str(),
             Query::Scan(scan) => &scan.0.tenant,
             Query::Diff(diff) => &diff.0.tenant,
         };
-        Tenant { hash: self.tenant_hash, name }
+        Tenant { hash: self.tenant_hash, name: self.stored_name.as_deref().unwrap_or(name) }
     }
 
     /// Returns the key of a get.
@@ -237,7 +245,7 @@ impl Read {
         snapshots: Snapshots,
     ) -> Result<Outcome> {
         let read = async {
-            state.check_retention(snapshots[0].min(snapshots[1]))?;
+            state.check_retention(self.get_tenant(), snapshots[0].min(snapshots[1]))?;
             match &self.query {
                 Query::Get(get) => self.execute_get(index, &get.key, snapshots[0]).await,
                 Query::Scan(scan) => {
@@ -252,7 +260,7 @@ impl Read {
         match read.await {
             Ok(outcome) => Ok(outcome),
             Err(error) if is_latest && error.get_code() == ErrorCode::HistoryExpired => {
-                Err(Error::unavailable("the read's snapshot expired while the node was paused"))
+                Err(Error::unavailable("the latest snapshot expired before it was read"))
             }
             Err(error) => Box::pin(state.confirm_corruption(index, error)).await,
         }

@@ -2,7 +2,7 @@
 
 use logkv_protocol::v1::{Point, point};
 use logkv_protocol::validation::parse_txid;
-use logkv_protocol::{Error, Result, Timestamp, Txid};
+use logkv_protocol::{Result, Timestamp, Txid};
 
 use crate::node::NodeState;
 
@@ -37,14 +37,5 @@ impl NodeState {
             }
             _ => Ok(()),
         }
-    }
-
-    /// Fails if `txid` is below the retention floor.
-    pub fn check_retention(&self, txid: Txid) -> Result<()> {
-        let floor_txid = self.log.get_floor_txid();
-        if txid < floor_txid {
-            return Err(Error::history_expired(format_args!("txid {txid}"), floor_txid));
-        }
-        Ok(())
     }
 }

@@ -27,7 +27,7 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a replica that is not assigned stays after its last use.
 const DEMAND_TIMEOUT: Duration = Duration::from_secs(5);
 /// The output of a compaction has no handle until its commit.
-const MIN_CACHE_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const MIN_CACHE_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The ticks between two progress marks of an idle watch, unless the retention is very short. The
 /// first mark after a transaction takes up to twice as long.
 const PROGRESS_TICK_COUNT: u64 = 20;

@@ -13,7 +13,7 @@ use logkv_log::shard::{ShardSink, ShardState};
 use logkv_protocol::{Error, ErrorCode, Result, Txid};
 use tokio::sync::{Notify, watch};
 
-pub(crate) use self::manager::run_replica_manager;
+pub(crate) use self::manager::{MIN_CACHE_IDLE_TIMEOUT, run_replica_manager};
 use crate::changes::{Dispatcher, SubscriptionEnd};
 
 #[derive(Default)]

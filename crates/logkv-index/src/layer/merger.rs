@@ -1,9 +1,11 @@
 //! Every entry of several runs, in order, checked against the runs' digests.
 
+use logkv_log::record::TENANT_DELETION_KEY;
+use logkv_log::timer::TimerTenant;
 use logkv_protocol::{HashRange, Txid};
 use logkv_storage::{BucketError, Priority};
 
-use super::{Entry, Run, RunCursor, SortKey, compare_positions, parse_tenant_hash};
+use super::{Entry, Run, RunCursor, SortKey, compare_positions, parse_sort_key, parse_tenant_hash};
 
 /// Lets other compactions share the thread, and lets this one be cancelled.
 const ENTRIES_PER_YIELD: u64 = 4096;
@@ -21,6 +23,8 @@ pub(crate) struct EntryMerger<'a> {
     is_started: bool,
     /// The key that [`Self::next_live_entry`] saw last.
     previous_key: SortKey,
+    /// The prefixes of the keys and of the timers of the last deleted tenant that it saw.
+    deleted_prefixes: Vec<SortKey>,
 }
 
 impl<'a> EntryMerger<'a> {
@@ -37,6 +41,7 @@ impl<'a> EntryMerger<'a> {
             entry_count,
             is_started,
             previous_key,
+            deleted_prefixes: Vec::new(),
         };
         (0..runs.len()).try_for_each(|index| merger.enqueue_cursor(index))?;
         Ok(merger)
@@ -48,7 +53,8 @@ impl<'a> EntryMerger<'a> {
         Ok(self.get_entry())
     }
 
-    /// Returns the next entry that is its key's newest version and not a delete.
+    /// Returns the next entry that is its key's newest version, is not a delete, and is not of a deleted
+    /// tenant. A tenant's deletion is its lowest key.
     pub async fn next_live_entry(&mut self) -> Result<Option<(usize, Entry<'_>)>, BucketError> {
         loop {
             self.advance_position().await?;
@@ -56,7 +62,13 @@ impl<'a> EntryMerger<'a> {
             let Some(entry) = lowest else { return Ok(None) };
             if *self.previous_key != *entry.sort_key {
                 self.previous_key.assign_bytes(entry.sort_key);
-                if !entry.is_deleted() {
+                if entry.is_deleted() {
+                    let (tenant, key) = parse_sort_key(entry.sort_key);
+                    if key == TENANT_DELETION_KEY.as_bytes() {
+                        let timer_prefix = SortKey::new(TimerTenant::new(tenant).as_tenant(), &[]);
+                        self.deleted_prefixes = vec![SortKey::new(tenant, &[]), timer_prefix];
+                    }
+                } else if self.deleted_prefixes.iter().all(|key| !entry.sort_key.starts_with(key)) {
                     return Ok(self.get_entry());
                 }
             }

@@ -258,6 +258,17 @@ impl RowCache {
         self.evict_rows();
     }
 
+    /// Removes the rows of each tenant whose stored name `is_removed`.
+    pub fn remove_tenants(&self, is_removed: impl Fn(&str) -> bool) {
+        for set in (0..self.set_count).filter_map(|index| self.get_set(index)) {
+            for row in &mut set.lock().rows {
+                let is_match =
+                    |row: &mut Row| is_removed(RowKey::decode(0, 0, &row.0.slice).tenant);
+                self.release_row(row.take_if(is_match));
+            }
+        }
+    }
+
     fn release_row(&self, row: Option<Row>) {
         if let Some(row) = row {
             self.counters.size_bytes.fetch_sub(row.get_weight(), Relaxed);
@@ -299,6 +310,18 @@ mod tests {
         assert_eq!(found, [None, Some(version.clone()), Some(version), None, None]);
         assert_eq!(cache.find_version(&RowKey { seed: 2, ..key }, Txid(5)), None);
         assert_eq!(cache.find_version(&RowKey { key: b"b", ..key }, Txid(5)), None);
+    }
+
+    #[test]
+    fn removal_of_a_tenant_frees_only_its_rows() {
+        let (cache, key) = (RowCache::new(1 << 20), create_key(1, b"a"));
+        let (successor_key, version) = (RowKey { tenant: "acme.1", ..key }, (Txid(5), None));
+        cache.insert_version(&successor_key, &version, Txid::MAX);
+        let size_bytes = cache.get_size();
+        cache.insert_version(&key, &version, Txid::MAX);
+        cache.remove_tenants(|name| name == "acme");
+        let found = [key, successor_key].map(|key| cache.find_version(&key, Txid(5)).is_some());
+        assert_eq!((found, cache.get_size()), ([false, true], size_bytes));
     }
 
     #[test]

@@ -46,7 +46,7 @@ impl ShardIndex {
         let Some(name) = self.retry_read(|| self.find_next_name(previous)).await? else {
             return Ok(None);
         };
-        let tenant = Tenant::parse(&name)?;
+        let tenant = Tenant::from_stored_name(&name);
         let mut summary = TenantSummary { tenant: name.clone(), ..TenantSummary::default() };
         let (mut start, page_size) =
             (Vec::new(), self.context.config.page_work_limit.min(KEYS_PER_PAGE));
@@ -152,7 +152,7 @@ impl ShardIndex {
         let mut names =
             Vec::from_iter(self.partitions.iterate_partitions().find_map(|partition| {
                 let tail = &partition.read().tail;
-                let tenants = tail.iterate_tenants().flat_map(Tenant::parse);
+                let tenants = tail.iterate_tenants().map(Tenant::from_stored_name);
                 Some(tenants.filter(|tenant| *tenant > start).min()?.name.to_owned())
             }));
         // A view that is read after the tails covers whatever was trimmed from them.
@@ -165,7 +165,7 @@ impl ShardIndex {
             );
         }
         let owners = names.iter().map(|name| TimerTenant::parse_owner(name).unwrap_or(name));
-        let tenants = owners.flat_map(Tenant::parse);
+        let tenants = owners.map(Tenant::from_stored_name);
         Ok(tenants
             .filter(|tenant| self.range.contains(tenant.hash))
             .min()

@@ -185,7 +185,7 @@ async fn receive_messages(
     loop {
         match receiver.receive().await?.0 {
             SequencerMessage::Heartbeat { head, store_time } => {
-                shared.record_head(head);
+                shared.record_ordered_head(head);
                 shared.record_store_time(store_time);
             }
             SequencerMessage::Barrier(reply) => shared.handle_barrier_reply(&reply),

@@ -118,6 +118,8 @@ fn publish_state(shared: &Shared, state: &LogState, segments: Arc<SegmentCache>)
     let initial_txid =
         shared.fallback.log.borrow().as_ref().map_or(last_txid, |log| log.initial_txid);
     let log = DurableLog { last_txid, initial_txid, control, tails, segments };
-    shared.fallback.log.send_replace(Some(Arc::new(log)));
+    // A read that the log confirms must find the deletions up to its txid in the view.
     shared.publish_view(Arc::new(view));
+    shared.record_ordered_head(Head { committed_txid: floor_txid, floor_txid });
+    shared.fallback.log.send_replace(Some(Arc::new(log)));
 }

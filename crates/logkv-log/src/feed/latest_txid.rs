@@ -128,7 +128,7 @@ impl Shared {
         // The txid is committed even if the reply does not prove that it is the latest.
         let epoch = self.view.load().epoch;
         self.received_slices.lock().mark_committed(epoch, reply.head.committed_txid);
-        self.record_head(reply.head);
+        self.record_ordered_head(reply.head);
         self.update_barriers(|barriers, now, settings| barriers.handle_reply(reply, now, settings));
         self.barrier_replies.notify_waiters();
         self.record_round_trip(reply);

@@ -13,6 +13,7 @@ mod peers;
 mod received;
 mod shared_writes;
 mod subscription;
+mod tenant_filter;
 mod view;
 mod writes;
 
@@ -35,6 +36,7 @@ use self::latest_txid::BarrierChannel;
 pub use self::latest_txid::{ClientClockReadings, LatestTxid};
 use self::peers::Peers;
 use self::received::ReceivedSlices;
+pub use self::tenant_filter::TenantFilter;
 use self::writes::WriteLane;
 pub use self::writes::{WriteBatch, WriteSink};
 use crate::format::{Epoch, StoreDescriptor};
@@ -90,6 +92,9 @@ struct Shared {
     received_slices: Mutex<ReceivedSlices>,
     committed_txid: AtomicU64,
     floor_txid: AtomicU64,
+    /// A committed txid up to which the view has every change of the settings.
+    settings_txid: AtomicU64,
+    tenant_filter: TenantFilter,
     write_lanes: [WriteLane; WRITE_CONNECTION_COUNT],
     submitted_bytes: AtomicUsize,
     /// The sequencer's time at the origin of this node's monotonic clock, or 0 before it is known.
@@ -110,6 +115,15 @@ impl Shared {
             if known.load(Ordering::Acquire) < txid.0 {
                 known.fetch_max(txid.0, Ordering::AcqRel);
             }
+        }
+    }
+
+    /// Like [`Self::record_head`], for a head that follows its settings, as on the control connection.
+    /// A shard's feed may overtake them.
+    fn record_ordered_head(&self, head: Head) {
+        self.record_head(head);
+        if self.settings_txid.load(Ordering::Acquire) < head.committed_txid.0 {
+            self.settings_txid.fetch_max(head.committed_txid.0, Ordering::AcqRel);
         }
     }
 
@@ -167,6 +181,8 @@ impl LogClient {
             received_slices: Mutex::default(),
             committed_txid: 0.into(),
             floor_txid: 0.into(),
+            settings_txid: 0.into(),
+            tenant_filter: TenantFilter::default(),
             write_lanes: Default::default(),
             submitted_bytes: 0.into(),
             store_time_origin_us: 0.into(),
@@ -213,6 +229,16 @@ impl LogClient {
         self.shared.get_committed_txid()
     }
 
+    /// Returns a committed txid up to which the view has every deletion of a tenant.
+    pub fn get_settings_txid(&self) -> Txid {
+        Txid(self.shared.settings_txid.load(Ordering::Acquire))
+    }
+
+    /// Returns a filter that is at least as new as the view.
+    pub fn get_tenant_filter(&self) -> &TenantFilter {
+        &self.shared.tenant_filter
+    }
+
     /// Returns the retention floor, which is at least as new as every shard state that was delivered.
     pub fn get_floor_txid(&self) -> Txid {
         Txid(self.shared.floor_txid.load(Ordering::Acquire))
@@ -222,7 +248,7 @@ impl LogClient {
     /// it reads the bucket, which also fills the view and feeds the subscriptions. The caller applies
     /// the timeout.
     pub async fn confirm_txid(&self, txid: Txid) -> Result<()> {
-        if txid <= self.get_committed_txid() && !self.get_view().shards.is_empty() {
+        if txid <= self.get_settings_txid() && !self.get_view().shards.is_empty() {
             return Ok(());
         }
         let ask_sequencer = async {
@@ -231,7 +257,7 @@ impl LogClient {
                 self.call_sequencer(Call::WaitForUploads, |_| Some(())).await?;
                 self.request_barrier().await;
             }
-            Ok::<_, Error>(self.get_committed_txid())
+            Ok::<_, Error>(self.get_settings_txid())
         };
         let committed_txid = tokio::select! { biased; committed_txid = ask_sequencer => committed_txid?,
             () = self.shared.fallback.wait_for_txid(&self.shared, txid) => return Ok(()),
@@ -301,7 +327,7 @@ impl LogClient {
     pub async fn resolve_time(&self, time: Timestamp) -> Result<Txid> {
         let unpack = |reply| if let Reply::Txid(txid) = reply { Some(txid) } else { None };
         let txid = self.call_sequencer(Call::ResolveTime(time), unpack).await?;
-        self.shared.record_head(Head { committed_txid: txid, floor_txid: Txid::ZERO });
+        self.shared.record_ordered_head(Head { committed_txid: txid, floor_txid: Txid::ZERO });
         Ok(txid)
     }
 

@@ -30,6 +30,7 @@ impl Shared {
             self.bucket.set_request_budget(CLUSTER_BUCKET_REQUESTS_PER_S / view.nodes.len() as f64);
         }
         if view != previous {
+            self.tenant_filter.add_settings(&previous.settings, &view.settings);
             self.view.store(view);
             self.view_changes.send_replace(());
         }

@@ -43,6 +43,7 @@ pub(crate) struct SummarizedTransaction {
     pub change_count: u32,
     pub has_timers: bool,
     pub source: Option<WriteSource>,
+    pub is_tenant_deletion: bool,
     body_checksum: u64,
     /// Tells apart tenants with one hash.
     name_hash: u64,
@@ -58,6 +59,7 @@ impl SummarizedTransaction {
             change_count: view.get_record_count() as u32,
             has_timers: view.has_timers(),
             source: None,
+            is_tenant_deletion: view.is_tenant_deletion(),
             body_checksum: view.compute_body_checksum(),
             name_hash: xxh3_64_with_seed(view.get_tenant_name(), seed),
             record,

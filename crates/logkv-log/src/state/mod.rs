@@ -9,6 +9,7 @@ mod format_1;
 mod requests;
 mod settings;
 mod tail;
+mod tenants;
 mod times;
 
 use std::collections::BTreeSet;
@@ -29,6 +30,7 @@ pub use self::requests::{RequestMatch, RequestTable};
 pub(crate) use self::settings::SettingsDiff;
 pub use self::settings::{SettingsChange, StoreSettings};
 pub use self::tail::{ShardTail, TailSize};
+pub use self::tenants::{RetentionClass, TenantChange, TenantState};
 pub use self::times::{TimeChunk, TimeEntry};
 use crate::format::{Position, SegmentHeader, SegmentLink};
 use crate::shard::{ShardId, ShardState};

@@ -7,14 +7,19 @@ use std::time::Duration;
 
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
-use logkv_protocol::Timestamp;
 use logkv_protocol::v1::TenantLimits;
+use logkv_protocol::{TenantHash, Timestamp, Txid};
 use logkv_storage::envelope::FormatVersion;
 use serde::{Deserialize, Serialize};
+
+use super::{RetentionClass, TenantChange, TenantState};
 
 /// A revocation removes the expired ones among this many that follow it. IDs are random, so about one
 /// entry in this many remains after its expiry.
 const REVOCATION_SAMPLE_SIZE: usize = 16;
+
+/// The names with one hash, which is almost always one name.
+type TenantEntries = Vec<(String, TenantState)>;
 
 /// The settings that every node knows.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -33,6 +38,14 @@ pub struct StoreSettings {
     pub clock_offset: Duration,
     /// Whether a put has ever had a time to live. Until then no node searches for timers.
     pub has_timers: bool,
+    /// An entry is never removed, since it keeps a deleted tenant's data and tokens from its successor.
+    #[serde(deserialize_with = "deserialize_map")]
+    pub tenants: OrdMap<TenantHash, TenantEntries>,
+    /// By retention.
+    #[serde(deserialize_with = "deserialize_map")]
+    pub retention_classes: OrdMap<Duration, RetentionClass>,
+    /// When a tenant was last deleted.
+    pub last_deletion_time: Option<Timestamp>,
 }
 
 impl StoreSettings {
@@ -55,6 +68,10 @@ impl StoreSettings {
             SettingsChange::SetRetention(retention) => settings.retention = retention,
             SettingsChange::UpgradeFormat(version) => settings.format_version = version,
             SettingsChange::RecordFirstTimer => settings.has_timers = true,
+            SettingsChange::ChangeTenant(name, change) => {
+                settings.change_tenant(&name, change, commit_time)
+            }
+            SettingsChange::AdvanceClassFloors(floors) => settings.advance_class_floors(&floors),
             SettingsChange::SetTenantLimits { tenant, limits } => {
                 let limits = Some(limits).filter(|limits| *limits != TenantLimits::default());
                 apply_entries(&mut settings.tenant_limits, [(tenant, limits)]);
@@ -83,13 +100,18 @@ pub enum SettingsChange {
     RevokeToken { token_id: String, expiry_time: Timestamp },
     UpgradeFormat(FormatVersion),
     RecordFirstTimer,
+    ChangeTenant(String, TenantChange),
+    AdvanceClassFloors(Vec<(Duration, Txid)>),
 }
 
 /// `OrdMap` itself allocates the declared length at once, and panics if that is corrupt.
-fn deserialize_map<'de, D: serde::Deserializer<'de>, V: Clone + Deserialize<'de>>(
-    deserializer: D,
-) -> Result<OrdMap<String, V>, D::Error> {
-    Ok(std::collections::BTreeMap::<String, V>::deserialize(deserializer)?.into_iter().collect())
+fn deserialize_map<'de, D, K, V>(deserializer: D) -> Result<OrdMap<K, V>, D::Error>
+where
+    D: serde::Deserializer<'de>,
+    K: Clone + Ord + Deserialize<'de>,
+    V: Clone + Deserialize<'de>,
+{
+    Ok(Vec::<(K, V)>::deserialize(deserializer)?.into_iter().collect())
 }
 
 /// The difference between two versions of the [`StoreSettings`].
@@ -100,43 +122,66 @@ pub(crate) struct SettingsDiff {
     /// The entries that differ, with `None` for one that was removed.
     pub tenant_limits: Vec<(String, Option<TenantLimits>)>,
     revoked_tokens: Vec<(String, Option<Timestamp>)>,
+    pub tenants: Vec<(TenantHash, Option<TenantEntries>)>,
+    pub retention_classes: Vec<(Duration, Option<RetentionClass>)>,
 }
 
 impl SettingsDiff {
     pub fn new(previous: &StoreSettings, current: &StoreSettings) -> Self {
-        let (tenant_limits, revoked_tokens) = Default::default();
+        let mut new = current.clone();
         Self {
-            other_fields: StoreSettings { tenant_limits, revoked_tokens, ..current.clone() },
-            tenant_limits: list_changed_entries(&previous.tenant_limits, &current.tenant_limits),
-            revoked_tokens: list_changed_entries(&previous.revoked_tokens, &current.revoked_tokens),
+            tenant_limits: take_changed_entries(&previous.tenant_limits, &mut new.tenant_limits),
+            revoked_tokens: take_changed_entries(&previous.revoked_tokens, &mut new.revoked_tokens),
+            tenants: take_changed_entries(&previous.tenants, &mut new.tenants),
+            retention_classes: take_changed_entries(
+                &previous.retention_classes,
+                &mut new.retention_classes,
+            ),
+            other_fields: new,
         }
     }
 
     /// Returns the version that follows `previous`.
     pub fn apply_to(self, previous: &StoreSettings) -> StoreSettings {
-        let StoreSettings { mut tenant_limits, mut revoked_tokens, .. } = previous.clone();
+        let StoreSettings {
+            mut tenant_limits,
+            mut revoked_tokens,
+            mut tenants,
+            mut retention_classes,
+            ..
+        } = previous.clone();
         apply_entries(&mut tenant_limits, self.tenant_limits);
         apply_entries(&mut revoked_tokens, self.revoked_tokens);
-        StoreSettings { tenant_limits, revoked_tokens, ..self.other_fields }
+        apply_entries(&mut tenants, self.tenants);
+        apply_entries(&mut retention_classes, self.retention_classes);
+        StoreSettings {
+            tenant_limits,
+            revoked_tokens,
+            tenants,
+            retention_classes,
+            ..self.other_fields
+        }
     }
 }
 
-fn list_changed_entries<V: Copy + PartialEq>(
-    previous: &OrdMap<String, V>,
-    current: &OrdMap<String, V>,
-) -> Vec<(String, Option<V>)> {
-    let entries = previous.diff(current).map(|item| match item {
+/// Empties `current`, and returns its entries that differ from `previous`.
+fn take_changed_entries<K: Clone + Ord, V: Clone + PartialEq>(
+    previous: &OrdMap<K, V>,
+    current: &mut OrdMap<K, V>,
+) -> Vec<(K, Option<V>)> {
+    let current = std::mem::take(current);
+    let entries = previous.diff(&current).map(|item| match item {
         DiffItem::Add(key, value) | DiffItem::Update { new: (key, value), .. } => {
-            (key.clone(), Some(*value))
+            (key.clone(), Some(value.clone()))
         }
         DiffItem::Remove(key, _) => (key.clone(), None),
     });
     entries.collect()
 }
 
-fn apply_entries<V: Copy>(
-    map: &mut OrdMap<String, V>,
-    entries: impl IntoIterator<Item = (String, Option<V>)>,
+fn apply_entries<K: Clone + Ord, V: Clone>(
+    map: &mut OrdMap<K, V>,
+    entries: impl IntoIterator<Item = (K, Option<V>)>,
 ) {
     for (key, value) in entries {
         match value {

@@ -33,7 +33,7 @@ use crate::telemetry::count_call;
 const MAX_PUBLIC_MESSAGE_BYTES: usize = 4 << 10;
 
 /// The methods of `logkv.v1`, and their names in metrics.
-const OPERATIONS: [(&str, &str); 20] = [
+const OPERATIONS: &[(&str, &str)] = &[
     ("Get", "get"),
     ("Put", "put"),
     ("Delete", "delete"),
@@ -49,6 +49,9 @@ const OPERATIONS: [(&str, &str); 20] = [
     ("ListTenants", "list_tenants"),
     ("GetTenantLimits", "get_tenant_limits"),
     ("SetTenantLimits", "set_tenant_limits"),
+    ("GetTenantRetention", "get_tenant_retention"),
+    ("SetTenantRetention", "set_tenant_retention"),
+    ("DeleteTenant", "delete_tenant"),
     ("CreateToken", "create_token"),
     ("RevokeToken", "revoke_token"),
     ("SetRetention", "set_retention"),

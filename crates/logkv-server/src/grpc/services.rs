@@ -110,6 +110,27 @@ impl Admin for SessionService {
         Ok(self.0.set_tenant_limits(request.into_inner()).await?.into())
     }
 
+    async fn get_tenant_retention(
+        &self,
+        request: Request<v1::GetTenantRetentionRequest>,
+    ) -> Reply<v1::Retention> {
+        Ok(self.0.get_tenant_retention(request.into_inner()).await?.into())
+    }
+
+    async fn set_tenant_retention(
+        &self,
+        request: Request<v1::SetTenantRetentionRequest>,
+    ) -> Reply<v1::Acknowledgement> {
+        Ok(self.0.set_tenant_retention(request.into_inner()).await?.into())
+    }
+
+    async fn delete_tenant(
+        &self,
+        request: Request<v1::DeleteTenantRequest>,
+    ) -> Reply<v1::DeleteTenantResponse> {
+        Ok(self.0.delete_tenant(request.into_inner()).await?.into())
+    }
+
     async fn create_token(
         &self,
         request: Request<v1::CreateTokenRequest>,

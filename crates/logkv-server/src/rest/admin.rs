@@ -6,6 +6,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use super::call::Call;
+use super::keys::parse_request_id;
 use super::response::create_json_response;
 use crate::headers::IDEMPOTENCY_KEY;
 
@@ -55,6 +56,22 @@ struct RevocationBody {
 struct RetentionBody {
     retention_ms: u64,
     #[serde(default)]
+    destroy_history: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TenantRetentionBody {
+    /// It may be `null`, but not omitted.
+    #[serde(deserialize_with = "Option::deserialize")]
+    retention_ms: Option<u64>,
+    #[serde(default)]
+    destroy_history: bool,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct DeletionBody {
     destroy_history: bool,
 }
 
@@ -129,6 +146,42 @@ pub(super) async fn set_retention(call: Call) -> Result<Response> {
         call.payload.read_json(MAX_BODY_BYTES).await?;
     let request = v1::SetRetentionRequest { retention_ms, destroy_history };
     call.session.set_retention(request).await.map(acknowledge_call)
+}
+
+pub(super) async fn get_retention(call: Call) -> Result<Response> {
+    call.query.reject_unknown()?;
+    let v1::Status { retention_ms, retention_floor_txid, .. } =
+        call.session.get_status(v1::GetStatusRequest {}).await?;
+    Ok(create_json_response(&v1::Retention { retention_ms, retention_floor_txid }))
+}
+
+pub(super) async fn get_tenant_retention(call: Call) -> Result<Response> {
+    call.query.reject_unknown()?;
+    let request = v1::GetTenantRetentionRequest { tenant: call.tenant };
+    Ok(create_json_response(&call.session.get_tenant_retention(request).await?))
+}
+
+pub(super) async fn set_tenant_retention(call: Call) -> Result<Response> {
+    call.query.reject_unknown()?;
+    let TenantRetentionBody { retention_ms, destroy_history } =
+        call.payload.read_json(MAX_BODY_BYTES).await?;
+    let request =
+        v1::SetTenantRetentionRequest { tenant: call.tenant, retention_ms, destroy_history };
+    call.session.set_tenant_retention(request).await.map(acknowledge_call)
+}
+
+pub(super) async fn delete_tenant(call: Call) -> Result<Response> {
+    call.query.reject_unknown()?;
+    let request_id = parse_request_id(&call.headers)?;
+    let DeletionBody { destroy_history } = match call.payload.is_empty() {
+        true => DeletionBody::default(),
+        false => call.payload.read_json(MAX_BODY_BYTES).await?,
+    };
+    let request = v1::DeleteTenantRequest { tenant: call.tenant, destroy_history, request_id };
+    let v1::DeleteTenantResponse { txid, commit_time_us } =
+        call.session.delete_tenant(request).await?;
+    let commit_time = Timestamp(commit_time_us).to_string();
+    Ok(create_json_response(&json!({"txid": txid, "commit_time": commit_time})))
 }
 
 pub(super) async fn upgrade_format(call: Call) -> Result<Response> {

@@ -86,9 +86,10 @@ where
     }
 }
 
-/// Returns the tenant of a path below a tenant, and the key if it names one. Both are still encoded.
+/// Returns the tenant of a path that names one, and the key if it names one. Both are still encoded.
 pub(super) fn split_path(path: &str) -> Option<(&str, Option<&str>)> {
-    let (tenant, rest) = path.strip_prefix("/v1/tenants/")?.split_once('/')?;
+    let path = path.strip_prefix("/v1/tenants/")?;
+    let (tenant, rest) = path.split_once('/').unwrap_or((path, ""));
     Some((tenant, rest.strip_prefix("keys/")))
 }
 
@@ -148,6 +149,11 @@ impl Headers {
 pub(super) struct Payload(Body, CallMemory);
 
 impl Payload {
+    /// Returns whether the request has declared that it has no body.
+    pub fn is_empty(&self) -> bool {
+        self.0.size_hint().exact() == Some(0)
+    }
+
     /// Reads the body, which errors call `name`. Memory grows with the bytes that arrive, not with
     /// the declared length.
     pub async fn read_bytes(mut self, name: &str, limit_bytes: usize) -> Result<Bytes> {

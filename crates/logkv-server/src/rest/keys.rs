@@ -166,7 +166,7 @@ fn contains_version(tags: &str, txid: u64) -> bool {
         || tags.split(',').any(|tag| remove_quotes(tag.trim()).parse() == Ok(txid))
 }
 
-fn parse_request_id(headers: &Headers) -> Result<Bytes> {
+pub(super) fn parse_request_id(headers: &Headers) -> Result<Bytes> {
     let Some(text) = headers.get_text(&IDEMPOTENCY_KEY)? else { return Ok(Bytes::new()) };
     Ok(remove_quotes(text).parse::<RequestId>()?.to_bytes())
 }

@@ -15,7 +15,7 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post, put};
+use axum::routing::{delete, get, post, put};
 use http::header::{
     AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, ETAG, IF_MATCH, IF_NONE_MATCH, RETRY_AFTER,
 };
@@ -68,6 +68,11 @@ fn create_router(context: Arc<Context>, config: &ServerConfig) -> Router {
         .delete(Operation("delete", keys::delete_key));
     let limit_routes = get(Operation("get_tenant_limits", admin::get_limits))
         .put(Operation("set_tenant_limits", admin::set_limits));
+    let retention_routes = get(Operation("get_retention", admin::get_retention))
+        .put(Operation("set_retention", admin::set_retention));
+    let tenant_retention_routes =
+        get(Operation("get_tenant_retention", admin::get_tenant_retention))
+            .put(Operation("set_tenant_retention", admin::set_tenant_retention));
     let router = Router::new()
         .route("/v1/tenants/{tenant}/keys/{*key}", key_routes.clone())
         // The wildcard does not match the empty key, which needs an error of its own.
@@ -78,13 +83,15 @@ fn create_router(context: Arc<Context>, config: &ServerConfig) -> Router {
         .route("/v1/tenants/{tenant}/history", get(Operation("history", changes::replay_history)))
         .route("/v1/tenants/{tenant}/watch", get(Operation("watch", changes::watch_changes)))
         .route("/v1/tenants/{tenant}/limits", limit_routes)
+        .route("/v1/tenants/{tenant}/retention", tenant_retention_routes)
+        .route("/v1/tenants/{tenant}", delete(Operation("delete_tenant", admin::delete_tenant)))
         .route("/v1/tenants", get(Operation("list_tenants", admin::list_tenants)))
         .route("/v1/status", get(Operation("get_status", admin::get_status)))
         .route("/v1/topology", get(Operation("get_topology", admin::get_topology)))
         .route("/v1/tokens", post(Operation("create_token", admin::create_token)))
         .route("/v1/tokens/revoke", post(Operation("revoke_token", admin::revoke_token)))
         .route("/v1/format", put(Operation("upgrade_format", admin::upgrade_format)))
-        .route("/v1/retention", put(Operation("set_retention", admin::set_retention)))
+        .route("/v1/retention", retention_routes)
         .route("/v1/handoff", post(Operation("handoff", admin::request_handoff)))
         .route("/livez", get("ok\n"))
         .route("/readyz", get(get_readiness))

@@ -155,7 +155,7 @@ async fn malformed_json_body_names_its_defect() {
 #[tokio::test]
 async fn unknown_route_or_method_is_an_error_in_the_documented_shape() {
     let (_cluster, http) = start_server(Default::default()).await;
-    for target in ["/v1", "/v1/tenants/acme", "/v2/status", "/../Cargo.toml", "/absent.js"] {
+    for target in ["/v1", "/v1/tenants/acme/x", "/v2/status", "/../Cargo.toml", "/absent.js"] {
         http.get(target).await.expect_error(404, "not_found", target);
     }
     let reply = http.send("PATCH", KEY, &[], "").await;
@@ -173,7 +173,7 @@ async fn documented_operation_needs_a_token_and_accepts_exactly_its_parameters()
         None => value.clone(),
     };
     let paths = document["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 18);
+    assert_eq!(paths.len(), 20);
     for (path, operations) in paths {
         let path = path.replace("{tenant}", "acme").replace("{key}", "key");
         for (method, operation) in operations.as_object().unwrap() {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
+use logkv_log::record::TENANT_DELETION_KEY;
 use logkv_log::timer::EXPIRY_WRITER;
 use logkv_protocol::v1::{Mutation, Transaction};
 
@@ -22,6 +23,9 @@ impl CommittedLog {
             let mut end_times_us = BTreeMap::new();
             for Transaction { txid, commit_time_us, writer, changes, .. } in transactions {
                 for Mutation { key, value, ttl_ms, .. } in changes {
+                    if key == TENANT_DELETION_KEY {
+                        end_times_us.clear();
+                    }
                     let end_us = end_times_us.remove(key);
                     end_times_us.extend(ttl_ms.map(|ttl_ms| (key, commit_time_us + 1000 * ttl_ms)));
                     if writer == EXPIRY_WRITER {

@@ -177,7 +177,8 @@ async fn read_tenant(simulation: &Simulation, tenant: &str) -> Result<()> {
     simulation
         .wait_until("a tenant is readable after a restart", || async {
             workload.scan_prefix(client, tenant, "", Snapshot::Latest).await?;
-            let floor = Snapshot::Txid(client.get_status().await?.retention_floor_txid);
+            let floor =
+                Snapshot::Txid(client.get_tenant_retention(tenant).await?.retention_floor_txid);
             workload.scan_prefix(client, tenant, "", floor).await?;
             workload.replay_history(client, tenant, KeySelector::Prefix(String::new()), floor).await
         })

@@ -2,16 +2,16 @@
 //!
 //! It shares only the decoders with the production code, and includes expired segments.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use logkv_log::format::{LOG_PREFIX, Position, SEAL, Segment, SegmentHeader, SegmentLink};
-use logkv_log::record::iterate_transactions;
-use logkv_log::state::{ControlRecord, SettingsChange, TimeEntry};
+use logkv_log::record::{TENANT_DELETION_KEY, iterate_transactions};
+use logkv_log::state::{ControlRecord, SettingsChange, TenantChange, TimeEntry};
 use logkv_protocol::v1::{Transaction, Version};
-use logkv_protocol::{HashRange, KeySelector, Timestamp};
+use logkv_protocol::{HashRange, KeySelector, Timestamp, Txid};
 
 use crate::world::StoredObject;
 use crate::{Simulation, Summary};
@@ -27,13 +27,19 @@ pub(crate) struct Floor {
 
 #[derive(Default)]
 pub(crate) struct CommittedLog {
-    /// Each tenant's transactions, in txid order.
+    /// The transactions of each public name, in txid order, with its deletions.
     pub tenants: BTreeMap<String, Vec<Transaction>>,
     /// The end of each segment.
     pub links: Vec<SegmentLink>,
     pub floors: Vec<Floor>,
-    /// The encoded timers that have not fired.
-    pub timers: BTreeSet<String>,
+    /// The encoded timers that have not fired, each with its stored tenant name.
+    pub timers: BTreeMap<String, String>,
+    /// By public name. A deletion is a floor with a retention of 0.
+    tenant_floors: BTreeMap<String, Vec<Floor>>,
+    /// 0 follows the store's.
+    tenant_retentions: BTreeMap<String, Duration>,
+    class_floors: BTreeMap<Duration, Txid>,
+    incarnations: BTreeMap<String, u32>,
     pub summary: Summary,
     requests: BTreeMap<Bytes, Transaction>,
     retention: Duration,
@@ -95,7 +101,7 @@ impl CommittedLog {
             let view = view?;
             for (timer, value) in view.iterate_timer_changes() {
                 match value {
-                    Some(_) => self.timers.insert(timer),
+                    Some(_) => self.timers.insert(timer, view.get_tenant().name.into()),
                     None => self.timers.remove(&timer),
                 };
             }
@@ -109,7 +115,18 @@ impl CommittedLog {
             {
                 anyhow::bail!("txids {} and {txid} have one request ID", first.txid);
             }
-            self.tenants.entry(view.get_tenant().name.into()).or_default().push(transaction);
+            let tenant = view.get_tenant();
+            let incarnation = self.incarnations.entry(tenant.to_string()).or_default();
+            ensure!(
+                tenant.get_incarnation() == *incarnation,
+                "txid {txid} is of {}; expected incarnation {incarnation}",
+                tenant.name
+            );
+            if view.is_tenant_deletion() {
+                *incarnation += 1;
+                self.timers.retain(|_, owner| owner != tenant.name);
+            }
+            self.tenants.entry(tenant.to_string()).or_default().push(transaction);
         }
         header.control_records.iter().for_each(|record| self.add_control_record(record, object));
         Ok(())
@@ -126,6 +143,24 @@ impl CommittedLog {
                 storage_time: object.creation_time.into(),
                 retention: self.retention,
             }),
+            ControlRecord::ChangeSettings(SettingsChange::ChangeTenant(tenant, change)) => {
+                match change {
+                    TenantChange::SetRetention(retention) => {
+                        self.tenant_retentions
+                            .insert(tenant.clone(), retention.unwrap_or_default());
+                        self.apply_class_floors(object);
+                    }
+                    TenantChange::Delete(txid) => {
+                        self.tenant_retentions.remove(tenant);
+                        self.add_tenant_floor(tenant, *txid, Duration::ZERO, object);
+                    }
+                    TenantChange::RevokeTokens(_) => {}
+                }
+            }
+            ControlRecord::ChangeSettings(SettingsChange::AdvanceClassFloors(floors)) => {
+                self.class_floors.extend(floors.iter().copied());
+                self.apply_class_floors(object);
+            }
             ControlRecord::CommitManifest(commit) => {
                 self.summary.add_events("manifests", 1);
                 self.summary.add_events("snapshots", commit.snapshot.is_some().into());
@@ -133,6 +168,36 @@ impl CommittedLog {
             ControlRecord::SplitShard(..) => self.summary.add_events("splits", 1),
             _ => {}
         }
+    }
+
+    /// Gives each tenant the floor of its retention, rounded up to seconds.
+    fn apply_class_floors(&mut self, object: &StoredObject) {
+        for (tenant, retention) in self.tenant_retentions.clone() {
+            let class = Duration::from_secs_f64(retention.as_secs_f64().ceil());
+            if let Some(&txid) = self.class_floors.get(&class) {
+                self.summary.add_events("tenant floors", 1);
+                self.add_tenant_floor(&tenant, txid, retention, object);
+            }
+        }
+    }
+
+    fn add_tenant_floor(
+        &mut self,
+        tenant: &str,
+        last_txid: Txid,
+        retention: Duration,
+        object: &StoredObject,
+    ) {
+        let link = self.links.iter().find(|link| link.last_txid >= last_txid);
+        let commit_time = link.expect("a floor must be within the log").commit_time;
+        let entry = TimeEntry { last_txid, commit_time, ..TimeEntry::default() };
+        let floor = Floor { entry, storage_time: object.creation_time.into(), retention };
+        self.tenant_floors.entry(tenant.into()).or_default().push(floor);
+    }
+
+    /// Returns the store's floors and those of `tenant`, each in log order.
+    pub fn list_floors(&self, tenant: &str) -> [&[Floor]; 2] {
+        [&self.floors, self.tenant_floors.get(tenant).map_or(&[], |floors| floors)]
     }
 
     pub fn get_last_txid(&self) -> u64 {
@@ -148,12 +213,12 @@ impl CommittedLog {
         self.links.iter().rfind(|link| link.commit_time <= time).map_or(0, |link| link.last_txid.0)
     }
 
-    /// Returns the highest floor that the bucket had stored at the true time `time`.
-    pub fn get_floor(&self, time: Timestamp) -> TimeEntry {
-        self.floors
-            .iter()
-            .rfind(|floor| floor.storage_time <= time)
+    /// Returns the highest floor of `tenant` that the bucket had stored at the true time `time`.
+    pub fn get_floor(&self, tenant: &str, time: Timestamp) -> TimeEntry {
+        (self.list_floors(tenant).into_iter().flatten())
+            .filter(|floor| floor.storage_time <= time)
             .map(|floor| floor.entry)
+            .max_by_key(|entry| (entry.last_txid, entry.commit_time))
             .unwrap_or_default()
     }
 
@@ -167,6 +232,9 @@ impl CommittedLog {
         let mut changes = BTreeMap::new();
         let transactions = self.tenants.get(tenant).into_iter().flatten();
         for transaction in transactions.take_while(|transaction| transaction.txid <= txid) {
+            if transaction.changes.iter().any(|change| change.key == TENANT_DELETION_KEY) {
+                changes.clear();
+            }
             let matches =
                 transaction.changes.iter().filter(|change| change.key.starts_with(prefix));
             changes.extend(matches.map(|change| (&change.key, (&change.value, transaction.txid))));

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use logkv_check::{End, Event, Operation, Outcome, Record, Rule, Stream};
 use logkv_log::format::{LOG_PREFIX, SEAL};
+use logkv_log::record::TENANT_DELETION_KEY;
 use logkv_protocol::Timestamp;
 use logkv_protocol::v1::{AddResult, Transaction, WriteResponse};
 use xxhash_rust::xxh3::Xxh3;
@@ -57,6 +58,9 @@ pub(crate) async fn check_safety(simulation: &Simulation, is_complete: bool) -> 
 fn resolve_outcome(record: &mut Record, logged: Option<&Transaction>, time_us: u64) {
     record.complete_us = Some(time_us);
     record.outcome = if logged.is_some() { Outcome::Ok } else { Outcome::Refused };
+    if let Operation::DeleteTenant { txid } = &mut record.operation {
+        *txid = logged.map(|logged| logged.txid);
+    }
     if let (Operation::Txn(transaction), Some(logged)) = (&mut record.operation, logged) {
         transaction.record_response(&create_expected_response(transaction, logged));
     }
@@ -106,22 +110,26 @@ fn check_floors(
         else {
             continue;
         };
-        let Some(floor) = log.floors.iter().find(|floor| floor.entry.last_txid.0 >= txid) else {
-            continue;
-        };
-        let age = floor.storage_time - (start_time + Duration::from_micros(record.invoke_us));
-        ensure!(
-            age + tolerance >= floor.retention,
-            "the floor reached txid {txid} after {age:?}; the retention is {:?}",
-            floor.retention
-        );
+        for floors in log.list_floors(&record.tenant) {
+            let Some(floor) = floors.iter().find(|floor| floor.entry.last_txid.0 >= txid) else {
+                continue;
+            };
+            let age = floor.storage_time - (start_time + Duration::from_micros(record.invoke_us));
+            ensure!(
+                age + tolerance >= floor.retention,
+                "the floor reached txid {txid} after {age:?}; the retention is {:?}",
+                floor.retention
+            );
+        }
     }
     Ok(())
 }
 
 fn create_final_replay(log: &CommittedLog, tenant: &str, time_us: u64) -> Record {
     let events = log.tenants.get(tenant).into_iter().flatten().flat_map(|transaction| {
-        transaction.changes.iter().map(|change| Event::Change {
+        // The checker takes a deletion from its own record.
+        let changes = transaction.changes.iter().filter(|change| change.key != TENANT_DELETION_KEY);
+        changes.map(|change| Event::Change {
             txid: transaction.txid,
             key: change.key.clone(),
             value_hash: change.value.as_deref().map(compute_digest),
@@ -156,7 +164,10 @@ fn check_records(records: &[Record], is_complete: bool) -> Result<()> {
                 | Rule::NotLinearizable
         )
     };
-    let mut violations = report.violations.iter();
+    // A node that reaches neither a sequencer nor the bucket may serve the admin below a floor, so the
+    // scenarios check that rule themselves.
+    let mut violations =
+        report.violations.iter().filter(|violation| violation.rule != Rule::ReadBelowFloor);
     if let Some(violation) =
         violations.find(|violation| is_complete || !needs_every_write(violation.rule))
     {

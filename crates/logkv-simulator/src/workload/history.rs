@@ -104,11 +104,18 @@ impl Workload {
     }
 
     /// Checks that `error` is a justified answer to a request for `snapshot`.
-    pub(super) fn check_error(&self, invocation: Invocation, snapshot: Snapshot, error: &Error) {
+    pub(super) fn check_error(
+        &self,
+        tenant: &str,
+        invocation: Invocation,
+        snapshot: Snapshot,
+        error: &Error,
+    ) {
         let (error, now) = (error.clone(), Timestamp::from(self.world.get_wall_time()));
         self.count_event(error.get_code().get_name());
+        let tenant = tenant.to_owned();
         self.defer_check(move |log| {
-            let floor = log.get_floor(now);
+            let floor = log.get_floor(&tenant, now);
             let is_justified = match (error.get_code(), snapshot) {
                 (ErrorCode::Unavailable | ErrorCode::Throttled | ErrorCode::SlowSubscriber, _) => {
                     true

@@ -3,6 +3,7 @@
 mod history;
 mod reads;
 mod streams;
+mod tenants;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -101,6 +102,10 @@ impl Workload {
         for client in &workload.clients {
             let requests = workload.clone().send_requests(client.clone());
             workload.world.spawn(workload.request_tasks.track_future(requests));
+        }
+        if workload.cluster.settings.changes_tenants {
+            let changes = workload.clone().change_tenants();
+            workload.world.spawn(workload.request_tasks.track_future(changes));
         }
         for index in 0..workload.cluster.settings.watch_count {
             let watches = workload.clone().run_watches(index);

@@ -30,7 +30,7 @@ impl Workload {
         let response = client
             .get(request)
             .await
-            .inspect_err(|error| self.check_error(invocation, snapshot, error))?;
+            .inspect_err(|error| self.check_error(tenant, invocation, snapshot, error))?;
         let GetResponse { txid, read_txid, .. } = response;
         self.check_snapshot(snapshot, read_txid);
         self.count_event(if snapshot == Snapshot::Latest { "latest gets" } else { "as-of gets" });
@@ -122,11 +122,12 @@ impl Workload {
         request: ScanRequest,
     ) -> Result<ScanResponse> {
         let limit = Some(self.random.choose_item(&PAGE_ROW_COUNTS));
+        let tenant = &request.tenant.clone();
         let pages = client.scan_all(ScanRequest { as_of: snapshot.to_point(), limit, ..request });
         let pages: Vec<_> = pages
             .try_collect()
             .await
-            .inspect_err(|error| self.check_error(invocation, snapshot, error))?;
+            .inspect_err(|error| self.check_error(tenant, invocation, snapshot, error))?;
         self.check_snapshot(snapshot, pages[0].read_txid);
         self.count_event("scans");
         Ok(ScanResponse {
@@ -156,8 +157,9 @@ impl Workload {
             cursor: String::new(),
         });
         let items = pages.map_ok(|page| page.items).try_concat().await;
-        let items = items
-            .inspect_err(|error| self.check_error(invocation, Snapshot::Txid(from_txid), error))?;
+        let items = items.inspect_err(|error| {
+            self.check_error(&tenant, invocation, Snapshot::Txid(from_txid), error)
+        })?;
         self.count_event("diffs");
         self.defer_check(move |log| {
             let [from, to] = [from_txid, to_txid].map(|txid| log.collect_state(&tenant, &prefix, txid));

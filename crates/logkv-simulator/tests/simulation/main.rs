@@ -16,3 +16,4 @@ mod retention;
 mod seeds;
 mod sequencer_partitions;
 mod support;
+mod tenants;

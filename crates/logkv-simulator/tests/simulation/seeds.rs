@@ -19,6 +19,7 @@ fn run_seeds_and_check_coverage(seeds: Range<u64>) {
         "acknowledged adds",
         "acknowledged conditional writes",
         "condition_failed",
+        "deduplicated tenant deletions",
         "deduplicated writes",
         "deleted index objects",
         "deleted segments",
@@ -31,6 +32,7 @@ fn run_seeds_and_check_coverage(seeds: Range<u64>) {
         "snapshots",
         "splits",
         "streamed transactions",
+        "tenant floors",
         "throttled",
     ] {
         assert!(summary.get_count(name) > 0, "no {name:?} in {summary:?}");

@@ -26,6 +26,7 @@ pub fn run_scenario<F: Future<Output = Result<()>> + Send + 'static>(
         settings.max_small_cluster_nodes = logkv_compute::MAX_SMALL_CLUSTER_NODES;
         settings.max_network_latency = Duration::from_millis(1);
         (settings.client_timeout, settings.waits_for_expiry) = (Duration::from_secs(15), false);
+        settings.changes_tenants = false;
         configure(settings);
     };
     std::env::var("RUST_LOG").iter().for_each(|filter| install_logger(filter));

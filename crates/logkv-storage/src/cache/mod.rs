@@ -171,6 +171,12 @@ impl ObjectCache {
         object
     }
 
+    /// Evicts what is due, and overwrites the bytes that discarded objects have left on disk. Blocks.
+    pub fn erase_discarded_bytes(&self) -> std::io::Result<()> {
+        self.evict_objects();
+        self.disk.erase_free_bytes()
+    }
+
     /// Returns the counters.
     pub fn get_statistics(&self) -> CacheStatistics {
         CacheStatistics {

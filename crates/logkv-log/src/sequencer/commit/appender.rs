@@ -274,6 +274,9 @@ impl<R> Appender<R> {
             }
             Err(error) => return self.replies.push((write.waiter, WriteOutcome::Failed(error))),
         }
+        if let Err(error) = self.check_tenant(&write.transaction) {
+            return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
+        }
         let due_time = write.read_set.as_ref().and_then(|read_set| read_set.due_time);
         if let Some(due_time) = due_time
             && let lead =
@@ -306,6 +309,9 @@ impl<R> Appender<R> {
         }
         let Some((write, sums)) = self.apply_read_set(write, now, stage) else { return };
         let (txid, size) = (Txid(self.get_last_txid().0 + 1), write.get_size());
+        if write.transaction.is_tenant_deletion {
+            self.propose_deletion(&write.transaction, txid);
+        }
         if let Some(limiter) = limiter {
             self.quotas.charge_write(&write.transaction, limiter);
         }

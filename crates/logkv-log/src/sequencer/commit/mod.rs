@@ -2,6 +2,7 @@
 
 pub mod admission;
 pub mod appender;
+mod deletions;
 mod evaluation;
 pub mod quotas;
 mod recent_keys;

@@ -38,7 +38,10 @@ impl WriteQuotas {
     }
 
     fn find_quota(&mut self, tenant: Tenant<'_>) -> Option<&mut Quota> {
-        self.0.get_mut(&tenant.hash)?.iter_mut().find(|quota| quota.name == tenant.name)
+        self.0
+            .get_mut(&tenant.hash)?
+            .iter_mut()
+            .find(|quota| quota.name == tenant.get_public_name())
     }
 
     /// Fails if the tenant has used up its burst. If it has a quota, returns the limiter to pass to
@@ -49,7 +52,7 @@ impl WriteQuotas {
         now: Instant,
     ) -> Result<Option<RateLimiter>, Error> {
         // Reading the tenant's name from the record would miss the processor's cache.
-        if !self.0.contains_key(&transaction.tenant_hash) {
+        if !self.0.contains_key(&transaction.tenant_hash) || transaction.is_tenant_deletion {
             return Ok(None);
         }
         let tenant = transaction.get_view().get_tenant();

@@ -58,6 +58,13 @@ fn get_expiry_time(active: &ActiveSequencer, retention: Duration) -> Timestamp {
     clock.record.get_expiry_time(now.time.min(clock.get_reference_time(now.instant)), retention)
 }
 
+/// Returns the commit time up to which a floor with `retention` is due.
+pub(super) fn get_floor_time(active: &ActiveSequencer, retention: Duration) -> Timestamp {
+    // Rounding down makes the steps, and so the number of floor records, independent of the write rate.
+    let step_us = retention.mul_f64(FLOOR_STEP_SHARE).as_micros().clamp(1, u64::MAX.into()) as u64;
+    Timestamp(get_expiry_time(active, retention).0 / step_us * step_us)
+}
+
 /// An operator who shortens the retention has confirmed the deletion of every older commit time. That
 /// is taken literally only while all clocks agree.
 fn remove_clock_steps(active: &ActiveSequencer) {
@@ -91,9 +98,7 @@ async fn advance_floor(
     floor_instant: &mut Instant,
 ) -> Result<(), BucketError> {
     let (now, floor) = (active.process.environment.get_instant(), get_floor(active));
-    // Rounding down makes the steps, and so the number of floor records, independent of the write rate.
-    let step_us = retention.mul_f64(FLOOR_STEP_SHARE).as_micros().clamp(1, u64::MAX.into()) as u64;
-    let time = Timestamp(get_expiry_time(active, retention).0 / step_us * step_us);
+    let time = get_floor_time(active, retention);
     if let Some(entry) =
         find_time_entry(active, time).await?.filter(|entry| entry.position > floor.position)
         && (entry.last_txid > floor.last_txid || now - *floor_instant >= IDLE_SEGMENT_INTERVAL)

@@ -2,6 +2,7 @@
 
 mod bucket_clock;
 mod checkpoints;
+mod class_floors;
 pub mod clock;
 pub mod clock_readings;
 mod floor;
@@ -18,6 +19,7 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 pub async fn run_maintenance(active: Arc<ActiveSequencer>) {
     futures::join!(
         floor::run_floor(&active),
+        class_floors::run_class_floors(&active),
         clock_readings::run_clock_readings(&active),
         checkpoints::run_checkpoints(&active),
     );

@@ -241,6 +241,23 @@ impl Disk {
         (lengths.sum::<u64>() == self.align_up(size_bytes)).then_some(allocation)
     }
 
+    /// Overwrites the free bytes with zeros. Blocks.
+    pub fn erase_free_bytes(&self) -> io::Result<()> {
+        let (zeros, mut offset) = (vec![0; MAX_TRANSFER_BYTES as usize], 0);
+        loop {
+            // An allocation waits, instead of finding fewer bytes than an eviction has freed for it.
+            let _guard = self.failed_growth_bytes.lock();
+            let mut space = self.space.lock();
+            let Some(Range { start, end }) = space.find_free_range(offset) else { return Ok(()) };
+            offset = end.min(start + MAX_TRANSFER_BYTES);
+            assert!(space.claim_range(start..offset), "the bytes {start}..{offset} must be free");
+            drop(space);
+            let extents = std::iter::once(start..offset).collect();
+            let allocation = Allocation { extents, space: self.space.clone() };
+            self.write_pieces(&allocation, &zeros[..(offset - start) as usize])?;
+        }
+    }
+
     /// Fills `allocation`, and returns it unless that fails. Blocks.
     pub fn write_bytes(&self, allocation: Allocation, bytes: &[u8]) -> Option<Arc<Allocation>> {
         let outcome = self.write_pieces(&allocation, bytes);

@@ -47,6 +47,13 @@ impl Space {
         Some(extents)
     }
 
+    /// Returns the first free bytes from `offset` on.
+    pub fn find_free_range(&self, offset: u64) -> Option<Range<u64>> {
+        let current = self.free_ends.range(..=offset).next_back().filter(|(_, end)| offset < **end);
+        let (start, end) = current.or_else(|| self.free_ends.range(offset..).next())?;
+        Some(offset.max(*start)..*end)
+    }
+
     /// Allocates exactly `range`. Returns false if it is empty or not wholly free.
     pub fn claim_range(&mut self, range: Range<u64>) -> bool {
         match self.free_ends.range(..=range.start).next_back() {

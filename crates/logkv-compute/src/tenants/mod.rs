@@ -1,0 +1,71 @@
+//! The retention and the deletion of single tenants (journal/tenant-lifecycle.md).
+//!
+//! A request gets its tenant's stored name when it is authorized, from a view that may be outdated. The
+//! sequencer checks that name for a write. For a read, this node checks it once the snapshot is known,
+//! because the view then has every deletion up to that txid.
+
+mod calls;
+mod erasure;
+
+use logkv_log::state::{StoreSettings, TenantState};
+use logkv_protocol::{Error, Result, Tenant, Txid};
+
+pub(crate) use self::erasure::run_cache_erasure;
+use crate::node::NodeState;
+
+impl NodeState {
+    /// Returns the output of `read` for the view, and for the bucket's log if the node has read that.
+    fn read_settings<T>(&self, read: impl Fn(&StoreSettings) -> T) -> (T, Option<T>) {
+        let durable_settings = self.revocations.durable_settings.load();
+        (read(&self.log.get_view().settings), durable_settings.as_deref().map(read))
+    }
+
+    /// Returns the newest known state of `tenant`, if it may have been deleted or lost its tokens.
+    #[inline]
+    pub fn find_tenant_state(&self, tenant: Tenant<'_>) -> Option<TenantState> {
+        self.log.get_tenant_filter().may_have_generation(tenant.hash).then(|| {
+            let (state, durable) = self.read_settings(|settings| settings.get_tenant_state(tenant));
+            durable.filter(|other| other.token_generation > state.token_generation).unwrap_or(state)
+        })
+    }
+
+    /// Returns the lowest txid that a read of `tenant` may name.
+    pub fn get_floor_txid(&self, tenant: Tenant<'_>) -> Txid {
+        let (floor_txid, durable_txid) = self
+            .read_settings(|settings| settings.get_tenant_floor(settings.get_tenant_state(tenant)));
+        self.log.get_floor_txid().max(floor_txid).max(durable_txid.unwrap_or_default())
+    }
+
+    /// Fails if the stored `tenant` was deleted. `txid` is the position of the request.
+    pub fn check_incarnation(&self, tenant: Tenant<'_>, txid: Txid) -> Result<()> {
+        let Some(state) = self.find_tenant_state(tenant) else { return Ok(()) };
+        if txid < state.deletion_txid {
+            let deletion_txid = state.deletion_txid;
+            return Err(Error::history_expired(
+                format_args!("tenant {tenant} was deleted at txid {deletion_txid}, so txid {txid}"),
+                self.get_floor_txid(tenant),
+            ));
+        }
+        if state.incarnation != tenant.get_incarnation() {
+            let message = format!("tenant {tenant} was deleted during the request");
+            return Err(Error::unavailable(message));
+        }
+        Ok(())
+    }
+
+    /// Fails unless the stored `tenant` may be read at `txid`, which the log has confirmed.
+    #[inline]
+    pub fn check_retention(&self, tenant: Tenant<'_>, txid: Txid) -> Result<()> {
+        let filter = self.log.get_tenant_filter();
+        if filter.may_have_generation(tenant.hash) {
+            self.check_incarnation(tenant, txid)?;
+        }
+        if txid < self.log.get_floor_txid() || filter.may_be_expired(txid) {
+            let floor_txid = self.get_floor_txid(tenant);
+            if txid < floor_txid {
+                return Err(Error::history_expired(format_args!("txid {txid}"), floor_txid));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,36 @@
+//! The rules that keep writes from following the deletion of their tenant.
+
+use logkv_protocol::{Error, Txid};
+use logkv_storage::envelope::FormatVersion;
+
+use super::appender::Appender;
+use crate::format::SummarizedTransaction;
+use crate::state::{ControlRecord, SettingsChange, TenantChange};
+
+impl<R> Appender<R> {
+    /// Fails if `transaction` must not get a txid.
+    pub(super) fn check_tenant(&self, transaction: &SummarizedTransaction) -> Result<(), Error> {
+        let settings = &self.proposed_control.settings;
+        if transaction.is_tenant_deletion {
+            let outcome = settings.require_format(FormatVersion::V2, "deleting a tenant");
+            outcome.map_err(Error::invalid_argument)?;
+        }
+        // Reading the tenant's name from the record would miss the processor's cache.
+        if !settings.has_deletion(transaction.tenant_hash) {
+            return Ok(());
+        }
+        let tenant = transaction.get_view().get_tenant();
+        if settings.is_current_tenant(tenant) {
+            return Ok(());
+        }
+        Err(Error::unavailable(format!("tenant {tenant} was deleted during the request")))
+    }
+
+    /// Records the deletion that `transaction` is, in the same segment.
+    pub(super) fn propose_deletion(&mut self, transaction: &SummarizedTransaction, txid: Txid) {
+        let tenant = transaction.get_view().get_tenant().get_public_name().to_owned();
+        let change = SettingsChange::ChangeTenant(tenant, TenantChange::Delete(txid));
+        self.propose_record(ControlRecord::ChangeSettings(change))
+            .expect("check_tenant has verified the format version");
+    }
+}
