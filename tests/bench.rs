@@ -80,6 +80,19 @@ async fn faults_cause_no_violation_and_an_altered_history_fails() {
 }
 
 #[tokio::test]
+async fn tenants_are_deleted_and_reused_across_a_takeover() {
+    let directory = tempfile::tempdir().unwrap();
+    let fields = r#"deleted_tenant_count = 20
+        faults = [{ at = "3s", action = "kill", target = "active_sequencer" }]"#;
+    let workload = write_workload(directory.path(), fields);
+    let history = directory.path().join("history.jsonl").display().to_string();
+    let arguments =
+        ["bench", "--workload", &workload, "--duration=8", "--history", &history, "--json"];
+    parse_passed_report(&run_logkv(&arguments).await);
+    assert!(std::fs::read_to_string(history).unwrap().matches("delete_tenant").count() >= 20);
+}
+
+#[tokio::test]
 async fn generators_share_a_cluster_without_process_ids() {
     let cluster = Cluster::start(&[]).await;
     let description = cluster.read_description();

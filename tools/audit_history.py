@@ -23,7 +23,9 @@ Mutations = frozenset[tuple[str, str | None]]
 WRITE_OPERATIONS = {"put", "delete", "txn"}
 READ_OPERATIONS = {"get", "scan"}
 STREAM_OPERATIONS = {"watch", "replay"}
-OPERATIONS = WRITE_OPERATIONS | READ_OPERATIONS | STREAM_OPERATIONS | {"final_replay"}
+OTHER_OPERATIONS = {"final_replay", "delete_tenant", "retention"}
+OPERATIONS = WRITE_OPERATIONS | READ_OPERATIONS | STREAM_OPERATIONS | OTHER_OPERATIONS
+FLOOR_PROPAGATION_TIME_US = 20_000_000
 MAX_PRINTED_VIOLATION_COUNT = 20
 NUMBER_PREFIX = "int:"
 
@@ -314,22 +316,75 @@ def check_stream(log: TenantLog, stream: Record, timeline: Timeline) -> Iterator
         yield Violation("stream_extra", f"{name} repeats or invents {next(iter(extra))}")
 
 
+def expand_deletions(records: list[Record]) -> list[Record]:
+    """Return `records`, with a logged transaction that deletes every key for each deletion."""
+    deletions = [r for r in records if r["op"] == "delete_tenant" and r["outcome"] != "refused"]
+    keys = {deletion["tenant"]: {""} for deletion in deletions}
+    records = [dict(r) if r["tenant"] in keys else r for r in records]
+    replays = defaultdict(list)
+    for record in (record for record in records if record["tenant"] in keys):
+        if record["op"] == "final_replay" and record["outcome"] == "ok":
+            replays[record["tenant"]].append(record)
+            keys[record["tenant"]].update(change.key for change in parse_changes(record))
+    for deletion in sorted(deletions, key=lambda deletion: deletion["txid"]):
+        txid, parts = deletion["txid"], replays[deletion["tenant"]]
+        deletes = [{"txid": txid, "key": k, "value_hash": None} for k in keys[deletion["tenant"]]]
+        records.append(deletion | {"op": "txn", "mutations": deletes})
+        end_txid = max((p["through_txid"] for p in parts if p["after_txid"] < txid), default=0)
+        if end_txid < txid:
+            fields = {"op": "final_replay", "after_txid": end_txid, "through_txid": txid}
+            parts.append(deletion | fields)
+            records.append(parts[-1])
+        part = next(p for p in parts if p["after_txid"] < txid <= p["through_txid"])
+        events = part.get("events", [])
+        index = bisect_left(events, txid, key=lambda event: event["txid"])
+        part["events"] = [*events[:index], *deletes, *events[index:]]
+    return records
+
+
+def check_floors(records: list[Record]) -> Iterator[Violation]:
+    """Check that no history of one tenant was read long after a deletion or a floor passed it."""
+    floors: list[tuple[int, int]] = sorted(
+        (r["complete_us"] + FLOOR_PROPAGATION_TIME_US, r.get("floor_txid") or r.get("txid", 0))
+        for r in records
+        if r["op"] in ("delete_tenant", "retention") and r["outcome"] == "ok"
+    )
+    floor_txids = [0, *accumulate((txid for _, txid in floors), max)]
+    for record in records if floors else []:
+        is_stream = record["op"] in STREAM_OPERATIONS and record.get("events")
+        txid = record.get("after_txid" if is_stream else "read_txid", sys.maxsize)
+        if txid < (floor_txid := floor_txids[bisect_left(floors, (record["invoke_us"], 0))]):
+            yield Violation("read_below_floor", f"the floor was {floor_txid} before {record}")
+
+
 def check_expiry(records: list[Record], retention_us: int) -> Iterator[Violation]:
     """Check that no txid was refused as expired while a write at or below it was retained."""
     writes = [r for r in records if r["op"] in WRITE_OPERATIONS and r["outcome"] == "ok"]
     writes.sort(key=lambda write: write["txid"])
     newest_invocations_us = list(accumulate((write["invoke_us"] for write in writes), max))
+    retentions_us: dict[str, int] = defaultdict(lambda: retention_us)
+    deletions = defaultdict(list)
+    for record in (record for record in records if record["outcome"] != "refused"):
+        tenant = record["tenant"]
+        if record["op"] == "delete_tenant":
+            deletions[tenant].append(record)
+        elif "retention_ms" in record:
+            retentions_us[tenant] = min(retentions_us[tenant], 1000 * record["retention_ms"])
     for record in records:
         if "expired" not in (record.get("reason"), record.get("end")):
             continue
         txid = max(record.get(field, 0) for field in ("resume_txid", "as_of_txid", "after_txid"))
+        tenant, end_us = record["tenant"], record["complete_us"]
+        if any(txid < d["txid"] and d["invoke_us"] <= end_us for d in deletions[tenant]):
+            continue
         index = bisect_right(writes, txid, key=lambda write: write["txid"])
-        if index and record["complete_us"] - newest_invocations_us[index - 1] < retention_us:
+        if index and end_us - newest_invocations_us[index - 1] < retentions_us[tenant]:
             yield Violation("early_expiry", f"txid {txid} expired at {record['complete_us']} us")
 
 
 def check_history(records: list[Record], retention_us: int = 0) -> Iterator[Violation]:
     """Yield every violation in `records`."""
+    records = expand_deletions(records)
     timeline = Timeline(records)
     records_by_tenant = defaultdict(list)
     for record in records:
@@ -347,6 +402,7 @@ def check_history(records: list[Record], retention_us: int = 0) -> Iterator[Viol
                 yield Violation("txid_reused", f"txid {txid} is in {other} and {tenant}")
         writes = [record for record in tenant_records if record["op"] in WRITE_OPERATIONS]
         yield from check_writes(log, writes, timeline)
+        yield from check_floors(tenant_records)
         for record in tenant_records:
             if record["op"] in STREAM_OPERATIONS:
                 yield from check_stream(log, record, timeline)

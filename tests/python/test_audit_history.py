@@ -123,3 +123,28 @@ def test_rejects_corrupted_history(name, fields, expected_rule):
 )
 def test_rejects_wrong_add_or_expiry(name, fields, expected_rule):
     assert expected_rule in find_broken_rules(name, fields, COUNTER_RECORDS)
+
+
+OLD_GET = {"op": "get", "key": "a", "value_hash": "a1", "read_txid": 1, "as_of_txid": 1}
+
+
+@pytest.mark.parametrize(
+    ("time_us", "record", "expected_rules"),
+    [
+        (9, {"op": "get", "key": "a", "value_hash": None, "read_txid": 3}, set()),
+        (9, {"op": "get", "key": "a", "value_hash": "a1", "read_txid": 3}, {"wrong_value"}),
+        (9, {"op": "watch", "after_txid": 1, "events": [{"progress_txid": 3}]}, {"stream_gap"}),
+        (9, {"op": "get", "as_of_txid": 1, "outcome": "refused", "reason": "expired"}, set()),
+        (9, OLD_GET, set()),
+        (21_000_000, OLD_GET, {"read_below_floor"}),
+    ],
+)
+def test_deletion_empties_the_tenant(time_us, record, expected_rules):
+    old_log = RECORDS["log"] | {"events": build_events(CHANGES[0]), "through_txid": 1}
+    new_log = {"op": "final_replay", "after_txid": 3, "through_txid": 9}
+    history = [(1, RECORDS["put"]), (2, old_log), (3, {"op": "delete_tenant", "txid": 3})]
+    records = [
+        {"tenant": "t", "invoke_us": at_us, "complete_us": at_us, "outcome": "ok"} | fields
+        for at_us, fields in [*history, (time_us, record), (time_us, new_log)]
+    ]
+    assert {violation.rule for violation in check_history(records, RETENTION_US)} == expected_rules

@@ -7,13 +7,14 @@ use std::thread::JoinHandle;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, anyhow, bail};
+use logkv_client::Client;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::LoadArguments;
 use crate::clock::{Clock, SECOND_US, convert_to_us};
 use crate::cluster::{Cluster, FaultInjector, Monitor, ResourceGuard, measure_cpu_time};
 use crate::generator::{CpuTimes, Settings, Shared, StreamRuntime, ThreadResult, spawn_thread};
-use crate::history::{HistorySender, HistoryThread};
+use crate::history::{DeletedTenant, HistorySender, HistoryThread};
 use crate::measurement::{Findings, GeneratorUsage, HistoryCoverage, Measurement};
 use crate::plan::Plan;
 use crate::progress::Progress;
@@ -69,6 +70,7 @@ impl<'a> Run<'a> {
         let create_injector =
             |cluster| FaultInjector::new(cluster, &self.workload, self.clock, self.seed);
         let injector = target.cluster.clone().map(create_injector).transpose()?;
+        let admin = target.cluster.as_ref().map(|cluster| cluster.admin.clone());
         let mut monitor = target.cluster.take().map(Monitor::new).transpose()?;
         target.directories.extend(self.arguments.history.clone());
         let guard = ResourceGuard::new(std::mem::take(&mut target.directories))?;
@@ -77,7 +79,7 @@ impl<'a> Run<'a> {
         let settings = self.create_settings(&target, &replay_runtime);
         let threads = self.spawn_threads(&settings, &sender);
         let threads = threads.inspect_err(|_| self.shared.stop_run("a thread did not start"))?;
-        drop(sender);
+        let deletions = self.delete_tenants(admin, sender);
         let mut usage = GeneratorUsage {
             index: self.arguments.generator_index,
             seed: self.seed,
@@ -86,6 +88,7 @@ impl<'a> Run<'a> {
         };
         let control =
             self.control_run(&mut usage, monitor.as_mut(), injector.as_ref(), &target.process_ids);
+        let control = async { tokio::try_join!(control, deletions).map(drop) };
         self.supervise_threads(&threads, guard, control).await;
         let mut measurement = match self.collect_results(threads, usage) {
             Ok(measurement) => measurement,
@@ -141,6 +144,22 @@ impl<'a> Run<'a> {
                 matches!(group.kind, OperationKind::Add | OperationKind::ExpiringWrite)
             }),
         })
+    }
+
+    async fn delete_tenants(&self, admin: Option<Client>, history: HistorySender) -> Result<()> {
+        let Some(client) = admin else { return Ok(()) };
+        let end_us = loop {
+            match self.shared.start_us.get() {
+                Some(start_us) => break start_us + convert_to_us(self.workload.duration),
+                None => tokio::time::sleep(POLL_PERIOD).await,
+            }
+        };
+        let cycles = (0..self.workload.deleted_tenant_count).map(|_| {
+            let name = format!("deleted-{:016x}", rand::random::<u64>());
+            let (client, history) = (client.clone(), history.clone());
+            DeletedTenant { name, client, history, clock: self.clock }.run_cycles(end_us)
+        });
+        futures::future::try_join_all(cycles).await.map(drop)
     }
 
     fn count_seconds(&self) -> u64 {

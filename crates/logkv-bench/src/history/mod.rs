@@ -1,6 +1,7 @@
 //! Records the complete history of the sampled tenants, for `logkv-check` and for a file.
 
 mod collector;
+mod deleted_tenants;
 mod records;
 
 use std::fs::File;
@@ -11,6 +12,7 @@ use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, anyhow};
 pub use collector::LogCollector;
+pub use deleted_tenants::DeletedTenant;
 use logkv_check::{Checker, Record};
 pub use records::{
     abandon_record, append_batch, begin_record, begin_stream, complete_record, complete_stream,

@@ -43,6 +43,8 @@ pub struct Workload {
     pub settle_time: Duration,
     /// The tenants whose complete history goes through `logkv-check`.
     pub history_tenant_count: u32,
+    /// Further tenants, which are repeatedly written, given a short retention and deleted.
+    pub deleted_tenant_count: u16,
     /// Sends reads and watches to uniformly random nodes instead of replicas.
     pub uses_random_nodes: bool,
     pub cluster: ClusterSettings,
@@ -63,6 +65,7 @@ impl Default for Workload {
             duration: Duration::from_secs(120),
             settle_time: Duration::from_secs(3),
             history_tenant_count: 64,
+            deleted_tenant_count: 0,
             uses_random_nodes: false,
             cluster: ClusterSettings::default(),
             data: Data::default(),
