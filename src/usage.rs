@@ -12,7 +12,7 @@ use clap::{Arg, ArgMatches, Command};
 const EMPTY_ARGUMENTS: &[(&str, &[&str])] = &[
     ("put", &["value"]),
     ("txn", &["put"]),
-    ("scan", &["prefix", "positional_prefix", "start_after", "delimiter", "cursor"]),
+    ("scan", &["prefix", "positional_prefix", "start_after", "end_before", "delimiter", "cursor"]),
     ("diff", &["prefix", "positional_prefix", "cursor"]),
     ("watch", &["prefix", "positional_prefix"]),
     ("history", &["prefix", "positional_prefix"]),

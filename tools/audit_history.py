@@ -21,7 +21,7 @@ Record = dict[str, Any]
 Mutations = frozenset[tuple[str, str | None]]
 
 WRITE_OPERATIONS = {"put", "delete", "txn"}
-READ_OPERATIONS = {"get", "scan"}
+READ_OPERATIONS = {"get", "batch_get", "scan"}
 STREAM_OPERATIONS = {"watch", "replay"}
 OTHER_OPERATIONS = {"final_replay", "delete_tenant", "retention"}
 OPERATIONS = WRITE_OPERATIONS | READ_OPERATIONS | STREAM_OPERATIONS | OTHER_OPERATIONS
@@ -67,12 +67,14 @@ class TenantLog:
             return None
         return versions[index - 1]
 
-    def scan_rows(self, prefix: str, start_after: str, txid: int) -> Iterator[Record]:
+    def scan_rows(self, scan: Record, txid: int) -> Iterator[Record]:
         """Yield the rows at `txid`. Code point order equals the order of the UTF-8 bytes."""
+        prefix, start_after = scan.get("prefix", ""), scan.get("start_after", "")
         start = max(bisect_left(self.keys, prefix), bisect_right(self.keys, start_after))
-        for index in range(start, len(self.keys)):
-            if not self.keys[index].startswith(prefix):
-                return
+        end = bisect_right(self.keys, prefix, key=lambda key: key[: len(prefix)])
+        if "end_before" in scan:
+            end = min(end, bisect_left(self.keys, scan["end_before"]))
+        for index in range(start, end)[:: -1 if scan.get("reverse") else 1]:
             if version := self.get_live_version(self.keys[index], txid):
                 yield {"key": version.key, "value_hash": version.value_hash}
 
@@ -262,7 +264,7 @@ def check_failed_condition(
 
 
 def check_read(log: TenantLog, read: Record, timeline: Timeline) -> Iterator[Violation]:
-    """Check a successful get or scan against the log prefix at its `read_txid`."""
+    """Check a successful get, batch get or scan against the log prefix at its `read_txid`."""
     txid = read["read_txid"]
     if txid != read.get("as_of_txid", txid) or txid > log.through_txid:
         yield Violation("wrong_snapshot", f"the log ends at {log.through_txid}: {read}")
@@ -274,7 +276,13 @@ def check_read(log: TenantLog, read: Record, timeline: Timeline) -> Iterator[Vio
         if read["value_hash"] != (version.value_hash if version else None):
             yield Violation("wrong_value", f"expected {version} for {read}")
         return
-    rows = log.scan_rows(read.get("prefix", ""), read.get("start_after", ""), txid)
+    if read["op"] == "batch_get":
+        versions = filter(None, (log.get_live_version(key, txid) for key in read["keys"]))
+        expected_rows = [{"key": item.key, "value_hash": item.value_hash} for item in versions]
+        if read["rows"] != expected_rows:
+            yield Violation("wrong_rows", f"expected {expected_rows} for {read}")
+        return
+    rows = log.scan_rows(read, txid)
     expected_rows = list(islice(rows, read.get("limit")))
     if read["rows"] != expected_rows:
         yield Violation("wrong_rows", f"expected {expected_rows} for {read}")

@@ -56,9 +56,12 @@ def start_call(client: Any, request: Request, page_rows: int) -> Any:
     match request["op"]:
         case "get":
             return client.get(request["key"], as_of=request["as_of"])
+        case "batch_get":
+            return client.get_many(request["keys"])
         case "scan":
             page_size = request["limit"] or page_rows
-            return client.scan(start_after=request["start_after"], page_size=page_size)
+            options = {name: request[name] for name in ("start_after", "end_before", "reverse")}
+            return client.scan(**options, page_size=page_size)
         case "diff":
             return client.diff(old=request["from"], page_size=page_rows)
         case "history":
@@ -75,12 +78,16 @@ def start_call(client: Any, request: Request, page_rows: int) -> Any:
     return client.transact(dict.fromkeys(request["keys"], os.urandom(request["value_size_bytes"])))
 
 
-def list_sizes(request: Request, result: logkv.Entry | logkv.Commit | None) -> list[int]:
+def list_sizes(
+    request: Request, result: logkv.Entry | dict[str, logkv.Entry] | logkv.Commit | None
+) -> list[int]:
     """Returns the sizes of the values that a get read or a write wrote."""
     if isinstance(result, logkv.Commit) and result.results:
         return [0] * len(result.results)
     if isinstance(result, logkv.Commit):
         return [request["value_size_bytes"]] * (len(request.get("keys", ())) or 1)
+    if isinstance(result, dict):
+        return [len(entry.value) for entry in result.values()]
     return [len(result.value)] if result else []
 
 

@@ -37,6 +37,9 @@ pub enum ClientCommand {
     /// Read one key, now or in the past
     #[command(after_help = keys::GET_EXAMPLES)]
     Get(TenantInvocation<keys::GetArguments>),
+    /// Read several keys at one snapshot
+    #[command(after_help = pages::BATCH_GET_EXAMPLES)]
+    BatchGet(TenantInvocation<pages::BatchGetArguments>),
     /// Delete one key, or every key under a prefix
     #[command(after_help = keys::DELETE_EXAMPLES)]
     Delete(TenantInvocation<keys::DeleteArguments>),
@@ -137,6 +140,7 @@ pub fn run_client_command(command: ClientCommand) -> ExitCode {
         ClientCommand::Get(invocation) => invocation.run_with(keys::get_key),
         ClientCommand::Delete(invocation) => invocation.run_with(keys::delete_keys),
         ClientCommand::Txn(invocation) => invocation.run_with(keys::run_transaction),
+        ClientCommand::BatchGet(invocation) => invocation.run_with(pages::get_keys),
         ClientCommand::Scan(invocation) => invocation.run_with(pages::scan_keys),
         ClientCommand::Diff(invocation) => invocation.run_with(pages::diff_keys),
         ClientCommand::Watch(invocation) => invocation.run_with(changes::watch_changes),

@@ -1,4 +1,5 @@
-//! `scan` and `diff`, which follow page cursors and print each page as it arrives.
+//! The listings of keys. `scan` and `diff` follow page cursors and print each page as it arrives, and
+//! `batch-get` has one page.
 
 use anyhow::Result;
 use clap::Args;
@@ -13,9 +14,15 @@ use super::connection::Connection;
 use super::output::{append_line, escape_field, print_bytes, print_json_text, print_notice};
 use super::parameters::{Point, PrefixArguments, SnapshotArguments, get_page_limit};
 
+pub const BATCH_GET_EXAMPLES: &str = "Examples:
+  logkv batch-get users/1 users/2 users/3
+  logkv batch-get users/1 users/2 --as-of 42 --json";
+
 pub const SCAN_EXAMPLES: &str = "Examples:
   logkv scan --prefix config/
   logkv scan --prefix config/ --as-of 2027-01-31T12:00:00Z
+  logkv scan --prefix orders/ --reverse --limit 20
+  logkv scan --start-after events/2027-01 --end-before events/2027-02
   logkv scan --delimiter / --keys-only
   logkv scan --limit 100 --json";
 
@@ -26,14 +33,29 @@ pub const DIFF_EXAMPLES: &str = "Examples:
 A line that starts with - has the value at --from, and one with + the value at --to.";
 
 #[derive(Args)]
+pub struct BatchGetArguments {
+    /// Up to 1,000 keys; those without a value are not listed
+    #[arg(value_name = "KEY", required = true)]
+    keys: Vec<String>,
+    #[command(flatten)]
+    snapshot: SnapshotArguments,
+}
+
+#[derive(Args)]
 pub struct ScanArguments {
     #[command(flatten)]
     prefix: PrefixArguments,
     #[command(flatten)]
     snapshot: SnapshotArguments,
-    /// Start after this key, exclusive
+    /// List only the keys above this one, also with --reverse
     #[arg(long, value_name = "KEY")]
     start_after: Option<String>,
+    /// List only the keys below this one, also with --reverse
+    #[arg(long, value_name = "KEY")]
+    end_before: Option<String>,
+    /// List the highest key first
+    #[arg(long)]
+    reverse: bool,
     /// List the keys that contain this text after the prefix as one common prefix
     #[arg(long, value_name = "TEXT")]
     delimiter: Option<String>,
@@ -166,14 +188,35 @@ fn finish_listing(
     print_json_text(text.as_bytes())
 }
 
+pub async fn get_keys(connection: &Connection, arguments: BatchGetArguments) -> Result<()> {
+    let (tenant, as_of) = (connection.tenant.clone(), arguments.snapshot.into_point());
+    let request = v1::BatchGetRequest { tenant, keys: arguments.keys, as_of };
+    let response = connection.client.batch_get(request).await?;
+    if connection.is_json {
+        return print_json_text(&json::encode_lines([response]));
+    }
+    print_bytes(format_rows(&response.items, &[], false, false).as_bytes())
+}
+
 pub async fn scan_keys(connection: &Connection, arguments: ScanArguments) -> Result<()> {
-    let ScanArguments { prefix, snapshot, start_after, delimiter, keys_only, paging } = arguments;
+    let ScanArguments {
+        prefix,
+        snapshot,
+        start_after,
+        end_before,
+        reverse,
+        delimiter,
+        keys_only,
+        paging,
+    } = arguments;
     let mut prefixes = delimiter.as_ref().map(|_| Vec::new());
     let first_request = v1::ScanRequest {
         tenant: connection.tenant.clone(),
         prefix: prefix.into_prefix(),
         as_of: snapshot.into_point(),
         start_after: start_after.unwrap_or_default(),
+        end_before: end_before.unwrap_or_default(),
+        reverse,
         delimiter: delimiter.unwrap_or_default(),
         keys_only,
         ..Default::default()
@@ -186,7 +229,9 @@ pub async fn scan_keys(connection: &Connection, arguments: ScanArguments) -> Res
     let mut listing = JsonListing::default();
     let mut print_page = |page: v1::ScanResponse| {
         if !connection.is_json {
-            return print_bytes(format_scan_page(&page, keys_only).as_bytes());
+            return print_bytes(
+                format_rows(&page.items, &page.prefixes, keys_only, reverse).as_bytes(),
+            );
         }
         if !page.prefixes.is_empty() {
             prefixes.get_or_insert_default().extend(page.prefixes);
@@ -196,7 +241,7 @@ pub async fn scan_keys(connection: &Connection, arguments: ScanArguments) -> Res
     };
     let is_complete = paging.limit.is_none() && paging.cursor.is_none();
     let mut next_cursor = None;
-    if is_complete && !keys_only && first_request.delimiter.is_empty() {
+    if is_complete && !keys_only && !reverse && first_request.delimiter.is_empty() {
         let mut pages = read_pages(&connection.client, first_request.clone());
         while let Some(page) = pages.try_next().await? {
             print_page(page)?;
@@ -207,10 +252,11 @@ pub async fn scan_keys(connection: &Connection, arguments: ScanArguments) -> Res
     finish_listing(connection, prefixes, next_cursor)
 }
 
-/// Merges the keys and the common prefixes into key order.
-fn format_scan_page(page: &v1::ScanResponse, keys_only: bool) -> String {
+/// Merges the keys and the common prefixes into the order of their scan.
+fn format_rows(items: &[v1::Entry], prefixes: &[String], keys_only: bool, reverse: bool) -> String {
     let mut text = String::new();
-    for row in page.items.iter().merge_join_by(&page.prefixes, |item, prefix| item.key < **prefix) {
+    for row in items.iter().merge_join_by(prefixes, |item, prefix| (item.key < **prefix) != reverse)
+    {
         match row {
             Either::Left(entry) if !keys_only => {
                 append_line(&mut text, &[&escape_field(&entry.key), &escape_field(&entry.value)]);

@@ -15,6 +15,12 @@ async fn scan_filters_and_groups_keys() {
     assert_eq!(cli.read_text(&format!("scan --prefix b/ --as-of {txid}")), "b/1\t2\nb/2\t3\n");
     assert_eq!(cli.read_text("scan --delimiter /"), "a\t1\nb/\nc\t4\n");
     assert_eq!(cli.read_text("scan --start-after b/1 --keys-only"), "b/2\nc\n");
+    assert_eq!(cli.read_text("scan --reverse --delimiter /"), "c\t4\nb/\na\t1\n");
+    assert_eq!(cli.read_text("scan --end-before b/2"), "a\t1\nb/1\tchanged\n");
+    assert_eq!(
+        cli.read_text("scan --reverse --start-after a --end-before c"),
+        "b/2\t3\nb/1\tchanged\n"
+    );
     assert_eq!(cli.read_text("scan --tenant other"), "");
     let listing = cli.run(&format!("scan --delimiter / --keys-only --as-of {txid} --json"));
     let items = json!([{"key": "a", "txid": txid}, {"key": "c", "txid": txid}]);
@@ -98,4 +104,17 @@ async fn watch_follows_changes_across_a_handoff_and_resumes() {
     assert_eq!(remove_times(watch.wait_for_exit().expect_success()), expected);
     let resumed = cli.run(&format!("watch --key a/1 --after {first} --limit 1 --json"));
     assert_eq!(resumed.parse_json()["txid"], second);
+}
+
+#[tokio::test]
+async fn batch_get_lists_the_present_keys_in_request_order() {
+    let cli = Cli::start().await;
+    let txid = cli.commit_write("txn --put a 1 --put b 2");
+    cli.commit_write("put b changed");
+    assert_eq!(cli.read_text("batch-get b absent a"), "b\tchanged\na\t1\n");
+    let listing = cli.run(&format!("batch-get b --as-of {txid} --json")).parse_json();
+    assert_eq!(
+        listing,
+        json!({"read_txid": txid, "items": [{"key": "b", "value": "2", "txid": txid}]})
+    );
 }

@@ -23,7 +23,7 @@ fn get_required_arguments(path: &str) -> &'static str {
     match path {
         "put" => "k v",
         "add" => "n 1",
-        "get" | "delete" => "k",
+        "get" | "batch-get" | "delete" => "k",
         "txn" => "--delete k",
         "diff" => "--from 0",
         "import" => "rows.jsonl",

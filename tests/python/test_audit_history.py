@@ -30,6 +30,7 @@ RECORDS = {
     "delete": {"op": "delete", "key": "a", "value_hash": None, "txid": 4},
     "unknown": {"op": "put", "key": "c", "value_hash": "c5", "outcome": "unknown"},
     "scan": {"op": "scan", "as_of_txid": 3, "read_txid": 3, "rows": ROWS, "has_more": False},
+    "batch": {"op": "batch_get", "keys": [*"acb"], "as_of_txid": 3, "read_txid": 3, "rows": ROWS},
     "watch": {"op": "watch", "after_txid": 1, "events": build_events(*CHANGES[1:])},
     "log": {
         "op": "final_replay",
@@ -97,6 +98,10 @@ def test_accepts_failed_condition_on_concurrent_write():
         ("get", {"value_hash": "a1"}, "wrong_value"),
         ("get", {"value_hash": "a1", "read_txid": 1}, "stale_read"),
         ("scan", {"read_txid": 2}, "wrong_snapshot"),
+        ("batch", {"rows": ROWS[::-1]}, "wrong_rows"),
+        ("batch", {"rows": ROWS[1:]}, "wrong_rows"),
+        ("scan", {"reverse": True}, "wrong_rows"),
+        ("scan", {"end_before": "b"}, "wrong_rows"),
         ("scan", {"rows": ROWS[1:]}, "wrong_rows"),
         ("scan", {"rows": ROWS[:1], "limit": 1}, "wrong_rows"),
         ("scan", {"outcome": "refused", "reason": "expired"}, "early_expiry"),

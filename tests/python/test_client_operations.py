@@ -91,6 +91,8 @@ def test_scan_reads_one_snapshot_while_keys_change(client):
         "a/", as_of=scan.txid, start_after=keys[22], keys_only=True, page_size=1
     )
     assert list(remainder) == [Entry(key, b"", commit.txid) for key in keys[23:]]
+    latest = client.scan(start_after=keys[2], end_before=keys[9], reverse=True, page_size=4)
+    assert [entry.key for entry in latest] == keys[8:2:-1]
     assert list(client.list_prefixes()) == ["a/", "b/"]
 
 

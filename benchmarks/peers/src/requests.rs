@@ -67,11 +67,11 @@ impl Dispatcher {
 async fn execute_operation(backend: impl Backend, operation: Operation) -> Result<Outcome> {
     let request = match operation {
         Operation::Get(request) => return backend.get_value(request).await.map(Outcome::Get),
-        Operation::Scan(request) if request.cursor.is_empty() => {
+        Operation::Scan(request) if request.cursor.is_empty() && request.end_before.is_empty() && !request.reverse => {
             return backend.scan_rows(request).await.map(Outcome::Scan);
         }
-        Operation::Scan(_) | Operation::Diff(_) => {
-            return Err(create_unsupported_error("cursors or diffs"));
+        Operation::Scan(_) | Operation::Diff(_) | Operation::BatchGet(_) => {
+            return Err(create_unsupported_error("cursors, range scans, diffs or batch gets"));
         }
         Operation::Put(request) => request.into(),
         Operation::Delete(request) => request.into(),

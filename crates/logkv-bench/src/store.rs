@@ -95,7 +95,10 @@ impl Store for ClientStore {
             return self.client.submit_requests(requests, sink);
         }
         for request in requests {
-            let is_read = matches!(request.1, Operation::Get(_) | Operation::Scan(_));
+            let is_read = matches!(
+                request.1,
+                Operation::Get(_) | Operation::BatchGet(_) | Operation::Scan(_)
+            );
             let client = if is_read { self.select_reader() } else { &self.client };
             client.submit_requests([request], sink);
         }

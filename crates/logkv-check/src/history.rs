@@ -51,9 +51,16 @@ pub struct Read<T> {
     pub result: T,
 }
 
+pub struct BatchGetResult {
+    pub keys: Box<[Symbol]>,
+    pub rows: Box<[Change]>,
+}
+
 pub struct ScanResult {
     pub prefix: Symbol,
     pub start_after: Option<Symbol>,
+    pub end_before: Option<Symbol>,
+    pub reverse: bool,
     pub limit: Option<u64>,
     pub rows: Box<[Change]>,
     pub has_more: Option<bool>,
@@ -99,6 +106,7 @@ pub struct TenantHistory {
     symbols: IndexSet<Box<str>, foldhash::fast::RandomState>,
     pub writes: Vec<Write>,
     pub gets: Vec<Read<Change>>,
+    pub batch_gets: Vec<Read<BatchGetResult>>,
     pub scans: Vec<Read<ScanResult>>,
     pub streams: Vec<Stream>,
     /// The acknowledged deletions of the tenant, with their txids.
@@ -133,12 +141,17 @@ impl TenantHistory {
                 self.add_write(call, transaction, reason)
             }
             Operation::Txn(transaction) => self.add_write(call, transaction, reason),
-            Operation::Get(_) | Operation::Scan(_) if call.outcome != Outcome::Ok => Ok(()),
+            Operation::Get(_) | Operation::BatchGet(_) | Operation::Scan(_)
+                if call.outcome != Outcome::Ok =>
+            {
+                Ok(())
+            }
             Operation::Get(get) => {
                 let change = self.intern_change(get.key, get.value_hash);
                 self.gets.push(create_read(call, get.as_of_txid, get.read_txid, change)?);
                 Ok(())
             }
+            Operation::BatchGet(batch) => self.add_batch_get(call, batch),
             Operation::Scan(scan) => self.add_scan(call, scan),
             Operation::DeleteTenant { txid } => self.add_deletion(call, txid),
             Operation::Retention { floor_txid, .. } => {
@@ -246,10 +259,26 @@ impl TenantHistory {
         Ok(())
     }
 
+    /// Also adds a get of each key, to which every rule about gets then applies.
+    fn add_batch_get(&mut self, call: Call, batch: record::BatchGet) -> Result<(), String> {
+        let keys: Box<[_]> = batch.keys.into_iter().map(|key| self.intern_text(key)).collect();
+        let rows = self.intern_changes(batch.rows);
+        let values: foldhash::HashMap<_, _> = rows.iter().copied().collect();
+        for key in &keys {
+            let change = (*key, values.get(key).copied().flatten());
+            self.gets.push(create_read(call, batch.as_of_txid, batch.read_txid, change)?);
+        }
+        let result = BatchGetResult { keys, rows };
+        self.batch_gets.push(create_read(call, batch.as_of_txid, batch.read_txid, result)?);
+        Ok(())
+    }
+
     fn add_scan(&mut self, call: Call, scan: record::Scan) -> Result<(), String> {
         let result = ScanResult {
             prefix: self.intern_text(scan.prefix),
             start_after: scan.start_after.map(|key| self.intern_text(key)),
+            end_before: scan.end_before.map(|key| self.intern_text(key)),
+            reverse: scan.reverse,
             limit: scan.limit,
             rows: self.intern_changes(scan.rows),
             has_more: scan.has_more,

@@ -28,7 +28,8 @@ mod timeline;
 pub use checker::{Checker, check_records};
 pub use reader::{InputError, check_reader, read_json_lines};
 pub use record::{
-    Add, Condition, End, Event, Get, KeyValue, Operation, Outcome, REASON_CONDITION_FAILED,
-    REASON_EXPIRED, Record, Scan, Stream, Transaction, Write, format_number_digest,
+    Add, BatchGet, Condition, End, Event, Get, KeyValue, Operation, Outcome,
+    REASON_CONDITION_FAILED, REASON_EXPIRED, Record, Scan, Stream, Transaction, Write,
+    format_number_digest,
 };
 pub use report::{RegisterCounts, Report, Rule, Violation};

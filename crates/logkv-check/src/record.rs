@@ -63,6 +63,8 @@ pub enum Operation {
     Txn(Transaction),
     /// Reads one key.
     Get(Get),
+    /// Reads several keys at one snapshot.
+    BatchGet(BatchGet),
     /// Reads a prefix, following cursors to `limit` rows or the end.
     Scan(Scan),
     /// One connection of a watch.
@@ -171,6 +173,22 @@ pub struct Get {
     pub read_txid: Option<u64>,
 }
 
+/// A read of several keys.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BatchGet {
+    /// The requested keys.
+    pub keys: Vec<String>,
+    /// The returned items, in their order.
+    #[serde(default)]
+    pub rows: Vec<KeyValue>,
+    /// `None` for a latest read.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub as_of_txid: Option<u64>,
+    /// The snapshot that the answer names.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub read_txid: Option<u64>,
+}
+
 /// A read of a prefix.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -183,6 +201,12 @@ pub struct Scan {
     /// The exclusive lower bound of the keys.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub start_after: Option<String>,
+    /// The exclusive upper bound of the keys.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub end_before: Option<String>,
+    /// Whether the highest key is first.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub reverse: bool,
     /// The number of rows requested.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<u64>,

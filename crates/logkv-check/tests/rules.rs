@@ -286,6 +286,28 @@ fn scan_equals_the_log_prefix() {
     check_scan(&rows, json!({"limit": 2}), false);
     check_scan(&rows[..2], json!({"limit": 2}), false);
     check_scan(&rows[..2], json!({"has_more": true}), false);
+    check_scan(&rows[..2], json!({"end_before": "k3"}), true);
+    check_scan(&rows, json!({"end_before": "k3"}), false);
+    check_scan(&[rows[2], rows[1]], json!({"reverse": true, "start_after": "k1"}), true);
+    check_scan(&[rows[2], rows[1]], json!({"reverse": true}), false);
+    check_scan(&rows, json!({"reverse": true}), false);
+}
+
+#[test]
+fn batch_get_equals_the_log_prefix_in_request_order() {
+    for (rows, is_right) in [
+        (&[("k3", "c"), ("k1", "d")][..], true),
+        (&[("k1", "d"), ("k3", "c")], false),
+        (&[("k3", "c")], false),
+        (&[("k3", "c"), ("k1", "a")], false),
+        (&[("k3", "c"), ("k2", "b"), ("k1", "d")], false),
+    ] {
+        let rows =
+            Value::from_iter(rows.iter().map(|row| json!({"key": row.0, "value_hash": row.1})));
+        let batch = json!({"keys": ["k3", "absent", "k1"], "as_of_txid": 30, "rows": rows});
+        let record = create_record("batch_get", [50, 51], batch);
+        assert_rules_on_log(&[record], if is_right { &[] } else { &[Rule::WrongGet] });
+    }
 }
 
 fn create_watch(invoke_us: u64, after_txid: u64, changes: &[Change], fields: Value) -> Value {

@@ -92,6 +92,14 @@ impl Client {
         }
     }
 
+    /// Reads up to 1,000 keys at one snapshot, and returns those that have a value, in their order.
+    pub async fn batch_get(&self, request: v1::BatchGetRequest) -> Result<v1::BatchGetResponse> {
+        match self.execute(Operation::BatchGet(request)).await? {
+            Outcome::BatchGet(response) => Ok(response),
+            _ => Err(create_mismatch_error()),
+        }
+    }
+
     /// Reads one page of the keys under a prefix.
     pub async fn scan(&self, request: v1::ScanRequest) -> Result<v1::ScanResponse> {
         match self.execute(Operation::Scan(request)).await? {

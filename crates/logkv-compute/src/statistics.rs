@@ -12,16 +12,17 @@ use crate::node::NodeState;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum OperationKind {
     Get,
+    BatchGet,
     Scan,
     Diff,
     Write,
 }
 
-const OPERATION_NAMES: [&str; 4] = ["get", "scan", "diff", "write"];
+const OPERATION_NAMES: [&str; 5] = ["get", "batch_get", "scan", "diff", "write"];
 
 pub(crate) struct Statistics {
-    request_counts: [Counter; 4],
-    durations: [Histogram; 4],
+    request_counts: [Counter; OPERATION_NAMES.len()],
+    durations: [Histogram; OPERATION_NAMES.len()],
     pub delivered_transaction_count: Counter,
     /// The reads that this node's replicas served, as of the last report.
     pub read_count: AtomicU64,

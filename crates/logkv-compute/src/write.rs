@@ -11,7 +11,7 @@ use logkv_log::feed::{
     Commit, KeyRead, KeyRule, KeyState, ReadSet, WriteBatch, WriteOutcome, WriteSink,
 };
 use logkv_log::record::Contents;
-use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
+use logkv_protocol::limits::{AVAILABILITY_TIMEOUT, PAGE_SIZE_BYTES};
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::validate_transaction;
 use logkv_protocol::{Error, ErrorCode, RequestId, Result, Tenant, TenantHash, Txid};
@@ -277,7 +277,9 @@ impl Session {
         let read = self.prepare_get(&write.request.tenant, key, Some(at.into()))?;
         let state = self.get_state();
         let _memory = state
-            .limit_wait(async { Ok(state.reserve_read_memory(write.tenant_hash).await) })
+            .limit_wait(async {
+                Ok(state.reserve_read_memory(write.tenant_hash, PAGE_SIZE_BYTES).await)
+            })
             .await?;
         match self.route_read(read).await {
             Ok(v1::response::Outcome::Get(response)) => {

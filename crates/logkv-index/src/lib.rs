@@ -11,6 +11,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 mod context;
+mod direction;
 mod indexer;
 mod layer;
 mod maintenance;
@@ -20,6 +21,7 @@ mod read;
 mod shard;
 
 pub use context::{IndexConfig, IndexContext};
+pub use direction::{Direction, PREFIX_END};
 pub use indexer::{IndexLog, planner, run_garbage_collector, run_indexer};
 pub use maintenance::{Progress, RebuildReport, VerifyReport, rebuild_index, verify_store};
 pub use read::{

@@ -29,9 +29,14 @@ pub enum Request {
         key: String,
         as_of: Option<u64>,
     },
+    BatchGet {
+        keys: Vec<String>,
+    },
     /// One page of `limit` rows, or without a limit all pages.
     Scan {
         start_after: String,
+        end_before: String,
+        reverse: bool,
         limit: Option<u32>,
     },
     Diff {
@@ -196,10 +201,23 @@ fn list_point_reads(dataset: &Dataset, update_txid: u64) -> NamedRequests {
         let request = Request::History { key: Some(format_key(index)) };
         (request, Count::from_sizes(sizes.into_iter().take(version_count)))
     };
+    // The keys are spread over the tenant, and fewer if their values would exceed the limit.
+    let sample_batches = |batch_length: usize| {
+        let batch_length = batch_length.min(key_count).min((3 << 20) / value_size_bytes.max(1));
+        let stride = key_count / batch_length;
+        let create_batch = |first_index: usize| {
+            let indexes = (first_index..).step_by(stride).take(batch_length);
+            let request = Request::BatchGet { keys: indexes.clone().map(format_key).collect() };
+            (request, Count::from_sizes(indexes.map(|index| dataset.get_value_size(index))))
+        };
+        (0..stride).map(create_batch).collect()
+    };
     vec![
         ("get", sample_requests(key_count, create_get)),
         ("get_absent", sample_requests(key_count, create_absent_get)),
         ("get_as_of", sample_requests(key_count, create_old_get)),
+        ("batch_get_20", sample_batches(20)),
+        ("batch_get_1000", sample_batches(1000)),
         ("history_key", sample_requests(key_count, create_key_history)),
     ]
 }
@@ -208,11 +226,22 @@ fn list_range_reads(dataset: &Dataset, update_txid: u64) -> NamedRequests {
     let count_keys = |indexes: std::ops::Range<usize>| {
         Count::from_sizes(indexes.map(|index| dataset.get_value_size(index)))
     };
+    let create_scan = |start_after, end_before, reverse, limit| Request::Scan {
+        start_after,
+        end_before,
+        reverse,
+        limit,
+    };
+    let limit = Some(SHORT_SCAN_ROWS as u32);
     let create_short_scan = |index| {
-        let limit = Some(SHORT_SCAN_ROWS as u32);
-        let request = Request::Scan { start_after: format_key(index), limit };
+        let request = create_scan(format_key(index), String::new(), false, limit);
         (request, count_keys(index + 1..index + 1 + SHORT_SCAN_ROWS))
     };
+    let create_reverse_scan = |index| {
+        let request = create_scan(String::new(), format_key(index + SHORT_SCAN_ROWS), true, limit);
+        (request, count_keys(index..index + SHORT_SCAN_ROWS))
+    };
+    let create_full_scan = |reverse| create_scan(String::new(), String::new(), reverse, None);
     let snapshot = count_keys(0..dataset.key_count);
     let updates = Count::from_rows(UPDATED_KEY_COUNT, dataset.get_updated_size());
     let loads = Count::from_rows(dataset.key_count, dataset.value_size_bytes);
@@ -225,7 +254,9 @@ fn list_range_reads(dataset: &Dataset, update_txid: u64) -> NamedRequests {
     };
     vec![
         ("scan_20", sample_requests(dataset.key_count - SHORT_SCAN_ROWS, create_short_scan)),
-        ("scan_all", vec![(Request::Scan { start_after: String::new(), limit: None }, snapshot)]),
+        ("scan_all", vec![(create_full_scan(false), snapshot)]),
+        ("reverse_20", sample_requests(dataset.key_count - SHORT_SCAN_ROWS, create_reverse_scan)),
+        ("reverse_all", vec![(create_full_scan(true), snapshot)]),
         ("diff_4", vec![(Request::Diff { from: update_txid - 1 }, updates)]),
         ("diff_all", vec![(Request::Diff { from: 0 }, snapshot)]),
         ("history_all", vec![(Request::History { key: None }, history)]),

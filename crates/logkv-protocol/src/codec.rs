@@ -60,7 +60,7 @@ fn convert_decode_error(error: DecodeError) -> Status {
 /// Refuses a well-formed message in which [`count_fields`] finds too many.
 pub(crate) fn check_field_count(
     encoded: &[u8],
-    path: &[u32],
+    path: &[&[u32]],
 ) -> Result<crate::Result<()>, DecodeError> {
     if encoded.len() > MAX_MESSAGE_FIELDS * MIN_FIELD_BYTES
         && let field_count = count_fields(encoded, path)?
@@ -73,15 +73,18 @@ pub(crate) fn check_field_count(
     Ok(Ok(()))
 }
 
-/// Counts the fields of a message, and those of the messages along the field numbers in `path`.
-fn count_fields(mut encoded: &[u8], path: &[u32]) -> Result<usize, DecodeError> {
+/// Counts the fields of a message, and those of the messages along `path`, which has the field numbers
+/// of each level.
+fn count_fields(mut encoded: &[u8], path: &[&[u32]]) -> Result<usize, DecodeError> {
     let mut field_count = 0;
     while !encoded.is_empty() {
         let (number, wire_type) = decode_key(&mut encoded)?;
         let mut field = encoded;
         skip_field(wire_type, number, &mut encoded, DecodeContext::default())?;
         field_count += 1;
-        if wire_type == WireType::LengthDelimited && path.first() == Some(&number) {
+        if wire_type == WireType::LengthDelimited
+            && path.first().is_some_and(|numbers| numbers.contains(&number))
+        {
             let length = decode_length_delimiter(&mut field)?;
             field_count += count_fields(&field[..length], &path[1..])?;
         }

@@ -16,6 +16,10 @@ pub const MAX_TRANSACTION_OPERATIONS: usize = 1000;
 pub const MAX_TRANSACTION_BYTES: usize = 4 << 20;
 /// The longest time to live, which is 100 years.
 pub const MAX_TTL_MS: u64 = 36_525 * 24 * 3_600_000;
+/// The most keys in a batch get.
+pub const MAX_BATCH_GET_KEYS: usize = 1000;
+/// The most bytes of keys and values that a batch get returns, so it can read any one transaction.
+pub const MAX_BATCH_GET_BYTES: usize = MAX_TRANSACTION_BYTES;
 /// The highest txid, which a JSON number holds exactly.
 pub const MAX_TXID: u64 = (1 << 53) - 1;
 /// The rows in a page whose request names no limit.

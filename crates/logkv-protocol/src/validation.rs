@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::limits::{
-    DEFAULT_PAGE_ROWS, MAX_KEY_BYTES, MAX_PAGE_ROWS, MAX_TRANSACTION_BYTES,
+    DEFAULT_PAGE_ROWS, MAX_BATCH_GET_KEYS, MAX_KEY_BYTES, MAX_PAGE_ROWS, MAX_TRANSACTION_BYTES,
     MAX_TRANSACTION_OPERATIONS, MAX_TTL_MS, MAX_TXID, MAX_VALUE_BYTES,
 };
 use crate::v1::{Add, Condition, Mutation};
@@ -29,6 +29,16 @@ pub fn validate_key(key: &str) -> Result<()> {
 /// Checks the length of the parameter `name`, such as a prefix, which may be empty.
 pub fn validate_key_part(name: &str, text: &str) -> Result<()> {
     validate_size(name, "bytes", text.len(), MAX_KEY_BYTES)
+}
+
+/// Checks the number and the lengths of a batch get's keys.
+pub fn validate_batch_keys(keys: &[String]) -> Result<()> {
+    validate_batch_length(keys.len())?;
+    keys.iter().try_for_each(|key| validate_key(key))
+}
+
+pub(crate) fn validate_batch_length(key_count: usize) -> Result<()> {
+    validate_size("batch get", "keys", key_count, MAX_BATCH_GET_KEYS)
 }
 
 /// Checks the key or the prefix of a selector.

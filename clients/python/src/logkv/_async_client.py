@@ -7,10 +7,11 @@ from typing import Any, Self
 from uuid import UUID
 
 from logkv._admin import AdminCalls
+from logkv._batch_get import read_entries
 from logkv._config import load_config, require_setting
 from logkv._errors import LogkvError, PartialWriteError
 from logkv._pages import generate_change_pages, generate_diff_pages, generate_scan_pages
-from logkv._requests import execute_request, execute_requests, require_response
+from logkv._requests import execute_request, execute_requests
 from logkv._routing import Router, RouterPool
 from logkv._streams import AsyncStream, open_stream
 from logkv._types import (
@@ -77,19 +78,11 @@ class AsyncClient(AdminCalls):
     async def get_many(
         self, keys: Iterable[str], *, as_of: Point | None = None
     ) -> dict[str, Entry]:
-        """Reads `keys` from one snapshot, and returns those that have a value."""
-        keys = _list_keys(keys)
-        if not keys:
-            return {}
-        first = await self._execute_request(self._create_get(keys[0], encode_point(as_of)))
-        snapshot = v1.Point(txid=first.get.read_txid)
-        requests = (self._create_get(key, snapshot) for key in keys[1:])
-        outcomes = [first, *await execute_requests(self._router, self.tenant, requests)]
-        return {
-            key: entry
-            for key, outcome in zip(keys, outcomes, strict=True)
-            if (entry := decode_entry(key, require_response(outcome).get))
-        }
+        """Reads any number of `keys` from one snapshot, and returns those that have a value."""
+        entries = await read_entries(
+            self._router, self.tenant, _list_keys(keys), encode_point(as_of)
+        )
+        return {entry.key: entry for entry in entries}
 
     async def put(
         self,
@@ -202,12 +195,19 @@ class AsyncClient(AdminCalls):
         *,
         as_of: Point | None = None,
         start_after: str = "",
+        end_before: str = "",
+        reverse: bool = False,
         keys_only: bool = False,
         page_size: int = _DEFAULT_PAGE_SIZE,
     ) -> AsyncStream[Entry]:
-        """Iterates over one snapshot in key order. With `keys_only`, each value is empty."""
+        """Iterates over one snapshot in key order, or with `reverse` from the highest key.
+
+        `start_after` is the lower bound and `end_before` the upper one in both directions, and both
+        are exclusive. With `keys_only`, each value is empty.
+        """
         request = self._create_scan(prefix, as_of, page_size)
         request.start_after, request.keys_only = start_after, keys_only
+        request.end_before, request.reverse = end_before, reverse
         return await open_stream(generate_scan_pages(self._router, request, _decode_entries))
 
     async def list_prefixes(

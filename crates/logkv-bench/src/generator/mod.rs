@@ -1,5 +1,6 @@
 //! The generator threads. Each owns its tenants, a single-threaded runtime and a client.
 
+mod batch_gets;
 mod frontier;
 mod inbox;
 mod phases;

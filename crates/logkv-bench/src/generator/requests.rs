@@ -77,6 +77,10 @@ impl ThreadState {
                 let request = Operation::Get(self.create_get(call, key, snapshot));
                 self.queue_request(call, Work::Update { key, snapshot, is_conditional }, request);
             }
+            Action::BatchGet(scan) => {
+                let snapshot = self.choose_snapshot(call, scan.age_us);
+                self.begin_batch_get(call, scan.get_first_keys(), snapshot);
+            }
             Action::Scan(scan) => {
                 let snapshot = self.choose_snapshot(call, scan.age_us);
                 self.begin_scan(call, *scan, snapshot);

@@ -98,6 +98,9 @@ impl ThreadState {
                 let write = Write { first_key: key, key_count: 1, value: Value::Sampled };
                 return self.begin_write(call, write, condition.filter(|_| is_conditional));
             }
+            (Work::BatchGet { keys, snapshot }, Ok(Outcome::BatchGet(response))) => {
+                Ok(self.check_batch_get(call, keys, snapshot, response))
+            }
             (Work::Scan(mut scan), Ok(Outcome::Scan(page))) => {
                 if let Some(operation) = self.check_page(call.tenant, &mut scan, page) {
                     let tag = self.pending.insert(PendingRequest {
@@ -127,7 +130,7 @@ impl ThreadState {
     }
 
     /// Returns the version that was read, unless its value is wrong.
-    fn check_get(
+    pub fn check_get(
         &mut self,
         call: Call,
         key: u32,

@@ -12,6 +12,7 @@ use crate::verifier::{Observation, Version};
 pub struct ScanProgress {
     /// The keys that the next page may return.
     keys: std::ops::Range<u32>,
+    is_reverse: bool,
     page_row_count: u32,
     pub remaining_row_count: usize,
     snapshot: Snapshot,
@@ -21,8 +22,14 @@ pub struct ScanProgress {
 impl ThreadState {
     pub fn begin_scan(&mut self, call: Call, scan: Scan, snapshot: Snapshot) {
         let tenant = &self.tenants[call.tenant as usize];
-        let Scan { selection, first_key, row_count, .. } = scan;
-        let has_start = first_key > selection.keys.start;
+        let first_keys = scan.get_first_keys();
+        let Scan { selection, row_count, is_reverse, .. } = scan;
+        let keys = match is_reverse {
+            false => first_keys.start..selection.keys.end,
+            true => selection.keys.start..first_keys.end,
+        };
+        let (has_start, has_end) =
+            (keys.start > selection.keys.start, keys.end < selection.keys.end);
         let page_row_count = row_count.min(MAX_PAGE_ROWS);
         let (KeySelector::Prefix(prefix) | KeySelector::Key(prefix)) = selection.selector;
         let request = v1::ScanRequest {
@@ -30,11 +37,18 @@ impl ThreadState {
             prefix,
             as_of: snapshot.get_point(),
             limit: Some(page_row_count),
-            start_after: if has_start { tenant.keys.get_key(first_key - 1) } else { String::new() },
+            start_after: if has_start {
+                tenant.keys.get_key(keys.start - 1)
+            } else {
+                String::new()
+            },
+            end_before: if has_end { tenant.keys.get_key(keys.end) } else { String::new() },
+            reverse: is_reverse,
             ..Default::default()
         };
         let progress = ScanProgress {
-            keys: first_key..selection.keys.end,
+            keys,
+            is_reverse,
             page_row_count,
             remaining_row_count: row_count as usize,
             snapshot,
@@ -85,13 +99,12 @@ impl ThreadState {
                 format!("row {:?} is unknown, out of order or outside the prefix", row.key);
             return self.recorder.add_violation(Rule::WrongScan, tenant, &message);
         };
-        if key > scan.keys.start {
-            self.observe_read(
-                tenant,
-                Observation::Gap { tenant, keys: scan.keys.start..key, read_txid },
-            );
+        let (below, above) = (scan.keys.start..key, key + 1..scan.keys.end);
+        let (keys, remaining_keys) = if scan.is_reverse { (above, below) } else { (below, above) };
+        if !keys.is_empty() {
+            self.observe_read(tenant, Observation::Gap { tenant, keys, read_txid });
         }
-        scan.keys.start = key + 1;
+        scan.keys = remaining_keys;
         scan.size_bytes += row.value.len();
         if let Some(value) = self.identify_value(tenant, key, Some(&row.value), Rule::WrongScan) {
             let version = Version { txid: row.txid, value };

@@ -57,6 +57,7 @@ pub enum Work {
     Get { key: u32, snapshot: Snapshot },
     GetAbsent { key: u32, snapshot: Snapshot },
     Update { key: u32, snapshot: Snapshot, is_conditional: bool },
+    BatchGet { keys: std::ops::Range<u32>, snapshot: Snapshot },
     Scan(Box<ScanProgress>),
     CompanionWrite { size_bytes: usize },
 }

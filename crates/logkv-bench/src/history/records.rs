@@ -1,7 +1,7 @@
 //! Converts requests and responses into history records, independently of the verifier's model.
 
 use logkv_check::{
-    End, Event, Get, KeyValue, Operation, Outcome, REASON_EXPIRED, Record, Scan, Stream,
+    BatchGet, End, Event, Get, KeyValue, Operation, Outcome, REASON_EXPIRED, Record, Scan, Stream,
     Transaction, Write, format_number_digest,
 };
 use logkv_client::v1::{point, request, response};
@@ -53,10 +53,16 @@ pub fn begin_record(request: &request::Operation, row_count: usize, invoke_us: u
                 prefix: request.prefix.clone(),
                 as_of_txid: get_txid(request.as_of.as_ref()),
                 start_after: Some(request.start_after.clone()).filter(|key| !key.is_empty()),
+                end_before: Some(request.end_before.clone()).filter(|key| !key.is_empty()),
+                reverse: request.reverse,
                 limit: Some(row_count as u64),
                 ..Default::default()
             };
             (&request.tenant, Operation::Scan(scan))
+        }
+        request::Operation::BatchGet(v1::BatchGetRequest { tenant, keys, as_of }) => {
+            let (keys, as_of_txid) = (keys.clone(), get_txid(as_of.as_ref()));
+            (tenant, Operation::BatchGet(BatchGet { keys, as_of_txid, ..Default::default() }))
         }
         request::Operation::Diff(_) => unreachable!("the generator sends no diff"),
     };
@@ -80,17 +86,21 @@ pub fn complete_record(record: &mut Record, result: &Result<response::Outcome>, 
             get.value_hash = response.value.as_deref().map(hash_value);
             get.read_txid = Some(response.read_txid);
         }
+        (Operation::BatchGet(batch), Ok(response::Outcome::BatchGet(response))) => {
+            batch.rows = response.items.iter().map(convert_row).collect();
+            batch.read_txid = Some(response.read_txid);
+        }
         (Operation::Scan(scan), Ok(response::Outcome::Scan(page))) => append_page(scan, page),
         _ => record.outcome = Outcome::Unknown,
     }
 }
 
+fn convert_row(row: &v1::Entry) -> KeyValue {
+    KeyValue { key: row.key.clone(), value_hash: Some(hash_value(&row.value)) }
+}
+
 fn append_page(scan: &mut Scan, page: &v1::ScanResponse) {
     let row_count = scan.limit.map_or(usize::MAX, |limit| limit as usize - scan.rows.len());
-    let convert_row = |row: &v1::Entry| KeyValue {
-        key: row.key.clone(),
-        value_hash: Some(hash_value(&row.value)),
-    };
     scan.rows.extend(page.items.iter().take(row_count).map(convert_row));
     scan.has_more = Some(!page.next_cursor.is_empty() || page.items.len() > row_count);
     scan.read_txid.get_or_insert(page.read_txid);

@@ -216,11 +216,23 @@ impl Arrivals {
                 Action::GetAbsent { key, age_us }
             }
             OperationKind::Get => Action::Get { key, age_us },
-            OperationKind::Scan => {
+            OperationKind::Scan | OperationKind::ReverseScan | OperationKind::BatchGet => {
                 let (selection, first_key) = select_rows(keys, population, key, key_count);
                 let selection =
                     if group.keys == KeyChoice::First { Selection::ALL } else { selection };
-                Action::Scan(Box::new(Scan { selection, first_key, row_count: key_count, age_us }))
+                let is_reverse = group.kind == OperationKind::ReverseScan;
+                let scan = Box::new(Scan {
+                    selection,
+                    first_key,
+                    row_count: key_count,
+                    age_us,
+                    is_reverse,
+                });
+                if group.kind == OperationKind::BatchGet {
+                    Action::BatchGet(scan)
+                } else {
+                    Action::Scan(scan)
+                }
             }
             OperationKind::Add => Action::Add { key },
             OperationKind::ExpiringWrite => {

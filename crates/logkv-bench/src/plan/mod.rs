@@ -40,6 +40,8 @@ pub enum Action {
         key: u32,
         age_us: Option<u64>,
     },
+    /// Reads the keys that this scan would return if all had a value.
+    BatchGet(Box<Scan>),
     Scan(Box<Scan>),
     /// A get, then a put.
     Update {
@@ -75,10 +77,19 @@ pub enum Value {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Scan {
     pub selection: Selection,
-    /// The lowest key that may be returned.
+    /// The lowest key that may be returned, unless `is_reverse`.
     pub first_key: u32,
     pub row_count: u32,
     pub age_us: Option<u64>,
+    /// Reads downward from the end of [`Self::get_first_keys`].
+    pub is_reverse: bool,
+}
+
+impl Scan {
+    /// Returns up to `row_count` keys of the selection, from `first_key` on.
+    pub fn get_first_keys(&self) -> std::ops::Range<u32> {
+        self.first_key..self.selection.keys.end.min(self.first_key.saturating_add(self.row_count))
+    }
 }
 
 /// A source of steps. Those of one call may be in any order.

@@ -149,7 +149,9 @@ impl<'a> Planner<'a> {
     fn estimate_cost(&self, group: &OperationGroup) -> f64 {
         let cost = match group.kind {
             OperationKind::Get => 1.0,
-            OperationKind::Scan => layout::estimate_scan_cost(group.key_count),
+            OperationKind::Scan | OperationKind::ReverseScan | OperationKind::BatchGet => {
+                layout::estimate_scan_cost(group.key_count)
+            }
             _ if self.workload.watches.is_empty() => 1.0 + 0.5 * f64::from(group.key_count),
             _ => 1.5 + f64::from(group.key_count),
         };

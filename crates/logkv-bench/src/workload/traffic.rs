@@ -19,7 +19,7 @@ pub struct OperationGroup {
     pub keys: KeyChoice,
     /// The fraction of the writes that are deletes.
     pub delete_fraction: f64,
-    /// The consecutive keys of a write, or the rows of a scan.
+    /// The consecutive keys of a write or a batch get, or the rows of a scan.
     pub key_count: u32,
     /// If set, each request's key count is uniform from `key_count` to this, inclusive.
     pub max_key_count: Option<u32>,
@@ -78,6 +78,8 @@ impl OperationGroup {
             (OperationKind::Write, _) => "write",
             (OperationKind::Get, None) => "get",
             (OperationKind::Get, Some(_)) => "as_of_get",
+            (OperationKind::BatchGet, _) => "batch_get",
+            (OperationKind::ReverseScan, _) => "reverse_scan",
             (OperationKind::Scan, None) => "scan",
             (OperationKind::Scan, Some(_)) => "as_of_scan",
             (OperationKind::Update, _) => "update",
@@ -93,7 +95,10 @@ impl OperationGroup {
 pub enum OperationKind {
     Write,
     Get,
+    BatchGet,
     Scan,
+    /// Reads the keys of a scan from the highest.
+    ReverseScan,
     /// A get, then a put.
     Update,
     /// A get, then a put on the condition that the key is unchanged. It is not retried.

@@ -50,8 +50,8 @@ impl OperationGroup {
         check_range(&get_field("rate_per_s"), self.rate_per_s, 0.001..=1e9)?;
         check_range(&get_field("delete_fraction"), self.delete_fraction, 0.0..=1.0)?;
         let max_key_count = match self.kind {
-            OperationKind::Write | OperationKind::ExpiringWrite => 1000,
-            OperationKind::Scan => 10_000,
+            OperationKind::Write | OperationKind::ExpiringWrite | OperationKind::BatchGet => 1000,
+            OperationKind::Scan | OperationKind::ReverseScan => 10_000,
             _ => 1,
         };
         check_range(&get_field("key_count"), self.key_count, 1..=max_key_count)?;
@@ -68,7 +68,13 @@ impl OperationGroup {
             "{} must be 1 ms to 49 days in an expiring_write, and otherwise absent",
             get_field("ttl")
         );
-        let is_read = matches!(self.kind, OperationKind::Get | OperationKind::Scan);
+        let is_read = matches!(
+            self.kind,
+            OperationKind::Get
+                | OperationKind::BatchGet
+                | OperationKind::Scan
+                | OperationKind::ReverseScan
+        );
         ensure!(is_read || self.age.is_none(), "{} needs a get or a scan", get_field("age"));
         let is_ordered = self.max_age.is_none() || self.age.is_some() && self.age <= self.max_age;
         ensure!(is_ordered, "{} needs an age that is not above it", get_field("max_age"));

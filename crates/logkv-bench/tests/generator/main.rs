@@ -23,6 +23,8 @@ operations = [
     { kind = "get", name = "absent_get", rate_per_s = 50, keys = "absent" },
     { kind = "get", rate_per_s = 100, age = "0s", max_age = "500ms" },
     { kind = "scan", rate_per_s = 200, key_count = 20 },
+    { kind = "reverse_scan", rate_per_s = 50, key_count = 20 },
+    { kind = "batch_get", rate_per_s = 50, key_count = 5 },
 ]
 watches = [
     { count = 4, tenants = "uniform" },

@@ -123,22 +123,56 @@ impl Log {
         v1::GetResponse { value, txid: txid.unwrap_or(0), read_txid }
     }
 
+    fn execute_batch_get(
+        &self,
+        request: v1::BatchGetRequest,
+        defect: Defect,
+    ) -> v1::BatchGetResponse {
+        let mut response = v1::BatchGetResponse::default();
+        for key in request.keys {
+            let get = v1::GetRequest {
+                tenant: request.tenant.clone(),
+                key,
+                as_of: request.as_of.clone(),
+            };
+            let v1::GetResponse { value, txid, read_txid } = self.execute_get(&get, defect);
+            response.read_txid = read_txid;
+            response.items.extend(value.map(|value| v1::Entry { key: get.key, value, txid }));
+        }
+        response
+    }
+
     fn execute_scan(&self, request: &v1::ScanRequest, defect: Defect) -> v1::ScanResponse {
-        let (read_txid, prefix, start_after): (u64, String, String) =
+        let (read_txid, prefix, mut bounds, reverse): (u64, String, [String; 2], bool) =
             serde_json::from_str(&request.cursor).unwrap_or_else(|_| {
                 let txid = get_txid(request.as_of.as_ref()).unwrap_or(self.committed_txid);
-                (txid, request.prefix.clone(), request.start_after.clone())
+                (
+                    txid,
+                    request.prefix.clone(),
+                    [request.start_after.clone(), request.end_before.clone()],
+                    request.reverse,
+                )
             });
         let state = self.replay_state(&request.tenant, read_txid);
-        let mut rows = (state.into_iter())
-            .filter(|(key, _)| key.starts_with(&prefix) && **key > *start_after)
-            .skip((defect == Defect::MissingRow).into())
-            .map(|(key, (value, txid))| v1::Entry { key: key.into(), value: value.clone(), txid });
+        let mut state = state.into_iter();
+        let mut rows =
+            std::iter::from_fn(|| if reverse { state.next_back() } else { state.next() })
+                .filter(|(key, _)| key.starts_with(&prefix) && **key > *bounds[0])
+                .filter(|(key, _)| bounds[1].is_empty() || **key < *bounds[1])
+                .skip((defect == Defect::MissingRow).into())
+                .map(|(key, (value, txid))| v1::Entry {
+                    key: key.into(),
+                    value: value.clone(),
+                    txid,
+                });
         let items: Vec<_> =
             rows.by_ref().take(MAX_PAGE_ROW_COUNT.min(request.limit() as usize)).collect();
         let last =
             items.last().filter(|_| rows.next().is_some() && defect != Defect::TruncatedScan);
-        let cursor = last.map(|last| serde_json::json!([read_txid, prefix, last.key]).to_string());
+        let cursor = last.map(|last| {
+            bounds[usize::from(reverse)].clone_from(&last.key);
+            serde_json::json!([read_txid, prefix, bounds, reverse]).to_string()
+        });
         v1::ScanResponse {
             read_txid,
             next_cursor: cursor.unwrap_or_default(),
@@ -200,6 +234,9 @@ impl Store for MemoryStore {
                 }
                 Operation::Transact(request) => {
                     (log.execute_write(request, defect), ACKNOWLEDGEMENT_DELAY)
+                }
+                Operation::BatchGet(batch) => {
+                    (Ok(Outcome::BatchGet(log.execute_batch_get(batch, defect))), Duration::ZERO)
                 }
                 Operation::Diff(_) => panic!("unexpected diff"),
             };

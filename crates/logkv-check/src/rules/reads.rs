@@ -18,6 +18,7 @@ type LiveKeys = BTreeMap<usize, Change>;
 
 impl TenantCheck<'_> {
     pub(super) fn check_gets(&mut self) {
+        self.check_batch_order();
         for get in &self.history.gets {
             if !self.check_snapshot(get) {
                 continue;
@@ -35,6 +36,21 @@ impl TenantCheck<'_> {
                     version.map_or(0, |entry| entry.txid)
                 );
                 self.add_violation(get.call.line, Rule::WrongGet, message);
+            }
+        }
+    }
+
+    /// A batch get has one row for each occurrence of a present key in its request, in that order.
+    fn check_batch_order(&mut self) {
+        for Read { call, result, .. } in &self.history.batch_gets {
+            let values: HashMap<_, _> = result.rows.iter().copied().collect();
+            let find_row = |key: &Symbol| Some((*key, Some((*values.get(key)?)?)));
+            let expected: Box<[_]> = result.keys.iter().filter_map(find_row).collect();
+            if result.rows != expected {
+                let [rows, expected] =
+                    [&result.rows, &expected].map(|rows| self.history.describe_changes(rows));
+                let message = format!("batch get returned {rows}; expected {expected}");
+                self.add_violation(call.line, Rule::WrongGet, message);
             }
         }
     }
@@ -86,7 +102,14 @@ impl TenantCheck<'_> {
             let keys = &self.log.keys[range.clone()];
             range.start += keys.partition_point(|&key| history.get_text(key) <= start_after);
         }
-        let mut expected_rows = live_keys.range(range).map(|(_, &row)| row);
+        if let Some(end_before) = scan.end_before.map(|key| history.get_text(key)) {
+            let keys = &self.log.keys[range.clone()];
+            range.end =
+                range.start + keys.partition_point(|&key| history.get_text(key) < end_before);
+        }
+        let mut rows = live_keys.range(range).map(|(_, &row)| row);
+        let mut expected_rows =
+            std::iter::from_fn(|| if scan.reverse { rows.next_back() } else { rows.next() });
         for (index, &row) in scan.rows.iter().enumerate() {
             let expected = expected_rows.next();
             if expected != Some(row) {

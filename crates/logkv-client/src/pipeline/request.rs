@@ -155,6 +155,7 @@ impl PendingRequest {
 fn get_tenant(operation: &Operation) -> &str {
     match operation {
         Operation::Get(request) => &request.tenant,
+        Operation::BatchGet(request) => &request.tenant,
         Operation::Put(request) => &request.tenant,
         Operation::Delete(request) => &request.tenant,
         Operation::Transact(request) => &request.tenant,
@@ -169,7 +170,9 @@ fn get_request_id_field(operation: &mut Operation) -> Option<&mut Bytes> {
         Operation::Put(request) => Some(&mut request.request_id),
         Operation::Delete(request) => Some(&mut request.request_id),
         Operation::Transact(request) => Some(&mut request.request_id),
-        Operation::Get(_) | Operation::Scan(_) | Operation::Diff(_) => None,
+        Operation::Get(_) | Operation::BatchGet(_) | Operation::Scan(_) | Operation::Diff(_) => {
+            None
+        }
     }
 }
 

@@ -82,6 +82,9 @@ pub(super) fn start_unary_call(
     let call = async move {
         Ok(match operation {
             Operation::Get(get) => Outcome::Get(client.get(get).await?.into_inner()),
+            Operation::BatchGet(get) => {
+                Outcome::BatchGet(client.batch_get(get).await?.into_inner())
+            }
             Operation::Put(put) => Outcome::Write(client.put(put).await?.into_inner()),
             Operation::Delete(delete) => Outcome::Write(client.delete(delete).await?.into_inner()),
             Operation::Transact(txn) => Outcome::Write(client.transact(txn).await?.into_inner()),

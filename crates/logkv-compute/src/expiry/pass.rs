@@ -53,7 +53,7 @@ impl Pass {
             limit = (limit * PAGE_GROWTH_FACTOR).min(MAX_TRANSACTION_OPERATIONS);
             let permits = self.state.expiry_permits.clone().acquire_many_owned(limit as u32).await;
             let (tenant, at) = (timer_tenant.as_tenant(), self.index.get_applied_txid());
-            let query = RangeQuery { tenant, prefix: &[], start: &start, limit };
+            let query = RangeQuery::new(tenant, &[], &start, limit);
             let page = self.index.scan(query, at, "", true).await?;
             let (mut due_timers, mut next_time) = (Vec::new(), None);
             for entry in page.items {

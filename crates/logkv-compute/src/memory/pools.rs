@@ -10,7 +10,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use logkv_protocol::limits::PAGE_SIZE_BYTES;
 use logkv_protocol::{Error, Result, TenantHash};
 use logkv_runtime::{Backoff, Environment};
 use parking_lot::Mutex;
@@ -208,11 +207,15 @@ impl Session {
 }
 
 impl NodeState {
-    /// Waits until the tenant may start a read of a page or a value. The caller applies the timeout.
-    pub async fn reserve_read_memory(&self, tenant_hash: TenantHash) -> Reservation {
+    /// Waits until the tenant may start a read of about `size_bytes`. The caller applies the timeout.
+    pub async fn reserve_read_memory(
+        &self,
+        tenant_hash: TenantHash,
+        size_bytes: usize,
+    ) -> Reservation {
         let account = self.admission.memory.get_account(MemoryPurpose::Reads, tenant_hash);
         account.wait_for_capacity(&self.environment).await;
-        account.reserve_bytes(PAGE_SIZE_BYTES)
+        account.reserve_bytes(size_bytes)
     }
 }
 

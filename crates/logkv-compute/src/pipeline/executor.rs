@@ -117,7 +117,8 @@ impl<'a> ReadExecutor<'a> {
     fn count_response(&mut self, kind: OperationKind) {
         match kind {
             OperationKind::Get => self.get_count += 1,
-            _ => self.scan_count += 1,
+            OperationKind::Scan => self.scan_count += 1,
+            _ => self.pipeline.record_requests(kind, 1, self.schedule.start),
         }
         if self.responses.is_full() || self.schedule.is_large {
             self.flush_responses();

@@ -199,6 +199,7 @@ impl Pipeline {
                 Operation::Get(get) => {
                     self.session.prepare_get(&get.tenant, &get.key, get.as_of)?
                 }
+                Operation::BatchGet(batch) => self.session.prepare_batch_get(batch)?,
                 Operation::Scan(scan) => self.session.prepare_scan(scan)?,
                 Operation::Diff(diff) => self.session.prepare_diff(diff)?,
                 Operation::Put(put) => return self.sort_write(id, put.into(), arrivals, sorted),

@@ -121,8 +121,10 @@ impl Outbox {
 
     /// Queues the response of a request that was forwarded or had to wait.
     pub fn send_response(&self, id: u64, mut result: Result<Outcome>) {
-        if matches!(result, Ok(Outcome::Get(_) | Outcome::Scan(_) | Outcome::Diff(_)))
-            && let Err(error) = self.check_capacity()
+        if matches!(
+            result,
+            Ok(Outcome::Get(_) | Outcome::BatchGet(_) | Outcome::Scan(_) | Outcome::Diff(_))
+        ) && let Err(error) = self.check_capacity()
         {
             result = Err(error);
         }

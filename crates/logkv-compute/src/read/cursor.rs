@@ -1,4 +1,4 @@
-//! The cursor of a scan or a diff: its parameters, its snapshots and the first key of the next page.
+//! The cursor of a scan or a diff: its parameters, its snapshots and the start of the next page.
 //!
 //! A cursor grants nothing. Its parameters are copied into the request, which is then validated and
 //! authorized like any other.
@@ -12,7 +12,7 @@ use logkv_protocol::{Error, Result, Txid, contain_panic};
 use logkv_storage::envelope::{Preamble, Stored};
 use serde::{Deserialize, Serialize};
 
-/// Four keys and a tenant, in Base64, are shorter.
+/// Five keys and a tenant, in Base64, are shorter.
 const MAX_CURSOR_BYTES: usize = 8 << 10;
 
 /// A snapshot, and the time that named it in the first request.
@@ -34,6 +34,14 @@ struct ScanCursor {
     start: Vec<u8>,
 }
 
+/// The cursor of a scan with `end_before` or `reverse`.
+#[derive(Serialize, Deserialize)]
+struct RangeCursor {
+    scan: ScanCursor,
+    end_before: String,
+    reverse: bool,
+}
+
 #[derive(Serialize, Deserialize)]
 struct DiffCursor {
     tenant: String,
@@ -48,6 +56,10 @@ impl Stored for ScanCursor {
     const MAGIC: [u8; 4] = *b"LKSC";
 }
 
+impl Stored for RangeCursor {
+    const MAGIC: [u8; 4] = *b"LKRC";
+}
+
 impl Stored for DiffCursor {
     const MAGIC: [u8; 4] = *b"LKDC";
 }
@@ -55,7 +67,7 @@ impl Stored for DiffCursor {
 /// What a cursor holds beyond the parameters of its request.
 #[derive(Debug, Default)]
 pub(super) struct Continuation {
-    /// The lowest key of the page, inclusive.
+    /// See [`logkv_index::RangeQuery::start`].
     pub start: Vec<u8>,
     /// The times that named the snapshots in the first request.
     times: [Option<String>; 2],
@@ -132,7 +144,12 @@ pub(super) fn continue_scan(request: &mut ScanRequest) -> Result<Option<Continua
     if request.cursor.is_empty() {
         return Ok(None);
     }
-    let cursor: ScanCursor = decode_cursor(&request.cursor, "scan")?;
+    let convert_cursor = |scan| RangeCursor { scan, end_before: String::new(), reverse: false };
+    let RangeCursor { scan: cursor, end_before, reverse } = decode_cursor(&request.cursor, "scan")
+        .map(convert_cursor)
+        .or_else(|_| decode_cursor(&request.cursor, "scan"))?;
+    apply_field("end_before", &mut request.end_before, end_before)?;
+    apply_field("reverse", &mut request.reverse, reverse)?;
     apply_field("tenant", &mut request.tenant, cursor.tenant)?;
     apply_field("prefix", &mut request.prefix, cursor.prefix)?;
     apply_field("start_after", &mut request.start_after, cursor.start_after)?;
@@ -168,7 +185,10 @@ pub(super) fn create_scan_cursor(
     let as_of = previous.pin_point(0, as_of.as_ref(), txid);
     let cursor =
         ScanCursor { tenant, prefix, start_after, delimiter, keys_only, limit, as_of, start };
-    BASE64_URL_SAFE_NO_PAD.encode(cursor.encode())
+    BASE64_URL_SAFE_NO_PAD.encode(match (request.end_before.clone(), request.reverse) {
+        (end_before, false) if end_before.is_empty() => cursor.encode(),
+        (end_before, reverse) => RangeCursor { scan: cursor, end_before, reverse }.encode(),
+    })
 }
 
 /// Like [`create_scan_cursor`].

@@ -1,8 +1,9 @@
-//! Gets, scans and diffs.
+//! Gets, batch gets, scans and diffs.
 //!
 //! A request becomes a [`Read`] once it is validated and authorized. The node that serves it resolves
 //! its points to txids, waits until its replica has applied them, and calls [`Read::execute`].
 
+mod bounds;
 mod cursor;
 mod get_query;
 mod points;
@@ -11,10 +12,13 @@ use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 
 use logkv_index::{RangeQuery, ShardIndex};
+use logkv_protocol::limits::{MAX_BATCH_GET_BYTES, PAGE_SIZE_BYTES};
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::v1::{self, Scope, point};
-use logkv_protocol::validation::{parse_page_limit, validate_key, validate_key_part};
+use logkv_protocol::validation::{
+    parse_page_limit, validate_batch_keys, validate_key, validate_key_part,
+};
 use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash, Txid};
 use logkv_storage::charge_tenant;
 
@@ -26,9 +30,6 @@ use crate::Session;
 use crate::node::NodeState;
 use crate::statistics::OperationKind;
 
-/// Above every byte of UTF-8.
-const PREFIX_END: u8 = 0xff;
-
 /// A read that is valid and that its session may do.
 pub(crate) struct Read {
     pub tenant_hash: TenantHash,
@@ -39,6 +40,7 @@ pub(crate) struct Read {
 
 enum Query {
     Get(GetQuery),
+    BatchGet(Box<v1::BatchGetRequest>),
     Scan(Box<(v1::ScanRequest, Continuation)>),
     Diff(Box<(v1::DiffRequest, Continuation)>),
 }
@@ -46,29 +48,20 @@ enum Query {
 /// The txids of a diff's two sides. Other reads have one snapshot, which is in both.
 pub(crate) type Snapshots = [Txid; 2];
 
-/// Returns the lowest key of a scan's first page.
-fn get_scan_start(request: &v1::ScanRequest) -> Vec<u8> {
-    let v1::ScanRequest { prefix, start_after, delimiter, .. } = request;
-    if start_after.is_empty() {
-        return Vec::new();
-    }
-    // A key under a collapsed prefix would return that prefix, which is not after `start_after`.
-    let suffix = start_after.strip_prefix(prefix).filter(|_| !delimiter.is_empty());
-    match suffix.and_then(|suffix| suffix.find(delimiter)) {
-        Some(index) => {
-            [&start_after.as_bytes()[..prefix.len() + index + delimiter.len()], &[PREFIX_END]]
-                .concat()
-        }
-        None => [start_after.as_bytes(), &[0]].concat(),
-    }
-}
-
 impl Session {
     /// Reads one key.
     pub async fn get(&self, request: v1::GetRequest) -> Result<v1::GetResponse> {
         let read = self.prepare_get(&request.tenant, &request.key, request.as_of);
         match self.run_read(OperationKind::Get, read).await? {
             Outcome::Get(response) => Ok(response),
+            _ => Err(create_mismatch_error()),
+        }
+    }
+
+    /// Reads several keys at one snapshot.
+    pub async fn batch_get(&self, request: v1::BatchGetRequest) -> Result<v1::BatchGetResponse> {
+        match self.run_read(OperationKind::BatchGet, self.prepare_batch_get(request)).await? {
+            Outcome::BatchGet(response) => Ok(response),
             _ => Err(create_mismatch_error()),
         }
     }
@@ -104,11 +97,12 @@ impl Session {
     pub(crate) fn prepare_scan(&self, mut request: v1::ScanRequest) -> Result<Read> {
         let continuation = cursor::continue_scan(&mut request)?;
         validate_key_part("start_after", &request.start_after)?;
+        validate_key_part("end_before", &request.end_before)?;
         validate_key_part("delimiter", &request.delimiter)?;
         let tenant_hash = self.authorize_page(&request.tenant, &request.prefix, request.limit)?;
         let continuation = continuation.unwrap_or_else(|| {
             let mut first = Continuation::default();
-            first.start = get_scan_start(&request);
+            first.start = bounds::get_start(&request);
             first
         });
         self.create_read(tenant_hash, Query::Scan(Box::new((request, continuation))))
@@ -126,6 +120,13 @@ impl Session {
     fn create_read(&self, tenant_hash: TenantHash, query: Query) -> Result<Read> {
         let read = Read { tenant_hash, stored_name: None, query };
         Ok(Read { stored_name: self.find_stored_name(read.get_tenant())?, ..read })
+    }
+
+    pub(crate) fn prepare_batch_get(&self, request: v1::BatchGetRequest) -> Result<Read> {
+        validate_batch_keys(&request.keys)?;
+        let keys = request.keys.iter().map(String::as_str);
+        let tenant_hash = self.authorize_keys(&request.tenant, Scope::Read, keys)?.hash;
+        self.create_read(tenant_hash, Query::BatchGet(Box::new(request)))
     }
 
     fn authorize_page(&self, tenant: &str, prefix: &str, limit: Option<u32>) -> Result<TenantHash> {
@@ -154,7 +155,10 @@ impl Session {
             let snapshots = read.resolve_snapshots(state).await?;
             let _memory = match read.query {
                 Query::Get(_) => None,
-                _ => Some(state.reserve_read_memory(read.tenant_hash).await),
+                Query::BatchGet(_) => {
+                    Some(state.reserve_read_memory(read.tenant_hash, MAX_BATCH_GET_BYTES).await)
+                }
+                _ => Some(state.reserve_read_memory(read.tenant_hash, PAGE_SIZE_BYTES).await),
             };
             read.execute_when_applied(state, snapshots).await
         };
@@ -172,6 +176,7 @@ impl Read {
     pub fn get_tenant(&self) -> Tenant<'_> {
         let name = match &self.query {
             Query::Get(get) => get.tenant.as_str(),
+            Query::BatchGet(batch) => &batch.tenant,
             Query::Scan(scan) => &scan.0.tenant,
             Query::Diff(diff) => &diff.0.tenant,
         };
@@ -186,6 +191,7 @@ impl Read {
     pub fn get_max_row_count(&self) -> usize {
         let limit = match &self.query {
             Query::Get(_) => Some(1),
+            Query::BatchGet(batch) => return batch.keys.len().max(1),
             Query::Scan(scan) => scan.0.limit,
             Query::Diff(diff) => diff.0.limit,
         };
@@ -195,6 +201,7 @@ impl Read {
     pub fn get_kind(&self) -> OperationKind {
         match self.query {
             Query::Get(_) => OperationKind::Get,
+            Query::BatchGet(_) => OperationKind::BatchGet,
             Query::Scan(_) => OperationKind::Scan,
             Query::Diff(_) => OperationKind::Diff,
         }
@@ -204,6 +211,7 @@ impl Read {
     pub fn get_point(&self) -> Option<&point::Kind> {
         get_point_kind(match &self.query {
             Query::Get(get) => &get.as_of,
+            Query::BatchGet(batch) => &batch.as_of,
             Query::Scan(scan) => &scan.0.as_of,
             Query::Diff(diff) => &diff.0.to,
         })
@@ -213,6 +221,7 @@ impl Read {
     pub fn into_operation(self) -> Operation {
         match self.query {
             Query::Get(get) => Operation::Get(get.into_request()),
+            Query::BatchGet(batch) => Operation::BatchGet(*batch),
             Query::Scan(scan) => Operation::Scan(scan.0),
             Query::Diff(diff) => Operation::Diff(diff.0),
         }
@@ -248,6 +257,9 @@ impl Read {
             state.check_retention(self.get_tenant(), snapshots[0].min(snapshots[1]))?;
             match &self.query {
                 Query::Get(get) => self.execute_get(index, &get.key, snapshots[0]).await,
+                Query::BatchGet(batch) => {
+                    Box::pin(self.execute_batch_get(state, index, &batch.keys, snapshots[0])).await
+                }
                 Query::Scan(scan) => {
                     Box::pin(self.execute_scan(state, index, scan, snapshots[0])).await
                 }
@@ -273,6 +285,18 @@ impl Read {
         Ok(Outcome::Get(v1::GetResponse { value, txid, read_txid: at.0 }))
     }
 
+    async fn execute_batch_get(
+        &self,
+        state: &NodeState,
+        index: &ShardIndex,
+        keys: &[String],
+        at: Txid,
+    ) -> Result<Outcome> {
+        let items = index.batch_get(self.get_tenant(), keys, at).await;
+        state.admission.add_usage(self.tenant_hash, keys.len());
+        Ok(Outcome::BatchGet(v1::BatchGetResponse { read_txid: at.0, items: items? }))
+    }
+
     fn create_range_query<'a>(
         &'a self,
         prefix: &'a str,
@@ -280,7 +304,7 @@ impl Read {
         continuation: &'a Continuation,
     ) -> Result<RangeQuery<'a>> {
         let (tenant, limit) = (self.get_tenant(), parse_page_limit(limit)?);
-        Ok(RangeQuery { tenant, prefix: prefix.as_bytes(), start: &continuation.start, limit })
+        Ok(RangeQuery::new(tenant, prefix.as_bytes(), &continuation.start, limit))
     }
 
     async fn execute_scan(
@@ -291,6 +315,8 @@ impl Read {
         at: Txid,
     ) -> Result<Outcome> {
         let query = self.create_range_query(&request.prefix, request.limit, continuation)?;
+        let (end, direction) = (bounds::get_end(request), bounds::get_direction(request));
+        let query = RangeQuery { end: end.as_deref(), direction, ..query };
         let page = if request.cursor.is_empty() {
             index.scan(query, at, &request.delimiter, request.keys_only).await?
         } else {

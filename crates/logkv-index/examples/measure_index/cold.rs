@@ -65,7 +65,7 @@ impl ColdReader<'_> {
             let (tenant, start) = (Tenant::parse(name).unwrap(), key.as_bytes());
             let read = async |index: &ShardIndex| match scan_limit {
                 Some(limit) => {
-                    let query = RangeQuery { tenant, prefix: &[], start, limit };
+                    let query = RangeQuery::new(tenant, &[], start, limit);
                     index.scan(query, *at, "", false).await.map(drop).unwrap()
                 }
                 None => index.get(tenant, start, *at).await.map(drop).unwrap(),

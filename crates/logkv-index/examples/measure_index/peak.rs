@@ -94,7 +94,7 @@ impl Run {
             for ((tenant, key), at) in &reads {
                 let (tenant, start) = (Tenant::parse(tenant).unwrap(), key.as_bytes());
                 if name == "scan" {
-                    let query = RangeQuery { tenant, prefix: &[], start, limit: 20 };
+                    let query = RangeQuery::new(tenant, &[], start, 20);
                     index.scan(query, *at, "", false).await.unwrap();
                 } else {
                     index.get(tenant, start, *at).await.unwrap();

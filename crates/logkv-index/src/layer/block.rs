@@ -3,11 +3,14 @@
 //! Keys are stored whole, because LZ4 removes their shared prefixes and a decompressed block can then
 //! be searched in place.
 
+use std::ops::Range;
+
 use bytes::BufMut;
 use logkv_protocol::Txid;
 use logkv_runtime::{prefetch_memory, prefetch_value, search_cold_items, wait_for_value};
 
 use super::entry::{Entry, compare_positions};
+use crate::Direction;
 
 const OFFSET_BYTES: usize = 4;
 /// The limit of the LZ4 format, which bounds the allocation for a malformed size.
@@ -59,16 +62,16 @@ impl Block {
         self.decode_position(self.offsets[index])
     }
 
-    /// Returns the index of the first entry from `start` on that is not before `position`.
-    pub fn find_entry(&self, start: usize, position: (&[u8], Txid)) -> usize {
-        let starts = &self.offsets[start..self.get_entry_count()];
-        start
+    /// Returns the first of `indexes` whose entry is not before `position`, or else their end.
+    pub fn find_entry(&self, indexes: Range<usize>, position: (&[u8], Txid)) -> usize {
+        let starts = &self.offsets[indexes.clone()];
+        indexes.start
             + starts.partition_point(|offset| {
                 compare_positions(self.decode_position(*offset), position).is_lt()
             })
     }
 
-    /// Like [`Self::find_entry`] from 0, for a block that is probably not in the processor's cache.
+    /// Like [`Self::find_entry`] in all of a block that is probably not in the processor's cache.
     pub async fn find_first_entry(&self, position: (&[u8], Txid)) -> usize {
         wait_for_value(&*self.offsets).await;
         // A position is the key's length, the key and the txid. Other keys have about this length.
@@ -83,9 +86,12 @@ impl Block {
     }
 
     /// Starts loading up to `count` entries from `index` on into the processor's cache.
-    pub fn prefetch_entries(&self, index: usize, count: usize) {
-        let end = self.offsets[self.get_entry_count().min(index + count)];
-        prefetch_value(&self.entries[self.offsets[index] as usize..end as usize]);
+    pub fn prefetch_entries(&self, index: usize, count: usize, direction: Direction) {
+        let (start, end) = match direction {
+            Direction::Forward => (index, self.get_entry_count().min(index + count)),
+            Direction::Reverse => ((index + 1).saturating_sub(count), index + 1),
+        };
+        prefetch_value(&self.entries[self.offsets[start] as usize..self.offsets[end] as usize]);
     }
 
     fn decode_position(&self, offset: u32) -> (&[u8], Txid) {

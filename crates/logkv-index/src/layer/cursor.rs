@@ -11,6 +11,7 @@ use logkv_storage::{BucketError, Priority};
 use super::entry::{Entry, compare_positions};
 use super::key_file::BlockBatch;
 use super::{Block, Run};
+use crate::Direction;
 
 /// Most seeks move a short way, which is cheaper by stepping than by searching.
 const LINEAR_SEEK_STEPS: usize = 2;
@@ -59,30 +60,34 @@ impl<'a> RunCursor<'a> {
         priority: Priority,
     ) -> Result<Self, BucketError> {
         let mut cursor = Self::new(run, priority);
-        cursor.load_position(position).await?;
+        cursor.load_position(position, Direction::Forward).await?;
         Ok(cursor)
     }
 
-    /// Moves each of `cursors` to its first entry that is not before `position`. The blocks that are
-    /// not cached are fetched concurrently.
+    /// Moves each of `cursors` to its first entry that is not before `position`, or in reverse to its
+    /// last entry that is. The blocks that are not cached are fetched concurrently.
     pub async fn load_positions(
         cursors: &mut [Self],
         position: (&[u8], Txid),
+        direction: Direction,
     ) -> Result<(), BucketError> {
-        let attempts = interleave(cursors.iter_mut().map(|cursor| cursor.load_position(position)));
+        let attempts =
+            interleave(cursors.iter_mut().map(|cursor| cursor.load_position(position, direction)));
         let mut loads = Vec::new();
         for (outcome, cursor) in attempts.await.into_iter().zip(cursors) {
             match outcome {
                 Some(outcome) => outcome?,
-                None => loads.push(cursor.load_position(position)),
+                None => loads.push(cursor.load_position(position, direction)),
             }
         }
         try_join_all(loads).await.map(drop)
     }
 
     /// Starts loading the next `count` entries of the block into the processor's cache.
-    pub fn prefetch_entries(&self, count: usize) {
-        self.block.iter().for_each(|block| block.prefetch_entries(self.entry_index, count));
+    pub fn prefetch_entries(&self, count: usize, direction: Direction) {
+        self.block
+            .iter()
+            .for_each(|block| block.prefetch_entries(self.entry_index, count, direction));
     }
 
     pub fn get_entry(&self) -> Option<Entry<'_>> {
@@ -101,21 +106,45 @@ impl<'a> RunCursor<'a> {
 
     /// Moves forward to the first entry that is not before `position`.
     pub async fn seek_to(&mut self, position: (&[u8], Txid)) -> Result<(), BucketError> {
-        if !self.seek_in_block(position) {
-            Box::pin(self.load_position(position)).await?;
+        if !self.seek_in_block(position, Direction::Forward) {
+            Box::pin(self.load_position(position, Direction::Forward)).await?;
         }
         Ok(())
     }
 
-    /// Like [`Self::seek_to`], but returns false and does not move if the entry is in a later block.
-    pub fn seek_in_block(&mut self, position: (&[u8], Txid)) -> bool {
+    /// Moves backward to the first entry that is not before `position`. The current entry is not.
+    pub async fn rewind_to(&mut self, position: (&[u8], Txid)) -> Result<(), BucketError> {
+        match self.search_backward(self.entry_index, position) {
+            0 => Box::pin(self.load_first_entry(position, Direction::Reverse)).await?,
+            index => self.entry_index = index,
+        }
+        Ok(())
+    }
+
+    /// Returns how many of the block's first `entry_count` entries are before `position`.
+    fn search_backward(&self, entry_count: usize, position: (&[u8], Txid)) -> usize {
+        let Some(block) = &self.block else { return 0 };
+        let nearby_start = entry_count.saturating_sub(1 + LINEAR_SEEK_STEPS);
+        (nearby_start..entry_count)
+            .rfind(|index| compare_positions(block.get_position(*index), position).is_lt())
+            .map_or_else(|| block.find_entry(0..nearby_start, position), |index| index + 1)
+    }
+
+    /// Moves in `direction` to the entry that [`Self::load_positions`] selects, unless it is past it.
+    /// Returns false and does not move if that entry is in another block.
+    pub fn seek_in_block(&mut self, position: (&[u8], Txid), direction: Direction) -> bool {
         let Some(block) = &self.block else { return true };
+        if direction == Direction::Reverse {
+            let index = self.search_backward(self.entry_index + 1, position).checked_sub(1);
+            self.entry_index = index.unwrap_or(self.entry_index);
+            return index.is_some();
+        }
         let entry_count = block.get_entry_count();
         let mut nearby =
             self.entry_index..entry_count.min(self.entry_index + 1 + LINEAR_SEEK_STEPS);
         let index =
             nearby.find(|index| compare_positions(block.get_position(*index), position).is_ge());
-        let index = index.unwrap_or_else(|| block.find_entry(nearby.end, position));
+        let index = index.unwrap_or_else(|| block.find_entry(nearby.end..entry_count, position));
         if index < entry_count {
             self.entry_index = index;
         }
@@ -208,7 +237,7 @@ impl<'a> RunCursor<'a> {
                         .await?
                 } else {
                     if std::mem::replace(&mut self.is_sequential, true) {
-                        file.start_read_ahead(&index, self.block_index);
+                        file.start_read_ahead(&index, self.block_index, Direction::Forward);
                     }
                     file.load_block(&index, self.block_index, self.priority).await?
                 });
@@ -220,9 +249,27 @@ impl<'a> RunCursor<'a> {
         Ok(())
     }
 
-    /// Moves to the first entry that is not before `position`. It does not depend on the cursor's
-    /// state, so it can be repeated after a cancellation.
-    async fn load_position(&mut self, position: (&[u8], Txid)) -> Result<(), BucketError> {
+    /// Moves one cursor for [`Self::load_positions`]. It does not depend on the cursor's state, so it
+    /// can be repeated after a cancellation.
+    async fn load_position(
+        &mut self,
+        position: (&[u8], Txid),
+        direction: Direction,
+    ) -> Result<(), BucketError> {
+        self.load_first_entry(position, direction).await?;
+        if direction == Direction::Reverse && !self.move_backward().await? {
+            self.block = None;
+        }
+        self.prefetch_entries(PREFETCHED_ENTRY_COUNT, direction);
+        Ok(())
+    }
+
+    /// Moves to the first entry that is not before `position`, and reads ahead in `direction`.
+    async fn load_first_entry(
+        &mut self,
+        position: (&[u8], Txid),
+        direction: Direction,
+    ) -> Result<(), BucketError> {
         let had_block = self.block.is_some();
         (self.block, self.entry_index) = (None, 0);
         self.file_index = self.run.find_key_file(position).await;
@@ -230,16 +277,21 @@ impl<'a> RunCursor<'a> {
         let index = file.load_index(self.priority).await?;
         let previous_index =
             std::mem::replace(&mut self.block_index, index.find_block(position).await);
-        if had_block
-            && self.block_index == previous_index + 1
+        // In reverse, the entry to move to precedes the one that is found, so it may be one block earlier.
+        let adjacent_index = match direction {
+            Direction::Forward => Some(previous_index + 1).filter(|next| self.block_index == *next),
+            Direction::Reverse => previous_index
+                .checked_sub(1)
+                .filter(|next| (*next..=previous_index).contains(&self.block_index)),
+        };
+        if let Some(block_index) = adjacent_index.filter(|_| had_block)
             && std::mem::replace(&mut self.is_sequential, true)
         {
-            file.start_read_ahead(&index, self.block_index);
+            file.start_read_ahead(&index, block_index, direction);
         }
         prefetch_value(&index.blocks[self.block_index.saturating_sub(1)..self.block_index]);
         let block = file.load_block(&index, self.block_index, self.priority).await?;
         self.entry_index = block.find_first_entry(position).await.min(block.get_entry_count() - 1);
-        block.prefetch_entries(self.entry_index, PREFETCHED_ENTRY_COUNT);
         (self.block, self.block_rank) = (Some(block), index.get_start_rank(self.block_index));
         Ok(())
     }

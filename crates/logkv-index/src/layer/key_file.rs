@@ -16,9 +16,9 @@ use super::Block;
 use super::entry::{Extent, compare_positions, parse_tenant_hash};
 use super::filter::Filter;
 use super::footer::diagnose_footer;
-use crate::IndexContext;
 use crate::manifest::KeyFileMeta;
 use crate::memory::{FileId, Part, Shortcut};
+use crate::{Direction, IndexContext};
 
 /// The compressed blocks that a compaction reads at once from each of its inputs.
 const BLOCK_BATCH_BYTES: u64 = 1 << 20;
@@ -257,13 +257,20 @@ impl KeyFile {
         Ok(Arc::new(block))
     }
 
-    /// Starts fetching the blocks from `block_index` on, unless that one is cached.
-    pub fn start_read_ahead(&self, index: &KeyFileIndex, block_index: usize) {
+    /// Starts fetching the blocks from `block_index` on in `direction`, unless that one is cached.
+    pub fn start_read_ahead(&self, index: &KeyFileIndex, block_index: usize, direction: Direction) {
         if !self.object.is_complete()
             && self.context.parts.find_block(self.id, block_index).is_none()
             && let Some(meta) = index.blocks.get(block_index)
         {
-            self.object.start_read_ahead(meta.extent.get_range(), READ_AHEAD_BYTES);
+            let Range { start, end } = meta.extent.get_range();
+            match direction {
+                Direction::Forward => self.object.start_read_ahead(start..end, READ_AHEAD_BYTES),
+                // With an aligned start, the ranges of the next blocks are within this one.
+                Direction::Reverse => {
+                    self.object.start_read_ahead(start - start % READ_AHEAD_BYTES..end, 0)
+                }
+            }
         }
     }
 

@@ -191,7 +191,7 @@ proptest! {
             for index in 0..block.get_entry_count() {
                 let entry = block.get_entry(index);
                 prop_assert_eq!(block.get_position(index), (entry.sort_key, entry.txid));
-                prop_assert!(block.find_entry(0, block.get_position(index)) <= block.get_entry_count());
+                prop_assert!(block.find_entry(0..block.get_entry_count(), block.get_position(index)) <= block.get_entry_count());
             }
         }
     }

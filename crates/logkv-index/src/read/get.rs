@@ -20,11 +20,30 @@ pub(super) type StoredVersion<'a> = (Txid, Option<StoredValue<'a>>);
 
 impl ShardIndex {
     /// Returns the value of `key` at `at`.
-    pub async fn get(&self, tenant: Tenant<'_>, key: &[u8], at: Txid) -> Result<Option<Version>> {
+    pub fn get(
+        &self,
+        tenant: Tenant<'_>,
+        key: &[u8],
+        at: Txid,
+    ) -> impl Future<Output = Result<Option<Version>>> {
+        self.get_if_admitted(tenant, key, at, |_| Ok(()))
+    }
+
+    /// Like [`Self::get`]. Before it fetches a value, it passes the length to `admit_value`.
+    pub(super) async fn get_if_admitted(
+        &self,
+        tenant: Tenant<'_>,
+        key: &[u8],
+        at: Txid,
+        admit_value: impl Fn(usize) -> Result<(), ReadError> + Copy,
+    ) -> Result<Option<Version>> {
         let key = self.create_row_key(tenant, key);
         let (txid, value) = match self.context.rows.find_version(&key, at) {
             Some(version) => version,
-            None => Box::pin(self.retry_read(|| self.read_version(tenant, &key, at))).await?,
+            None => {
+                Box::pin(self.retry_read(|| self.read_version(tenant, &key, at, admit_value)))
+                    .await?
+            }
         };
         Ok(value.map(|value| Version { value, txid: txid.0 }))
     }
@@ -51,6 +70,7 @@ impl ShardIndex {
         tenant: Tenant<'_>,
         key: &RowKey<'_>,
         at: Txid,
+        admit_value: impl Fn(usize) -> Result<(), ReadError>,
     ) -> Result<VisibleVersion, ReadError> {
         let partition = self.partitions.get_partition(tenant.hash);
         wait_for_value(partition).await;
@@ -70,6 +90,7 @@ impl ShardIndex {
             (view.load_window(&self.context, at).await?, view.manifest.get_watermark());
         let version = match find_in_window(&window, &SortKey::new(tenant, key.key), at).await? {
             Some((txid, Some(StoredValue::InSource(read)))) => {
+                admit_value(read.extent.length as usize)?;
                 prefetch_extents([read].into_iter()).await;
                 (txid, Some(read.read(Priority::Foreground).await?))
             }

@@ -1,5 +1,7 @@
 //! The keys of one tenant at one txid, merged from the tail and the runs of a window.
 
+use std::borrow::Cow;
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -9,9 +11,9 @@ use logkv_runtime::wait_for_prefetch;
 use logkv_storage::{BucketError, Priority};
 
 use super::get::StoredVersion;
-use crate::ShardIndex;
-use crate::layer::{ExtentRead, RunCursor, SortKey, StoredValue, compare_positions, read_extents};
+use crate::layer::{ExtentRead, RunCursor, SortKey, StoredValue, read_extents};
 use crate::shard::{ReadError, VisibleVersion, Window};
+use crate::{Direction, ShardIndex};
 
 /// Bounds the time for which one page holds the tail's lock.
 const MAX_TAIL_KEYS_PER_PAGE: usize = 4096;
@@ -23,17 +25,45 @@ pub struct RangeQuery<'a> {
     pub tenant: Tenant<'a>,
     /// Only keys that start with it are returned.
     pub prefix: &'a [u8],
-    /// The lowest key, inclusive.
+    /// The boundary at which the page starts: the lowest key, inclusive, or in reverse the highest,
+    /// exclusive.
     pub start: &'a [u8],
+    /// The boundary at which the scan ends, unless the prefix ends first.
+    pub end: Option<&'a [u8]>,
+    /// The order of the keys. A diff is always forward, and has no `end`.
+    pub direction: Direction,
     /// The most rows.
     pub limit: usize,
+}
+
+impl<'a> RangeQuery<'a> {
+    /// Returns a forward query to the end of `prefix`.
+    pub fn new(tenant: Tenant<'a>, prefix: &'a [u8], start: &'a [u8], limit: usize) -> Self {
+        Self { tenant, prefix, start, end: None, direction: Direction::Forward, limit }
+    }
+
+    /// Returns `start`, or the boundary at which the scan enters the prefix if that is later.
+    pub(super) fn clamp_start(&self) -> Cow<'a, [u8]> {
+        match self.direction {
+            Direction::Forward => self.start.max(self.prefix).into(),
+            Direction::Reverse => {
+                Cow::from(self.start).min(Direction::Forward.get_prefix_end(self.prefix).into())
+            }
+        }
+    }
+
+    /// Returns whether the scan passes `boundary`, which is after `start`.
+    pub(super) fn crosses_boundary(&self, boundary: &[u8]) -> bool {
+        boundary.starts_with(self.prefix)
+            && self.end.is_none_or(|end| self.direction.compare_keys(boundary, end).is_lt())
+    }
 }
 
 /// The part of the tail and the window that a page reads.
 pub(super) struct Snapshot {
     pub window: Arc<Window>,
     pub tail_rows: VecDeque<(Vec<u8>, VisibleVersion)>,
-    /// The first key of the tail that was not copied, at which the page must end.
+    /// The boundary before the first key of the tail that was not copied, at which the page must end.
     pub tail_end: Option<Vec<u8>>,
     pub at: Txid,
 }
@@ -46,11 +76,12 @@ impl ShardIndex {
         at: Txid,
         live_row_count: usize,
     ) -> Result<Snapshot, ReadError> {
-        self.take_snapshot_below(query, None, at, live_row_count).await
+        self.take_snapshot_until(query, None, at, live_row_count).await
     }
 
-    /// Like [`Self::take_snapshot`], for a merge that pauses at `end` at the latest.
-    pub(super) async fn take_snapshot_below(
+    /// Like [`Self::take_snapshot`], for a merge that pauses at the latest at `end`, which `query`
+    /// crosses.
+    pub(super) async fn take_snapshot_until(
         &self,
         query: &RangeQuery<'_>,
         end: Option<&[u8]>,
@@ -61,12 +92,15 @@ impl ShardIndex {
         let key_limit = MAX_TAIL_KEYS_PER_PAGE.min(self.context.config.page_work_limit);
         let view = {
             let contents = self.read_partition(query.tenant).await;
-            let keys = contents.tail.iterate_keys(query.tenant, query.start.max(query.prefix));
-            let is_selected =
-                |key: &&[u8]| key.starts_with(query.prefix) && end.is_none_or(|end| *key < end);
+            let (start, direction) = (query.clamp_start(), query.direction);
+            let keys = contents.tail.iterate_keys(query.tenant, &start, direction);
+            let is_selected = |key: &&[u8]| {
+                key.starts_with(query.prefix)
+                    && end.or(query.end).is_none_or(|end| direction.is_before(key, end))
+            };
             for (index, key) in keys.take_while(is_selected).enumerate() {
                 if live_row_count == 0 || index == key_limit {
-                    tail_end = Some(key.to_vec());
+                    tail_end = Some(direction.get_boundary_before(key.to_vec()));
                     break;
                 }
                 let version =
@@ -122,7 +156,7 @@ pub(super) struct Row<'a> {
 
 pub(super) enum Step<'a> {
     Row(Row<'a>),
-    /// The page must end here. Every key below this one has been returned.
+    /// The page must end at this boundary. Every key before it has been returned.
     Pause(Vec<u8>),
     End,
 }
@@ -140,16 +174,18 @@ impl Step<'_> {
 pub(super) struct Deletes {
     pub count: usize,
     pub max_txid: Txid,
-    /// The lowest, unless `count` is 0.
+    /// The first, unless `count` is 0.
     pub first_key: SortKey,
 }
 
 pub(super) struct KeyMerger<'a> {
-    /// By position descending, so the last has the lowest key and that key's newest version.
-    /// Invariant: each is at an entry under the prefix, at or after `position`.
+    /// In the reverse of the merge's order, so the last has the next key and that key's newest version.
+    /// Invariant: each is at an entry under the prefix that the merge has not passed.
     cursors: Vec<RunCursor<'a>>,
     tail_rows: VecDeque<(Vec<u8>, VisibleVersion)>,
     tail_end: Option<Vec<u8>>,
+    end: Option<&'a [u8]>,
+    direction: Direction,
     prefix: SortKey,
     /// The length of the sort key's part before the key.
     key_offset: usize,
@@ -165,19 +201,29 @@ impl<'a> KeyMerger<'a> {
         work_limit: usize,
     ) -> Result<Self, BucketError> {
         let Snapshot { window, tail_rows, tail_end, at, .. } = snapshot;
-        let (position, at) = (SortKey::new(query.tenant, query.start.max(query.prefix)), *at);
+        let (position, at) = (SortKey::new(query.tenant, &query.clamp_start()), *at);
+        let direction = query.direction;
         let runs = window.iterate_runs(at);
         let mut cursors = Vec::with_capacity(window.runs.len());
         cursors.extend(runs.map(|run| RunCursor::new(run, Priority::Foreground)));
-        RunCursor::load_positions(&mut cursors, (&position, at)).await?;
+        RunCursor::load_positions(
+            &mut cursors,
+            (&position, get_boundary_txid(direction, at)),
+            direction,
+        )
+        .await?;
         // The oldest run is usually the image, which has most of the keys.
-        cursors.last().inspect(|cursor| cursor.prefetch_entries(query.limit.min(work_limit)));
+        cursors
+            .last()
+            .inspect(|cursor| cursor.prefetch_entries(query.limit.min(work_limit), direction));
         wait_for_prefetch().await;
         let prefix = SortKey::new(query.tenant, query.prefix);
         let mut merger = Self {
             cursors,
             tail_rows: std::mem::take(tail_rows),
             tail_end: tail_end.take(),
+            end: query.end,
+            direction,
             key_offset: prefix.len() - query.prefix.len(),
             prefix,
             position,
@@ -196,7 +242,9 @@ impl<'a> KeyMerger<'a> {
     /// Restores the invariants of `cursors` after all have moved.
     fn sort_cursors(&mut self) {
         self.cursors.retain(|cursor| get_position(cursor).0.starts_with(&self.prefix));
-        self.cursors.sort_unstable_by(|a, b| compare_positions(get_position(b), get_position(a)));
+        self.cursors.sort_unstable_by(|a, b| {
+            compare_in_merge(self.direction, get_position(b), get_position(a))
+        });
     }
 
     /// Restores the invariants of `cursors` after the last has moved. It often stays the last.
@@ -207,28 +255,35 @@ impl<'a> KeyMerger<'a> {
             self.cursors.pop();
             return;
         }
-        let is_later = |other| compare_positions(get_position(other), position).is_gt();
+        let is_later =
+            |other| compare_in_merge(self.direction, get_position(other), position).is_gt();
         let index = others.iter().rposition(is_later).map_or(0, |index| index + 1);
         self.cursors[index..].rotate_right(1);
     }
 
-    /// Moves to the first key at or above `key`.
-    pub async fn seek_to(&mut self, key: &[u8]) -> Result<(), BucketError> {
-        self.position.replace_suffix(self.key_offset, key);
-        while self.tail_rows.pop_front_if(|(tail_key, _)| **tail_key < *key).is_some() {}
-        let target = (&*self.position, self.at);
-        let unmoved = self.cursors.extract_if(.., |cursor| !cursor.seek_in_block(target)).collect();
-        self.load_cursors(unmoved, self.at).await
+    /// Skips the keys before `boundary`.
+    pub async fn seek_to(&mut self, boundary: &[u8]) -> Result<(), BucketError> {
+        let (direction, txid) = (self.direction, get_boundary_txid(self.direction, self.at));
+        self.position.replace_suffix(self.key_offset, boundary);
+        while self.tail_rows.pop_front_if(|(key, _)| direction.is_before(key, boundary)).is_some() {
+        }
+        let target = (&*self.position, txid);
+        let unmoved = self
+            .cursors
+            .extract_if(.., |cursor| !cursor.seek_in_block(target, direction))
+            .collect();
+        self.load_cursors(unmoved, txid).await
     }
 
-    /// Moves `unmoved` to `position` and `txid`, which is in a later block of each, and adds them to
+    /// Moves `unmoved` to `position` and `txid`, which is in another block of each, and adds them to
     /// `cursors`.
     async fn load_cursors(
         &mut self,
         mut unmoved: Vec<RunCursor<'a>>,
         txid: Txid,
     ) -> Result<(), BucketError> {
-        Box::pin(RunCursor::load_positions(&mut unmoved, (&self.position, txid))).await?;
+        Box::pin(RunCursor::load_positions(&mut unmoved, (&self.position, txid), self.direction))
+            .await?;
         self.cursors.append(&mut unmoved);
         self.sort_cursors();
         Ok(())
@@ -271,17 +326,22 @@ impl<'a> KeyMerger<'a> {
         Step::Row(Row { key: self.position[self.key_offset..].to_vec(), txid, value })
     }
 
-    /// Sets `position` to the lowest remaining key, or else returns the step that ends the merge.
+    /// Sets `position` to the next key, or else returns the step that ends the merge.
     fn move_to_next_key(&mut self) -> Option<Step<'a>> {
         let run_key = self.cursors.last().map(|cursor| &get_position(cursor).0[self.key_offset..]);
-        let key = run_key.into_iter().chain(self.tail_rows.front().map(|(key, _)| &key[..])).min();
-        if let Some(end) = self.tail_end.as_deref().filter(|end| key.is_none_or(|key| key >= *end))
-        {
-            return Some(Step::Pause(end.max(&self.position[self.key_offset..]).to_vec()));
+        let (tail_key, direction) =
+            (self.tail_rows.front().map(|(key, _)| &key[..]), self.direction);
+        let key = run_key.into_iter().chain(tail_key).reduce(|a, b| direction.select_first(a, b));
+        let is_reached = |end: &[u8]| key.is_none_or(|key| !direction.is_before(key, end));
+        if let Some(end) = self.tail_end.as_deref().filter(|end| is_reached(end)) {
+            let position = &self.position[self.key_offset..];
+            return Some(Step::Pause(direction.select_last(end, position).to_vec()));
         }
-        let Some(key) = key else { return Some(Step::End) };
+        let Some(key) = key.filter(|_| !self.end.is_some_and(is_reached)) else {
+            return Some(Step::End);
+        };
         if self.remaining_work == 0 {
-            return Some(Step::Pause(key.to_vec()));
+            return Some(Step::Pause(direction.get_boundary_before(key.to_vec())));
         }
         self.remaining_work -= 1;
         self.position.replace_suffix(self.key_offset, key);
@@ -294,21 +354,27 @@ impl<'a> KeyMerger<'a> {
         let tail_row = self.tail_rows.pop_front_if(|(tail_key, _)| tail_key == key);
         let mut version = tail_row.map(|(_, (txid, value))| (txid, value.map(StoredValue::Loaded)));
         let mut unmoved = Vec::new();
+        let is_forward = self.direction == Direction::Forward;
+        // No entry has either txid, so a seek to it skips all the key's versions.
+        let end_txid = if is_forward { Txid::ZERO } else { Txid::MAX };
         while let Some(cursor) = self.cursors.last_mut()
             && let (sort_key, txid) = get_position(cursor)
             && *sort_key == *self.position
         {
-            if version.is_none() && txid > self.at {
+            if version.is_none() && txid > self.at && is_forward {
                 // Only one run has txids on both sides of `at`, so there is no other to wait for.
                 cursor.seek_to((&self.position, self.at)).await?;
             } else {
-                if version.is_none()
-                    && let Some(entry) = cursor.get_entry()
-                {
-                    version = Some((txid, cursor.run.locate_value(&entry)?));
+                if version.is_none() && txid <= self.at {
+                    // In reverse, a cursor arrives at the oldest version of the key in its run.
+                    if !is_forward {
+                        cursor.rewind_to((&self.position, self.at)).await?;
+                    }
+                    if let Some(entry) = cursor.get_entry() {
+                        version = Some((entry.txid, cursor.run.locate_value(&entry)?));
+                    }
                 }
-                // No entry has txid 0, so this skips all the key's versions.
-                if !cursor.seek_in_block((&self.position, Txid::ZERO)) {
+                if !cursor.seek_in_block((&self.position, end_txid), self.direction) {
                     unmoved.extend(self.cursors.pop());
                     continue;
                 }
@@ -316,9 +382,27 @@ impl<'a> KeyMerger<'a> {
             self.reorder_last_cursor();
         }
         if !unmoved.is_empty() {
-            self.load_cursors(unmoved, Txid::ZERO).await?;
+            self.load_cursors(unmoved, end_txid).await?;
         }
         Ok(version)
+    }
+}
+
+/// Orders cursors by key in `direction`, then from the newest run. The runs' txid ranges are
+/// disjoint, so any version of the key stands for its run.
+fn compare_in_merge(
+    direction: Direction,
+    (key, txid): (&[u8], Txid),
+    (other_key, other_txid): (&[u8], Txid),
+) -> Ordering {
+    direction.compare_keys(key, other_key).then(other_txid.cmp(&txid))
+}
+
+/// Returns the txid with which a cursor seeks to a boundary. Forward, it skips the versions above `at`.
+fn get_boundary_txid(direction: Direction, at: Txid) -> Txid {
+    match direction {
+        Direction::Forward => at,
+        Direction::Reverse => Txid::MAX,
     }
 }
 

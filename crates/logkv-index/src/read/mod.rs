@@ -3,6 +3,7 @@
 //! The caller guarantees that every txid is at most [`crate::ShardIndex::get_applied_txid`]. Each
 //! future is ready on its first poll if the data is cached, and otherwise fetches from all runs at once.
 
+mod batch_get;
 mod changed_keys;
 mod diff;
 mod get;
@@ -23,5 +24,4 @@ pub use scan::ScanPage;
 pub use timers::NewTimers;
 pub(crate) use timers::iterate_timers;
 
-/// Above every byte of UTF-8, so a prefix followed by it is above all the prefix's keys.
-const PREFIX_END: u8 = 0xff;
+use crate::PREFIX_END;

@@ -21,12 +21,11 @@ use logkv_storage::{READ_AHEAD_BYTES, charge_tenant};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
-use super::PREFIX_END;
 use super::merge::RangeQuery;
 use super::scan::{MergedPage, ScanPage};
-use crate::ShardIndex;
 use crate::layer::{SortKey, StoredValue};
 use crate::shard::ReadError;
+use crate::{Direction, ShardIndex};
 
 const MAX_WINDOW_BYTES: u64 = 16 << 20;
 /// The least weight of a page, and that of each chunk that it may fetch. So a window has at most 256
@@ -46,6 +45,8 @@ struct PageQuery {
     tenant: (TenantHash, String),
     prefix: Vec<u8>,
     start: Vec<u8>,
+    end: Option<Vec<u8>>,
+    direction: Direction,
     limit: usize,
     at: Txid,
     delimiter: String,
@@ -55,7 +56,14 @@ struct PageQuery {
 impl PageQuery {
     fn get_range_query(&self) -> RangeQuery<'_> {
         let tenant = Tenant { hash: self.tenant.0, name: &self.tenant.1 };
-        RangeQuery { tenant, prefix: &self.prefix, start: &self.start, limit: self.limit }
+        RangeQuery {
+            tenant,
+            prefix: &self.prefix,
+            start: &self.start,
+            end: self.end.as_deref(),
+            direction: self.direction,
+            limit: self.limit,
+        }
     }
 }
 
@@ -136,6 +144,8 @@ impl ShardIndex {
             tenant: (query.tenant.hash, query.tenant.name.into()),
             prefix: query.prefix.into(),
             start: query.start.into(),
+            end: query.end.map(Vec::from),
+            direction: query.direction,
             limit: query.limit,
             at,
             delimiter: delimiter.into(),
@@ -230,16 +240,17 @@ impl ShardIndex {
     }
 
     async fn prefetch_blocks(&self, query: &PageQuery, size_bytes: u64) -> Result<(), ReadError> {
-        let RangeQuery { tenant, prefix, start, .. } = query.get_range_query();
+        let RangeQuery { tenant, prefix, start, end, direction, .. } = query.get_range_query();
         let view = self.partitions.get_partition(tenant.hash).read().get_view()?;
         let window = view.load_window(&self.context, query.at).await?;
-        let start = SortKey::new(tenant, start);
-        let end = SortKey::new(tenant, &[prefix, &[PREFIX_END]].concat());
+        let prefix_end = direction.get_prefix_end(prefix);
+        let end = direction.select_first(&prefix_end, end.unwrap_or(&prefix_end));
+        let [low, high] = [start.min(end), start.max(end)].map(|key| SortKey::new(tenant, key));
         let runs = window.iterate_runs(query.at);
         let capacity_bytes = self.context.cache.get_read_ahead_capacity();
         let size_bytes = size_bytes.min(capacity_bytes / runs.clone().count().max(1) as u64);
         let prefetches: Vec<_> =
-            runs.map(|run| run.prefetch_blocks((&start, &end), size_bytes)).collect();
+            runs.map(|run| run.prefetch_blocks((&low, &high), direction, size_bytes)).collect();
         try_join_all(prefetches).await?;
         Ok(())
     }

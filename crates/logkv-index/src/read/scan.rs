@@ -1,4 +1,4 @@
-//! One page of a prefix scan.
+//! One page of a scan, in either direction.
 //!
 //! A page is merged in *passes*. Each starts after the dead range that holds its first key, and ends at
 //! the next dead range or where its copy of the tail ends.
@@ -10,11 +10,10 @@ use logkv_runtime::prefetch_value;
 use logkv_storage::BucketError;
 use tokio::sync::MutexGuard;
 
-use super::PREFIX_END;
 use super::merge::{Deletes, KeyMerger, RangeQuery, Row, Snapshot, Step, convert_key, read_values};
-use crate::ShardIndex;
 use crate::layer::{SortKey, StoredValue, parse_sort_key, prefetch_extents};
 use crate::shard::{DeadRange, LiveSpan, ReadError};
+use crate::{Direction, ShardIndex};
 
 /// A scan that crosses this many consecutive deletes records them as a dead range. Fewer suffice if the
 /// work limit is small.
@@ -25,7 +24,7 @@ const MAX_PASSES_PER_PAGE: usize = 16;
 /// The result of [`ShardIndex::scan`].
 #[derive(Debug, Default, PartialEq)]
 pub struct ScanPage {
-    /// In key order.
+    /// In the order of the scan.
     pub items: Vec<Entry>,
     /// The distinct prefixes that end with the delimiter.
     pub prefixes: Vec<String>,
@@ -88,7 +87,8 @@ impl ShardIndex {
         options: (&str, bool),
         observe_merge: &(dyn Fn(MergedPage<'_>) + Sync),
     ) -> Result<ScanPage> {
-        let query = RangeQuery { start: query.start.max(query.prefix), ..query };
+        let start = query.clamp_start();
+        let query = RangeQuery { start: &start, ..query };
         self.retry_read(|| self.scan_page(query, at, options, observe_merge)).await
     }
 
@@ -105,14 +105,14 @@ impl ShardIndex {
         for pass_count in 1..=MAX_PASSES_PER_PAGE {
             let resumed_start = partial.page.next_start.take();
             let start = resumed_start.as_deref().unwrap_or(query.start);
-            let LiveSpan { skipped, end } =
+            let LiveSpan { start: live_start, end, .. } =
                 self.find_live_span(&RangeQuery { start, ..query }, at, &mut guard).await;
-            let start = skipped.as_ref().map_or(start, |range| parse_sort_key(&range.end).1);
+            let start = live_start.as_ref().map_or(start, |start| parse_sort_key(start).1);
             let end = end.as_ref().map(|end| parse_sort_key(end).1);
             let (query, end) =
-                (RangeQuery { start, ..query }, end.filter(|end| end.starts_with(query.prefix)));
+                (RangeQuery { start, ..query }, end.filter(|end| query.crosses_boundary(end)));
             let row_count = if options.0.is_empty() { tail_row_count } else { usize::MAX };
-            let mut snapshot = self.take_snapshot_below(&query, end, at, row_count).await?;
+            let mut snapshot = self.take_snapshot_until(&query, end, at, row_count).await?;
             let values =
                 self.merge_rows(&mut partial, &mut snapshot, (query, end), options).await?;
             let is_last = partial.page.next_start.is_none()
@@ -143,14 +143,13 @@ impl ShardIndex {
     ) -> LiveSpan {
         let find_span = || async {
             let contents = self.read_partition(query.tenant).await;
-            contents.tail.dead_ranges.find_live_span(query.tenant, query.start, at)
+            contents.tail.dead_ranges.find_live_span(query.tenant, query.start, query.direction, at)
         };
-        let is_unfinished = |span: &LiveSpan| span.skipped.iter().any(|range| range.is_unfinished);
         let mut span = find_span().await;
-        if guard.is_none() && is_unfinished(&span) {
+        if guard.is_none() && span.is_unfinished {
             let lock = self.dead_range_lock.lock().await;
             span = find_span().await;
-            *guard = is_unfinished(&span).then_some(lock);
+            *guard = span.is_unfinished.then_some(lock);
         }
         span
     }
@@ -163,7 +162,7 @@ impl ShardIndex {
         (query, dead_range_start): (RangeQuery<'a>, Option<&[u8]>),
         (delimiter, keys_only): (&str, bool),
     ) -> Result<Vec<StoredValue<'a>>, ReadError> {
-        let at = snapshot.at;
+        let (at, direction) = (snapshot.at, query.direction);
         let (work_limit, first_row_index) =
             (self.context.config.page_work_limit, partial.get_row_count());
         let min_delete_count = (work_limit / 8).clamp(1, MIN_DEAD_RANGE_KEYS);
@@ -175,10 +174,11 @@ impl ShardIndex {
             let is_first = partial.get_row_count() == first_row_index;
             // A gap before a dead range is recorded however short it is, so that the two are joined.
             let is_gap =
-                is_first && dead_range_start.is_some_and(|end| step.get_key() == Some(end));
+                is_first && matches!(&step, Step::Pause(end) if dead_range_start == Some(end));
             if is_gap || deletes.count >= min_delete_count {
-                let start =
-                    if is_first { query.start } else { parse_sort_key(&deletes.first_key).1 };
+                let first_delete =
+                    direction.get_boundary_before(parse_sort_key(&deletes.first_key).1.to_vec());
+                let start = if is_first { query.start } else { &first_delete };
                 self.record_dead_range(&RangeQuery { start, ..query }, at, &step, &deletes);
             }
             let (key, txid, value) = match step {
@@ -187,7 +187,8 @@ impl ShardIndex {
                 {
                     (key, txid, value)
                 }
-                Step::Row(Row { key, .. }) | Step::Pause(key) => break Some(key),
+                Step::Row(Row { key, .. }) => break Some(direction.get_boundary_before(key)),
+                Step::Pause(boundary) => break Some(boundary),
                 Step::End => break None,
             };
             partial.size_bytes += key.len();
@@ -195,7 +196,7 @@ impl ShardIndex {
             let suffix = key.get(query.prefix.len()..).filter(|_| !delimiter.is_empty());
             if let Some(index) = suffix.and_then(|suffix| suffix.find(delimiter)) {
                 key.truncate(query.prefix.len() + index + delimiter.len());
-                merger.seek_to(&[key.as_bytes(), &[PREFIX_END]].concat()).await?;
+                merger.seek_to(&direction.get_prefix_end(key.as_bytes())).await?;
                 partial.page.prefixes.push(key);
                 continue;
             }
@@ -228,23 +229,23 @@ impl ShardIndex {
         step: &Step<'_>,
         deletes: &Deletes,
     ) {
-        let prefix_end = [query.prefix, &[PREFIX_END]].concat();
-        let (end, mut contents) = (
-            SortKey::new(query.tenant, step.get_key().unwrap_or(&prefix_end)),
-            self.partitions.get_partition(query.tenant.hash).write(),
-        );
+        let RangeQuery { tenant, direction, .. } = *query;
+        let boundary = match step {
+            Step::Row(row) => direction.get_boundary_before(row.key.clone()),
+            Step::Pause(boundary) => boundary.clone(),
+            Step::End => direction.get_prefix_end(query.prefix),
+        };
+        let end = direction.select_first(&boundary, query.end.unwrap_or(&boundary));
+        let (low, high) = (query.start.min(end), query.start.max(end));
+        let mut contents = self.partitions.get_partition(tenant.hash).write();
         // Only from the watermark on does the tail show every later put.
         let Some(view) = contents.view.clone().filter(|view| view.manifest.get_watermark() <= at)
         else {
             return;
         };
         let txid = deletes.max_txid.max(view.manifest.get_image_txid());
-        let range = DeadRange { end, txid, is_unfinished: matches!(step, Step::Pause(_)) };
-        contents.tail.record_dead_range(
-            query.tenant,
-            query.start,
-            range,
-            view.manifest.get_watermark(),
-        );
+        let is_unfinished = direction == Direction::Forward && matches!(step, Step::Pause(_));
+        let range = DeadRange { end: SortKey::new(tenant, high), txid, is_unfinished };
+        contents.tail.record_dead_range(tenant, low, range, view.manifest.get_watermark());
     }
 }

@@ -10,9 +10,9 @@ use logkv_storage::{BucketError, Priority};
 use super::PREFIX_END;
 use super::get::find_in_window;
 use super::merge::{KeyMerger, RangeQuery, Row, Step};
-use crate::ShardIndex;
 use crate::layer::{Run, RunCursor, SortKey, parse_sort_key};
 use crate::shard::{ReadError, Window};
+use crate::{Direction, ShardIndex};
 
 /// A tenant with more keys, deleted ones included, is sampled.
 const MAX_COUNTED_KEYS: usize = 8192;
@@ -51,7 +51,7 @@ impl ShardIndex {
         let (mut start, page_size) =
             (Vec::new(), self.context.config.page_work_limit.min(KEYS_PER_PAGE));
         for _ in 0..MAX_COUNTED_KEYS / page_size {
-            let query = RangeQuery { tenant, prefix: &[], start: &start, limit: page_size };
+            let query = RangeQuery::new(tenant, &[], &start, page_size);
             match self.retry_read(|| self.count_page(query, at, summary.clone())).await? {
                 (total, Some(next_start)) => (summary, start) = (total, next_start),
                 (total, None) => return Ok(Some(total)),
@@ -96,7 +96,7 @@ impl ShardIndex {
         let key_count = tail.get_key_count(tenant.name);
         let step = key_count.div_ceil(SAMPLE_COUNT as usize).max(1);
         let weight = key_count as f64 / key_count.div_ceil(step) as f64;
-        for key in tail.iterate_keys(tenant, &[]).step_by(step) {
+        for key in tail.iterate_keys(tenant, &[], Direction::Forward).step_by(step) {
             if let Some((_, Some(value))) = tail.find_version(&self.create_row_key(tenant, key), at)
             {
                 estimate.add_sample(weight, key.len() + value.len());

@@ -2,7 +2,8 @@
 //!
 //! The head of a queue lies behind every key that was consumed since the last image. A scan that
 //! crosses those keys records "no key from A to B has a value from T on", and a later scan from A, at
-//! T or above, starts at B. The tail keeps that true by cutting each key that is put out of its range.
+//! T or above, starts at B, and a reverse one from B starts at A. The tail keeps that true by
+//! cutting each key that is put out of its range.
 //!
 //! The tail also samples its deletes, so that the sweeper can cross them before a client's scan does.
 
@@ -11,6 +12,7 @@ use std::ops::Bound;
 
 use logkv_protocol::{Tenant, Txid};
 
+use crate::Direction;
 use crate::layer::{SortKey, parse_sort_key};
 
 const MAX_RANGE_COUNT: usize = 1024;
@@ -23,16 +25,18 @@ pub(crate) struct DeadRange {
     /// Exclusive.
     pub end: SortKey,
     pub txid: Txid,
-    /// Whether the scan stopped at its work limit, so that more deletes probably follow.
+    /// Whether a forward scan stopped at its work limit, so that more deletes probably follow.
     pub is_unfinished: bool,
 }
 
 /// The keys that a scan must examine next.
 #[derive(Default)]
 pub(crate) struct LiveSpan {
-    /// They start at its end instead of the scan's start.
-    pub skipped: Option<DeadRange>,
-    /// The start of the tenant's next dead range.
+    /// The far side of the dead ranges at the scan's start, if there are any.
+    pub start: Option<SortKey>,
+    /// Whether `start` is the end of an unfinished range.
+    pub is_unfinished: bool,
+    /// The near side of the tenant's next dead range.
     pub end: Option<SortKey>,
 }
 
@@ -53,24 +57,53 @@ impl DeadRanges {
     }
 
     /// Returns the keys from `start` on that may have a value at `at`, up to the next dead range.
-    pub fn find_live_span(&self, tenant: Tenant<'_>, start: &[u8], at: Txid) -> LiveSpan {
+    pub fn find_live_span(
+        &self,
+        tenant: Tenant<'_>,
+        start: &[u8],
+        direction: Direction,
+        at: Txid,
+    ) -> LiveSpan {
         if self.ranges.is_empty() {
             return LiveSpan::default();
         }
         let position = SortKey::new(tenant, start);
+        let mut span = match direction {
+            Direction::Forward => self.find_span_above(&position, at),
+            Direction::Reverse => self.find_span_below(&position, at),
+        };
+        span.end.take_if(|end| parse_sort_key(end).0 != tenant);
+        span
+    }
+
+    fn find_span_above(&self, position: &SortKey, at: Txid) -> LiveSpan {
         let first =
-            self.ranges.range::<SortKey, _>(..=&position).next_back().map(|(_, range)| range);
-        let first = first.filter(|range| position <= range.end && range.txid <= at);
+            self.ranges.range::<SortKey, _>(..=position).next_back().map(|(_, range)| range);
+        let first = first.filter(|range| *position <= range.end && range.txid <= at);
         let find_next =
             |range: &&DeadRange| self.ranges.get(&range.end).filter(|next| next.txid <= at);
         let skipped = std::iter::successors(first, find_next).last();
-        let position = skipped.map_or(&position, |range| &range.end);
+        let position = skipped.map_or(position, |range| &range.end);
         let mut later =
             self.ranges.range::<SortKey, _>((Bound::Excluded(position), Bound::Unbounded));
-        let next = later
-            .next()
-            .filter(|(start, range)| range.txid <= at && parse_sort_key(start).0 == tenant);
-        LiveSpan { skipped: skipped.cloned(), end: next.map(|(start, _)| start.clone()) }
+        LiveSpan {
+            start: skipped.map(|range| range.end.clone()),
+            is_unfinished: skipped.is_some_and(|range| range.is_unfinished),
+            end: later.next().filter(|(_, range)| range.txid <= at).map(|(start, _)| start.clone()),
+        }
+    }
+
+    fn find_span_below(&self, position: &SortKey, at: Txid) -> LiveSpan {
+        let mut span = LiveSpan::default();
+        let earlier = self.ranges.range::<SortKey, _>(..position).rev();
+        for (start, range) in earlier.take_while(|(_, range)| range.txid <= at) {
+            if range.end < *span.start.as_ref().unwrap_or(position) {
+                span.end = Some(range.end.clone());
+                break;
+            }
+            span.start = Some(start.clone());
+        }
+        span
     }
 
     /// Samples a delete by `key_hash`, the random hash of its key.

@@ -42,7 +42,7 @@ async fn cross_deletes(index: &Weak<ShardIndex>, start: &SortKey) {
     let (tenant, key) = parse_sort_key(start);
     let mut next_start = Some(key.to_vec());
     while let Some((start, shard)) = next_start.take().zip(index.upgrade()) {
-        let query = RangeQuery { tenant, prefix: &[], start: &start, limit: 1 };
+        let query = RangeQuery::new(tenant, &[], &start, 1);
         let page = shard.scan(query, shard.get_applied_txid(), "", true).await;
         next_start =
             page.ok().filter(|page| page.items.is_empty()).and_then(|page| page.next_start);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use logkv_protocol::limits::MAX_BATCH_GET_BYTES;
 use logkv_protocol::{Error, ErrorCode, HashRange, Result, Txid};
 use logkv_runtime::{prefetch_value, wait_for_prefetch, wait_for_value};
 use logkv_storage::{BucketError, MAX_QUEUE_DELAY, Priority};
@@ -192,6 +193,7 @@ pub(crate) enum ReadError {
         oldest_txid: Txid,
     },
     Bucket(BucketError),
+    BatchTooLarge,
 }
 
 impl ReadError {
@@ -222,6 +224,9 @@ impl From<ReadError> for Error {
                 error.uncached = Some(true);
                 error
             }
+            ReadError::BatchTooLarge => Error::too_large(format!(
+                "keys and their values exceed the limit of {MAX_BATCH_GET_BYTES} bytes; request fewer keys"
+            )),
             ReadError::Bucket(error) => Error::unavailable(error.get_public_message()),
         }
     }

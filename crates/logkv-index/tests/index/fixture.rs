@@ -55,7 +55,7 @@ pub fn create_put(tenant: &str, key: impl Into<String>, value: impl Into<Bytes>)
 }
 
 pub fn create_query(name: &str, limit: usize) -> RangeQuery<'_> {
-    RangeQuery { tenant: Tenant::parse(name).unwrap(), prefix: &[], start: &[], limit }
+    RangeQuery::new(Tenant::parse(name).unwrap(), &[], &[], limit)
 }
 
 impl Fixture {

@@ -6,6 +6,7 @@ mod diffs;
 mod faults;
 mod fixture;
 mod properties;
+mod ranges;
 mod shapes;
 mod sink_contract;
 mod support;

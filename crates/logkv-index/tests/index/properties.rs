@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_index::{
-    HistoryQuery, IndexConfig, IndexLog, RangeQuery, rebuild_index, run_garbage_collector,
-    verify_store,
+    Direction, HistoryQuery, IndexConfig, IndexLog, PREFIX_END, RangeQuery, rebuild_index,
+    run_garbage_collector, verify_store,
 };
 use logkv_log::record::iterate_transactions;
 use logkv_log::state::ControlRecord;
-use logkv_protocol::v1::Mutation;
+use logkv_protocol::v1::{Entry, Mutation, Version};
 use logkv_protocol::{ErrorCode, HashRange, KeySelector, Result, Tenant, TenantHash, Txid};
 use logkv_runtime::Environment;
 use logkv_storage::CacheConfig;
@@ -201,12 +201,13 @@ impl Scenario {
     async fn compare_read(&mut self, at: Txid, other: Txid) -> Result<()> {
         let (name, prefix) = (self.generate_tenant(), self.generate_key(0, 2));
         let key = self.generate_key(1, self.max_key_parts);
+        let keys: Vec<_> = (0..20).map(|_| self.generate_key(1, self.max_key_parts)).collect();
         let Self { random, nodes, model, .. } = self;
         let tenant = Tenant::parse(&name)?;
         let index = nodes[random.random_range(0..2)].0.get_shard(tenant);
         let limit = *[1, 3, 100].choose(random).unwrap();
-        let query = RangeQuery { tenant, prefix: prefix.as_bytes(), start: &[], limit };
-        match random.random_range(0..4) {
+        let query = RangeQuery::new(tenant, prefix.as_bytes(), &[], limit);
+        match random.random_range(0..7) {
             0 => {
                 let expected = model.replay_state(&name, &key, at).remove(&key);
                 assert_eq!(
@@ -216,13 +217,28 @@ impl Scenario {
                 );
             }
             1 => {
+                let state = model.replay_state(&name, "", at);
+                let find_version = |key: &String| Some((key.clone(), state.get(key)?.clone()));
+                let expected: Vec<_> = keys.iter().filter_map(find_version).collect();
+                let items = index.batch_get(tenant, &keys, at).await?.into_iter();
+                let actual = items.map(|Entry { key, value, txid }| (key, Version { value, txid }));
+                assert_eq!(Vec::from_iter(actual), expected, "{keys:?} at {at}");
+            }
+            2..=4 => {
+                let [low, high] =
+                    [0, 1].map(|index| random.random_bool(0.4).then_some(keys[index].as_bytes()));
+                let (start, end, direction) = match random.random() {
+                    true => (low.unwrap_or_default(), high, Direction::Forward),
+                    false => (high.unwrap_or(&[PREFIX_END]), low, Direction::Reverse),
+                };
+                let query = RangeQuery { start, end, direction, ..query };
                 let (delimiter, keys_only) =
                     (*["", "", "/", "b/"].choose(random).unwrap(), random.random());
-                let expected = model.scan(&name, &prefix, at, delimiter, keys_only);
+                let expected = model.scan(query, at, delimiter, keys_only);
                 let actual = scan_all(index, query, at, delimiter, keys_only).await?;
                 assert_eq!(actual, expected, "{query:?} at {at} with delimiter {delimiter:?}");
             }
-            2 => {
+            5 => {
                 let expected = model.diff(&name, &prefix, at, other);
                 assert_eq!(diff_all(index, query, at, other).await?, expected, "{at} to {other}");
             }

@@ -78,9 +78,12 @@ impl Interface for Cli {
         let arguments = match request {
             Request::Empty => bail!("no command is empty"),
             Request::Get { key, as_of } => format!("get {key} {}", format_option("as-of", *as_of)),
-            Request::Scan { start_after, limit } => {
-                format!("scan --start-after={start_after} {}", format_option("limit", *limit))
-            }
+            Request::BatchGet { keys } => format!("batch-get {}", keys.join(" ")),
+            Request::Scan { start_after, end_before, reverse, limit } => format!(
+                "scan --start-after={start_after} --end-before={end_before} {} {}",
+                if *reverse { "--reverse" } else { "" },
+                format_option("limit", *limit)
+            ),
             Request::Diff { from } => format!("diff --from={from}"),
             Request::History { key } => format!("history {}", format_option("key", key.as_ref())),
             Request::Watch { after, transaction_count, .. } => {

@@ -73,6 +73,9 @@ impl Unary {
             Operation::Get(get) => {
                 Outcome::Get(client.get(self.add_token(get)).await?.into_inner())
             }
+            Operation::BatchGet(batch) => {
+                Outcome::BatchGet(client.batch_get(self.add_token(batch)).await?.into_inner())
+            }
             Operation::Scan(scan) => {
                 Outcome::Scan(client.scan(self.add_token(scan)).await?.into_inner())
             }
@@ -155,6 +158,9 @@ impl Transport {
     async fn count_outcome(&self, operation: Operation, written: Count) -> Result<Count> {
         Ok(match self.execute_operation(operation).await? {
             Outcome::Get(response) => Count::from_sizes(response.value.map(|value| value.len())),
+            Outcome::BatchGet(batch) => {
+                Count::from_sizes(batch.items.iter().map(|entry| entry.value.len()))
+            }
             _ => written,
         })
     }
@@ -189,8 +195,18 @@ impl Interface for Grpc {
                 let get = v1::GetRequest { tenant, key, as_of: as_of.map(create_point) };
                 transport.count_outcome(Operation::Get(get), Count::default()).await
             }
-            Request::Scan { start_after, limit } => {
-                let scan = v1::ScanRequest { tenant, start_after, ..Default::default() };
+            Request::BatchGet { keys } => {
+                let batch = v1::BatchGetRequest { tenant, keys, as_of: None };
+                transport.count_outcome(Operation::BatchGet(batch), Count::default()).await
+            }
+            Request::Scan { start_after, end_before, reverse, limit } => {
+                let scan = v1::ScanRequest {
+                    tenant,
+                    start_after,
+                    end_before,
+                    reverse,
+                    ..Default::default()
+                };
                 let create_scan = |cursor, limit| {
                     Operation::Scan(v1::ScanRequest { cursor, limit, ..scan.clone() })
                 };

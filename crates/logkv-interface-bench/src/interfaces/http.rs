@@ -82,8 +82,17 @@ impl Interface for Http {
                 }
                 Ok(Count::from_rows(1, response.error_for_status()?.bytes().await?.len()))
             }
-            Request::Scan { start_after, limit } => {
-                self.read_pages(&format!("keys?start_after={start_after}"), *limit).await
+            Request::BatchGet { keys } => {
+                let body = serde_json::json!({"keys": keys}).to_string();
+                let response =
+                    client.post(format!("{tenant_url}/batch-get")).body(body).send().await?;
+                let (body, mut sizes) = (response.error_for_status()?.bytes().await?, Vec::new());
+                serde_json::from_slice::<Document>(&body)?.append_value_sizes(&mut sizes);
+                Ok(Count::from_sizes(sizes))
+            }
+            Request::Scan { start_after, end_before, reverse, limit } => {
+                let bounds = format!("start_after={start_after}&end_before={end_before}");
+                self.read_pages(&format!("keys?{bounds}&reverse={reverse}"), *limit).await
             }
             Request::Diff { from } => self.read_pages(&format!("diff?from={from}"), None).await,
             Request::History { key } => {

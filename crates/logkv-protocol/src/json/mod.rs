@@ -4,6 +4,7 @@
 //! UTF-8 and `"value_base64"` otherwise. Types that describe a write reject unknown fields, so that
 //! a misspelled `conditions` cannot turn into an unconditional write.
 
+mod batch_get;
 mod rows;
 
 use base64::Engine;
@@ -11,6 +12,7 @@ use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::batch_get::BatchGetRequest;
 pub use self::rows::{AppendJson, Entry, ScanPage, encode_lines};
 use crate::{Error, RequestId, Result, Timestamp, v1};
 

@@ -174,6 +174,14 @@ impl AppendJson for Entry<'_> {
     }
 }
 
+impl AppendJson for v1::BatchGetResponse {
+    fn append_json(&self, output: &mut Vec<u8>) {
+        let mut object = Object::open(output).add_field("read_txid", &self.read_txid);
+        append_array(object.start_field("items"), Entry::iterate_rows(&self.items, false));
+        object.close();
+    }
+}
+
 /// One page of a scan: `{"read_txid", "items", "prefixes", "next_cursor"}`.
 pub struct ScanPage<'a> {
     /// The page.

@@ -16,6 +16,7 @@ const GET_FIELD: u8 = 2;
 const PUT_FIELD: u8 = 3;
 /// The only list in a list that a node receives.
 const TRANSACT_FIELD: u8 = 5;
+const BATCH_GET_FIELD: u8 = 8;
 
 /// A decoded `RequestBatch`.
 #[derive(Debug)]
@@ -73,8 +74,11 @@ pub fn decode_requests(batch: &Bytes) -> Result<RequestBatchView<'_>> {
 
 fn read_batch(batch: &Bytes) -> Result<RequestBatchView<'_>> {
     let convert_error = |error: DecodeError| Error::invalid_argument(error.to_string());
-    check_field_count(batch, &[ITEMS_FIELD.into(), TRANSACT_FIELD.into()])
-        .map_err(convert_error)??;
+    check_field_count(
+        batch,
+        &[&[ITEMS_FIELD.into()], &[TRANSACT_FIELD.into(), BATCH_GET_FIELD.into()]],
+    )
+    .map_err(convert_error)??;
     let convert_request = |Request { id, operation }| (id, RequestView::Owned(operation));
     let mut reader = FieldReader(batch);
     let mut requests = Vec::with_capacity({ reader }.take_list(ITEMS_FIELD).count());

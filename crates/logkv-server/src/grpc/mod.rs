@@ -35,6 +35,7 @@ const MAX_PUBLIC_MESSAGE_BYTES: usize = 4 << 10;
 /// The methods of `logkv.v1`, and their names in metrics.
 const OPERATIONS: &[(&str, &str)] = &[
     ("Get", "get"),
+    ("BatchGet", "batch_get"),
     ("Put", "put"),
     ("Delete", "delete"),
     ("Transact", "transact"),

@@ -48,6 +48,13 @@ impl KeyValue for SessionService {
         Ok(self.0.transact(request.into_inner()).await?.into())
     }
 
+    async fn batch_get(
+        &self,
+        request: Request<v1::BatchGetRequest>,
+    ) -> Reply<v1::BatchGetResponse> {
+        self.admit_response(self.0.batch_get(request.into_inner()).await?)
+    }
+
     async fn scan(&self, request: Request<v1::ScanRequest>) -> Reply<v1::ScanResponse> {
         self.admit_response(self.0.scan(request.into_inner()).await?)
     }

@@ -52,7 +52,7 @@ where
 {
     pub async fn handle_request(&self, context: &Context, request: Request) -> Response {
         let Self(name, handle_call) = self;
-        let is_read = request.method() == Method::GET;
+        let is_read = request.method() == Method::GET || *name == "batch_get";
         let result = match parse_call(context, request) {
             Ok(call) => {
                 let memory = call.payload.1.clone();

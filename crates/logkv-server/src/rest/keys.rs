@@ -5,7 +5,9 @@ use bytes::Bytes;
 use http::header::{CONTENT_TYPE, ETAG, IF_MATCH, IF_NONE_MATCH};
 use http::{HeaderName, HeaderValue, StatusCode};
 use logkv_compute::{Session, expand_scan_cursor};
-use logkv_protocol::limits::{MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES};
+use logkv_protocol::limits::{
+    MAX_BATCH_GET_KEYS, MAX_KEY_BYTES, MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES,
+};
 use logkv_protocol::{Error, ErrorCode, RequestId, Result, json, v1};
 
 use super::call::{Call, Headers};
@@ -20,6 +22,8 @@ pub(super) const READ_TXID_HEADER: HeaderName = HeaderName::from_static("logkv-r
 
 /// The largest transaction with every byte escaped as `\u0000`, plus field names and indentation.
 const MAX_TRANSACTION_BODY_BYTES: usize = 6 * MAX_TRANSACTION_BYTES + (1 << 20);
+/// The same for the keys of a batch get.
+const MAX_BATCH_GET_BODY_BYTES: usize = 6 * MAX_BATCH_GET_KEYS * MAX_KEY_BYTES + (1 << 20);
 
 pub(super) async fn get_key(
     Call { session, tenant, key, mut query, headers, .. }: Call,
@@ -96,6 +100,13 @@ pub(super) async fn transact(call: Call) -> Result<Response> {
     commit_transaction(&call.session, request).await
 }
 
+pub(super) async fn batch_get(call: Call) -> Result<Response> {
+    call.query.reject_unknown()?;
+    let body: json::BatchGetRequest = call.payload.read_json(MAX_BATCH_GET_BODY_BYTES).await?;
+    let response = call.session.batch_get(body.into_message(call.tenant)?).await?;
+    Ok(create_page_response(&response, estimate_json_size(&response)))
+}
+
 pub(super) async fn scan_keys(Call { session, tenant, mut query, .. }: Call) -> Result<Response> {
     let mut request = v1::ScanRequest {
         tenant,
@@ -103,6 +114,8 @@ pub(super) async fn scan_keys(Call { session, tenant, mut query, .. }: Call) -> 
         as_of: query.take_point("as_of")?,
         limit: query.take_integer("limit")?,
         start_after: query.take_text("start_after"),
+        end_before: query.take_text("end_before"),
+        reverse: query.take_flag("reverse")?,
         cursor: query.take_text("cursor"),
         delimiter: query.take_text("delimiter"),
         keys_only: query.take_flag("keys_only")?,

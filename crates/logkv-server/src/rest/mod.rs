@@ -78,6 +78,7 @@ fn create_router(context: Arc<Context>, config: &ServerConfig) -> Router {
         // The wildcard does not match the empty key, which needs an error of its own.
         .route("/v1/tenants/{tenant}/keys/", key_routes)
         .route("/v1/tenants/{tenant}/keys", get(Operation("scan", keys::scan_keys)))
+        .route("/v1/tenants/{tenant}/batch-get", post(Operation("batch_get", keys::batch_get)))
         .route("/v1/tenants/{tenant}/diff", get(Operation("diff", keys::diff_keys)))
         .route("/v1/tenants/{tenant}/transactions", post(Operation("transact", keys::transact)))
         .route("/v1/tenants/{tenant}/history", get(Operation("history", changes::replay_history)))

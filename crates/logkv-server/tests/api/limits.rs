@@ -19,11 +19,12 @@ fn create_mutations(count: usize) -> Vec<Mutation> {
 }
 
 /// Returns the result of each operation that takes a point.
-async fn use_point(api: &Api, point: Option<Point>) -> [Result<()>; 7] {
+async fn use_point(api: &Api, point: Option<Point>) -> [Result<()>; 8] {
     let create_diff = |from, to| v1::DiffRequest { from, to, ..Default::default() };
     let now = Some(Point::from_time("-0s"));
     [
         api.get("key", point.clone()).await.map(drop),
+        api.batch_get(&["key".into()], point.clone()).await.map(drop),
         api.scan(v1::ScanRequest { as_of: point.clone(), ..Default::default() }).await.map(drop),
         api.diff(create_diff(point.clone(), None)).await.map(drop),
         api.diff(create_diff(now, point.clone())).await.map(drop),
@@ -127,7 +128,7 @@ async fn point_outside_the_log_is_refused_by_every_operation() {
     let txid = cluster.admin.put("acme", "key", "").await.unwrap().txid;
     let future_time = Timestamp::from(SystemTime::now()) + Duration::from_secs(3600);
     for api in cluster.list_tenant_apis("acme", ADMIN_TOKEN) {
-        assert_eq!(use_point(&api, create_point(txid)).await, [const { Ok(()) }; 7], "{api:?}");
+        assert_eq!(use_point(&api, create_point(txid)).await, [const { Ok(()) }; 8], "{api:?}");
         for result in use_point(&api, create_point((1 << 53) - 1)).await {
             assert!(expect_error(result, FutureTxid, &api).committed_txid >= Some(txid));
         }

@@ -11,6 +11,7 @@ mod model;
 mod nginx;
 mod operations;
 mod parsers;
+mod ranges;
 mod rest;
 mod support;
 mod tls;

@@ -136,11 +136,26 @@ impl Workload {
         );
     }
 
+    async fn check_batch_get(&mut self) {
+        let (api, (as_of, txid)) = (self.choose_api(), self.choose_snapshot());
+        let key_count = *[0, 1, 30, 200].choose(&mut self.random).unwrap();
+        let keys: Vec<_> = (0..key_count).map(|_| self.generate_text(1..=3)).collect();
+        let state = self.log.compute_state(txid, "");
+        let find_entry = |key: &String| {
+            let v1::Version { value, txid } = state.get(key)?.clone();
+            Some(v1::Entry { key: key.clone(), value, txid })
+        };
+        let expected: Vec<_> = keys.iter().filter_map(find_entry).collect();
+        assert_eq!(api.batch_get(&keys, as_of).await.unwrap().items, expected, "{api:?} {txid}");
+    }
+
     async fn check_scan(&mut self) {
         let (as_of, txid) = self.choose_snapshot();
         let request = v1::ScanRequest {
             prefix: self.generate_text(0..=1),
             start_after: self.generate_text(0..=2),
+            end_before: self.generate_text(0..=2),
+            reverse: self.random.random(),
             delimiter: ["", "", "/", "ab"].choose(&mut self.random).unwrap().to_string(),
             keys_only: self.random.random(),
             limit: Some(self.random.random_range(1..=20)),
@@ -206,6 +221,8 @@ impl Workload {
             watches.push((api, selector, after, watch.unwrap().1));
             for _ in 0..2 {
                 self.check_get().await;
+                self.check_batch_get().await;
+                self.check_scan().await;
                 self.check_scan().await;
                 self.check_diff().await;
                 self.check_history().await;
@@ -220,9 +237,10 @@ impl Workload {
     }
 }
 
-fn compute_scan(state: State, request: &v1::ScanRequest) -> (Vec<v1::Entry>, Vec<String>) {
-    let v1::ScanRequest { prefix, delimiter, start_after, keys_only, .. } = request;
+fn compute_scan(mut state: State, request: &v1::ScanRequest) -> (Vec<v1::Entry>, Vec<String>) {
+    let v1::ScanRequest { prefix, delimiter, start_after, end_before, keys_only, .. } = request;
     let (mut items, mut prefixes) = (Vec::new(), BTreeSet::new());
+    state.retain(|key, _| end_before.is_empty() || key < end_before);
     for (key, v1::Version { value, txid }) in state {
         match key[prefix.len()..].find(delimiter).filter(|_| !delimiter.is_empty()) {
             Some(index) => {
@@ -236,7 +254,12 @@ fn compute_scan(state: State, request: &v1::ScanRequest) -> (Vec<v1::Entry>, Vec
         }
     }
     items.retain(|item| item.key > *start_after);
-    (items, prefixes.into_iter().filter(|prefix| prefix > start_after).collect())
+    let mut prefixes: Vec<_> = prefixes.into_iter().filter(|prefix| prefix > start_after).collect();
+    if request.reverse {
+        items.reverse();
+        prefixes.reverse();
+    }
+    (items, prefixes)
 }
 
 fn compute_diff(from: &State, to: &State) -> Vec<v1::Difference> {

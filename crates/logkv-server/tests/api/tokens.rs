@@ -10,7 +10,7 @@ use serde_json::json;
 use crate::support::http_client::read_lines;
 use crate::support::*;
 
-async fn create_token(
+pub async fn create_token(
     cluster: &Cluster,
     scope: Scope,
     prefix: &str,
@@ -30,6 +30,7 @@ async fn read_name(api: &Api, name: &str) -> Vec<Result<()>> {
     let (prefix, from) = (name.to_owned(), create_point(0));
     vec![
         api.get(name, None).await.map(drop),
+        api.batch_get(&[name.into()], None).await.map(drop),
         api.scan(v1::ScanRequest { prefix: prefix.clone(), ..Default::default() }).await.map(drop),
         api.diff(v1::DiffRequest { prefix, from, ..Default::default() }).await.map(drop),
         api.read_history(select_prefix(name), None, None).await.map(drop),

@@ -156,8 +156,10 @@ impl Workload {
         match self.random.draw_index(100) {
             0..42 => self.send_random_write(client, tenant).await,
             42..67 => drop(self.get_value(client, tenant, &key, Snapshot::Latest).await),
-            67..80 => drop(self.get_value(client, tenant, &key, snapshot).await),
-            80..90 => drop(self.scan_prefix(client, tenant, prefix, snapshot).await),
+            67..70 => drop(self.get_batch(client, tenant, snapshot).await),
+            70..80 => drop(self.get_value(client, tenant, &key, snapshot).await),
+            80..84 => drop(self.scan_range(client, tenant, prefix, snapshot).await),
+            84..90 => drop(self.scan_prefix(client, tenant, prefix, snapshot).await),
             90..92 => drop(self.scan_with_delimiter(client, tenant, snapshot).await),
             92..95 => drop(self.diff_prefix(client, tenant, prefix).await),
             _ => drop(self.replay_history(client, tenant, self.choose_selector(), snapshot).await),

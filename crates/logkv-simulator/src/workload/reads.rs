@@ -1,12 +1,13 @@
-//! Gets, scans and diffs.
+//! Gets, batch gets, scans and diffs.
 
 use std::collections::BTreeSet;
 
 use anyhow::ensure;
 use futures::TryStreamExt;
-use logkv_check::{Get, KeyValue, Operation, Scan};
+use logkv_check::{BatchGet, Get, KeyValue, Operation, Scan};
 use logkv_client::v1::{
-    DiffRequest, Difference, GetRequest, GetResponse, ScanRequest, ScanResponse,
+    BatchGetRequest, BatchGetResponse, DiffRequest, Difference, Entry, GetRequest, GetResponse,
+    ScanRequest, ScanResponse,
 };
 use logkv_client::{Client, Result, Txid};
 
@@ -59,6 +60,32 @@ impl Workload {
         Ok(response)
     }
 
+    /// Reads random keys, which may repeat, at `snapshot`.
+    pub(super) async fn get_batch(
+        &self,
+        client: &Client,
+        tenant: &str,
+        snapshot: Snapshot,
+    ) -> Result<()> {
+        let invocation = self.create_invocation();
+        let keys: Vec<_> = (0..=self.random.draw_index(20)).map(|_| self.choose_key()).collect();
+        let request = BatchGetRequest {
+            tenant: tenant.into(),
+            keys: keys.clone(),
+            as_of: snapshot.to_point(),
+        };
+        let BatchGetResponse { read_txid, items } = client
+            .batch_get(request)
+            .await
+            .inspect_err(|error| self.check_error(tenant, invocation, snapshot, error))?;
+        self.check_snapshot(snapshot, read_txid);
+        self.count_event("batch gets");
+        let (rows, as_of_txid) = (convert_items(&items), snapshot.get_recorded_txid(read_txid));
+        let batch = BatchGet { keys, rows, as_of_txid, read_txid: Some(read_txid) };
+        self.add_record(tenant, invocation, Operation::BatchGet(batch), None);
+        Ok(())
+    }
+
     /// Reads every page of `prefix` at `snapshot`, and returns the number of rows.
     pub async fn scan_prefix(
         &self,
@@ -67,22 +94,51 @@ impl Workload {
         prefix: &str,
         snapshot: Snapshot,
     ) -> Result<usize> {
+        let scan = Scan { prefix: prefix.into(), ..Scan::default() };
+        self.record_scan(client, tenant, scan, snapshot).await
+    }
+
+    /// Like [`Self::scan_prefix`], with random bounds, and mostly in reverse.
+    pub(super) async fn scan_range(
+        &self,
+        client: &Client,
+        tenant: &str,
+        prefix: &str,
+        snapshot: Snapshot,
+    ) -> Result<usize> {
+        let [start_after, end_before] =
+            [(); 2].map(|()| self.random.draw_bool(0.4).then(|| self.choose_key()));
+        let reverse = self.random.draw_bool(0.75);
+        let scan =
+            Scan { prefix: prefix.into(), start_after, end_before, reverse, ..Scan::default() };
+        self.record_scan(client, tenant, scan, snapshot).await
+    }
+
+    /// Sends the request that `scan` describes, and records it with its result.
+    async fn record_scan(
+        &self,
+        client: &Client,
+        tenant: &str,
+        scan: Scan,
+        snapshot: Snapshot,
+    ) -> Result<usize> {
         let invocation = self.create_invocation();
-        let request =
-            ScanRequest { tenant: tenant.into(), prefix: prefix.into(), ..Default::default() };
+        let request = ScanRequest {
+            tenant: tenant.into(),
+            prefix: scan.prefix.clone(),
+            start_after: scan.start_after.clone().unwrap_or_default(),
+            end_before: scan.end_before.clone().unwrap_or_default(),
+            reverse: scan.reverse,
+            ..Default::default()
+        };
         let ScanResponse { read_txid, items, .. } =
             self.read_pages(client, invocation, snapshot, request).await?;
-        let rows = items.iter().map(|item| KeyValue {
-            key: item.key.clone(),
-            value_hash: Some(compute_digest(&item.value)),
-        });
         let scan = Scan {
-            prefix: prefix.into(),
             as_of_txid: snapshot.get_recorded_txid(read_txid),
-            rows: rows.collect(),
+            rows: convert_items(&items),
             has_more: Some(false),
             read_txid: Some(read_txid),
-            ..Scan::default()
+            ..scan
         };
         self.add_record(tenant, invocation, Operation::Scan(scan), None);
         Ok(items.len())
@@ -172,4 +228,12 @@ impl Workload {
         });
         Ok(())
     }
+}
+
+fn convert_items(items: &[Entry]) -> Vec<KeyValue> {
+    let convert_item = |item: &Entry| KeyValue {
+        key: item.key.clone(),
+        value_hash: Some(compute_digest(&item.value)),
+    };
+    items.iter().map(convert_item).collect()
 }

@@ -242,7 +242,13 @@ fn create_step(request: &Request, metrics: &Metrics, selections: &[Option<Select
         Operation::Scan { prefix, row_count, age_us } => {
             let selection = selections[prefix as usize].clone().expect("the tenant is planned");
             let first_key = selection.keys.start;
-            Action::Scan(Box::new(Scan { selection, first_key, row_count, age_us }))
+            Action::Scan(Box::new(Scan {
+                selection,
+                first_key,
+                row_count,
+                age_us,
+                is_reverse: false,
+            }))
         }
     };
     let metric = metrics.select_metric(request);

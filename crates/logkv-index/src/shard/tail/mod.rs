@@ -20,9 +20,9 @@ use logkv_runtime::{Environment, HashMap, prefetch_value};
 use smallvec::SmallVec;
 
 use super::dead_ranges::{DeadRange, DeadRanges};
-use crate::NewTimers;
 use crate::layer::{SortKey, parse_sort_key};
 use crate::memory::RowKey;
+use crate::{Direction, NewTimers};
 
 /// Bytes of one slice, which is named by its wrapping sequence number.
 #[derive(Clone, Copy, Debug)]
@@ -369,12 +369,20 @@ impl Tail {
         true
     }
 
-    /// Returns a tenant's keys from `start` on.
-    pub fn iterate_keys(&self, tenant: Tenant<'_>, start: &[u8]) -> impl Iterator<Item = &[u8]> {
+    /// Returns a tenant's keys from the boundary `start` on.
+    pub fn iterate_keys(
+        &self,
+        tenant: Tenant<'_>,
+        start: &[u8],
+        direction: Direction,
+    ) -> impl Iterator<Item = &[u8]> {
         let keys = self.tenants.get(tenant.name).map(|tenant_tail| {
             let start =
                 OrderedKey::new(start, RowKey::new(self.seed, tenant, start).encode()[..].into());
-            tenant_tail.encoded_keys.range((Bound::Included(start), Bound::Unbounded))
+            direction.order_items(tenant_tail.encoded_keys.range(match direction {
+                Direction::Forward => (Bound::Included(start), Bound::Unbounded),
+                Direction::Reverse => (Bound::Unbounded, Bound::Excluded(start)),
+            }))
         });
         let key_offset = tenant.name.len() + 1;
         keys.into_iter().flatten().map(move |key| &key.encoded_key[key_offset..])
@@ -397,8 +405,10 @@ impl Tail {
                 .any(|version| version.value.is_some())
         };
         let end = parse_sort_key(&range.end).1;
-        let put_key =
-            self.iterate_keys(tenant, start).take_while(|key| *key < end).find(has_later_put);
+        let put_key = self
+            .iterate_keys(tenant, start, Direction::Forward)
+            .take_while(|key| *key < end)
+            .find(has_later_put);
         if let Some(key) = put_key {
             (range.end, range.is_unfinished) = (SortKey::new(tenant, key), false);
         }

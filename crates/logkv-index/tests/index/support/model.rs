@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use logkv_index::{Direction, PREFIX_END, RangeQuery};
 use logkv_protocol::v1::{Difference, Entry, Transaction, Version};
 use logkv_protocol::{KeySelector, Txid};
 
@@ -31,21 +32,27 @@ impl Model {
     /// Returns the items and the collapsed prefixes of a scan.
     pub fn scan(
         &self,
-        tenant: &str,
-        prefix: &str,
+        query: RangeQuery<'_>,
         at: Txid,
         delimiter: &str,
         keys_only: bool,
     ) -> (Vec<Entry>, Vec<String>) {
         let (mut items, mut prefixes) = (Vec::new(), BTreeSet::new());
-        for (key, Version { value, txid }) in self.replay_state(tenant, prefix, at) {
+        let prefix = str::from_utf8(query.prefix).unwrap();
+        let range = match query.direction {
+            Direction::Forward => query.start..query.end.unwrap_or(&[PREFIX_END]),
+            Direction::Reverse => query.end.unwrap_or_default()..query.start,
+        };
+        let mut state = self.replay_state(query.tenant.name, prefix, at);
+        state.retain(|key, _| range.contains(&key.as_bytes()));
+        for (key, Version { value, txid }) in query.direction.order_items(state.into_iter()) {
             match key[prefix.len()..].split_once(delimiter).filter(|_| !delimiter.is_empty()) {
                 Some((name, _)) => drop(prefixes.insert(format!("{prefix}{name}{delimiter}"))),
                 None if keys_only => items.push(Entry { key, txid, ..Entry::default() }),
                 None => items.push(Entry { key, value, txid }),
             }
         }
-        (items, prefixes.into_iter().collect())
+        (items, query.direction.order_items(prefixes.into_iter()).collect())
     }
 
     pub fn diff(&self, tenant: &str, prefix: &str, from: Txid, to: Txid) -> Vec<Difference> {

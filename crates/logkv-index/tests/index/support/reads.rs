@@ -26,7 +26,8 @@ pub async fn scan_all(
             }
         };
         assert!(page.items.len() + page.prefixes.len() <= query.limit);
-        assert!(page.next_start.as_ref().is_none_or(|next| *next > start), "a page must advance");
+        let is_later = |next: &[u8]| query.direction.compare_keys(next, &start).is_gt();
+        assert!(page.next_start.as_deref().is_none_or(is_later), "a page must advance");
         items.extend(page.items);
         prefixes.extend(page.prefixes);
         next_start = page.next_start;

@@ -133,6 +133,9 @@ impl Api {
             Operation::Get(get) => {
                 grpc.get(self.create_authorized_request(get)).await?.map(Outcome::Get)
             }
+            Operation::BatchGet(batch) => {
+                grpc.batch_get(self.create_authorized_request(batch)).await?.map(Outcome::BatchGet)
+            }
             Operation::Scan(scan) => {
                 grpc.scan(self.create_authorized_request(scan)).await?.map(Outcome::Scan)
             }
@@ -173,6 +176,18 @@ impl Api {
         let request = v1::GetRequest { tenant: self.tenant.clone(), key: key.into(), as_of };
         let Outcome::Get(response) = self.execute(Operation::Get(request)).await? else {
             panic!("the outcome is not that of a get");
+        };
+        Ok(response)
+    }
+
+    pub async fn batch_get(
+        &self,
+        keys: &[String],
+        as_of: Option<v1::Point>,
+    ) -> Result<v1::BatchGetResponse> {
+        let request = v1::BatchGetRequest { tenant: self.tenant.clone(), keys: keys.into(), as_of };
+        let Outcome::BatchGet(response) = self.execute(Operation::BatchGet(request)).await? else {
+            panic!("expected the response of a batch get");
         };
         Ok(response)
     }

@@ -59,6 +59,9 @@ fn encode_text(text: &str) -> String {
 pub async fn execute_operation(client: &HttpClient, operation: Operation) -> Result<Outcome> {
     let (method, target, request_id, body) = match operation {
         Operation::Get(request) => return get_key(client, request).await.map(Outcome::Get),
+        Operation::BatchGet(request) => {
+            return get_keys(client, request).await.map(Outcome::BatchGet);
+        }
         Operation::Scan(request) => return scan_keys(client, request).await.map(Outcome::Scan),
         Operation::Diff(request) => return diff_keys(client, request).await.map(Outcome::Diff),
         Operation::Put(put) => {
@@ -111,21 +114,42 @@ async fn get_key(client: &HttpClient, request: v1::GetRequest) -> Result<v1::Get
     Ok(v1::GetResponse { value, txid, read_txid })
 }
 
+async fn get_keys(
+    client: &HttpClient,
+    request: v1::BatchGetRequest,
+) -> Result<v1::BatchGetResponse> {
+    let mut body = json!({"keys": request.keys});
+    match request.as_of.and_then(|point| point.kind) {
+        Some(v1::point::Kind::Txid(txid)) => body["as_of"] = txid.into(),
+        Some(v1::point::Kind::Time(time)) => body["as_of_time"] = time.into(),
+        None => {}
+    }
+    let target = Target::new(&request.tenant, "batch-get");
+    let response = parse_reply(&client.send("POST", &target.0, &[], body.to_string()).await)?;
+    let items = parse_list(&response["items"], parse_entry);
+    Ok(v1::BatchGetResponse { read_txid: parse_u64(&response["read_txid"]), items })
+}
+
+fn parse_entry(entry: &Value) -> v1::Entry {
+    v1::Entry {
+        key: parse_text(&entry["key"]),
+        value: parse_value(entry).unwrap_or_default(),
+        txid: parse_u64(&entry["txid"]),
+    }
+}
+
 async fn scan_keys(client: &HttpClient, request: v1::ScanRequest) -> Result<v1::ScanResponse> {
     let target = Target::new(&request.tenant, "keys")
         .add_text("prefix", &request.prefix)
         .add_point("as_of", request.as_of)
         .add_option("limit", request.limit)
         .add_text("start_after", &request.start_after)
+        .add_text("end_before", &request.end_before)
+        .add_option("reverse", request.reverse.then_some(true))
         .add_text("cursor", &request.cursor)
         .add_text("delimiter", &request.delimiter)
         .add_option("keys_only", request.keys_only.then_some(true));
     let page = parse_reply(&client.get(&target.0).await)?;
-    let parse_entry = |entry: &Value| v1::Entry {
-        key: parse_text(&entry["key"]),
-        value: parse_value(entry).unwrap_or_default(),
-        txid: parse_u64(&entry["txid"]),
-    };
     Ok(v1::ScanResponse {
         read_txid: parse_u64(&page["read_txid"]),
         items: parse_list(&page["items"], parse_entry),
