@@ -25,6 +25,10 @@ pub const LISTEN_BACKLOG: u32 = 8192;
 /// The kernel closes a connection whose peer acknowledges or accepts no byte for this long. This
 /// releases peers that vanish under a protocol without pings, such as HTTP/1.
 const PEER_TIMEOUT: Duration = Duration::from_secs(120);
+/// The kernel would otherwise accept megabytes for each peer that does not read. Bytes in flight do
+/// not count, so this does not limit the window.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
 
 /// The operating system and a Tokio runtime.
 pub struct SystemPlatform {
@@ -145,5 +149,7 @@ fn configure_stream(stream: TcpStream) -> io::Result<Connection> {
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(PEER_TIMEOUT / 2))?;
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(PEER_TIMEOUT))?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     Ok(Box::new(stream))
 }
