@@ -50,12 +50,6 @@ pub trait Platform: Send + Sync {
     fn is_simulated(&self) -> bool {
         true
     }
-
-    /// Returns the share of the time since the calling thread's previous sample for which it was
-    /// runnable without a core, if that is known.
-    fn sample_core_wait(&self) -> Option<f64> {
-        None
-    }
 }
 
 /// A deadline passed before the future completed.
@@ -140,11 +134,6 @@ impl Environment {
     /// See [`Platform::is_simulated`].
     pub fn is_simulated(&self) -> bool {
         self.platform.is_simulated()
-    }
-
-    /// See [`Platform::sample_core_wait`].
-    pub fn sample_core_wait(&self) -> Option<f64> {
-        self.platform.sample_core_wait()
     }
 
     /// See [`Platform::get_random_u64`].

@@ -92,10 +92,6 @@ impl Platform for SystemPlatform {
         false
     }
 
-    fn sample_core_wait(&self) -> Option<f64> {
-        crate::core_wait::sample_core_wait(self.get_instant())
-    }
-
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
         // A new thread inherits its creator's priority, so each runtime uses its own threads.
         Handle::try_current().as_ref().unwrap_or(&self.runtime).spawn_blocking(work);

@@ -156,7 +156,6 @@ pub(crate) async fn run_admission_controller(state: Arc<NodeState>) {
         let now = environment.get_instant();
         let delay = (now - deadline).saturating_sub(get_wake_interval());
         state.admission.update_limits(&mut detector, now, delay);
-        state.changes.replay_pacer.sample_thread(environment);
     }
 }
 

@@ -11,7 +11,6 @@ mod encoding;
 mod mailbox;
 mod multiplexer;
 mod outbox;
-mod pacing;
 mod page_store;
 mod read_ahead;
 mod relay;
@@ -33,7 +32,6 @@ use self::budget::BufferBudget;
 pub(crate) use self::dispatcher::Dispatcher;
 pub use self::encoding::EncodedBatch;
 pub(crate) use self::mailbox::SubscriptionEnd;
-use self::pacing::ReplayPacer;
 use self::page_store::PageStore;
 use self::relay::Relays;
 use crate::Session;
@@ -66,7 +64,6 @@ pub(crate) struct ChangeResources {
     page_reads: Semaphore,
     pages: Arc<PageStore>,
     read_ahead_pages: Arc<Semaphore>,
-    pub replay_pacer: ReplayPacer,
     outbox_count: AtomicU64,
 }
 
@@ -78,7 +75,6 @@ impl ChangeResources {
             page_reads: Semaphore::new(MAX_PAGE_READS),
             pages: PageStore::new(PAGE_BUFFER_MULTIPLE * watch_buffer_bytes),
             read_ahead_pages: Arc::new(Semaphore::new(MAX_READ_AHEAD_PAGES)),
-            replay_pacer: ReplayPacer::default(),
             outbox_count: 0.into(),
         }
     }

@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use futures::future::OptionFuture;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use logkv_index::{HistoryQuery, HistoryRecords, ShardIndex};
 use logkv_protocol::limits::{BATCH_SIZE_BYTES, STREAM_WINDOW_BYTES};
-use logkv_protocol::{Error, Result, TenantHash, Txid, v1};
+use logkv_protocol::{Error, Result, Txid, v1};
 use logkv_runtime::ThreadPool;
 
 use super::Topic;
@@ -171,11 +170,8 @@ impl Session {
     /// Replays the transactions of a txid range. The first batch has none, and names the range.
     pub async fn history(&self, request: v1::HistoryRequest) -> Result<BatchStream> {
         let topic = self.authorize_topic(&request.tenant, request.selector.clone())?;
-        let (state, hash) = (self.get_state(), topic.tenant_hash);
-        let batches = state.limit_wait(self.start_history(topic.clone(), request)).await?;
-        // A node that forwards a replay paces it itself.
-        let batches =
-            if self.is_forwarded() { batches } else { pace_batches(state.clone(), hash, batches) };
+        let batches = self.start_history(topic.clone(), request);
+        let batches = self.get_state().limit_wait(batches).await?;
         let (session, mut resume_txid) = (self.clone(), None);
         let batches = batches.map(move |batch| {
             let batch = batch.and_then(|batch| {
@@ -249,22 +245,6 @@ impl Session {
             .map_ok(move |batch| EncodedBatch { through_txid: Some(through), ..batch })
             .boxed())
     }
-}
-
-/// The delay follows its batch, which would otherwise wait without counting against the tenant's memory.
-fn pace_batches(state: Arc<NodeState>, hash: TenantHash, batches: BatchStream) -> BatchStream {
-    let batches = stream::try_unfold(
-        (state, batches, None),
-        move |(state, mut batches, instant)| async move {
-            let (environment, pacer) = (&state.environment, &state.changes.replay_pacer);
-            OptionFuture::from(Option::map(instant, |instant| environment.sleep_until(instant)))
-                .await;
-            let Some(batch) = batches.try_next().await? else { return Ok(None) };
-            let instant = pacer.schedule_batch(hash, batch.get_size(), environment.get_instant());
-            Ok(Some((batch, (state, batches, instant))))
-        },
-    );
-    batches.boxed()
 }
 
 fn end_after_error(

@@ -91,7 +91,6 @@ pub(crate) async fn run_replica_manager(state: Arc<NodeState>) {
             biased;
             () = &mut tick => {
                 manager.check_watches();
-                state.changes.replay_pacer.sample_thread(environment);
                 tick = environment.sleep(TICK_INTERVAL);
             }
             _ = views.changed() => {}
