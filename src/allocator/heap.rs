@@ -35,6 +35,10 @@ pub fn purge_dirty_pages() {
     }
 }
 
+/// Held by each test that purges the process's heap.
+#[cfg(test)]
+pub(super) static HEAP_TEST_LOCK: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -42,6 +46,7 @@ mod tests {
     #[test]
     fn freed_block_is_dirty_until_it_is_purged() {
         const SIZE_BYTES: u64 = 1 << 30;
+        let _guard = HEAP_TEST_LOCK.lock();
         // Its pages are never touched.
         let block = std::hint::black_box(Vec::<u8>::with_capacity(SIZE_BYTES as usize));
         assert!(get_heap_size().unwrap().allocated_bytes >= SIZE_BYTES);

@@ -11,10 +11,11 @@ use parking_lot::Mutex;
 use rustix::mm::{Advice, madvise};
 use tikv_jemalloc_ctl::raw;
 
+use super::huge_pages::{HUGE_PAGE_BYTES, install_purge_hook};
+
 const RESERVE_BYTES: std::ops::RangeInclusive<usize> = 32 << 20..=256 << 20;
 /// The reserve is this share of the resident memory, so a small process has none.
 const RESIDENT_BYTES_PER_RESERVED_BYTE: usize = 8;
-const HUGE_PAGE_BYTES: usize = 2 << 20;
 const INTERVAL: Duration = Duration::from_millis(100);
 /// For a process without a reserve, of which a machine may run hundreds.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,6 +27,7 @@ pub fn start_prefaulting() -> std::io::Result<()> {
     // Huge pages would triple the memory of a small process.
     rustix::thread::disable_transparent_huge_pages(true).ok();
     logkv_runtime::set_request_thread_hook(create_request_arena);
+    install_purge_hook(0);
     spawn_prefaulting(|| prefault_reserve(1))
 }
 
@@ -42,6 +44,7 @@ fn create_request_arena() {
     #[allow(unsafe_code, reason = "jemalloc's arena controls have no safe form")]
     // SAFETY: the value of this control is an unsigned int.
     let Ok(arena) = (unsafe { raw::read::<c_uint>(b"arenas.create\0") }) else { return };
+    install_purge_hook(arena);
     select_arena(arena);
     let mut arenas = REQUEST_ARENAS.lock();
     arenas.push(arena);
