@@ -35,5 +35,27 @@ A create-if-absent succeeds on the copy as it does on the original, so the commi
 The rejected options were not built. A write whose upload overlaps the replacement can still be acknowledged; it is lost like the
 writes before it.
 
+A commit now waits for the slower of two requests, so a check that an upload waits for is repeated. The table has the mean time for which an upload waited
+after its PUT, on virtual time with one seed. Dense is a write every 5 ms (17,100 segments), and sparse one every 400 ms (4,800).
+
+| Repeated after | Reference: dense, sparse | Degraded: dense, sparse | Half of the HEADs get 503: dense, sparse | HEADs per segment: dense, sparse |
+|---|---|---|---|---|
+| 50 ms | 0, 0.87 ms | 0, 0.90 ms | 0.11, 21.6 ms | 1.00, 1.95 |
+| 20 ms | 0, 0.05 ms | 0.00, 0.06 ms | 0.06, 3.2 ms | 1.01, 3.45 |
+| 10 ms, chosen | 0, 0 ms | 0, 0.002 ms | 0.06, 0.38 ms | 1.01, 5.42 |
+
+At 10 ms the reference profile's p50 and p99 equal those without checks: 181 and 207 ms dense, 154 and 202 ms sparse. The repetitions occur only while
+uploads are rare. They were measured without the later backoff, which adds 10 ms for every ten unanswered checks. A bucket that refuses every read now stops writes too.
+
 A sequencer remembers the furthest head that it has seen, also as a standby, and verifies that header before it seals anything.
 Processes that all start after the restore know nothing of the lost part, which is what a deliberate restore needs.
+
+A node that outlives all sequencers would combine its cache with txids that were assigned again. Each sequencer therefore sends its claimant ID,
+its predecessor's and its first txid. An ordinary handoff needs no bucket request; after a skipped epoch the node reads the claim that it knew.
+The first version compared only commit marks, and its test failed: a node can acknowledge a write before any mark covers it. It also left out the node
+that reads the bucket without a sequencer, which now makes the same comparison.
+
+## A rewritten `store`
+
+The handshake key includes the object's modification time, which tells a copy from the original. Removing it would let a copy join
+the original again, so a process instead reads the time again after a failed handshake.

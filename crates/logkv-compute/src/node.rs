@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use logkv_index::{IndexConfig, IndexContext};
 use logkv_log::audit::RetainedLog;
-use logkv_log::feed::{LatestTxid, LogClient, create_timeout_error};
+use logkv_log::feed::{LatestTxid, LogClient};
 use logkv_log::format::StoreDescriptor;
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::pipeline::compute_clock_id;
@@ -118,6 +118,7 @@ impl NodeState {
         txid: LatestTxid,
     ) -> impl Future<Output = Result<Txid>> + Send + use<> {
         let (environment, barrier) = (self.environment.clone(), txid.wait_for_txid());
+        let create_timeout_error = self.log.get_timeout_error_factory();
         async move {
             let reply = environment.timeout(AVAILABILITY_TIMEOUT, barrier).await;
             reply.map_err(|_| create_timeout_error())
@@ -197,6 +198,11 @@ impl Node {
         state.routing.is_complete()
             && !state.shutdown.is_cancelled()
             && (state.log.is_connected() || state.log.is_log_halted())
+    }
+
+    /// See [`LogClient::get_log_damage`].
+    pub fn get_log_damage(&self) -> Option<String> {
+        self.get_state().log.get_log_damage()
     }
 
     /// Prepares for an exit: releases the shards, ends the watches, and lets the pipelines finish their requests.

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -9,10 +10,12 @@ use futures::stream::FuturesUnordered;
 use logkv_runtime::Backoff;
 
 use super::fallback::follow_bucket;
+use super::lineage::KnownLog;
 use super::{Link, Shared};
 use crate::format::{Epoch, EpochClaim};
 use crate::wire::{
-    ClusterView, NodeMessage, Purpose, Receiver, Sender, SequencerMessage, open_connection,
+    ClusterView, EpochOrigin, NodeMessage, Purpose, Receiver, Sender, SequencerMessage,
+    open_connection,
 };
 
 /// A lease is checked against a heartbeat, so they are several to a lease.
@@ -22,16 +25,24 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
 /// A standby that has lost the active sequencer leaves the view, but may still be the successor.
 const MAX_KNOWN_ADDRESSES: usize = 8;
 
-type Connection = (Sender<NodeMessage>, Receiver, Arc<ClusterView>);
+/// A connection, or the log that this node has read and the sequencer does not continue.
+type Connection = Result<(Sender<NodeMessage>, Receiver, Arc<ClusterView>, EpochOrigin), KnownLog>;
 
 pub(super) async fn run_control_connection(shared: Arc<Shared>) {
-    let mut addresses = Vec::new();
+    let (mut addresses, mut known_log) = (Vec::new(), None);
     loop {
-        let (sender, receiver, view) = tokio::select! {
+        let connection = tokio::select! {
             biased;
-            connection = find_sequencer(&shared, addresses.clone()) => connection,
-            never = follow_bucket(&shared) => match never {},
+            connection = find_sequencer(&shared, addresses.clone(), known_log) => connection,
+            never = follow_bucket(&shared, known_log) => match never {},
         };
+        let (sender, receiver, view, origin) = match connection {
+            Ok(connection) => connection,
+            Err(lost_log) => return stop_serving(&shared, lost_log).await,
+        };
+        // The bucket may have shown a txid of a later epoch.
+        let initial_txid = shared.get_committed_txid();
+        shared.channel.lock().log_damage = None;
         let link = Link { epoch: view.epoch, address: view.sequencer_addresses[0].clone() };
         tracing::info!(%link.epoch, link.address, "connected to the sequencer");
         shared.fallback.log.send_replace(None);
@@ -48,7 +59,27 @@ pub(super) async fn run_control_connection(shared: Arc<Shared>) {
         shared.channel.lock().sender = None;
         shared.link.send_replace(None);
         shared.write_link.send_replace(None);
+        let (acknowledgement_epoch, acknowledged_txid) = *shared.last_acknowledgement.lock();
+        let txids = [
+            known_log.map(|log| log.committed_txid),
+            Some(shared.get_committed_txid()).filter(|txid| *txid > initial_txid),
+            (acknowledgement_epoch <= origin.epoch).then_some(acknowledged_txid),
+        ];
+        let committed_txid = txids.into_iter().flatten().fold(origin.start_txid, Ord::max);
+        known_log = Some(KnownLog { origin, committed_txid });
     }
+}
+
+/// Refuses every later request, since the txids of `lost_log` now name other transactions.
+async fn stop_serving(shared: &Shared, lost_log: KnownLog) {
+    let problem = shared.environment.create_problem("log_damage");
+    problem.set_message(lost_log.describe_loss());
+    shared.channel.lock().log_damage = Some(lost_log.describe_loss());
+    shared.fallback.log.send_replace(None);
+    shared.write_link.send_replace(None);
+    // A read above the committed txid needs a sequencer.
+    shared.committed_txid.store(0, Ordering::Release);
+    std::future::pending().await
 }
 
 /// Tells a new connection what the previous one knew or did not answer.
@@ -77,11 +108,15 @@ fn record_view(shared: &Shared, view: Arc<ClusterView>, addresses: &mut Vec<Stri
 
 /// Waits at every known sequencer process at once, because a standby answers as soon as it is active.
 /// The bucket is asked only now and then, so that many nodes do not flood it.
-async fn find_sequencer(shared: &Shared, mut addresses: Vec<String>) -> Connection {
+async fn find_sequencer(
+    shared: &Shared,
+    mut addresses: Vec<String>,
+    known_log: Option<KnownLog>,
+) -> Connection {
     let view = shared.view.load_full();
     let mut attempts: FuturesUnordered<_> = addresses
         .iter()
-        .map(|address| wait_for_sequencer(shared, address.clone(), view.epoch))
+        .map(|address| wait_for_sequencer(shared, address.clone(), known_log))
         .collect();
     let max_delay = Duration::from_secs(1) + Duration::from_millis(4) * view.nodes.len() as u32;
     let mut backoff = Backoff::new(Duration::from_millis(200), max_delay);
@@ -103,7 +138,7 @@ async fn find_sequencer(shared: &Shared, mut addresses: Vec<String>) -> Connecti
                     backoff = Backoff::new(max_delay, max_delay);
                     if !addresses.contains(&claim.address) {
                         addresses.push(claim.address.clone());
-                        attempts.push(wait_for_sequencer(shared, claim.address, view.epoch));
+                        attempts.push(wait_for_sequencer(shared, claim.address, known_log));
                     }
                 }
                 Ok(None) => {}
@@ -114,8 +149,13 @@ async fn find_sequencer(shared: &Shared, mut addresses: Vec<String>) -> Connecti
     }
 }
 
-/// Returns once the process at `address` is the active sequencer of `min_epoch` or a later one.
-async fn wait_for_sequencer(shared: &Shared, address: String, min_epoch: Epoch) -> Connection {
+/// Returns once the process at `address` is the active sequencer of the known epoch or a later one.
+async fn wait_for_sequencer(
+    shared: &Shared,
+    address: String,
+    known_log: Option<KnownLog>,
+) -> Connection {
+    let min_epoch = known_log.map_or(Epoch(0), |log| log.origin.epoch);
     let mut backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(200));
     loop {
         let purpose = Purpose::Control {
@@ -128,20 +168,32 @@ async fn wait_for_sequencer(shared: &Shared, address: String, min_epoch: Epoch) 
                 open_connection(&shared.environment, &shared.credentials, &address, purpose)
                     .await?;
             let _contact = shared.fallback.contact.clone();
-            loop {
+            let origin = loop {
                 match receiver.receive().await?.0 {
-                    SequencerMessage::Recovered(epoch) if epoch >= min_epoch => {
-                        advance_write_link(shared, Link { epoch, address: address.clone() })
+                    SequencerMessage::LogDamage(cause) => {
+                        shared.channel.lock().log_damage = Some(cause)
                     }
-                    message => return io::Result::Ok((sender, message, receiver)),
+                    SequencerMessage::Recovered(origin) => break origin,
+                    _ => return Err(io::Error::other("expected the origin of an epoch")),
                 }
+            };
+            if let Some(log) = known_log
+                && log.is_lost(&shared.bucket, origin).await.map_err(io::Error::other)?
+            {
+                return Ok(Err(log));
             }
-        };
-        if let Ok((sender, SequencerMessage::Welcome(view, time), receiver)) = connect.await
-            && view.epoch >= min_epoch
-        {
+            if origin.epoch < min_epoch {
+                return Err(io::Error::other("the epoch has ended"));
+            }
+            advance_write_link(shared, Link { epoch: origin.epoch, address: address.clone() });
+            let SequencerMessage::Welcome(view, time) = receiver.receive().await?.0 else {
+                return Err(io::Error::other("expected a welcome"));
+            };
             shared.record_store_time(time);
-            return (sender, receiver, view);
+            Ok(Ok((sender, receiver, view, origin)))
+        };
+        if let Ok(connection) = connect.await {
+            return connection;
         }
         backoff.wait_for_delay(&shared.environment).await;
     }
@@ -189,7 +241,9 @@ async fn receive_messages(
                 shared.record_store_time(store_time);
             }
             SequencerMessage::Barrier(reply) => shared.handle_barrier_reply(&reply),
-            SequencerMessage::Recovered(_) | SequencerMessage::Welcome(..) => {
+            SequencerMessage::LogDamage(_)
+            | SequencerMessage::Recovered(_)
+            | SequencerMessage::Welcome(..) => {
                 return Err(io::Error::other("unexpected second welcome"));
             }
             SequencerMessage::View(change) => {

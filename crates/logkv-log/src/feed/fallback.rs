@@ -14,6 +14,7 @@ use logkv_protocol::Txid;
 use logkv_storage::{BucketError, Priority};
 use tokio::sync::{Notify, watch};
 
+use super::lineage::KnownLog;
 use super::{ClusterView, ShardRoute, Shared};
 use crate::format::{Epoch, EpochClaim};
 use crate::reader::{LogReader, SegmentCache};
@@ -61,7 +62,10 @@ impl Fallback {
 }
 
 /// Follows the durable end of the log on demand. It is cancelled when a sequencer is found.
-pub(super) async fn follow_bucket(shared: &Shared) -> std::convert::Infallible {
+pub(super) async fn follow_bucket(
+    shared: &Shared,
+    known_log: Option<KnownLog>,
+) -> std::convert::Infallible {
     let (environment, fallback) = (&shared.environment, &shared.fallback);
     let deadline = environment.get_instant() + MAX_FALLBACK_DELAY;
     environment.sleep(FALLBACK_DELAY).await;
@@ -75,19 +79,27 @@ pub(super) async fn follow_bucket(shared: &Shared) -> std::convert::Infallible {
     let mut known_state = None;
     loop {
         fallback.demand.notified().await;
-        match read_durable_state(shared, &reader, known_state.take()).await {
-            Ok(state) => publish_state(shared, known_state.insert(state), segments.clone()),
+        match read_durable_state(shared, &reader, known_state.take(), known_log).await {
+            Ok(Err(lost_log)) => {
+                shared.channel.lock().log_damage.get_or_insert(lost_log.describe_loss());
+                // Later segments would assign the lost txids to other transactions.
+                return std::future::pending().await;
+            }
+            Ok(Ok(state)) => publish_state(shared, known_state.insert(state), segments.clone()),
             Err(error) => tracing::warn!(%error, "cannot read the log from the bucket"),
         }
         environment.sleep(REFRESH_INTERVAL).await;
     }
 }
 
+/// Returns `known_log` instead of a state that lacks a part of it.
 async fn read_durable_state(
     shared: &Shared,
     reader: &LogReader,
     known_state: Option<LogState>,
-) -> Result<LogState, BucketError> {
+    known_log: Option<KnownLog>,
+) -> Result<Result<LogState, KnownLog>, BucketError> {
+    let unverified_log = known_log.filter(|_| known_state.is_none());
     let known_epoch = known_state.as_ref().map_or(Epoch(0), |state| state.committed.head.end.epoch);
     let (claim, mut state) = futures::try_join!(
         EpochClaim::find_newest(&shared.bucket, known_epoch),
@@ -96,7 +108,13 @@ async fn read_durable_state(
     let newest_epoch = claim.map_or(known_epoch, |claim| claim.epoch);
     let end = reader.find_durable_end(state.committed.head.end, newest_epoch).await?;
     reader.advance_state(&mut state, end).await?;
-    Ok(state)
+    if let Some(log) = unverified_log
+        && (state.committed.head.last_txid < log.committed_txid
+            || log.is_claim_lost(&shared.bucket).await?)
+    {
+        return Ok(Err(log));
+    }
+    Ok(Ok(state))
 }
 
 fn publish_state(shared: &Shared, state: &LogState, segments: Arc<SegmentCache>) {

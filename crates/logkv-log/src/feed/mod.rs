@@ -9,6 +9,7 @@ pub(crate) mod barriers;
 mod control;
 mod fallback;
 mod latest_txid;
+mod lineage;
 mod peers;
 mod received;
 mod shared_writes;
@@ -69,6 +70,8 @@ struct ControlChannel {
     last_call_id: u64,
     report: NodeReport,
     is_draining: bool,
+    /// See [`LogClient::get_log_damage`].
+    log_damage: Option<String>,
 }
 
 struct Shared {
@@ -95,6 +98,8 @@ struct Shared {
     /// A committed txid up to which the view has every change of the settings.
     settings_txid: AtomicU64,
     tenant_filter: TenantFilter,
+    /// The last write that a sequencer acknowledged, which may be above `committed_txid`.
+    last_acknowledgement: Mutex<(Epoch, Txid)>,
     write_lanes: [WriteLane; WRITE_CONNECTION_COUNT],
     submitted_bytes: AtomicUsize,
     /// The sequencer's time at the origin of this node's monotonic clock, or 0 before it is known.
@@ -103,6 +108,15 @@ struct Shared {
 }
 
 impl Shared {
+    /// Returns the error for an operation that found no sequencer in time.
+    fn create_timeout_error(&self) -> Error {
+        let message = format!("no sequencer answered within {AVAILABILITY_TIMEOUT:?}");
+        Error::unavailable(match &self.channel.lock().log_damage {
+            Some(cause) => format!("{message}: {cause}"),
+            None => message,
+        })
+    }
+
     fn get_committed_txid(&self) -> Txid {
         Txid(self.committed_txid.load(Ordering::Acquire))
     }
@@ -165,9 +179,9 @@ impl LogClient {
         bucket.set_request_budget(view::INITIAL_BUCKET_REQUESTS_PER_S);
         let shared = Arc::new(Shared {
             environment: environment.clone(),
-            bucket,
+            bucket: bucket.clone(),
             store_id: store.store_id,
-            credentials: Credentials::new(store),
+            credentials: Credentials::new(&bucket, store),
             node_id: NodeId(environment.get_random_u64()),
             url,
             channel: Mutex::default(),
@@ -183,6 +197,7 @@ impl LogClient {
             floor_txid: 0.into(),
             settings_txid: 0.into(),
             tenant_filter: TenantFilter::default(),
+            last_acknowledgement: Mutex::default(),
             write_lanes: Default::default(),
             submitted_bytes: 0.into(),
             store_time_origin_us: 0.into(),
@@ -206,12 +221,24 @@ impl LogClient {
         self.shared.link.borrow().is_some()
     }
 
-    /// Returns whether the bucket shows that no sequencer has committed since this node lost its own.
-    /// Each call requests another reading of the bucket.
+    /// Returns why the bucket's log cannot be continued, if that is why no sequencer is connected.
+    pub fn get_log_damage(&self) -> Option<String> {
+        self.shared.channel.lock().log_damage.clone()
+    }
+
+    /// Returns whether the log is intact, and the bucket shows that no sequencer has committed since
+    /// this node lost its own. Each call requests another reading of the bucket.
     pub fn is_log_halted(&self) -> bool {
         let fallback = &self.shared.fallback;
         fallback.demand.notify_one();
         fallback.log.borrow().as_ref().is_some_and(|log| log.last_txid == log.initial_txid)
+            && self.get_log_damage().is_none()
+    }
+
+    /// Returns a function that creates the error for an operation that found no sequencer in time.
+    pub fn get_timeout_error_factory(&self) -> impl Fn() -> Error + Send + use<> {
+        let shared = self.shared.clone();
+        move || shared.create_timeout_error()
     }
 
     /// Returns the newest view, which is empty until a sequencer has been reached.
@@ -318,6 +345,11 @@ impl LogClient {
         self.call_sequencer(Call::CommitManifest(commit), |_| Some(())).await
     }
 
+    /// Succeeds once a sequencer has found that the bucket still holds the log that this node has read.
+    pub async fn confirm_log(&self) -> Result<()> {
+        self.call_sequencer(Call::ConfirmLog, |_| Some(())).await
+    }
+
     /// Commits a change of the settings.
     pub async fn change_settings(&self, change: SettingsChange) -> Result<()> {
         self.call_sequencer(Call::ChangeSettings(change), |_| Some(())).await
@@ -373,12 +405,7 @@ impl LogClient {
         match self.shared.environment.timeout(AVAILABILITY_TIMEOUT, reply).await {
             Ok(Ok(reply)) => unpack(reply?)
                 .ok_or_else(|| Error::unavailable("the sequencer sent a reply of another kind")),
-            _ => Err(create_timeout_error()),
+            _ => Err(self.shared.create_timeout_error()),
         }
     }
-}
-
-/// Returns the error for an operation that found no sequencer in time.
-pub fn create_timeout_error() -> Error {
-    Error::unavailable(format!("no sequencer answered within {AVAILABILITY_TIMEOUT:?}"))
 }

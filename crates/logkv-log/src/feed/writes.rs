@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::peers::Peers;
-use super::{Link, Shared, create_timeout_error};
+use super::{Link, Shared};
 use crate::record;
 use crate::wire::{
     Purpose, ReadSet, Sender, WriteHeader, WriteOutcome, WriteReply, open_connection,
@@ -287,7 +287,7 @@ pub(super) async fn run_lane(shared: Arc<Shared>, index: usize) {
         loop {
             shared.environment.sleep(EXPIRY_INTERVAL).await;
             while let Some(batch) = lane.take_expired_batch(shared.environment.get_instant()) {
-                batch.report_failure(&create_timeout_error());
+                batch.report_failure(&shared.create_timeout_error());
             }
         }
     };
@@ -315,7 +315,16 @@ async fn serve_lane(shared: &Shared, lane: &WriteLane, link: Option<Link>) -> io
     };
     let receive_replies = async {
         loop {
-            lane.handle_replies(receiver.receive().await?.0);
+            let replies: Vec<WriteReply> = receiver.receive().await?.0;
+            let txids = replies.iter().filter_map(|(_, outcome)| match outcome {
+                WriteOutcome::Committed(commit) => Some(commit.txid),
+                _ => None,
+            });
+            if let Some(txid) = txids.max() {
+                let mut last = shared.last_acknowledgement.lock();
+                *last = (link.epoch, txid).max(*last);
+            }
+            lane.handle_replies(replies);
         }
     };
     tokio::select! {

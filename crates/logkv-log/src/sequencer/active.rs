@@ -51,6 +51,8 @@ type WriteMessage = (Vec<Write<Waiter>>, OwnedSemaphorePermit);
 pub(super) struct ActiveSequencer {
     pub process: Arc<Process>,
     pub term: Arc<Term>,
+    /// The last txid of the earlier epochs.
+    pub start_txid: Txid,
     /// Lock order: `appender`, then `cluster` or `feed`.
     pub appender: Mutex<Appender<Waiter>>,
     pub cluster: Mutex<Cluster>,
@@ -87,6 +89,7 @@ impl ActiveSequencer {
         let cluster = Cluster::new(&process, term.epoch, state.committed.control.clone());
         let secret = process.environment.get_random_u128();
         let active = Arc::new(Self {
+            start_txid: state.committed.head.last_txid,
             feed_budget: FeedBudget::default(),
             head: HeadPublisher::new(config.clone(), cluster.node_count.clone()),
             segments: SegmentCache::new(process.reader.clone(), config.cache_size_bytes),
@@ -304,7 +307,8 @@ impl ActiveSequencer {
         let name = header.position.get_object_name();
         metrics::counter!("logkv_log_bytes_total").increment(bytes.len() as u64);
         let bucket = self.process.bucket.with_eager_hedging(self.process.config.is_hedging_eager);
-        match bucket.create_until_resolved(&name, bytes).await {
+        let upload = bucket.create_until_resolved(&name, bytes);
+        match futures::join!(upload, self.term.continuity.confirm_log()).0 {
             CreateOutcome::Created => {
                 self.finished_uploads.lock().push((header, start));
                 self.signal.notify_one();

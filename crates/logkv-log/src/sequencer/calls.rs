@@ -39,6 +39,7 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
                 active.term.confirm_leadership()
             );
         }
+        Call::ConfirmLog => active.term.continuity.wait_for_next_check().await,
         Call::GetControlState => {
             return Ok(Reply::ControlState(active.appender.lock().state.committed.control.clone()));
         }

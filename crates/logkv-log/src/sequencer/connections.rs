@@ -19,7 +19,9 @@ use super::replication::feed::serve_shard;
 use crate::format::{Epoch, RequestIdentity, SummarizedTransaction, WriteSource};
 use crate::record::{RecordError, iterate_transactions};
 use crate::shard::NodeId;
-use crate::wire::{Purpose, Receiver, Sender, SequencerMessage, WriteHeader, accept_connection};
+use crate::wire::{
+    EpochOrigin, Purpose, Receiver, Sender, SequencerMessage, WriteHeader, accept_connection,
+};
 
 const WAITING_NODE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_QUEUED_HEADER_BYTES: usize = 4 << 20;
@@ -75,7 +77,9 @@ async fn serve_purpose(
     let is_node = matches!(purpose, Purpose::Control { .. });
     let _node_connection = is_node.then(|| process.node_connections.clone());
     let term = match purpose {
-        Purpose::Control { .. } => wait_for_term(&process, &mut receiver).await,
+        Purpose::Control { .. } => {
+            wait_for_term(&process, &sender.cast_message_type(), &mut receiver).await
+        }
         Purpose::Standby { epoch, .. }
         | Purpose::Heartbeats(epoch)
         | Purpose::Writes { epoch, .. }
@@ -88,8 +92,13 @@ async fn serve_purpose(
             return send_heartbeats(&process, &term, sender.cast_message_type(), receiver).await;
         }
         let Some(active) = term.wait_until_recovered().await else { return Ok(()) };
-        if is_node && !term.is_active() {
-            sender.cast_message_type().send(&SequencerMessage::Recovered(term.epoch));
+        if is_node {
+            sender.cast_message_type().send(&SequencerMessage::Recovered(EpochOrigin {
+                epoch: term.epoch,
+                claimant_id: term.claimant_id,
+                previous_claimant_id: term.previous_claimant_id,
+                start_txid: active.start_txid,
+            }));
         }
         if !matches!(purpose, Purpose::Writes { .. }) {
             term.wait_until_active().await;
@@ -138,7 +147,11 @@ async fn serve_purpose(
 }
 
 /// Holds a node's connection until this process has a term, or the node has found another sequencer.
-async fn wait_for_term(process: &Process, receiver: &mut Receiver) -> Option<Arc<Term>> {
+async fn wait_for_term(
+    process: &Process,
+    sender: &Sender<SequencerMessage>,
+    receiver: &mut Receiver,
+) -> Option<Arc<Term>> {
     let mut terms = process.term.subscribe();
     let note_waiting_node = async {
         loop {
@@ -146,11 +159,21 @@ async fn wait_for_term(process: &Process, receiver: &mut Receiver) -> Option<Arc
             process.environment.sleep(WAITING_NODE_INTERVAL).await;
         }
     };
+    let report_damage = async {
+        let mut causes = process.log_damage.subscribe();
+        loop {
+            if let Some(cause) = causes.borrow_and_update().clone() {
+                sender.send(&SequencerMessage::LogDamage(cause));
+            }
+            causes.changed().await.expect("the process holds the sender");
+        }
+    };
     tokio::select! {
         biased;
         term = terms.wait_for(Option::is_some) => term.ok()?.clone(),
         _ = receiver.wait_until_closed() => None,
         () = note_waiting_node => None,
+        () = report_damage => None,
     }
 }
 

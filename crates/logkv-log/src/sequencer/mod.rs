@@ -125,9 +125,9 @@ pub async fn run_sequencer(
         request_environment: environment.with_pool(ThreadPool::Request),
         config,
         reader: LogReader::new(bucket.clone(), store.store_id),
-        bucket,
+        bucket: bucket.clone(),
         store_id: store.store_id,
-        credentials: Credentials::new(&store),
+        credentials: Credentials::new(&bucket, &store),
         known_head: Mutex::default(),
         log_damage: watch::Sender::new(None),
         log_damage_problem: environment.create_problem("log_damage"),
@@ -155,7 +155,7 @@ async fn run_terms(process: Arc<Process>) {
         let standby = Standby::start(&process);
         let claim = process.shutdown.run_until_cancelled(election.win_claim(&process, &standby));
         let Some(claim) = claim.await else { return };
-        let end = term::run_term(&process, &claim, standby).await;
+        let end = term::run_term(&process, &claim, election.previous_claimant_id, standby).await;
         election.record_term_end(&end);
         if end.is_log_damaged {
             let repair = takeover::wait_until_log_is_readable(&process, claim.epoch);

@@ -15,10 +15,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_runtime::{Connection, Environment};
+use logkv_storage::BucketClient;
 use serde::{Deserialize, Deserializer};
 use tokio::io::AsyncWriteExt;
 
 use super::channel::create_channel;
+use super::location_key::LocationKey;
 use super::version::{ProtocolVersion, VersionRefusals};
 use super::{Purpose, Receiver, Sender};
 use crate::format::StoreDescriptor;
@@ -39,14 +41,13 @@ impl<'de> Deserialize<'de> for PeerVersion {
 /// What the handshakes of one process share.
 #[derive(Clone)]
 pub struct Credentials {
-    key: [u8; 32],
+    key: Arc<LocationKey>,
     refusals: Arc<VersionRefusals>,
 }
 
 impl Credentials {
-    pub fn new(store: &StoreDescriptor) -> Self {
-        let key = store.derive_location_key("logkv sequencer handshake");
-        Self { key, refusals: Arc::default() }
+    pub fn new(bucket: &BucketClient, store: &StoreDescriptor) -> Self {
+        Self { key: LocationKey::new(bucket, store), refusals: Arc::default() }
     }
 
     /// Returns whether a process with another protocol version was met in the last seconds.
@@ -56,12 +57,13 @@ impl Credentials {
 
     fn create_proof(&self, side: &str, nonce: u128) -> blake3::Hash {
         let version = ProtocolVersion::CURRENT.0;
-        blake3::keyed_hash(&self.key, format!("{side} {nonce} {version}").as_bytes())
+        blake3::keyed_hash(&self.key.get_key(), format!("{side} {nonce} {version}").as_bytes())
     }
 
     fn check_proof(&self, side: &str, nonce: u128, proof: [u8; 32]) -> io::Result<()> {
         // `Hash` compares in constant time.
         if self.create_proof(side, nonce) != proof {
+            self.key.start_refresh();
             let message = format!("the {side} belongs to another store, or to a copy of this one");
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
         }
@@ -116,7 +118,9 @@ pub async fn accept_connection(
             drop(receiver.receive_handshake::<()>().await);
             return Err(error);
         }
-        let (proof, purpose): (_, Purpose) = receiver.receive_handshake().await?;
+        // A client that has another key closes the connection here.
+        let (proof, purpose): (_, Purpose) =
+            receiver.receive_handshake().await.inspect_err(|_| credentials.key.start_refresh())?;
         credentials.check_proof("client", nonce, proof)?;
         receiver.start_writer(&environment.with_pool(purpose.get_pool()));
         Ok((purpose, sender, receiver))

@@ -43,6 +43,17 @@ impl Purpose {
     }
 }
 
+/// What an epoch continues. A restored bucket repeats epochs and txids, but no claimant ID.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct EpochOrigin {
+    pub epoch: Epoch,
+    pub claimant_id: u128,
+    /// Of the claim for the previous epoch.
+    pub previous_claimant_id: Option<u128>,
+    /// The last txid of the earlier epochs.
+    pub start_txid: Txid,
+}
+
 /// A reading of the sending node's monotonic clock, which only that node interprets.
 pub type NodeTime = Duration;
 
@@ -58,8 +69,10 @@ pub enum NodeMessage {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum SequencerMessage {
-    /// May precede the welcome. The sequencer accepts writes, and answers them once it is active.
-    Recovered(Epoch),
+    /// Why the process claims no epoch. It may precede all other messages.
+    LogDamage(String),
+    /// Precedes the welcome. The sequencer accepts writes, and answers them once it is active.
+    Recovered(EpochOrigin),
     /// The first message of an active sequencer, with its time.
     Welcome(Arc<ClusterView>, Timestamp),
     /// Answers a heartbeat.
@@ -214,6 +227,8 @@ pub enum Call {
     ResolveTime(Timestamp),
     /// Answered once everything that has a txid is committed.
     WaitForUploads,
+    /// Answered once the bucket has been found to hold the end of the log.
+    ConfirmLog,
     GetControlState,
     GetStatus,
     Handoff(Epoch),

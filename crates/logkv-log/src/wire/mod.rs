@@ -5,6 +5,7 @@
 
 mod channel;
 mod handshake;
+mod location_key;
 mod messages;
 mod order;
 mod read_set;

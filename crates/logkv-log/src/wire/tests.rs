@@ -105,7 +105,7 @@ fn only_a_peer_of_the_same_store_is_accepted() {
         let create_credentials = async || {
             let bucket = std::sync::Arc::new(MemoryBucket::new(environment.clone()));
             let bucket = BucketClient::new(environment.clone(), bucket);
-            Credentials::new(&StoreDescriptor::read_or_create(&bucket).await.unwrap())
+            Credentials::new(&bucket, &StoreDescriptor::read_or_create(&bucket).await.unwrap())
         };
         let (own, foreign) = (create_credentials().await, create_credentials().await);
         let mut listener = environment.get_network().listen("").await.unwrap();
@@ -131,7 +131,8 @@ fn peer_of_another_protocol_version_is_refused_with_the_upgrade_order() {
         run_test(async |environment| {
             let bucket = std::sync::Arc::new(MemoryBucket::new(environment.clone()));
             let bucket = BucketClient::new(environment.clone(), bucket);
-            let own = Credentials::new(&StoreDescriptor::read_or_create(&bucket).await.unwrap());
+            let own =
+                Credentials::new(&bucket, &StoreDescriptor::read_or_create(&bucket).await.unwrap());
             // A nonce of one byte, which in a reply is followed by a proof.
             let [request, reply] = [1, 1 + 32].map(|length| {
                 let message = [&vec![1; length], suffix].concat();

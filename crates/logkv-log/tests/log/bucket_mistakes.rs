@@ -29,9 +29,17 @@ async fn replace_objects(store: &Store, prefix: &str, objects: Objects) -> Objec
     previous
 }
 
-async fn assert_write_fails(node: &Node) {
+async fn assert_write_fails(node: &Node, expected_cause: &str) {
     let outcome = node.submit_write(&node.create_write("acme", "refused")).await;
-    assert!(matches!(outcome, WriteOutcome::Failed(_)), "{outcome:?}");
+    let WriteOutcome::Failed(error) = outcome else { panic!("{outcome:?}") };
+    assert!(error.message.contains(expected_cause), "{error}");
+    let error = node.client.get_status().await.unwrap_err();
+    assert!(error.message.contains(expected_cause), "{error}");
+    // The first call only starts a reading of the bucket.
+    for _ in 0..2 {
+        assert!(!node.client.is_log_halted() && !node.client.is_connected());
+        sleep_ms(3000).await;
+    }
 }
 
 async fn has_problem(node: &Node, text: &str) -> bool {
@@ -51,13 +59,62 @@ async fn sequencers_acknowledge_nothing_on_an_older_copy_until_the_objects_retur
         if is_active_killed {
             active.host.kill_process();
         }
-        sleep_ms(1500).await;
-        assert_write_fails(&node).await;
+        assert_write_fails(&node, "older copy").await;
         replace_objects(&store, "", original).await;
         node.client.request_barrier().await;
         acknowledged.extend(node.put_keys("last", 1).await);
         store.assert_log(acknowledged).await;
         [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_does_not_follow_sequencers_that_started_on_an_older_copy() {
+    // The new epoch is above, equal to and below the node's.
+    for handoff_count in 0..3 {
+        let store = Store::new(handoff_count);
+        let (active, standby, node) = store.start_cluster().await;
+        let mut acknowledged = node.put_keys("copied", 5).await;
+        let copy = copy_objects(&store, "").await;
+        for _ in 0..handoff_count {
+            node.client.request_handoff().await.unwrap();
+            sleep_ms(3000).await;
+        }
+        let lost_txid = node.put_key("lost").await;
+        [active.host, standby.host].iter().for_each(|host| host.kill_process());
+        sleep_ms(500).await;
+        replace_objects(&store, "", copy).await;
+        let (sequencer, new_node) = (store.start_sequencer("a"), store.start_node("new").await);
+        acknowledged.extend(new_node.put_keys("new", 5).await);
+        assert_write_fails(&node, "restart the node").await;
+        let confirmation = node.client.confirm_txid(lost_txid);
+        assert!(tokio::time::timeout(Duration::from_secs(60), confirmation).await.is_err());
+        store.assert_log(acknowledged).await;
+        [sequencer.host, new_node.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_without_a_sequencer_reads_nothing_from_an_older_copy() {
+    for is_copy_extended in [false, true] {
+        let store = Store::new(1);
+        let (active, standby, node) = store.start_cluster().await;
+        node.put_keys("copied", 5).await;
+        let copy = copy_objects(&store, "").await;
+        if is_copy_extended {
+            node.client.request_handoff().await.unwrap();
+        }
+        node.put_key("lost").await;
+        [active.host, standby.host].iter().for_each(|host| host.kill_process());
+        sleep_ms(3000).await;
+        replace_objects(&store, "", copy).await;
+        if is_copy_extended {
+            // It claims the node's epoch again, so the node does not look for its address.
+            store.start_sequencer("c");
+            store.start_node("new").await.put_keys("new", 5).await;
+        }
+        assert!(!node.client.is_log_halted());
+        assert_write_fails(&node, "older copy").await;
     }
 }
 
@@ -88,8 +145,8 @@ async fn neither_a_store_nor_a_first_claim_is_created_over_a_log() {
     assert!(error.to_string().contains("is missing, but log/"), "{error}");
     assert!(replace_objects(&store, "store", descriptor).await.is_empty());
 
-    let (_sequencer, node) = (store.start_sequencer("a"), store.start_node("new").await);
-    assert_write_fails(&node).await;
+    let _sequencer = store.start_sequencer("a");
+    assert_write_fails(&node, "every claim is missing").await;
     let log = RetainedLog::open(store.get_client()).await.unwrap();
     assert!(log.find_corrupt_metadata().await.unwrap()[0].to_string().contains("epochs/"));
     assert!(replace_objects(&store, "epochs/", claims).await.is_empty());
@@ -127,4 +184,19 @@ async fn foreign_objects_are_neither_read_nor_deleted() {
     let remaining = store.list_names("").await;
     assert!(!remaining.contains(&"log/0000000001/000000000001".into()));
     assert!(names.iter().all(|name| remaining.contains(&name.to_string())), "{remaining:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn processes_accept_each_other_after_every_object_is_rewritten() {
+    let store = Store::new(1);
+    let (active, _standby, node) = store.start_cluster().await;
+    let mut acknowledged = node.put_keys("k", 5).await;
+    replace_objects(&store, "", copy_objects(&store, "").await).await;
+    let new_node = store.start_node("new").await;
+    acknowledged.extend(new_node.put_keys("new", 5).await);
+    assert_eq!(store.get_newest_epoch().await.0, 1);
+    active.host.kill_process();
+    acknowledged.extend(node.put_keys("old-node", 5).await);
+    acknowledged.extend(new_node.put_keys("new-node", 5).await);
+    store.assert_log(acknowledged).await;
 }

@@ -23,6 +23,28 @@ async fn time_writes(node: &Node, write_count: usize) -> Vec<(Instant, Instant)>
     join_all(writes).await.into_iter().map(Result::unwrap).collect()
 }
 
+/// Between sparse writes, no later upload's check can confirm an upload.
+#[tokio::test(start_paused = true)]
+async fn lost_continuity_checks_delay_no_sparse_write() {
+    let store = Store::new(1);
+    let (active, _standby, node) = store.start_cluster().await;
+    let mut check_count = 0;
+    active.bucket.set_faults(move |request| {
+        let is_check = request.matches("HEAD", "log/");
+        check_count += usize::from(is_check);
+        (is_check && check_count % 3 == 0).then_some(Fault::Delay(Duration::from_secs(3)))
+    });
+    let mut latencies_ms = Vec::new();
+    for _ in 0..500 {
+        let [(start, end)] = time_writes(&node, 1).await[..] else { unreachable!() };
+        latencies_ms.push((end - start).as_millis());
+    }
+    latencies_ms.sort();
+    // A PUT alone takes 100 to 200 ms.
+    let [p10, p99] = [latencies_ms[50], latencies_ms[495]];
+    assert!(p10 <= 120 && p99 <= 205, "{p10} and {p99} ms");
+}
+
 #[tokio::test(start_paused = true)]
 async fn hedging_bounds_the_commit_latency() {
     for (is_degraded, is_eager, limit_ms) in

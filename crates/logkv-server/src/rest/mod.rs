@@ -143,6 +143,7 @@ async fn get_readiness(State(context): State<Arc<Context>>) -> Response {
         return "ok\n".into_response();
     }
     let message = "the node has no connection to a sequencer, is loading or is shutting down";
+    let message = context.node.get_log_damage().unwrap_or_else(|| message.into());
     create_error_response(&Error::unavailable(message))
 }
 

@@ -14,8 +14,11 @@ use tokio::sync::{Notify, watch};
 
 use crate::sequencer::active::ActiveSequencer;
 
-/// The time after which a check that an upload waits for is repeated.
-const HEDGE_INTERVAL: Duration = Duration::from_millis(50);
+/// The time after which a check that an upload waits for is repeated. Under load, uploads start
+/// more often than this, and need no repetition.
+const HEDGE_INTERVAL: Duration = Duration::from_millis(10);
+/// The interval grows with the unconfirmed checks, which bounds the requests to a stalled bucket.
+const CHECKS_PER_BACKOFF_STEP: u64 = 10;
 const IDLE_INTERVAL: Duration = Duration::from_millis(500);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -44,6 +47,16 @@ impl ContinuityChecks {
             false
         });
         self.demand.notify_one();
+        self.wait_for_check(number).await
+    }
+
+    /// Like [`Self::confirm_log`], but it causes no request, and so may take [`IDLE_INTERVAL`] longer.
+    pub async fn wait_for_next_check(&self) {
+        let number = self.progress.borrow().started_count + 1;
+        self.wait_for_check(number).await
+    }
+
+    async fn wait_for_check(&self, number: u64) {
         let is_confirmed = |progress: &Progress| progress.confirmed_number >= number;
         let outcome = self.progress.subscribe().wait_for(is_confirmed).await.map(drop);
         outcome.expect("self holds the sender")
@@ -58,8 +71,10 @@ pub async fn run_continuity_checks(active: Arc<ActiveSequencer>) {
     let mut start = environment.get_instant();
     loop {
         let Progress { started_count, required_number, confirmed_number } = *progress.borrow();
-        let interval =
-            if required_number > confirmed_number { HEDGE_INTERVAL } else { IDLE_INTERVAL };
+        let hedge_interval = HEDGE_INTERVAL
+            * (1 + (started_count - confirmed_number) / CHECKS_PER_BACKOFF_STEP) as u32;
+        let is_required = required_number > confirmed_number;
+        let interval = if is_required { hedge_interval.min(IDLE_INTERVAL) } else { IDLE_INTERVAL };
         tokio::select! {
             biased;
             Some((number, outcome)) = checks.next() => {

@@ -34,6 +34,8 @@ const RECENT_PAUSE_INTERVAL: Duration = Duration::from_secs(2);
 /// What exists from the claim on, including during recovery.
 pub struct Term {
     pub epoch: Epoch,
+    pub claimant_id: u128,
+    pub previous_claimant_id: Option<u128>,
     pub continuity: ContinuityChecks,
     /// See [`TermEnd::is_log_damaged`].
     is_log_damaged: AtomicBool,
@@ -111,10 +113,17 @@ impl Drop for TermGuard<'_> {
 }
 
 /// Serves the epoch of `claim`, which this process has just created.
-pub async fn run_term(process: &Arc<Process>, claim: &EpochClaim, standby: Standby) -> TermEnd {
+pub async fn run_term(
+    process: &Arc<Process>,
+    claim: &EpochClaim,
+    previous_claimant_id: Option<u128>,
+    standby: Standby,
+) -> TermEnd {
     tracing::info!(%claim.epoch, "claimed an epoch");
     let term = Arc::new(Term {
         epoch: claim.epoch,
+        claimant_id: claim.claimant_id,
+        previous_claimant_id,
         continuity: ContinuityChecks::default(),
         is_log_damaged: false.into(),
         lease: watch::Sender::default(),
