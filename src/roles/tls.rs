@@ -125,7 +125,8 @@ impl TlsReloader {
             reload_problem.record_outcome("the previous TLS certificate stays in use", &outcome);
             let expiry_time = Timestamp::from(self.network.get_expiry_time());
             expiry_gauge.set(expiry_time - Timestamp::default());
-            if expiry_time < self.environment.get_wall_time().into() {
+            // A certificate is valid throughout the second that its `notAfter` names.
+            if expiry_time + Duration::from_secs(1) <= self.environment.get_wall_time().into() {
                 expiry_problem.set_message(format_args!(
                     "the TLS certificate or its authority expired at {expiry_time}, so peers \
                      refuse new connections; replace the files"
