@@ -17,3 +17,6 @@ Cumulative CPU seconds of the sequencer, with 200 concurrent calls over HTTP and
 
 A revocation also scanned all others for expired ones. It now checks the 16 that follow its ID. Scanning whenever the count reaches a power of two was rejected: a
 store that stays at such a count would scan every time. A checkpoint still holds all settings, which costs time per checkpoint and not per change.
+
+`imbl` is under MPL-2.0, which applies to its own files only. `rpds` (MIT) was considered and not built: it has no difference of two maps that skips their shared
+nodes, so each change would be linear again, or the settings would need a second list of changed keys.

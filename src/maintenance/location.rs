@@ -65,6 +65,7 @@ impl LocationArguments {
             "--bucket-url is not set, and {} is not a data directory of `logkv up`; pass --bucket-url or --data-dir",
             directory.display()
         );
+        refuse_stripes(&self.stripes)?;
         let lock = logkv_bucket::lock_directory(directory)?;
         Ok((start_stand_in(&directory.join("bucket")).await?, Some(lock)))
     }
@@ -81,6 +82,7 @@ fn connect_to_cluster(path: &Path, stripes: &StripeArguments) -> Result<Option<A
     if url.is_empty() {
         return Ok(Some(stripes.open_bucket(&bucket.store_url, &Handle::current())?));
     }
+    refuse_stripes(stripes)?;
     if is_cluster_stopped(path) {
         return Ok(None);
     }
@@ -90,6 +92,12 @@ fn connect_to_cluster(path: &Path, stripes: &StripeArguments) -> Result<Option<A
     let credentials =
         (&**get_variable("AWS_ACCESS_KEY_ID")?, &**get_variable("AWS_SECRET_ACCESS_KEY")?);
     connect_to_stand_in(&bucket.store_url, url, credentials).map(Some)
+}
+
+fn refuse_stripes(stripes: &StripeArguments) -> Result<()> {
+    let message = "--bucket-stripes has no effect on the bucket of `logkv up`; pass --bucket-url";
+    ensure!(stripes.is_empty(), logkv_protocol::Error::invalid_argument(message));
+    Ok(())
 }
 
 fn connect_to_stand_in(

@@ -40,6 +40,11 @@ pub struct StripeArguments {
 }
 
 impl StripeArguments {
+    /// Returns whether the store has a single endpoint.
+    pub fn is_empty(&self) -> bool {
+        self.bucket_stripes.is_empty()
+    }
+
     /// Opens the store at `url` on the stripes or, without any, on the environment's endpoint.
     pub fn open_bucket(&self, url: &str, runtime: &Handle) -> Result<Arc<dyn Bucket>> {
         let open_endpoint = |builder| {

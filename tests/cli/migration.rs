@@ -55,6 +55,21 @@ async fn dumps_are_decoded_with_their_format_and_refused_without() {
 }
 
 #[tokio::test]
+async fn etcd_dump_without_values_overwrites_nothing() {
+    let cli = Cli::start().await;
+    cli.commit_write("put app/name kept");
+    let mut dump: Value = serde_json::from_str(&read_dump("etcd")).unwrap();
+    for row in dump["kvs"].as_array_mut().unwrap() {
+        row.as_object_mut().unwrap().remove("value");
+    }
+    cli.run_with_input("import --format etcd", dump.to_string()).expect_failure(2, "--keys-only");
+    assert_eq!(cli.read_text("scan"), "app/name\tkept\n");
+    cli.run_with_input("import --format etcd --allow-empty-values", dump.to_string())
+        .expect_success();
+    assert_eq!(cli.count_keys(), 4);
+}
+
+#[tokio::test]
 async fn field_that_changes_the_meaning_of_a_row_is_not_ignored() {
     let cli = Cli::start().await;
     let create_row = |name, field| format!(r#"{{"key": "k", "value": "aGk=", "{name}": {field}}}"#);

@@ -89,6 +89,20 @@ async fn naming_a_tenant_never_destroys_the_history_of_all() {
 }
 
 #[tokio::test]
+async fn stripes_are_refused_for_the_bucket_of_a_local_cluster() {
+    let mut cli = Cli::start().await;
+    let assert_refusals = |cli: &Cli| {
+        for command in ["verify", "rebuild-index"] {
+            cli.run(&format!("{command} --bucket-stripes {}", cli.get_node_urls()[0]))
+                .expect_failure(2, "--bucket-stripes has no effect");
+        }
+    };
+    assert_refusals(&cli);
+    cli.cluster.stop_processes().await;
+    assert_refusals(&cli);
+}
+
+#[tokio::test]
 async fn options_for_a_new_store_are_reported_on_an_existing_one() {
     let mut cli = Cli::start().await;
     cli.cluster.stop_processes().await;

@@ -22,6 +22,9 @@ pub struct FormatArguments {
     /// Import rows as if they lacked these fields, such as an expiry that cannot be kept
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     ignore_field: Vec<String>,
+    /// Import a dump whose values are all empty, as they are after etcdctl's --keys-only
+    #[arg(long, requires = "format")]
+    allow_empty_values: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, ValueEnum)]
@@ -49,6 +52,17 @@ pub struct Row {
 }
 
 impl FormatArguments {
+    /// Fails if an input whose values are all empty may have lost them.
+    pub fn check_empty_values(&self) -> Result<()> {
+        if self.format != Format::Logkv && !self.allow_empty_values {
+            return Err(Error::invalid_argument(
+                "no row up to this one has a value; create the dump without --keys-only, \
+                 or pass --allow-empty-values",
+            ));
+        }
+        Ok(())
+    }
+
     /// Returns the put that `row` describes.
     pub fn decode_row(&self, row: Row) -> Result<v1::Mutation> {
         let Row { mut key, mut value, value_base64, other_fields, .. } = row;

@@ -54,12 +54,16 @@ impl<'a> RowReader<'a> {
             size_bytes += get_size_bytes(&put);
             puts.push(put);
         }
+        let is_first_chunk = !puts.is_empty() && puts.len() as u64 == self.row_count;
+        if is_first_chunk && puts.iter().flat_map(|put| &put.value).all(|value| value.is_empty()) {
+            self.format.check_empty_values().map_err(|error| self.objects.locate_error(error))?;
+        }
         Ok(puts)
     }
 
     /// Reads and checks the remaining rows.
     pub fn check_rows(&mut self) -> Result<()> {
-        while self.read_put()?.is_some() {}
+        while !self.read_chunk()?.is_empty() {}
         Ok(())
     }
 
