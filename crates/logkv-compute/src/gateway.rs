@@ -135,10 +135,10 @@ mod tests {
         let config = ClientConfig::new(vec![node_urls[99].clone()], String::new());
         let gateway = Gateway::new(&environment, &config, "token").unwrap();
         let routes = vec![v1::Route::default(); 50];
-        gateway.update_topology(
-            &v1::Topology { version: 1, node_urls, routes, is_stale: false },
-            true,
-        );
+        let topology = v1::Topology { version: 1, node_urls, routes, is_stale: false };
+        gateway.update_topology(&topology, false);
+        assert!(!gateway.admit_reads(1, Instant::default()), "a small cluster has no gateways");
+        gateway.update_topology(&topology, true);
         let admit_reads = |read_count, time_s| {
             gateway.admit_reads(read_count, Instant::from_origin(Duration::from_secs(time_s)))
         };

@@ -193,3 +193,22 @@ fn count_versions(versions: &[Version], txid: u64) -> usize {
     }
     start + versions[start..].partition_point(|version| version.txid <= txid)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_keys_that_are_deleted_at_the_txid_are_skipped() {
+        let mut model = TenantModel::default();
+        let create_changes = |txid, keys: Range<u32>, value| {
+            keys.map(move |key| Change { txid, key, value, scheduled_us: 0, acknowledged_us: 0 })
+        };
+        model.add_changes(create_changes(1, 0..10, ValueId(7)), 0);
+        model.add_changes(create_changes(2, 0..8, ValueId::ABSENT), 0);
+        assert_eq!(model.skip_absent_keys(0..10, 2), Some(8));
+        assert_eq!(model.skip_absent_keys(0..10, 1), Some(0));
+        model.add_changes(create_changes(3, 5..6, ValueId(8)), 0);
+        assert_eq!(model.skip_absent_keys(0..10, 3), Some(5));
+    }
+}

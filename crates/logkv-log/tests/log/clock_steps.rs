@@ -90,6 +90,24 @@ async fn persistent_step_is_reported_then_followed_and_slewed_back_after_its_cor
 }
 
 #[tokio::test(start_paused = true)]
+async fn writes_succeed_after_the_bucket_clock_steps_forward_and_back() {
+    for (max_step_s, is_followed) in [(60, false), (3600, true)] {
+        let mut store = Store::new(1);
+        store.config.max_clock_step = Duration::from_secs(max_step_s);
+        let (active, standby, node) = store.start_cluster().await;
+        for offset_s in [600, 0, 0] {
+            store.host.set_wall_offset(offset_s);
+            // A takeover reads the bucket's clock.
+            node.client.request_handoff().await.unwrap();
+            sleep_ms(3000).await;
+            let lead_s = (commit_write(&store, &node).await.time - node.get_time()).as_secs();
+            assert!(if is_followed { lead_s > 500 } else { lead_s < 3 }, "the lead is {lead_s} s");
+        }
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn max_clock_step_decides_whether_a_restart_follows_a_step() {
     let mut store = Store::new(1);
     store.config.retention = Duration::from_secs(600);

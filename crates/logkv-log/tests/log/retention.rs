@@ -183,10 +183,19 @@ async fn idle_store_writes_only_for_retention() {
                 + standby.bucket.count_requests("PUT", prefix)
         };
         let (segment_count, put_count) = (count_puts("log/"), count_puts(""));
+        let (sender, names) = std::sync::mpsc::channel();
+        active.bucket.set_faults(move |request| {
+            if request.method == "PUT" {
+                drop(sender.send(request.name.clone()));
+            }
+            None
+        });
         sleep_ms(300_000).await;
         assert!(count_puts("log/") - segment_count <= max_segment_count);
-        // Each segment is followed by two checkpoints and their terminators.
-        assert!(count_puts("") - put_count <= 5 * max_segment_count);
+        let (terminators, checkpoints): (Vec<_>, Vec<_>) =
+            names.try_iter().partition(|name| name.ends_with(".end"));
+        assert!(count_puts("") - put_count - terminators.len() <= 3 * max_segment_count);
+        assert!(terminators.iter().all(|name| checkpoints.contains(&name.replace(".end", ""))));
         [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
     }
 }

@@ -88,9 +88,11 @@ proptest! {
         let requests = operations.into_iter().map(|(id, operation)| v1::Request { id, operation: Some(operation) });
         let batch = RequestBatch { requests: requests.collect(), ..Default::default() };
         prop_assert_eq!(&RequestBatch::decode(&encoded[..]).unwrap(), &batch);
+        let clock = Some(v1::ClockSample { local_time_us: 5, ..Default::default() });
+        let batch = RequestBatch { clock, clock_id: 6, ..batch };
         for bytes in [encoded, batch.encode_to_vec()].iter().flat_map(|bytes| list_variants(bytes, damage)) {
-            let actual = decode_requests(&bytes).ok().map(|batch| batch.requests.into_iter().map(convert_view).collect());
-            prop_assert_eq!(actual, RequestBatch::decode(&bytes[..]).ok().map(|batch| batch.requests));
+            let actual = decode_requests(&bytes).ok().map(|batch| (batch.requests.into_iter().map(convert_view).collect(), batch.clock, batch.clock_id));
+            prop_assert_eq!(actual, RequestBatch::decode(&bytes[..]).ok().map(|batch| (batch.requests, batch.clock, batch.clock_id)));
         }
     }
 

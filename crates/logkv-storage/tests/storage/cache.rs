@@ -250,6 +250,31 @@ async fn unusable_directory_is_a_problem_and_stops_prefetches_until_it_is_repair
 }
 
 #[tokio::test(start_paused = true)]
+async fn full_disk_is_a_problem_and_evicts_history_but_not_the_current_state() {
+    // The limit of 17 blocks of 512 bytes applies to a whole process, so the test runs in a child.
+    if std::env::var_os("HAS_FILE_SIZE_LIMIT").is_none() {
+        let script =
+            r#"trap "" XFSZ; ulimit -f 17; HAS_FILE_SIZE_LIMIT=1 exec "$0" cache::full_disk"#;
+        let mut command = std::process::Command::new("sh");
+        let output = command.args(["-c", script]).arg(std::env::current_exe().unwrap()).output();
+        let report = String::from_utf8(output.unwrap().stdout).unwrap();
+        return assert!(report.contains("ok. 1 passed"), "{report}");
+    }
+    let fixture = Fixture::new().await;
+    let pinned = [fixture.get_object("a"), fixture.cache.get_object("index/new", 2000)];
+    pinned.iter().for_each(|object| object.set_residency(Residency::Pinned));
+    assert_eq!([fixture.read_object("a").await, fixture.read_object("b").await], [1, 1]);
+    // The first attempt finds that the disk is full.
+    for _ in 0..2 {
+        pinned[1].insert(&vec![1; 2000].into());
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    assert!(pinned[1].is_complete());
+    assert_eq!(fixture.list_complete_objects(), "a");
+    assert_eq!(fixture.client.get_environment().list_problems().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn memory_tier_is_bounded_and_keeps_only_current_objects_on_disk() {
     const SIZE_BYTES: u64 = 16 << 20;
     let ((client, bucket), directory) = (create_client(true), TempDir::new().unwrap());

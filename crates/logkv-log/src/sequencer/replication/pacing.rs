@@ -150,6 +150,7 @@ mod tests {
     async fn subscriptions_send_one_budget_per_round_trip() {
         let (round_trip, duration) = (Duration::from_millis(10), Duration::from_millis(5));
         assert_eq!(measure_sent_bytes(500, round_trip, duration).await, BUDGET_BYTES);
+        assert_eq!(measure_sent_bytes(12, round_trip, duration).await, 12 * BACKLOG_BYTES);
     }
 
     #[tokio::test(start_paused = true)]

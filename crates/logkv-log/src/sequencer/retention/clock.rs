@@ -217,7 +217,12 @@ mod tests {
         assert_eq!(clock.get_time(get_instant(30), get_time(30)), get_time(30));
         assert_eq!(clock.get_reference_time(get_instant(30)), get_time(0));
         clock.record_reading(get_time(31), get_instant(31)..get_instant(31), get_instant(31));
-        assert_eq!(clock.get_time(get_instant(31), get_time(40)), get_time(31));
+        for (wall_time_s, expected_s) in [(33, 33), (34, 31), (500, 31)] {
+            assert_eq!(
+                clock.get_time(get_instant(31), get_time(wall_time_s)),
+                get_time(expected_s)
+            );
+        }
     }
 
     #[test]
