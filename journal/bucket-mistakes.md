@@ -55,6 +55,9 @@ its predecessor's and its first txid. An ordinary handoff needs no bucket reques
 The first version compared only commit marks, and its test failed: a node can acknowledge a write before any mark covers it. It also left out the node
 that reads the bucket without a sequencer, which now makes the same comparison.
 
+A trial with real processes then showed a fault that no test of the log could: the surviving nodes damaged the copy. Their indexers deleted, after the usual
+delay, manifests that the lost log had replaced and that the copy still referenced. Each such deletion now waits for the sequencer's next check.
+
 ## A rewritten `store`
 
 The handshake key includes the object's modification time, which tells a copy from the original. Removing it would let a copy join

@@ -241,9 +241,9 @@ impl NodeState {
     /// Runs `operation` for at most the availability timeout.
     pub async fn limit_wait<T>(&self, operation: impl Future<Output = Result<T>>) -> Result<T> {
         self.environment.timeout(AVAILABILITY_TIMEOUT, operation).await.unwrap_or_else(|_| {
-            Err(Error::unavailable(format!(
-                "the sequencer or the shard did not answer within {AVAILABILITY_TIMEOUT:?}"
-            )))
+            Err(Error::unavailable(self.log.get_log_damage().unwrap_or_else(|| {
+                format!("the sequencer or the shard did not answer within {AVAILABILITY_TIMEOUT:?}")
+            })))
         })
     }
 }

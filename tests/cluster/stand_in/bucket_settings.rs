@@ -4,7 +4,7 @@ use logkv_log::format::Epoch;
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::support::{Cluster, wait_until};
+use crate::support::{Cluster, send_signal, sleep_ms, wait_until};
 
 async fn count_scanned_markers(cluster: &Cluster) -> [u64; 2] {
     let prefixes = cluster.get_bucket_statistics().await.prefixes;
@@ -82,4 +82,27 @@ async fn verify_and_sequencer_refuse_an_existing_store_whose_bucket_ignores_cond
     let output = cluster.run_command(&["verify"]).await;
     assert_eq!(output.status.code(), Some(1));
     assert!(String::from_utf8_lossy(&output.stdout).contains("If-None-Match"), "{output:?}");
+}
+
+/// The bucket may be restored meanwhile, and then references the replaced objects again.
+#[tokio::test]
+async fn nodes_delete_no_index_object_while_no_sequencer_answers() {
+    let cluster = Cluster::start(&[]).await;
+    for value in ["first", "second"] {
+        cluster.create_client().put("acme", "key", value).await.unwrap();
+        cluster.wait_until_indexed().await;
+    }
+    let sequencers = cluster.read_description().sequencers;
+    let signal_sequencers =
+        |signal| sequencers.iter().for_each(|each| send_signal(each.pid, signal));
+    signal_sequencers(Signal::STOP);
+    sleep_ms(1000).await;
+    let count_deletions =
+        async || cluster.get_bucket_statistics().await.prefixes["index"].deleted_object_count;
+    let deleted_count = count_deletions().await;
+    sleep_ms(7000).await;
+    let later_count = count_deletions().await;
+    signal_sequencers(Signal::CONT);
+    assert_eq!(later_count, deleted_count);
+    wait_until("the deletions resume", async || count_deletions().await > deleted_count).await;
 }

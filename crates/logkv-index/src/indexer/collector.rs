@@ -66,7 +66,7 @@ pub async fn run_garbage_collector(context: Arc<IndexContext>, log: Arc<dyn Inde
             continue;
         }
         let Ok(state) = log.get_control_state().await else { continue };
-        let outcome = collect_garbage(&context, &state, &mut collection).await;
+        let outcome = collect_garbage(&context, &*log, &state, &mut collection).await;
         problem.record_outcome("cannot delete unreferenced index objects", &outcome);
         if outcome.is_ok() {
             last_instant = environment.get_instant();
@@ -81,6 +81,7 @@ pub async fn run_garbage_collector(context: Arc<IndexContext>, log: Arc<dyn Inde
 /// in it, so an object stays garbage however old `state` is.
 async fn collect_garbage(
     context: &IndexContext,
+    log: &dyn IndexLog,
     state: &ControlState,
     collection: &mut Option<Collection>,
 ) -> Result<(), BucketError> {
@@ -112,6 +113,7 @@ async fn collect_garbage(
                 objects.into_iter().map(|object| object.name).partition(is_garbage);
             let owner_ids = kept_names.iter().filter_map(|name| Some(parse_object_name(name)?.0));
             split_shard_ids.extend(owner_ids.filter(|id| state.find_shard(*id).is_none()));
+            log.confirm_log().await;
             bucket.delete(&garbage_names).await?;
         }
     }

@@ -43,6 +43,9 @@ pub trait IndexLog: Send + Sync {
     async fn commit_manifest(&self, commit: ManifestCommit) -> Result<()>;
     /// Returns the control state at one committed position.
     async fn get_control_state(&self) -> Result<ControlState>;
+    /// Waits until the bucket is found to hold this log. It precedes each deletion of committed objects,
+    /// because a bucket that was restored meanwhile references them again.
+    async fn confirm_log(&self);
     /// Returns a committed retention floor.
     fn get_floor_txid(&self) -> Txid;
     /// Returns the store's retention.
@@ -57,6 +60,11 @@ impl IndexLog for LogClient {
 
     async fn get_control_state(&self) -> Result<ControlState> {
         LogClient::get_control_state(self).await
+    }
+
+    async fn confirm_log(&self) {
+        // Each failure is a timeout.
+        while LogClient::confirm_log(self).await.is_err() {}
     }
 
     fn get_floor_txid(&self) -> Txid {
@@ -77,7 +85,7 @@ pub async fn run_indexer(shard: Arc<ShardIndex>, generation: Generation, log: Ar
         range: shard.range,
         generation,
     };
-    let mut deletions = Deletions::default();
+    let mut deletions = Deletions { log: log.clone(), pending: VecDeque::new(), task: None };
     loop {
         let state = shard.state.borrow().clone();
         if state.generation > generation {
@@ -254,8 +262,8 @@ pub(crate) async fn commit_until_resolved(
 }
 
 /// The objects that committed manifests dropped.
-#[derive(Default)]
 struct Deletions {
+    log: Arc<dyn IndexLog>,
     /// With the time at which they may be deleted, in that order.
     pending: VecDeque<(Instant, Vec<String>)>,
     task: Option<Task>,
@@ -276,10 +284,13 @@ impl Deletions {
         let names: Vec<String> = due.flat_map(|(_, names)| names).collect();
         self.task = (!names.is_empty()).then(|| {
             let bucket = context.bucket.with_priority(Priority::Background);
+            let log = self.log.clone();
             context.environment.spawn_task(async move {
                 let (environment, mut backoff) = (bucket.get_environment(), DELETION_BACKOFF);
                 let problem = environment.create_problem("layer_deletion");
-                while let Err(error) = bucket.delete(&names).await {
+                loop {
+                    log.confirm_log().await;
+                    let Err(error) = bucket.delete(&names).await else { return };
                     problem.set_message(format_args!("cannot delete replaced layers: {error}"));
                     backoff.wait_for_delay(environment).await;
                 }

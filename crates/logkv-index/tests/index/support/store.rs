@@ -274,6 +274,8 @@ impl IndexLog for Store {
         Ok(self.get_control())
     }
 
+    async fn confirm_log(&self) {}
+
     fn get_floor_txid(&self) -> Txid {
         self.log.lock().state.committed.control.get_floor().last_txid
     }
