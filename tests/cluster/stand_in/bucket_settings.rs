@@ -1,5 +1,7 @@
 //! Buckets that are versioned, hold foreign objects or ignore conditions.
 
+use std::collections::BTreeSet;
+
 use logkv_log::format::Epoch;
 use rustix::process::Signal;
 use serde_json::json;
@@ -11,22 +13,25 @@ async fn count_scanned_markers(cluster: &Cluster) -> [u64; 2] {
     ["checkpoints", "log"].map(|prefix| prefixes[prefix].scanned_marker_count)
 }
 
-async fn count_deleted_segments(cluster: &Cluster) -> u64 {
-    cluster.get_bucket_statistics().await.prefixes["log"].deleted_object_count
+/// A deletion pass creates one of these when it is complete. A listing would cross delete markers.
+fn list_boundary_terminators(cluster: &Cluster) -> BTreeSet<String> {
+    let entries = std::fs::read_dir(cluster.get_path("bucket/objects/snapshots/log"));
+    let entries = entries.into_iter().flatten().flatten();
+    let names = entries.map(|entry| entry.file_name().into_string().unwrap());
+    names.filter(|name| name.ends_with("%2Eend.object")).collect()
 }
 
-/// Writes until one pass has deleted the first segment of the epoch, and another has followed.
+/// Writes until the first segment of the epoch is deleted, and a pass has completed since.
 async fn wait_for_deletion_passes(cluster: &Cluster) {
     let client = cluster.create_client();
     let first_segment = Epoch(cluster.wait_for_standby().await.epoch).get_position(0);
     let path =
         cluster.get_path(&format!("bucket/objects/{}.object", first_segment.get_object_name()));
-    let mut previous_count = None;
-    wait_until("two passes have deleted segments", async || {
-        let is_deleted = !path.exists();
+    let mut previous = None;
+    wait_until("a deletion pass has completed", async || {
         client.put("acme", "key", "value").await.unwrap();
-        let deleted_count = count_deleted_segments(cluster).await;
-        is_deleted && deleted_count > *previous_count.get_or_insert(deleted_count)
+        let (is_deleted, terminators) = (!path.exists(), list_boundary_terminators(cluster));
+        is_deleted && !terminators.is_subset(previous.get_or_insert(terminators.clone()))
     })
     .await;
 }
