@@ -55,3 +55,17 @@ sequencer's link (computed), for a gain that a healthy bucket does not show. Swi
 
 The second is the cheapest within the limit of 250 ms. Smaller segments gain little in the median, since a commit waits for the slowest of more uploads. Larger ones lose twice,
 in the wait for the cut and in the transfer.
+
+## A measured delay
+
+The delay of 215 ms was the `reference` profile's slowest request. It is now 1.1 times the 96th percentile of the last 256 operations of the kind. Virtual time, as in the first table:
+
+| Bucket | 215 ms: p50, p99, p99.9 | PUTs per segment | Measured | PUTs per segment |
+|---|---|---|---|---|
+| `reference` | 181, 207, 209 | 1.00 | 181, 207, 209 | 1.00 |
+| `degraded` | 190, 369, 406 | 1.04 | 190, 382, 418 | 1.04 |
+| `long-tail` (median 30 ms, p99 410 ms) | 125, 259, 337 | 1.05 | 114, 240, 269 | 1.08 |
+
+The gain on the long tail is smaller than expected, because its 96th percentile is 162 ms. A lower quantile would trade PUTs for latency, which `--eager-hedging` already offers.
+
+On separate machines the network adds to every upload, and the fixed delay repeated 8 to 15 PUTs a second of 145. The measured one repeats 1 to 2, on a better machine for the sequencer.
