@@ -152,7 +152,9 @@ impl ShardIndex {
         let mut names =
             Vec::from_iter(self.partitions.iterate_partitions().find_map(|partition| {
                 let tail = &partition.read().tail;
-                let tenants = tail.iterate_tenants().map(Tenant::from_stored_name);
+                let names = tail.iterate_tenants();
+                let owners = names.filter(|name| TimerTenant::parse_owner(name).is_none());
+                let tenants = owners.map(Tenant::from_stored_name);
                 Some(tenants.filter(|tenant| *tenant > start).min()?.name.to_owned())
             }));
         // A view that is read after the tails covers whatever was trimmed from them.
