@@ -38,6 +38,8 @@ enum Command {
     Verify(maintenance::MaintenanceArguments),
     /// Recreate the index and the checkpoints from the snapshots and the log
     RebuildIndex(maintenance::MaintenanceArguments),
+    /// Copy a running or stopped store, or restore such a copy, to an empty root
+    Backup(maintenance::BackupArguments),
     /// Measure a cluster under a workload, and check every answer
     Bench(logkv_bench::BenchArguments),
     /// Check a recorded client history against the guarantees
@@ -59,6 +61,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Client(command) => Ok(commands::run_client_command(command)),
         Command::Verify(arguments) => Ok(maintenance::run_verify(&arguments)),
         Command::RebuildIndex(arguments) => Ok(maintenance::run_rebuild_index(&arguments)),
+        Command::Backup(arguments) => Ok(maintenance::run_backup(&arguments)),
         Command::Bench(arguments) => {
             #[cfg(target_os = "linux")]
             allocator::start_prefaulting()?;

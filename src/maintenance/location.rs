@@ -71,6 +71,18 @@ impl LocationArguments {
     }
 }
 
+/// Opens the root of a backup, which is a URL or else a data directory, and the latter's lock.
+pub async fn open_destination(destination: &str) -> Result<(Arc<dyn Bucket>, Option<File>)> {
+    if destination.contains("://") {
+        let bucket = S3Bucket::new(destination, AmazonS3Builder::from_env(), Handle::current())?;
+        return Ok((Arc::new(bucket), None));
+    }
+    let directory = Path::new(destination);
+    std::fs::create_dir_all(directory).with_context(|| format!("cannot create {destination}"))?;
+    let lock = logkv_bucket::lock_directory(directory)?;
+    Ok((start_stand_in(&directory.join("bucket")).await?, Some(lock)))
+}
+
 /// Returns the bucket that the file at `path` names, unless there is no file or its stand-in is stopped.
 fn connect_to_cluster(path: &Path, stripes: &StripeArguments) -> Result<Option<Arc<dyn Bucket>>> {
     let file = match ClusterFile::read(path) {

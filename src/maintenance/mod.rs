@@ -1,5 +1,6 @@
-//! `logkv verify` and `logkv rebuild-index`, which work on the bucket and need no token.
+//! `logkv verify`, `rebuild-index` and `backup`, which work on the bucket and need no token.
 
+mod backup;
 mod location;
 mod sequencer;
 
@@ -16,6 +17,7 @@ use logkv_log::format::StoreDescriptor;
 use logkv_runtime::ThreadPool;
 use logkv_storage::{BucketClient, BucketError, CacheConfig, ObjectCache};
 
+pub use self::backup::{BackupArguments, run_backup};
 use self::location::LocationArguments;
 use self::sequencer::SequencerLink;
 use crate::commands::{create_progress, escape_text, print_json, print_line, report_error};
@@ -28,7 +30,7 @@ const CACHE_CHUNK_SIZE_BYTES: u64 = 1 << 20;
 /// Leaves most of a prefix's request rate to a cluster that is running.
 const BUCKET_REQUESTS_PER_S: f64 = 1500.0;
 
-/// The arguments of both commands.
+/// The arguments that the commands share.
 #[derive(Args)]
 pub struct MaintenanceArguments {
     #[command(flatten)]
@@ -50,6 +52,7 @@ struct OpenStore {
     bucket: BucketClient,
     descriptor: StoreDescriptor,
     context: Arc<IndexContext>,
+    cache: CacheConfig,
 }
 
 impl MaintenanceArguments {
@@ -97,8 +100,8 @@ async fn open_store(bucket: BucketClient, cache: CacheConfig) -> Result<OpenStor
     };
     let config = IndexConfig { memory_size_bytes: MEMORY_SIZE_BYTES, ..IndexConfig::default() };
     let context =
-        IndexContext::new(bucket.clone(), ObjectCache::open(bucket.clone(), cache), config);
-    Ok(OpenStore { bucket, descriptor, context })
+        IndexContext::new(bucket.clone(), ObjectCache::open(bucket.clone(), cache.clone()), config);
+    Ok(OpenStore { bucket, descriptor, context, cache })
 }
 
 /// Exits with 1 if the store has a problem.

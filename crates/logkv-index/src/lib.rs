@@ -23,7 +23,9 @@ mod shard;
 pub use context::{IndexConfig, IndexContext};
 pub use direction::{Direction, PREFIX_END};
 pub use indexer::{IndexLog, planner, run_garbage_collector, run_indexer};
-pub use maintenance::{Progress, RebuildReport, VerifyReport, rebuild_index, verify_store};
+pub use maintenance::{
+    BackupReport, Progress, RebuildReport, VerifyReport, back_up_store, rebuild_index, verify_store,
+};
 pub use read::{
     DiffPage, HistoryPage, HistoryQuery, HistoryRecords, NewTimers, RangeQuery, ScanPage, Version,
 };

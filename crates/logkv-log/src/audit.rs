@@ -72,6 +72,15 @@ impl RetainedLog {
         self.reader.find_verified_end(start, claim.map_or(start.epoch, |claim| claim.epoch)).await
     }
 
+    /// Returns the positions from `start` on of the segments that `state` needs or retains.
+    pub async fn list_retained_positions(
+        &self,
+        state: &Checkpoint,
+        start: Position,
+    ) -> Result<impl Iterator<Item = Position> + use<>, BucketError> {
+        self.reader.list_positions(start.max(state.get_deletion_end()), state.head.end).await
+    }
+
     /// Returns the segments from `start` to `end`, exclusive. Each is checked against its checksums
     /// and against the checksum of its predecessor.
     pub async fn read_segments(

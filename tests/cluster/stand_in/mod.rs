@@ -1,6 +1,7 @@
 //! Tests that need the bucket stand-in.
 
 mod backpressure;
+mod backup;
 mod bucket_faults;
 mod bucket_settings;
 mod copies;

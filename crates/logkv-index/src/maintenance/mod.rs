@@ -1,9 +1,11 @@
-//! Verifying a store, and rebuilding its index. Both work while the cluster is running.
+//! Copying and verifying a store, and rebuilding its index. All work while the cluster is running.
 
+mod backup;
 mod digests;
 mod rebuild;
 mod verify;
 
+pub use backup::{BackupReport, back_up_store};
 pub use rebuild::{RebuildReport, rebuild_index};
 pub use verify::{VerifyReport, verify_store};
 

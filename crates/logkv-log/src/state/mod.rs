@@ -82,6 +82,15 @@ impl Stored for Checkpoint {
 }
 
 impl Checkpoint {
+    /// Returns the position below which it needs no segment.
+    pub(crate) fn get_deletion_end(&self) -> Position {
+        let Some(boundary) = self.control.get_deletion_boundary() else {
+            return Position::default();
+        };
+        let required = self.list_required_segments(self.request_horizon).first().copied();
+        boundary.position.get_next().min(required.unwrap_or(self.head.end))
+    }
+
     /// Returns the earliest commit time of a request ID that must be in the table.
     pub fn get_request_commit_horizon(&self) -> Timestamp {
         self.request_horizon - MAX_REQUEST_ID_LEAD

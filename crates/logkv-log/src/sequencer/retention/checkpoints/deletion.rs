@@ -25,15 +25,6 @@ pub struct SegmentDeleter {
     deleted_time: Timestamp,
 }
 
-/// Returns the position below which `checkpoint` needs no segment.
-fn get_deletion_end(checkpoint: &Checkpoint) -> Position {
-    let Some(boundary) = checkpoint.control.get_deletion_boundary() else {
-        return Position::default();
-    };
-    let required = checkpoint.list_required_segments(checkpoint.request_horizon).first().copied();
-    boundary.position.get_next().min(required.unwrap_or(checkpoint.head.end))
-}
-
 impl SegmentDeleter {
     pub fn new(bucket: &BucketClient) -> Self {
         Self {
@@ -51,10 +42,10 @@ impl SegmentDeleter {
         bytes: Bytes,
     ) -> Result<bool, BucketError> {
         if let Some(completed) = self.boundaries.list_earlier_checkpoints().await? {
-            self.deleted_end = get_deletion_end(&completed);
+            self.deleted_end = completed.get_deletion_end();
             self.deleted_time = completed.control.get_floor().commit_time;
         }
-        let end = get_deletion_end(checkpoint);
+        let end = checkpoint.get_deletion_end();
         if end <= self.deleted_end {
             return Ok(true);
         }

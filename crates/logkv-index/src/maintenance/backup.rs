@@ -1,0 +1,257 @@
+//! Copies a running store, as of one position of its log (journal/tenant-operations.md).
+//!
+//! Objects are immutable, but the cluster deletes them. So each *round* reads the newest state, and copies
+//! what that needs and the destination lacks. A round that finds nothing deleted is the last. The object
+//! `store` is copied after everything else, and no process opens a root without it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use logkv_log::audit::RetainedLog;
+use logkv_log::format::{
+    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, CLAIM_PREFIX, Position, StoreDescriptor, TIME_INDEX_PREFIX,
+    is_log_object,
+};
+use logkv_log::state::{Checkpoint, TimeChunk};
+use logkv_storage::envelope::Stored;
+use logkv_storage::{BucketClient, BucketError, CreateOutcome};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::sync::Semaphore;
+
+use super::Progress;
+use crate::manifest::{ClosedWindow, Manifest, RunMeta, WindowMeta};
+
+const MAX_ROUNDS: u64 = 50;
+/// Holds the store's ID while a backup is incomplete, so that only a backup of that store continues it.
+const MARKER_NAME: &str = "incomplete-backup";
+/// A copy takes one permit, and one more for each of these bytes.
+const BYTES_PER_PERMIT: u64 = 2 << 20;
+const PERMIT_COUNT: usize = 512;
+
+/// The result of [`back_up_store`].
+#[derive(Debug, Default, Serialize)]
+pub struct BackupReport {
+    /// The copy holds the log up to this txid, inclusive.
+    pub txid: u64,
+    /// The objects that this run has copied.
+    pub object_count: u64,
+    /// Their bytes.
+    pub size_bytes: u64,
+    /// Above 1 if the cluster deleted objects before they were copied.
+    pub round_count: u64,
+}
+
+struct Backup<'a> {
+    source: &'a BucketClient,
+    destination: &'a BucketClient,
+    /// Whether an earlier run has left objects in `destination`.
+    is_resumed: bool,
+    permits: Semaphore,
+    /// Except for segments. A window or a list of them is here only with all that it references.
+    copied_names: Mutex<BTreeSet<String>>,
+    /// The objects that this round needed and did not find.
+    missing_names: Mutex<BTreeSet<String>>,
+    report: Mutex<BackupReport>,
+    progress: Progress<'a>,
+}
+
+/// Copies the store in `source` to `destination`, which is empty or holds an interrupted copy of it.
+pub async fn back_up_store(
+    source: &BucketClient,
+    destination: &BucketClient,
+    progress: Progress<'_>,
+) -> Result<BackupReport, BucketError> {
+    let store_id = StoreDescriptor::read(source).await?.store_id;
+    let is_resumed = claim_destination(destination, store_id).await?;
+    let (copied_names, missing_names, report) = Default::default();
+    let permits = Semaphore::new(PERMIT_COUNT);
+    let backup = Backup {
+        source,
+        destination,
+        is_resumed,
+        permits,
+        copied_names,
+        missing_names,
+        report,
+        progress,
+    };
+    let state = backup.run_rounds(&RetainedLog::new(source.clone(), store_id)).await?;
+    for prefix in [CHECKPOINT_PREFIX, BOUNDARY_PREFIX] {
+        destination
+            .create(&state.head.end.get_descending_name(prefix), state.encode().into())
+            .await?;
+    }
+    backup.copy_object(StoreDescriptor::OBJECT_NAME.into(), 0).await?;
+    destination.delete(&[MARKER_NAME.into()]).await?;
+    Ok(BackupReport { txid: state.head.last_txid.0, ..backup.report.into_inner() })
+}
+
+/// Returns whether `destination` holds an interrupted backup of this store.
+async fn claim_destination(
+    destination: &BucketClient,
+    store_id: u128,
+) -> Result<bool, BucketError> {
+    let find_object = |prefix| {
+        destination.find_first(prefix, "", |name| !name.is_empty() && !name.ends_with('/'))
+    };
+    let is_resumed = find_object(MARKER_NAME).await?.is_some();
+    let prefix = if is_resumed { StoreDescriptor::OBJECT_NAME } else { "" };
+    if let Some(object) = find_object(prefix).await? {
+        let message = format!("the destination holds {}; expected an empty root", object.name);
+        return Err(BucketError::Refused(message));
+    }
+    create_object(destination, MARKER_NAME, format!("{store_id:032x}").into()).await?;
+    Ok(is_resumed)
+}
+
+async fn create_object(bucket: &BucketClient, name: &str, bytes: Bytes) -> Result<(), BucketError> {
+    match bucket.create(name, bytes).await? {
+        CreateOutcome::Created => Ok(()),
+        CreateOutcome::Occupied(_) => {
+            Err(BucketError::Refused(format!("the destination holds {name} of another store")))
+        }
+    }
+}
+
+impl Backup<'_> {
+    /// Returns the state whose objects are all in the destination.
+    async fn run_rounds(&self, log: &RetainedLog) -> Result<Checkpoint, BucketError> {
+        let (mut known_state, mut copied_end, mut previous_names) =
+            (None, Position::default(), BTreeSet::new());
+        for round_count in 1..=MAX_ROUNDS {
+            self.report.lock().round_count = round_count;
+            // The sequencer may replace the checkpoint while it is being read.
+            known_state = self.record_absence(log.update_state(known_state.take()).await)?;
+            if let Some(state) = known_state.as_ref().map(|state| state.create_checkpoint()) {
+                // Manifests are deleted within seconds, so the log does not compete with them.
+                let names = state.control.shards.iter().flat_map(|shard| &shard.manifest_name);
+                let copy_index =
+                    async |name: &String| self.record_absence(self.copy_manifest(name).await);
+                try_join_all(names.map(copy_index)).await?;
+                self.record_absence(self.copy_log(log, &state, &mut copied_end).await)?;
+                if self.missing_names.lock().is_empty() {
+                    return Ok(state);
+                }
+            }
+            let names = std::mem::take(&mut *self.missing_names.lock());
+            // This state was read after the object was gone, and still needs it.
+            if let Some(name) = names.intersection(&previous_names).next() {
+                return Err(BucketError::NotFound(name.clone()));
+            }
+            previous_names = names;
+        }
+        Err(BucketError::Transient(format!(
+            "the cluster deleted objects before they were copied, in each of {MAX_ROUNDS} rounds"
+        )))
+    }
+
+    /// Turns a missing object into `None`, and into the need for another round.
+    fn record_absence<T>(&self, outcome: Result<T, BucketError>) -> Result<Option<T>, BucketError> {
+        if let Err(BucketError::NotFound(name)) = outcome {
+            self.missing_names.lock().insert(name);
+            return Ok(None);
+        }
+        outcome.map(Some)
+    }
+
+    async fn copy_manifest(&self, name: &str) -> Result<(), BucketError> {
+        let (manifest, ()) = futures::try_join!(
+            Manifest::read(self.source, Some(name), None),
+            self.copy_once(name, 0)
+        )?;
+        let open_window = self.copy_window(&manifest.open_window).await;
+        // Newest first, because the oldest may expire meanwhile.
+        for closed in manifest.closed_windows.iter().rev() {
+            self.copy_closed_window(closed).await?;
+        }
+        open_window
+    }
+
+    async fn copy_closed_window(&self, closed: &ClosedWindow) -> Result<(), BucketError> {
+        if self.copied_names.lock().contains(&closed.name) {
+            return Ok(());
+        }
+        if closed.level == 0 {
+            self.copy_window(&closed.read_window(self.source).await?).await?;
+        } else {
+            for entry in closed.read_list(self.source).await?.iter().rev() {
+                Box::pin(self.copy_closed_window(entry)).await?;
+            }
+        }
+        self.copy_once(&closed.name, 0).await
+    }
+
+    /// A run that a merge has replaced does not stop the others, which later rounds need too.
+    async fn copy_window(&self, window: &WindowMeta) -> Result<(), BucketError> {
+        let copy_run = async |run: &Arc<RunMeta>| {
+            let files = run.iterate_files().map(|(_, object)| (&object.name, object.size_bytes));
+            self.copy_all(files.chain(run.description_name.iter().map(|name| (name, 0)))).await
+        };
+        futures::future::join_all(window.iterate_runs().map(copy_run)).await.into_iter().collect()
+    }
+
+    /// Copies the claims, the time index, and the segments from `copied_end` on, which it advances.
+    async fn copy_log(
+        &self,
+        log: &RetainedLog,
+        state: &Checkpoint,
+        copied_end: &mut Position,
+    ) -> Result<(), BucketError> {
+        let last_chunk_name = TimeChunk::get_object_name(state.head.commit_time);
+        let (claims, chunks) = futures::try_join!(
+            self.source.list_while(CLAIM_PREFIX, "", |_| true),
+            self.source.list_while(TIME_INDEX_PREFIX, "", |object| object.name <= last_chunk_name),
+        )?;
+        let objects = claims.iter().chain(&chunks).filter(|object| is_log_object(&object.name));
+        self.copy_all(objects.map(|object| (&object.name, object.size_bytes))).await?;
+        let copy_segment = async |position: Position| {
+            self.copy_object(position.get_object_name(), 0).await.map(|()| position.get_next())
+        };
+        let positions = stream::iter(log.list_retained_positions(state, *copied_end).await?);
+        let mut ends = positions.map(copy_segment).buffered(PERMIT_COUNT);
+        while let Some(end) = ends.try_next().await? {
+            *copied_end = end;
+        }
+        Ok(())
+    }
+
+    async fn copy_all(
+        &self,
+        objects: impl Iterator<Item = (&String, u64)>,
+    ) -> Result<(), BucketError> {
+        let copies =
+            stream::iter(objects).map(|(name, size_bytes)| self.copy_once(name, size_bytes));
+        copies.buffer_unordered(PERMIT_COUNT).try_collect().await
+    }
+
+    async fn copy_once(&self, name: &str, size_bytes: u64) -> Result<(), BucketError> {
+        if !self.copied_names.lock().contains(name) {
+            self.copy_object(name.into(), size_bytes).await?;
+            self.copied_names.lock().insert(name.into());
+        }
+        Ok(())
+    }
+
+    async fn copy_object(&self, name: String, size_bytes: u64) -> Result<(), BucketError> {
+        let permit_count = (1 + size_bytes / BYTES_PER_PERMIT).min(PERMIT_COUNT as u64);
+        let _permits = self.permits.acquire_many(permit_count as u32).await;
+        if self.is_resumed && self.destination.head(&name).await.is_ok() {
+            return Ok(());
+        }
+        let (source, destination) = (self.source.clone(), self.destination.clone());
+        let copy = self.source.get_environment().spawn_task(async move {
+            let bytes = source.get(&name, size_bytes).await?;
+            create_object(&destination, &name, bytes.clone()).await.map(|()| bytes.len() as u64)
+        });
+        let copied_bytes = copy.await?;
+        let mut report = self.report.lock();
+        report.object_count += 1;
+        report.size_bytes += copied_bytes;
+        (self.progress)("objects", report.object_count, report.object_count);
+        Ok(())
+    }
+}
