@@ -29,13 +29,18 @@ struct Override {
     is_unused: fn(&str) -> bool,
 }
 
-const MAINTENANCE_COMMANDS: &[&str] = &["verify", "rebuild-index"];
+const MAINTENANCE_COMMANDS: &[&str] = &["verify", "rebuild-index", "backup"];
 
 const OVERRIDES: &[Override] = &[
     Override {
         commands: &[],
         overriding_ids: &["endpoint", "token"],
         is_unused: |id| id == "cluster",
+    },
+    Override {
+        commands: &["create"],
+        overriding_ids: &["all_tenants"],
+        is_unused: |id| id == "tenant",
     },
     Override { commands: &["limits"], overriding_ids: &["name"], is_unused: |id| id == "tenant" },
     Override {
@@ -48,7 +53,11 @@ const OVERRIDES: &[Override] = &[
         overriding_ids: &["bucket_url"],
         is_unused: |id| id == "cluster",
     },
-    Override { commands: &["verify"], overriding_ids: &[], is_unused: |id| id.starts_with("tls_") },
+    Override {
+        commands: &["verify", "backup"],
+        overriding_ids: &[],
+        is_unused: |id| id.starts_with("tls_"),
+    },
     Override {
         commands: &["bench"],
         overriding_ids: &["merge"],

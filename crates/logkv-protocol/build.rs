@@ -15,6 +15,7 @@ const SERDE_MESSAGES: &[&str] = &[
     "TenantSummary",
     "TenantLimits",
     "Retention",
+    "TenantActivity",
     "ListTenantsResponse",
 ];
 

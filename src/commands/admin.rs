@@ -1,27 +1,19 @@
-//! `token`, `tenant`, `retention` and `handoff`, which need an admin token.
+//! `tenant`, `retention` and `handoff`, which need an admin token.
 
 use std::time::Duration;
 
 use anyhow::Result;
-use clap::{Args, Subcommand, ValueEnum};
+use clap::{Args, Subcommand};
 use indicatif::HumanBytes;
 use logkv_protocol::limits::MAX_PAGE_ROWS;
-use logkv_protocol::{Error, Timestamp, v1};
+use logkv_protocol::{Error, v1};
 use serde_json::json;
 
-use super::connection::{Connection, TENANT_VARIABLE, TenantOption};
-use super::input::Input;
+use super::connection::{Connection, TENANT_VARIABLE};
 use super::output::{print_json, print_table};
 use super::tenants::{
     TenantDeletionArguments, TenantRetentionArguments, delete_tenant, manage_tenant_retention,
 };
-
-const MAX_TOKEN_BYTES: usize = 16 << 10;
-
-pub const TOKEN_EXAMPLES: &str = "Examples:
-  logkv token create --tenant acme --scope write > acme.token
-  logkv token create --tenant acme --scope read --prefix public/ --ttl 12h
-  logkv token revoke < acme.token";
 
 pub const TENANT_EXAMPLES: &str = "Examples:
   logkv tenant list
@@ -34,85 +26,6 @@ pub const RETENTION_EXAMPLES: &str = "Examples:
   logkv retention
   logkv retention 180d
   logkv retention 7d --destroy-history";
-
-#[derive(Args)]
-pub struct TokenArguments {
-    #[command(subcommand)]
-    command: TokenCommand,
-}
-
-#[derive(Subcommand)]
-enum TokenCommand {
-    /// Create a token for the tenant, and print only the token
-    #[command(after_help = TOKEN_EXAMPLES)]
-    Create {
-        #[command(flatten)]
-        option: TenantOption,
-        /// What the token allows; write includes read
-        #[arg(long, ignore_case = true)]
-        scope: Scope,
-        /// Allow only the keys that start with this text [default: all keys]
-        #[arg(long)]
-        prefix: Option<String>,
-        /// How long the token is valid, such as 12h [default: 90d]
-        #[arg(long, value_name = "DURATION", value_parser = logkv_protocol::parse_duration)]
-        ttl: Option<Duration>,
-    },
-    /// Revoke a token on every node
-    Revoke {
-        /// The token, or its ID, which history shows as `writer` [default: standard input]
-        #[arg(value_name = "TOKEN_OR_ID")]
-        revoked_token: Option<String>,
-    },
-}
-
-#[derive(Clone, Copy, ValueEnum)]
-enum Scope {
-    Read,
-    Write,
-}
-
-pub async fn manage_tokens(connection: &Connection, arguments: TokenArguments) -> Result<()> {
-    match arguments.command {
-        TokenCommand::Create { option, scope, prefix, ttl } => {
-            create_token(&connection.select_tenant(option.tenant)?, scope, prefix, ttl).await
-        }
-        TokenCommand::Revoke { revoked_token } => revoke_token(connection, revoked_token).await,
-    }
-}
-
-async fn create_token(
-    connection: &Connection,
-    scope: Scope,
-    prefix: Option<String>,
-    ttl: Option<Duration>,
-) -> Result<()> {
-    let scope = match scope {
-        Scope::Read => v1::Scope::Read,
-        Scope::Write => v1::Scope::Write,
-    };
-    let (tenant, ttl_ms) = (connection.tenant.clone(), ttl.map(convert_to_milliseconds));
-    let request = v1::CreateTokenRequest { tenant, scope: scope.into(), prefix, ttl_ms };
-    let response = connection.client.create_token(request).await?;
-    let result = json!({
-        "token": response.token,
-        "token_id": response.token_id,
-        "expiry_time": Timestamp(response.expiry_time_us).to_string(),
-    });
-    connection.print_result(&result, &response.token)
-}
-
-async fn revoke_token(connection: &Connection, token: Option<String>) -> Result<()> {
-    let token = match token {
-        Some(token) if token != "-" => token,
-        _ => {
-            let input = Input::open(token.as_ref().map(AsRef::as_ref), "TOKEN_OR_ID")?;
-            String::from_utf8_lossy(&input.decode_text().read_all(MAX_TOKEN_BYTES)?).into_owned()
-        }
-    };
-    connection.client.revoke_token(v1::RevokeTokenRequest { token: token.trim().into() }).await?;
-    connection.print_result(&json!({"revoked": true}), "revoked")
-}
 
 pub fn convert_to_milliseconds(duration: Duration) -> u64 {
     duration.as_millis().try_into().unwrap_or(u64::MAX)

@@ -1,5 +1,7 @@
 //! `watch` and `history`, which print transactions in txid order.
 
+use std::collections::HashMap;
+
 use anyhow::Result;
 use clap::Args;
 use futures::TryStreamExt;
@@ -11,6 +13,7 @@ use super::output::{
     append_line, escape_field, print_bytes, print_json, print_json_text, wait_until_output_closes,
 };
 use super::parameters::{Point, RangeArguments, SelectorArguments};
+use super::tokens::read_tokens;
 
 pub const WATCH_EXAMPLES: &str = "Examples:
   logkv watch --prefix config/
@@ -23,6 +26,7 @@ To resume, pass the txid of the last complete transaction as --after.";
 pub const HISTORY_EXAMPLES: &str = "Examples:
   logkv history --key config/color
   logkv history --prefix config/ --after -24h --through -1h
+  logkv history --writers
   logkv history --json
 
 Each line has the txid, the commit time, put or delete, the key and the value.";
@@ -44,6 +48,9 @@ pub struct HistoryArguments {
     selector: SelectorArguments,
     #[command(flatten)]
     range: RangeArguments,
+    /// Show each writer's token ID and label after the commit time; with --json, add `writer_label`
+    #[arg(long)]
+    writers: bool,
     #[command(flatten)]
     limit: LimitArguments,
 }
@@ -67,7 +74,7 @@ pub async fn watch_changes(connection: &Connection, arguments: WatchArguments) -
         connection.print_notice(&format!("watching tenant {tenant} after txid {txid}"));
     }
     tokio::select! {
-        result = print_transactions(connection, batches, arguments.limit) => result.map(drop),
+        result = print_transactions(connection, batches, arguments.limit, None) => result.map(drop),
         closed = wait_until_output_closes() => Err(closed.into()),
     }
 }
@@ -75,18 +82,28 @@ pub async fn watch_changes(connection: &Connection, arguments: WatchArguments) -
 pub async fn print_history(connection: &Connection, arguments: HistoryArguments) -> Result<()> {
     let request = arguments.range.into_request(&connection.tenant, arguments.selector.into());
     let batches = connection.client.history(request);
-    let through_txid = print_transactions(connection, batches, arguments.limit).await?;
+    let mut labels = None;
+    if arguments.writers {
+        let tokens = read_tokens(connection, Some(connection.tenant.clone())).await?.into_iter();
+        labels = Some(tokens.map(|token| (token.token_id, token.label)).collect());
+    }
+    let through_txid =
+        print_transactions(connection, batches, arguments.limit, labels.as_ref()).await?;
     if connection.is_json {
         print_json(&json::HistoryEnd { through_txid })?;
     }
     Ok(())
 }
 
+/// By token ID.
+type WriterLabels = HashMap<String, String>;
+
 /// Returns the txid up to which, inclusive, every match has been printed.
 async fn print_transactions(
     connection: &Connection,
     mut batches: BoxStream<'static, logkv_client::Result<v1::ChangeBatch>>,
     LimitArguments { limit }: LimitArguments,
+    labels: Option<&WriterLabels>,
 ) -> Result<u64> {
     let mut remaining_count = limit.map_or(usize::MAX, |limit| limit as usize);
     let mut through_txid = 0;
@@ -100,19 +117,35 @@ async fn print_transactions(
             through_txid = transactions[remaining_count - 1].txid;
         }
         remaining_count -= transactions.len();
-        if connection.is_json {
-            print_json_text(&json::encode_lines(&transactions))?;
-        } else {
-            print_bytes(format_transactions(&transactions).as_bytes())?;
+        match (connection.is_json, labels) {
+            (true, None) => print_json_text(&json::encode_lines(&transactions))?,
+            (true, Some(labels)) => print_labeled_json(&transactions, labels)?,
+            (false, _) => print_bytes(format_transactions(&transactions, labels).as_bytes())?,
         }
     }
     Ok(through_txid)
 }
 
-fn format_transactions(transactions: &[v1::Transaction]) -> String {
+fn print_labeled_json(transactions: &[v1::Transaction], labels: &WriterLabels) -> Result<()> {
+    let lines = json::encode_lines(transactions);
+    let objects = serde_json::Deserializer::from_slice(lines.as_ref()).into_iter();
+    for (object, transaction) in objects.zip(transactions) {
+        let mut object: serde_json::Value = object?;
+        object["writer_label"] = labels.get(&transaction.writer).cloned().into();
+        print_json(&object)?;
+    }
+    Ok(())
+}
+
+fn format_transactions(transactions: &[v1::Transaction], labels: Option<&WriterLabels>) -> String {
     let mut text = String::new();
     for transaction in transactions {
-        let columns = format!("{}\t{}\t", transaction.txid, Timestamp(transaction.commit_time_us));
+        let mut columns =
+            format!("{}\t{}\t", transaction.txid, Timestamp(transaction.commit_time_us));
+        if let Some(labels) = labels {
+            let label = labels.get(&transaction.writer).map_or("", |label| label);
+            columns += &format!("{}\t{}\t", transaction.writer, escape_field(&label));
+        }
         for change in &transaction.changes {
             text += &columns;
             append_mutation(&mut text, change);

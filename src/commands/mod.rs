@@ -13,6 +13,7 @@ mod pages;
 mod parameters;
 mod status;
 mod tenants;
+mod tokens;
 
 use std::process::ExitCode;
 
@@ -70,9 +71,9 @@ pub enum ClientCommand {
     /// Return the keys under a prefix to an earlier state
     #[command(after_help = bulk::restore::EXAMPLES)]
     Restore(TenantInvocation<bulk::restore::RestoreArguments>),
-    /// Create or revoke a tenant's tokens
-    #[command(after_help = admin::TOKEN_EXAMPLES)]
-    Token(Invocation<admin::TokenArguments>),
+    /// Create, list or revoke tokens
+    #[command(after_help = tokens::TOKEN_EXAMPLES)]
+    Token(Invocation<tokens::TokenArguments>),
     /// List the tenants, set a tenant's limits or retention, or delete one
     #[command(after_help = admin::TENANT_EXAMPLES)]
     Tenant(Invocation<admin::TenantArguments>),
@@ -149,7 +150,7 @@ pub fn run_client_command(command: ClientCommand) -> ExitCode {
         ClientCommand::Export(invocation) => invocation.run_with(bulk::export::export_rows),
         ClientCommand::Audit(invocation) => invocation.run_with(bulk::audit::audit_export),
         ClientCommand::Restore(invocation) => invocation.run_with(bulk::restore::restore_prefix),
-        ClientCommand::Token(invocation) => invocation.run_with(admin::manage_tokens),
+        ClientCommand::Token(invocation) => invocation.run_with(tokens::manage_tokens),
         ClientCommand::Tenant(invocation) => invocation.run_with(admin::manage_tenants),
         ClientCommand::Status(invocation) => invocation.run_with(status::print_status),
         ClientCommand::Handoff(invocation) => invocation.run_with(admin::request_handoff),

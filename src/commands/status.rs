@@ -34,6 +34,8 @@ pub async fn print_status(connection: &Connection, arguments: StatusArguments) -
         if !status.node_losses.is_empty() {
             print_node_losses(&status.node_losses)?;
         }
+        print_activity("BUSIEST TENANT", &status.busiest_tenants)?;
+        print_activity("THROTTLED TENANT", &status.throttled_tenants)?;
         if arguments.shards { print_shards(&status.shards) } else { Ok(()) }
     };
     let result = if connection.is_json { print_json(&status) } else { print_text() };
@@ -90,6 +92,20 @@ fn print_nodes(nodes: &[v1::NodeStatus]) -> Result<()> {
         let [shard_count, request_rate, watch_count] =
             [node.shard_count, node.requests_per_s, node.watch_count].map(|n| n.to_string());
         [node.url.clone(), shard_count, request_rate, watch_count]
+    });
+    print_section([headings].into_iter().chain(rows))
+}
+
+fn print_activity(heading: &str, tenants: &[v1::TenantActivity]) -> Result<()> {
+    if tenants.is_empty() {
+        return Ok(());
+    }
+    let headings = [heading, "READS/S", "WRITES/S", "THROTTLED/S"].map(String::from);
+    let rows = tenants.iter().map(|row| {
+        let [read_rate, write_rate, throttled_rate] =
+            [row.reads_per_s, row.writes_per_s, row.throttled_per_s]
+                .map(|rate| rate.ceil().to_string());
+        [row.tenant.clone(), read_rate, write_rate, throttled_rate]
     });
     print_section([headings].into_iter().chain(rows))
 }

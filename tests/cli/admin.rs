@@ -30,6 +30,31 @@ async fn tokens_are_scoped_and_revocable() {
 }
 
 #[tokio::test]
+async fn history_shows_the_label_of_a_revoked_token() {
+    let cli = Cli::start().await;
+    let token = cli.read_text("token create --tenant acme --scope write --label billing\u{1b}");
+    cli.run(&format!("put a 1 --tenant acme --token {token}")).expect_success();
+    cli.run("token revoke --tenant acme").expect_failure(2, "--all");
+    cli.run("token revoke --tenant acme --all").expect_success();
+    cli.run("token create --all-tenants --tenant acme --scope read").expect_failure(2, "--tenant");
+    let reader = cli.read_text("token create --all-tenants --scope read");
+    for command in ["token list --tenant acme", "history --tenant acme --writers"] {
+        let text = cli.read_text(&format!("{command} --token {reader}"));
+        assert!(text.contains("billing") && !text.contains('\u{1b}'), "{text}");
+    }
+    let text = cli.read_text("history --tenant acme --writers --json");
+    assert!(text.contains(r#""writer_label":"billing\u001b""#), "{text}");
+    let tokens = &cli.run("token list --json").parse_json()["tokens"];
+    assert_eq!([&tokens[0]["tenant"], &tokens[1]["is_revoked"]], [&json!("*"), &json!(true)]);
+    wait_until("the status names the tenant", async || {
+        cli.read_text("status")
+            .split_once("BUSIEST TENANT")
+            .is_some_and(|(_, rest)| rest.contains("acme"))
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn tenant_limits_change_one_at_a_time() {
     let cli = Cli::start().await;
     cli.run("tenant limits acme --writes-per-s 500 --watch-count 3").expect_success();

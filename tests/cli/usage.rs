@@ -55,7 +55,7 @@ async fn every_command_uses_or_refuses_each_shared_option() {
             |options: &str| cli.run(&format!("{path} {} {options}", get_required_arguments(&path)));
         if !has_option("--tenant <") {
             run_with("--tenant other --help").expect_failure(2, "unexpected argument '--tenant'");
-        } else if !["token create", "tenant limits"].contains(&&*path) {
+        } else if !["token create", "token revoke", "tenant limits"].contains(&&*path) {
             let outcome = run_with(&format!("--tenant other --token {token}"));
             outcome.expect_failure(5, "permission_denied");
         }
@@ -141,7 +141,7 @@ async fn empty_argument_widens_nothing() {
         tenant,
         scope,
         prefix: Some("".into()),
-        ttl_ms: None,
+        ..Default::default()
     };
     let error = cli.cluster.create_client().create_token(request).await.unwrap_err();
     assert!(error.message.contains("prefix is empty"), "{error}");

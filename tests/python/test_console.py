@@ -5,11 +5,12 @@ import os
 import re
 import shutil
 import signal
+import urllib.error
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from cluster import TIMEOUT_S, start_cluster, wait_until
+from cluster import TIMEOUT_S, send_request, start_cluster, wait_until
 
 CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
 MARKUP = '<img src="x" onerror="document.title=1"><b>'
@@ -201,6 +202,25 @@ def test_cluster_page_shows_nodes_shards_and_latency(page, cluster, tenant):
         return page.locator("#charts path[d*='L']").count() == 7
 
     wait_until(has_every_line, "each series of each chart has a line")
+
+
+def test_cluster_page_names_a_throttled_tenant(page, cluster, tenant):
+    cluster.send_request("PUT", f"/v1/tenants/{tenant}/limits", {"reads_per_s": 0})
+    sign_in(page, cluster, "cluster")
+
+    def is_in_both_tables():
+        with pytest.raises(urllib.error.HTTPError, match="429"):
+            cluster.send_request("GET", f"/v1/tenants/{tenant}/keys/key")
+        return page.locator("#busiest-tenants, #throttled-tenants").get_by_text(tenant).count() == 2
+
+    wait_until(is_in_both_tables, "the tenant is listed as busy and as throttled")
+
+
+def test_version_shows_the_label_of_its_writer_as_text(page, cluster, client):
+    token = client.create_token("write", label=MARKUP)
+    send_request("PUT", f"{cluster.urls[0]}/v1/tenants/{client.tenant}/keys/key", token, 1)
+    sign_in(page, cluster, f"data?tenant={client.tenant}&key=key")
+    expect(page.locator("#version-list header")).to_contain_text(f"({MARKUP})")
 
 
 def test_large_value_is_shown_whole_beside_its_changed_lines(page, cluster, client):

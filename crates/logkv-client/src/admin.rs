@@ -115,7 +115,7 @@ impl Client {
         .map(drop)
     }
 
-    /// Creates a token for one tenant. The cluster stores nothing for it.
+    /// Creates a token for one tenant, or a read token for all.
     pub async fn create_token(
         &self,
         request: v1::CreateTokenRequest,
@@ -133,6 +133,27 @@ impl Client {
         })
         .await
         .map(drop)
+    }
+
+    /// Revokes every token that `tenant` has so far.
+    pub async fn revoke_tenant_tokens(&self, tenant: impl Into<String>) -> Result<()> {
+        let request = v1::RevokeTenantTokensRequest { tenant: tenant.into() };
+        self.call_admin(Effect::Idempotent, request, |mut admin, request| async move {
+            admin.revoke_tenant_tokens(request).await
+        })
+        .await
+        .map(drop)
+    }
+
+    /// Reads one page of the tokens' descriptions.
+    pub async fn list_tokens(
+        &self,
+        request: v1::ListTokensRequest,
+    ) -> Result<v1::ListTokensResponse> {
+        self.call_admin(Effect::None, request, |mut admin, request| async move {
+            admin.list_tokens(request).await
+        })
+        .await
     }
 
     async fn call_admin<R: Clone, T, F: Future<Output = Result<Response<T>, Status>>>(

@@ -7,16 +7,13 @@ use futures::TryFutureExt;
 use logkv_client::{Client, ClientConfig};
 use logkv_log::format::Epoch;
 use logkv_log::state::{SettingsChange, StoreSettings};
-use logkv_protocol::v1::{self, Scope};
-use logkv_protocol::validation::{parse_page_limit, validate_key_part};
-use logkv_protocol::{Error, Result, Tenant, TenantHash};
+use logkv_protocol::validation::parse_page_limit;
+use logkv_protocol::{Error, Result, Tenant, TenantHash, v1};
 use logkv_storage::envelope::FormatVersion;
 
 use crate::Session;
-use crate::access::{Claims, MAX_TOKEN_TTL, Principal, RELEASE_0_1_TOKENS_ID};
+use crate::access::CATALOG_TENANT;
 
-const DEFAULT_TOKEN_TTL: Duration = Duration::from_secs(90 * 24 * 3600);
-const TOKEN_ID_DIGITS: usize = 16;
 /// A page of tenants ends after this time, since counting a tenant's keys takes time.
 const TENANT_PAGE_DURATION: Duration = Duration::from_secs(2);
 
@@ -47,6 +44,16 @@ impl Session {
         self.authorize_admin()?;
         let state = self.get_state();
         Ok(v1::Status { cache: Some(state.get_cache_status()), ..state.log.get_status().await? })
+    }
+
+    /// Returns the busiest and the most throttled tenants, each once.
+    pub async fn list_active_tenants(&self) -> Result<Vec<v1::TenantActivity>> {
+        self.authorize_all_tenants()?;
+        let status = self.get_state().log.get_status().await?;
+        let mut tenants = [status.busiest_tenants, status.throttled_tenants].concat();
+        tenants.sort_by(|left, right| left.tenant.cmp(&right.tenant));
+        tenants.dedup();
+        Ok(tenants)
     }
 
     /// Makes a standby the active sequencer, and returns once it is.
@@ -90,66 +97,6 @@ impl Session {
             .await
     }
 
-    /// Creates a token for one tenant.
-    pub async fn create_token(
-        &self,
-        request: v1::CreateTokenRequest,
-    ) -> Result<v1::CreateTokenResponse> {
-        self.authorize_admin()?;
-        let tenant = Tenant::parse(&request.tenant)?;
-        if request.prefix.as_deref() == Some("") {
-            return Err(Error::invalid_argument(
-                "prefix is empty; omit it for a token that covers the whole tenant",
-            ));
-        }
-        validate_key_part("prefix", request.prefix())?;
-        if request.scope() == Scope::Unspecified {
-            return Err(Error::invalid_argument("scope is absent; expected read or write"));
-        }
-        let ttl = request.ttl_ms.map_or(DEFAULT_TOKEN_TTL, Duration::from_millis);
-        if ttl.is_zero() || ttl > MAX_TOKEN_TTL {
-            let (ttl_ms, limit_ms) = (ttl.as_millis(), MAX_TOKEN_TTL.as_millis());
-            return Err(Error::invalid_argument(format!(
-                "ttl_ms is {ttl_ms}; expected 1 to {limit_ms}"
-            )));
-        }
-        let state = self.get_state();
-        let settings = self.read_latest_settings().await?;
-        let claims = Claims {
-            generation: settings.get_tenant_state(tenant).token_generation,
-            token_id: format!("{:0TOKEN_ID_DIGITS$x}", state.environment.get_random_u64()),
-            expiry_time_s: (state.get_time() + ttl).0.div_ceil(1_000_000),
-            may_write: request.scope() == Scope::Write,
-            has_issuer: true,
-            tenant: request.tenant,
-            prefix: request.prefix.unwrap_or_default(),
-        };
-        let (token, expiry_time_us) =
-            (state.tokens.sign_claims(&claims), claims.get_expiry_time().0);
-        Ok(v1::CreateTokenResponse { token, token_id: claims.token_id, expiry_time_us })
-    }
-
-    /// Revokes a token, which is named by itself or by its ID, on every node.
-    pub async fn revoke_token(
-        &self,
-        request: v1::RevokeTokenRequest,
-    ) -> Result<v1::Acknowledgement> {
-        self.authorize_admin()?;
-        let (state, token) = (self.get_state(), request.token.trim());
-        let is_id = token == RELEASE_0_1_TOKENS_ID
-            || token.len() == TOKEN_ID_DIGITS && token.bytes().all(|byte| byte.is_ascii_hexdigit());
-        let (token_id, expiry_time) = match state.tokens.verify_token(token) {
-            Ok(Principal::Tenant(claims)) => (claims.token_id.clone(), claims.get_expiry_time()),
-            Err(_) if is_id => (token.to_ascii_lowercase(), state.get_time() + MAX_TOKEN_TTL),
-            _ => {
-                return Err(Error::invalid_argument(
-                    "token is neither a tenant token nor a token ID",
-                ));
-            }
-        };
-        self.change_settings(SettingsChange::RevokeToken { token_id, expiry_time }).await
-    }
-
     /// Makes the store write a newer format, which earlier releases cannot open.
     pub async fn upgrade_format(
         &self,
@@ -179,7 +126,7 @@ impl Session {
         &self,
         request: v1::ListTenantsRequest,
     ) -> Result<v1::ListTenantsResponse> {
-        self.authorize_admin()?;
+        self.authorize_all_tenants()?;
         let (state, limit) = (self.get_state(), parse_page_limit(request.limit)?);
         let deadline = state.environment.get_instant() + TENANT_PAGE_DURATION;
         let mut page =
@@ -228,7 +175,7 @@ impl Session {
             };
             let (tenant, view) = (Tenant::from_stored_name(&summary.tenant), state.log.get_view());
             cursor = TenantCursor { hash: tenant.hash, previous_name: summary.tenant.clone() };
-            if view.settings.is_current_tenant(tenant) {
+            if view.settings.is_current_tenant(tenant) && tenant.name != CATALOG_TENANT {
                 summary.tenant = tenant.get_public_name().to_owned();
                 summary.limits = view.settings.tenant_limits.get(&summary.tenant).copied();
                 tenants.push(summary);

@@ -148,11 +148,11 @@ impl Node {
         let tokens = TokenAuthority::new(&store, issuer_ids, &config);
         let retained_log =
             RetainedLog::new(bucket.with_priority(Priority::CatchUp), store.store_id);
+        let routing = Routing::new(&environment, &config, &tokens)?;
+        let log = Arc::new(LogClient::start(bucket.clone(), &store, config.url));
         let state = Arc::new(NodeState {
-            routing: Routing::new(&environment, &config, &tokens)?,
-            log: Arc::new(LogClient::start(bucket.clone(), &store, config.url)),
             index_context: IndexContext::new(bucket, cache.clone(), config.index),
-            admission: Admission::new(config.max_waiting_requests),
+            admission: Admission::new(config.max_waiting_requests, log.get_activity().clone()),
             changes: ChangeResources::new(config.watch_buffer_bytes),
             revocations: RevocationLease::new(environment.get_instant()),
             clock_id: compute_clock_id(&environment.get_clock_id()),
@@ -162,6 +162,8 @@ impl Node {
             environment: environment.clone(),
             cache,
             tokens,
+            routing,
+            log,
         });
         let _tasks = vec![
             environment

@@ -8,7 +8,7 @@ use logkv_compute::{Node, NodeConfig, Session};
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
 use logkv_protocol::ErrorCode::{self, Unauthenticated, Unavailable};
 use logkv_protocol::{Txid, v1};
-use logkv_runtime::testing::TestNetwork;
+use logkv_runtime::testing::{TestHost, TestNetwork};
 use logkv_storage::testing::{Fault, TestBucket};
 use logkv_storage::{Bucket, BucketClient, CacheConfig, MemoryBucket};
 use tempfile::TempDir;
@@ -21,6 +21,7 @@ struct Store {
     network: Arc<TestNetwork>,
     objects: Arc<MemoryBucket>,
     directory: TempDir,
+    sequencer: TestHost,
 }
 
 async fn sleep_s(duration_s: u64) {
@@ -32,19 +33,26 @@ impl Store {
     async fn start(original: Option<&Self>) -> Self {
         let network = original.map_or_else(|| TestNetwork::new(1), |store| store.network.clone());
         let name = if original.is_some() { "sequencer-of-the-copy" } else { "sequencer" };
-        let environment = network.create_host(name).get_environment();
-        let objects = Arc::new(MemoryBucket::new(environment.clone()));
+        let sequencer = network.create_host(name);
+        let objects = Arc::new(MemoryBucket::new(sequencer.get_environment()));
         if let Some(Self { objects: source, .. }) = original {
             for object in source.list("", "", usize::MAX).await.unwrap() {
                 let bytes = source.get(&object.name, None).await.unwrap();
                 objects.create(&object.name, bytes).await.unwrap();
             }
         }
+        let store = Self { network, objects, directory: TempDir::new().unwrap(), sequencer };
+        store.start_sequencer(&store.sequencer, name).await;
+        store
+    }
+
+    async fn start_sequencer(&self, host: &TestHost, name: &str) {
+        let (environment, config) = (host.get_environment(), SequencerConfig::new(name.into()));
         let listener = environment.get_network().listen(name).await.unwrap();
-        let (bucket, config) =
-            (BucketClient::new(environment, objects.clone()), SequencerConfig::new(name.into()));
-        tokio::spawn(run_sequencer(bucket, listener, config, Default::default()));
-        Self { network, objects, directory: TempDir::new().unwrap() }
+        let bucket = BucketClient::new(environment.clone(), self.objects.clone());
+        environment.spawn(async {
+            drop(run_sequencer(bucket, listener, config, Default::default()).await)
+        });
     }
 
     async fn start_node(
@@ -170,11 +178,13 @@ async fn rewriting_one_object_invalidates_no_token() {
     for name in ["store", "epochs/0000000001"] {
         let store = Store::start(None).await;
         let (earlier, _) = store.start_node("earlier", |_| {}).await;
+        let token = create_token(&earlier).await;
+        store.sequencer.kill_process();
         let bytes = store.objects.get(name, None).await.unwrap();
         store.objects.delete(&[name.into()]).await.unwrap();
         store.objects.create(name, bytes).await.unwrap();
+        store.start_sequencer(&store.network.create_host("successor"), "successor").await;
         let (later, _) = store.start_node("later", |_| {}).await;
-        let token = create_token(&earlier).await;
         drop(later.open_session(&token));
         sleep_s(5).await;
         assert_eq!(use_token(&later, &token).await, Ok(()), "{name}");

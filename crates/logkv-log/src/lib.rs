@@ -10,6 +10,7 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
+pub mod activity;
 pub mod audit;
 pub mod feed;
 pub mod format;

@@ -92,6 +92,8 @@ function renderStatus(status) {
     "Retention floor txid": formatCount(status.retention_floor_txid),
   });
   renderNodes(status);
+  renderActivity("busiest-tenants", status.busiest_tenants);
+  renderActivity("throttled-tenants", status.throttled_tenants);
   const removeScheme = (url) => url.replace(/^https?:\/\//, "");
   renderTable("shards", status.shards, [
     ["Shard", (shard) => shard.shard_id],
@@ -134,14 +136,28 @@ function createStateBadge(loss) {
   return createElement("span", attributes, `${state} at ${time.slice(11, 19)}`);
 }
 
+function createTenantLink({ tenant }) {
+  const href = createLink({ page: "data", tenant, prefix: "", key: "", asOf: "" });
+  return createElement("a", { href }, tenant);
+}
+
+function renderActivity(id, tenants) {
+  const formatRate = (name) => (row) => formatCount(Math.ceil(row[name]));
+  renderTable(id, tenants, [
+    ["Tenant", createTenantLink],
+    ["Reads/s", formatRate("reads_per_s"), "number"],
+    ["Writes/s", formatRate("writes_per_s"), "number"],
+    ["Throttled/s", formatRate("throttled_per_s"), "number"],
+  ]);
+}
+
 async function loadTenants(signal) {
   const page = await fetchJson("/v1/tenants", { limit: TENANT_ROWS }, signal);
-  const getLink = (tenant) => createLink({ page: "data", tenant, prefix: "", key: "", asOf: "" });
   getElement("tenants-note").textContent = page.next_cursor
     ? `First ${page.tenants.length}; logkv tenant lists all`
     : "Estimated from the index";
   renderTable("tenants", page.tenants, [
-    ["Tenant", ({ tenant }) => createElement("a", { href: getLink(tenant) }, tenant)],
+    ["Tenant", createTenantLink],
     ["Keys", (summary) => formatCount(summary.key_count), "number"],
     ["Size", (summary) => formatBytes(summary.size_bytes), "number"],
     ["Last txid", (summary) => formatCount(summary.last_txid), "number"],

@@ -3,7 +3,7 @@
 import { readEntry, readHistory } from "./api.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatTime, hasValue } from "./format.js";
-import { retryOperation } from "./http.js";
+import { fetchJson, retryOperation } from "./http.js";
 import { createLink } from "./route.js";
 import { sleepUnlessAborted } from "./tasks.js";
 import { createDiffElements, createValueElements } from "./values.js";
@@ -26,6 +26,7 @@ export class VersionList {
   /** The highest txid that has not been searched, or 0 once the retention floor is reached. */
   #throughTxid;
   #snapshotTxid;
+  #labelsByWriter = new Map();
 
   constructor(tenant, key, snapshotTxid, signal) {
     [this.#tenant, this.key, this.#signal] = [tenant, key, signal];
@@ -36,6 +37,7 @@ export class VersionList {
     this.isLoading = true;
     try {
       await this.#loadVersions();
+      await this.#loadLabels();
       await this.#renderVersions();
     } finally {
       this.isLoading = false;
@@ -80,6 +82,19 @@ export class VersionList {
     this.#versions.push(...versions);
   }
 
+  /** A version stays unlabeled after any error, as for a token that covers only a prefix. */
+  async #loadLabels() {
+    const loadLabel = async (writer) => {
+      const parameters = { tenant: this.#tenant, token_id: writer };
+      const page = await fetchJson("/v1/tokens", parameters, this.#signal).catch(() => null);
+      this.#labelsByWriter.set(writer, page?.tokens[0]?.label);
+    };
+    const writers = [...new Set(this.#versions.map((version) => version.writer))];
+    await Promise.all(writers.filter((writer) => !this.#labelsByWriter.has(writer)).map(loadLabel));
+    this.#signal.throwIfAborted();
+    for (const version of this.#versions) version.label = this.#labelsByWriter.get(version.writer);
+  }
+
   async #renderVersions() {
     const isComplete = this.#throughTxid === 0;
     const versions = [...this.#versions, this.#predecessor];
@@ -105,7 +120,9 @@ export function showVersionItems(items, message) {
   getElement("more-versions").hidden = true;
 }
 
-function createHeader({ txid, op = "put", commit_time: time, writer, request_id: requestId }) {
+function createHeader(version) {
+  const { txid, op = "put", commit_time: time, request_id: requestId } = version;
+  const writer = version.label ? `${version.writer} (${version.label})` : version.writer;
   const link = { href: createLink({ asOf: String(txid) }), title: "Browse as of this txid" };
   const details = { class: "muted", title: requestId ? `Request ID ${requestId}` : "" };
   return createElement(

@@ -5,7 +5,7 @@ with logkv.Client("http://127.0.0.1:7480", token, tenant="acme") as client:
     entry = client.get("users/1", as_of=commit.txid)
 """
 
-from logkv._admin import Retention
+from logkv._admin import Retention, TenantActivity, TokenSummary
 from logkv._async_client import AsyncClient
 from logkv._errors import (
     ClientClosedError,
@@ -51,7 +51,9 @@ __all__ = [
     "RequestIdExpiredError",
     "Retention",
     "Stream",
+    "TenantActivity",
     "ThrottledError",
+    "TokenSummary",
     "TooLargeError",
     "Transaction",
     "UnauthenticatedError",

@@ -1,4 +1,4 @@
-"""The operator's calls on one tenant, which need the admin token."""
+"""The operator's calls on tenants and their tokens, which need the admin token."""
 
 import abc
 import asyncio
@@ -6,8 +6,8 @@ import contextlib
 import itertools
 import time
 from dataclasses import dataclass
-from datetime import timedelta
-from typing import TypeVar
+from datetime import datetime, timedelta
+from typing import Literal, TypeVar
 from uuid import UUID
 
 from google.protobuf.message import Message
@@ -26,6 +26,28 @@ class Retention:
 
     duration: timedelta
     floor_txid: int
+
+
+@dataclass(slots=True)
+class TokenSummary:
+    """A token's description. `token_id` is the `writer` of its transactions."""
+
+    token_id: str
+    label: str
+    scope: Literal["read", "write"]
+    prefix: str
+    expiry_time: datetime
+    is_revoked: bool
+
+
+@dataclass(slots=True)
+class TenantActivity:
+    """A tenant's recent requests, estimated from samples."""
+
+    tenant: str
+    reads_per_s: float
+    writes_per_s: float
+    throttled_per_s: float
 
 
 class AdminCalls(abc.ABC):
@@ -73,6 +95,56 @@ class AdminCalls(abc.ABC):
         response = await self._call_admin("DeleteTenant", request, admin.DeleteTenantResponse)
         return Commit(response.txid, decode_time(response.commit_time_us))
 
+    async def create_token(
+        self,
+        scope: Literal["read", "write"],
+        *,
+        prefix: str | None = None,
+        ttl: timedelta | None = None,
+        label: str = "",
+        all_tenants: bool = False,
+    ) -> str:
+        """Returns a new token for the tenant, or with `all_tenants` a read token for all."""
+        request = admin.CreateTokenRequest(
+            tenant="" if all_tenants else self.tenant,
+            all_tenants=all_tenants,
+            scope=f"SCOPE_{scope.upper()}",
+            prefix=prefix,
+            ttl_ms=_encode_duration(ttl),
+            label=label,
+        )
+        return (await self._call_admin("CreateToken", request, admin.CreateTokenResponse)).token
+
+    async def list_tokens(self, token_id: str | None = None) -> list[TokenSummary]:
+        """Describes the tenant's tokens. Any token that reads the whole tenant may call it."""
+        request = admin.ListTokensRequest(tenant=self.tenant, token_id=token_id, limit=1000)
+        tokens: list[TokenSummary] = []
+        while True:
+            page = await self._call_admin("ListTokens", request, admin.ListTokensResponse)
+            tokens += map(_decode_token, page.tokens)
+            if not page.next_cursor:
+                return tokens
+            request.cursor = page.next_cursor
+
+    async def revoke_token(self, token_or_id: str) -> None:
+        """Revokes one token."""
+        request = admin.RevokeTokenRequest(token=token_or_id)
+        await self._call_admin("RevokeToken", request, admin.Acknowledgement)
+
+    async def revoke_tenant_tokens(self) -> None:
+        """Revokes every token that the tenant has so far."""
+        request = admin.RevokeTenantTokensRequest(tenant=self.tenant)
+        await self._call_admin("RevokeTenantTokens", request, admin.Acknowledgement)
+
+    async def list_active_tenants(self) -> list[TenantActivity]:
+        """Returns the busiest tenants of the cluster, and then the other most throttled ones."""
+        status = await self._call_admin("GetStatus", admin.GetStatusRequest(), admin.Status)
+        rows = {row.tenant: row for row in [*status.busiest_tenants, *status.throttled_tenants]}
+        return [
+            TenantActivity(tenant, row.reads_per_s, row.writes_per_s, row.throttled_per_s)
+            for tenant, row in rows.items()
+        ]
+
     async def _call_admin(self, method: str, request: Message, response_type: type[M]) -> M:
         """Repeats a call until it succeeds, fails permanently or times out."""
         router, url, may_be_applied = self._router, None, False
@@ -100,6 +172,17 @@ class AdminCalls(abc.ABC):
                     raise unknown from None
             await asyncio.sleep(delay)
         raise AssertionError("itertools.count() does not end")
+
+
+def _decode_token(token: admin.TokenSummary) -> TokenSummary:
+    return TokenSummary(
+        token.token_id,
+        token.label,
+        "write" if token.scope == admin.SCOPE_WRITE else "read",
+        token.prefix,
+        decode_time(token.expiry_time_us),
+        token.is_revoked,
+    )
 
 
 def _encode_duration(duration: timedelta | None) -> int | None:

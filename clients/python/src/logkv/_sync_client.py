@@ -113,6 +113,11 @@ class Client:
     get_tenant_retention = _wrap_call(AsyncClient.get_tenant_retention)
     set_tenant_retention = _wrap_call(AsyncClient.set_tenant_retention)
     delete_tenant = _wrap_call(AsyncClient.delete_tenant)
+    create_token = _wrap_call(AsyncClient.create_token)
+    list_tokens = _wrap_call(AsyncClient.list_tokens)
+    revoke_token = _wrap_call(AsyncClient.revoke_token)
+    revoke_tenant_tokens = _wrap_call(AsyncClient.revoke_tenant_tokens)
+    list_active_tenants = _wrap_call(AsyncClient.list_active_tenants)
 
     @property
     def tenant(self) -> str:

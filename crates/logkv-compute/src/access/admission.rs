@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use logkv_log::activity::ActivitySampler;
 use logkv_protocol::{Error, Result, Tenant, TenantHash};
 use logkv_runtime::{Instant, RateLimiter, get_wake_interval};
 use parking_lot::Mutex;
@@ -42,6 +43,7 @@ pub(crate) struct Admission {
     /// Whether the process has allocated more than its hard limit.
     pub is_memory_exhausted: AtomicBool,
     pub memory: MemoryPools,
+    activity: Arc<ActivitySampler>,
 }
 
 #[derive(Default)]
@@ -64,8 +66,9 @@ impl Drop for WatchPermit {
 }
 
 impl Admission {
-    pub fn new(max_waiting_requests: usize) -> Self {
+    pub fn new(max_waiting_requests: usize, activity: Arc<ActivitySampler>) -> Self {
         Self {
+            activity,
             usages: TenantUsages::default(),
             task_limit: UsageLimit::NONE.0.into(),
             replay_limit: UsageLimit::NONE.0.into(),
@@ -111,6 +114,7 @@ impl Admission {
             self.add_usage(hash, cost);
             return Ok(());
         }
+        self.activity.count_refusal(Tenant { hash, name: "" });
         if !self.has_refused.load(Relaxed) {
             self.has_refused.store(true, Relaxed);
         }
@@ -188,6 +192,7 @@ impl NodeState {
         let mut limiters = self.admission.read_limiters.lock();
         limiters.entry(tenant.hash).or_default().admit_request(1, reads_per_s, now).map_err(
             |delay| {
+                self.admission.activity.count_refusal(tenant);
                 let message = format!("tenant {tenant} is over its limit of {reads_per_s} reads/s");
                 Error::throttled(message, delay)
             },
@@ -215,6 +220,7 @@ impl NodeState {
                 return Ok(WatchPermit(self.admission.watch_counts.clone(), hash));
             }
         };
+        self.admission.activity.count_refusal(tenant);
         Err(Error::throttled(message, Duration::from_secs(1)))
     }
 }
@@ -226,9 +232,14 @@ mod tests {
     const HEAVY: TenantHash = TenantHash(1 << 20 | 1);
     const LIGHT: TenantHash = TenantHash(2 << 20 | 2);
 
-    #[test]
-    fn late_timers_delay_heavy_replays_at_once_and_refuse_heavy_tasks_later() {
-        let (admission, mut detector) = (Admission::new(1), OverloadDetector::default());
+    #[tokio::test]
+    async fn late_timers_delay_heavy_replays_at_once_and_refuse_heavy_tasks_later() {
+        let environment =
+            logkv_runtime::testing::TestNetwork::new(1).create_host("node").get_environment();
+        let (admission, mut detector) = (
+            Admission::new(1, ActivitySampler::new(environment).into()),
+            OverloadDetector::default(),
+        );
         let mut now = Instant::default();
         let mut run_intervals = |interval_count, delay_ms| {
             for _ in 0..interval_count {

@@ -1,6 +1,7 @@
 //! Who may do what, and how much of it.
 
 mod admission;
+mod catalog;
 mod issuers;
 mod overload;
 mod revocations;
@@ -9,17 +10,18 @@ mod usage;
 
 use std::sync::Arc;
 
+use logkv_log::activity::{ActivityKind, SampleCountdown};
 use logkv_protocol::v1::Scope;
 use logkv_protocol::{Error, ErrorCode, Result, Tenant};
 
 pub(crate) use self::admission::{Admission, WatchPermit, run_admission_controller};
+pub(crate) use self::catalog::CATALOG_TENANT;
 pub(crate) use self::issuers::read_issuer_ids;
 pub(crate) use self::overload::OverloadDetector;
 pub(crate) use self::revocations::{RevocationLease, run_lease_renewal};
+pub(crate) use self::tokens::TokenAuthority;
 pub use self::tokens::validate_admin_token;
-pub(crate) use self::tokens::{
-    Claims, MAX_TOKEN_TTL, Principal, RELEASE_0_1_TOKENS_ID, TokenAuthority,
-};
+use self::tokens::{ALL_TENANTS, Claims, Principal, RELEASE_0_1_TOKENS_ID};
 pub(crate) use self::usage::UsageLimit;
 use crate::Node;
 use crate::node::NodeState;
@@ -34,6 +36,8 @@ pub struct Session {
     principal: Principal,
     /// Whether a proxy may repeat the requests. Those that a repeat would apply twice are then refused.
     pub may_be_proxied: bool,
+    /// For reads and for writes.
+    countdowns: [SampleCountdown; 2],
 }
 
 fn create_denial(message: String) -> Error {
@@ -42,7 +46,8 @@ fn create_denial(message: String) -> Error {
 
 impl Session {
     pub(crate) fn open(node: Node, principal: Principal) -> Result<Self> {
-        let session = Self { node, principal, may_be_proxied: false };
+        let session =
+            Self { node, principal, may_be_proxied: false, countdowns: Default::default() };
         session.check_token()?;
         Ok(session)
     }
@@ -96,7 +101,9 @@ impl Session {
     fn find_incarnation(&self, tenant: Tenant<'_>) -> Result<u32> {
         let state = self.get_state().find_tenant_state(tenant).unwrap_or_default();
         match &self.principal {
-            Principal::Tenant(claims) if claims.generation < state.token_generation => {
+            Principal::Tenant(claims)
+                if claims.generation < state.token_generation && claims.tenant == tenant.name =>
+            {
                 let id = &claims.token_id;
                 let message = format!("token {id} was revoked with all tokens of tenant {tenant}");
                 Err(Error::new(ErrorCode::Unauthenticated, message))
@@ -114,17 +121,42 @@ impl Session {
         Ok(tenant.create_stored_name(self.find_incarnation(tenant)?))
     }
 
-    /// Parses `tenant`, and requires `scope` on each key or prefix in `keys`.
+    /// Parses `tenant`, and requires `scope` on each key or prefix in `keys`. It counts the request.
     pub(crate) fn authorize_keys<'a, 'k>(
         &self,
         tenant: &'a str,
         scope: Scope,
         keys: impl IntoIterator<Item = &'k str>,
     ) -> Result<Tenant<'a>> {
+        // The first node has counted a forwarded request.
+        if self.is_node() {
+            let is_catalog = tenant == CATALOG_TENANT;
+            return if is_catalog {
+                Ok(Tenant::from_stored_name(tenant))
+            } else {
+                Tenant::parse(tenant)
+            };
+        }
         let tenant = Tenant::parse(tenant)?;
-        let Principal::Tenant(claims) = &self.principal else { return Ok(tenant) };
+        self.check_claims(tenant, scope, keys)?;
+        let kind = if scope == Scope::Write { ActivityKind::Write } else { ActivityKind::Read };
+        self.get_state().log.get_activity().count_event(
+            &self.countdowns[kind as usize],
+            kind,
+            tenant,
+        );
+        Ok(tenant)
+    }
+
+    fn check_claims<'k>(
+        &self,
+        tenant: Tenant<'_>,
+        scope: Scope,
+        keys: impl IntoIterator<Item = &'k str>,
+    ) -> Result<()> {
+        let Principal::Tenant(claims) = &self.principal else { return Ok(()) };
         let Claims { token_id: id, prefix, .. } = &**claims;
-        if claims.tenant != tenant.name {
+        if claims.tenant != tenant.name && claims.tenant != ALL_TENANTS {
             return Err(create_denial(format!("token {id} has no access to tenant {tenant}")));
         }
         if scope == Scope::Write && !claims.may_write {
@@ -134,7 +166,19 @@ impl Session {
             Some(key) => {
                 Err(create_denial(format!("{key:?} is outside prefix {prefix:?} of token {id}")))
             }
-            None => Ok(tenant),
+            None => Ok(()),
+        }
+    }
+
+    /// Requires a token that reads every key of every tenant.
+    pub(crate) fn authorize_all_tenants(&self) -> Result<()> {
+        match &self.principal {
+            Principal::Tenant(claims)
+                if claims.tenant == ALL_TENANTS && claims.prefix.is_empty() =>
+            {
+                Ok(())
+            }
+            _ => self.authorize_admin(),
         }
     }
 

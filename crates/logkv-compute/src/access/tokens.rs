@@ -1,5 +1,5 @@
 //! Bearer tokens. A tenant token is a JWT signed with a key derived from the store's secret, so every
-//! node verifies it without a lookup, and the log records only revocations. A node's own token has the same form.
+//! node verifies it without a lookup. A node's own token has the same form.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +16,8 @@ use crate::NodeConfig;
 
 /// Bounds how long a revocation must be remembered.
 pub(crate) const MAX_TOKEN_TTL: Duration = Duration::from_secs(3650 * 24 * 3600);
+/// The tenant of a token that reads every tenant.
+pub(crate) const ALL_TENANTS: &str = "*";
 /// Revoking this ID revokes every token that names no issuer, and so is valid on every copy of the store.
 pub(crate) const RELEASE_0_1_TOKENS_ID: &str = "release-0.1";
 /// As random hexadecimal digits, these are 64 bits, which no rate of requests can guess.

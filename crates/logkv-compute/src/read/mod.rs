@@ -274,6 +274,10 @@ impl Read {
             Err(error) if is_latest && error.get_code() == ErrorCode::HistoryExpired => {
                 Err(Error::unavailable("the latest snapshot expired before it was read"))
             }
+            Err(error) if error.get_code() == ErrorCode::Throttled => {
+                state.log.get_activity().count_refusal(self.get_tenant());
+                Err(error)
+            }
             Err(error) => Box::pin(state.confirm_corruption(index, error)).await,
         }
     }

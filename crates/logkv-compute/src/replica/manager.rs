@@ -244,7 +244,8 @@ impl Manager {
             let shards = self.replicas.iter().map(|(id, managed)| (*id, managed.report)).collect();
             let watch_count = self.state.admission.get_watch_count();
             let problems = self.state.environment.list_problems();
-            self.state.log.report_status(NodeReport { shards, watch_count, problems });
+            let tenants = self.state.log.get_activity().collect_rates();
+            self.state.log.report_status(NodeReport { shards, watch_count, problems, tenants });
         }
     }
 

@@ -40,6 +40,7 @@ use self::received::ReceivedSlices;
 pub use self::tenant_filter::TenantFilter;
 use self::writes::WriteLane;
 pub use self::writes::{WriteBatch, WriteSink};
+use crate::activity::ActivitySampler;
 use crate::format::{Epoch, StoreDescriptor};
 use crate::shard::{ManifestCommit, NodeId, ShardId, ShardSink};
 use crate::state::{ControlState, SettingsChange};
@@ -100,6 +101,7 @@ struct Shared {
     tenant_filter: TenantFilter,
     /// The last write that a sequencer acknowledged, which may be above `committed_txid`.
     last_acknowledgement: Mutex<(Epoch, Txid)>,
+    activity: Arc<ActivitySampler>,
     write_lanes: [WriteLane; WRITE_CONNECTION_COUNT],
     submitted_bytes: AtomicUsize,
     /// The sequencer's time at the origin of this node's monotonic clock, or 0 before it is known.
@@ -198,6 +200,7 @@ impl LogClient {
             settings_txid: 0.into(),
             tenant_filter: TenantFilter::default(),
             last_acknowledgement: Mutex::default(),
+            activity: Arc::new(ActivitySampler::new(environment.clone())),
             write_lanes: Default::default(),
             submitted_bytes: 0.into(),
             store_time_origin_us: 0.into(),
@@ -259,6 +262,11 @@ impl LogClient {
     /// Returns a committed txid up to which the view has every deletion of a tenant.
     pub fn get_settings_txid(&self) -> Txid {
         Txid(self.shared.settings_txid.load(Ordering::Acquire))
+    }
+
+    /// Returns this node's samples, to which the client itself adds the throttled writes.
+    pub fn get_activity(&self) -> &Arc<ActivitySampler> {
+        &self.shared.activity
     }
 
     /// Returns a filter that is at least as new as the view.

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
-use logkv_protocol::{Error, RequestId, Tenant, TenantHash};
+use logkv_protocol::{Error, ErrorCode, RequestId, Tenant, TenantHash};
 use logkv_runtime::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -219,7 +219,7 @@ impl WriteLane {
         }
     }
 
-    fn handle_replies(&self, replies: Vec<WriteReply>) {
+    fn handle_replies(&self, shared: &Shared, replies: Vec<WriteReply>) {
         let mut replies = replies.into_iter().peekable();
         let mut outcomes = Vec::new();
         while let Some(&(id, _)) = replies.peek() {
@@ -235,6 +235,13 @@ impl WriteLane {
             while let Some((id, outcome)) = replies.next_if(|(id, _)| ids.contains(id)) {
                 let Some(write) = batch.writes[(id - first_id) as usize].take() else { continue };
                 batch.unanswered_count -= 1;
+                if let WriteOutcome::Failed(error) = &outcome
+                    && error.get_code() == ErrorCode::Throttled
+                    && let Ok(view) =
+                        record::TransactionView::parse(&batch.buffer[write.bytes.clone()])
+                {
+                    shared.activity.count_refusal(view.get_tenant());
+                }
                 outcomes.push((
                     write.tag,
                     match outcome {
@@ -324,7 +331,7 @@ async fn serve_lane(shared: &Shared, lane: &WriteLane, link: Option<Link>) -> io
                 let mut last = shared.last_acknowledgement.lock();
                 *last = (link.epoch, txid).max(*last);
             }
-            lane.handle_replies(replies);
+            lane.handle_replies(shared, replies);
         }
     };
     tokio::select! {

@@ -8,6 +8,7 @@ use logkv_protocol::{Error, Result};
 
 use super::active::ActiveSequencer;
 use super::retention::times::resolve_time;
+use crate::activity::merge_reports;
 use crate::shard::{ManifestCommit, NodeId};
 use crate::state::{ControlRecord, SettingsChange};
 use crate::wire::{Call, Reply};
@@ -78,7 +79,11 @@ fn get_status(active: &ActiveSequencer) -> Status {
     let appender = active.appender.lock();
     let (cluster, state) = (active.cluster.lock(), &appender.state);
     let get_url = |node: &NodeId| cluster.view.nodes.get(node).cloned();
+    let [busiest_tenants, throttled_tenants] =
+        merge_reports(cluster.reports.values().map(|report| &report.tenants));
     let mut status = Status {
+        busiest_tenants,
+        throttled_tenants,
         committed_txid: state.committed.head.last_txid.0,
         retention_floor_txid: state.committed.control.get_floor().last_txid.0,
         epoch: active.term.epoch.0,

@@ -10,6 +10,7 @@ use logkv_runtime::{Instant, ThreadPool};
 use serde::{Deserialize, Serialize};
 
 use super::{ReadSet, SliceOrder, ViewChange};
+use crate::activity::TenantRates;
 use crate::format::Epoch;
 use crate::shard::{Generation, ManifestCommit, NodeId, ShardId, ShardState};
 use crate::state::{ControlState, SettingsChange, StoreSettings};
@@ -160,6 +161,8 @@ pub struct NodeReport {
     pub watch_count: u64,
     /// See [`logkv_runtime::Environment::list_problems`].
     pub problems: Vec<String>,
+    /// The busiest and the most throttled tenants.
+    pub tenants: TenantRates,
 }
 
 /// A node's replica of one shard.

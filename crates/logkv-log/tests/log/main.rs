@@ -1,6 +1,7 @@
 //! Real sequencers and log clients on virtual time, with S3's latencies.
 #![allow(clippy::disallowed_methods, reason = "tests run on Tokio's paused clock")]
 
+mod activity;
 mod backpressure;
 mod bucket_mistakes;
 mod clock_steps;

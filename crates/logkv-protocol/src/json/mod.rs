@@ -6,6 +6,7 @@
 
 mod batch_get;
 mod rows;
+mod tokens;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::batch_get::BatchGetRequest;
 pub use self::rows::{AppendJson, Entry, ScanPage, encode_lines};
+pub use self::tokens::TokenPage;
 use crate::{Error, RequestId, Result, Timestamp, v1};
 
 /// The result of a write.

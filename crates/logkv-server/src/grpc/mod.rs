@@ -55,6 +55,8 @@ const OPERATIONS: &[(&str, &str)] = &[
     ("DeleteTenant", "delete_tenant"),
     ("CreateToken", "create_token"),
     ("RevokeToken", "revoke_token"),
+    ("RevokeTenantTokens", "revoke_tenant_tokens"),
+    ("ListTokens", "list_tokens"),
     ("SetRetention", "set_retention"),
     ("UpgradeFormat", "upgrade_format"),
     ("Handoff", "handoff"),

@@ -152,6 +152,20 @@ impl Admin for SessionService {
         Ok(self.0.revoke_token(request.into_inner()).await?.into())
     }
 
+    async fn revoke_tenant_tokens(
+        &self,
+        request: Request<v1::RevokeTenantTokensRequest>,
+    ) -> Reply<v1::Acknowledgement> {
+        Ok(self.0.revoke_tenant_tokens(request.into_inner()).await?.into())
+    }
+
+    async fn list_tokens(
+        &self,
+        request: Request<v1::ListTokensRequest>,
+    ) -> Reply<v1::ListTokensResponse> {
+        Ok(self.0.list_tokens(request.into_inner()).await?.into())
+    }
+
     async fn upgrade_format(
         &self,
         request: Request<v1::UpgradeFormatRequest>,

@@ -1,7 +1,9 @@
 //! Operator calls and the topology.
 
-use axum::response::Response;
-use logkv_protocol::{Result, Timestamp, v1};
+use axum::response::{IntoResponse, Response};
+use http::header::CONTENT_TYPE;
+use logkv_protocol::json::TokenPage;
+use logkv_protocol::{Error, Result, Timestamp, v1};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -31,7 +33,12 @@ enum Scope {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct TokenBody {
+    #[serde(default)]
     tenant: String,
+    #[serde(default)]
+    all_tenants: bool,
+    #[serde(default)]
+    label: String,
     scope: Scope,
     #[serde(default, deserialize_with = "deserialize_prefix")]
     prefix: Option<String>,
@@ -48,7 +55,8 @@ fn deserialize_prefix<'a, D: serde::Deserializer<'a>>(
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct RevocationBody {
-    token: String,
+    token: Option<String>,
+    tenant: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -119,13 +127,14 @@ pub(super) async fn set_limits(call: Call) -> Result<Response> {
 
 pub(super) async fn create_token(call: Call) -> Result<Response> {
     call.query.reject_unknown()?;
-    let TokenBody { tenant, scope, prefix, ttl_ms } =
+    let TokenBody { tenant, all_tenants, label, scope, prefix, ttl_ms } =
         call.payload.read_json(MAX_BODY_BYTES).await?;
     let scope = match scope {
         Scope::Read => v1::Scope::Read,
         Scope::Write => v1::Scope::Write,
     };
-    let request = v1::CreateTokenRequest { tenant, scope: scope.into(), prefix, ttl_ms };
+    let request =
+        v1::CreateTokenRequest { tenant, all_tenants, label, scope: scope.into(), prefix, ttl_ms };
     let created = call.session.create_token(request).await?;
     Ok(create_json_response(&json!({
         "token": created.token,
@@ -136,8 +145,40 @@ pub(super) async fn create_token(call: Call) -> Result<Response> {
 
 pub(super) async fn revoke_token(call: Call) -> Result<Response> {
     call.query.reject_unknown()?;
-    let RevocationBody { token } = call.payload.read_json(MAX_BODY_BYTES).await?;
-    call.session.revoke_token(v1::RevokeTokenRequest { token }).await.map(acknowledge_call)
+    let RevocationBody { token, tenant } = call.payload.read_json(MAX_BODY_BYTES).await?;
+    let outcome = match (token, tenant) {
+        (Some(token), None) => call.session.revoke_token(v1::RevokeTokenRequest { token }).await,
+        (None, Some(tenant)) => {
+            call.session.revoke_tenant_tokens(v1::RevokeTenantTokensRequest { tenant }).await
+        }
+        _ => Err(Error::invalid_argument("JSON body needs exactly one of token and tenant")),
+    };
+    outcome.map(acknowledge_call)
+}
+
+pub(super) async fn list_tokens(Call { session, mut query, .. }: Call) -> Result<Response> {
+    let [tenant, token_id] = ["tenant", "token_id"]
+        .map(|name| Some(query.take_text(name)).filter(|text| !text.is_empty()));
+    let (limit, cursor) = (query.take_integer("limit")?, query.take_text("cursor"));
+    query.reject_unknown()?;
+    let page =
+        session.list_tokens(v1::ListTokensRequest { tenant, token_id, limit, cursor }).await?;
+    Ok(create_json_response(&TokenPage::from(page)))
+}
+
+/// Unlike `/metrics`, it names tenants, and so needs a token. A tenant's name needs no escaping.
+pub(super) async fn get_tenant_metrics(call: Call) -> Result<Response> {
+    call.query.reject_unknown()?;
+    let (tenants, mut text) = (call.session.list_active_tenants().await?, String::new());
+    for (index, kind) in ["reads", "writes", "throttled"].into_iter().enumerate() {
+        let name = format!("logkv_tenant_{kind}_per_second");
+        text += &format!("# TYPE {name} gauge\n");
+        for v1::TenantActivity { tenant, reads_per_s, writes_per_s, throttled_per_s } in &tenants {
+            let rate = [reads_per_s, writes_per_s, throttled_per_s][index];
+            text += &format!("{name}{{tenant=\"{tenant}\"}} {rate}\n");
+        }
+    }
+    Ok(([(CONTENT_TYPE, super::METRICS_CONTENT_TYPE)], text).into_response())
 }
 
 pub(super) async fn set_retention(call: Call) -> Result<Response> {

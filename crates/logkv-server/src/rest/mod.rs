@@ -33,6 +33,7 @@ use crate::telemetry::render_metrics;
 use crate::{AllowedOrigin, ServerConfig};
 
 const OPENAPI_DOCUMENT: &str = include_str!("../../openapi.json");
+const METRICS_CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 const GET_NAME: &str = "get";
 const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(3600);
 
@@ -73,6 +74,8 @@ fn create_router(context: Arc<Context>, config: &ServerConfig) -> Router {
     let tenant_retention_routes =
         get(Operation("get_tenant_retention", admin::get_tenant_retention))
             .put(Operation("set_tenant_retention", admin::set_tenant_retention));
+    let token_routes = get(Operation("list_tokens", admin::list_tokens))
+        .post(Operation("create_token", admin::create_token));
     let router = Router::new()
         .route("/v1/tenants/{tenant}/keys/{*key}", key_routes.clone())
         // The wildcard does not match the empty key, which needs an error of its own.
@@ -89,7 +92,11 @@ fn create_router(context: Arc<Context>, config: &ServerConfig) -> Router {
         .route("/v1/tenants", get(Operation("list_tenants", admin::list_tenants)))
         .route("/v1/status", get(Operation("get_status", admin::get_status)))
         .route("/v1/topology", get(Operation("get_topology", admin::get_topology)))
-        .route("/v1/tokens", post(Operation("create_token", admin::create_token)))
+        .route("/v1/tokens", token_routes)
+        .route(
+            "/v1/tenant-metrics",
+            get(Operation("get_tenant_metrics", admin::get_tenant_metrics)),
+        )
         .route("/v1/tokens/revoke", post(Operation("revoke_token", admin::revoke_token)))
         .route("/v1/format", put(Operation("upgrade_format", admin::upgrade_format)))
         .route("/v1/retention", retention_routes)
@@ -153,7 +160,7 @@ async fn get_node_metrics(State(context): State<Arc<Context>>) -> impl IntoRespo
 }
 
 async fn get_metrics() -> impl IntoResponse {
-    ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], render_metrics())
+    ([(CONTENT_TYPE, METRICS_CONTENT_TYPE)], render_metrics())
 }
 
 async fn refuse_method(method: Method, uri: Uri) -> impl IntoResponse {

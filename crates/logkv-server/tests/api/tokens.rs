@@ -20,7 +20,13 @@ pub async fn create_token(
     let prefix = (!prefix.is_empty()).then(|| prefix.into());
     cluster
         .admin
-        .create_token(v1::CreateTokenRequest { tenant, scope, prefix, ttl_ms })
+        .create_token(v1::CreateTokenRequest {
+            tenant,
+            scope,
+            prefix,
+            ttl_ms,
+            ..Default::default()
+        })
         .await
         .unwrap()
 }

@@ -1,0 +1,194 @@
+//! Creating, listing and revoking tokens.
+//!
+//! No request looks up its token here. The *catalog* only describes tokens to people: it is a tenant
+//! that no client can name, with the key `TENANT/TOKEN_ID` for each (journal/tenant-operations.md).
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use logkv_log::state::{SettingsChange, TenantChange};
+use logkv_protocol::v1::{self, Scope};
+use logkv_protocol::validation::validate_key_part;
+use logkv_protocol::{Error, ErrorCode, Result, Tenant};
+use logkv_storage::envelope::FormatVersion;
+use prost::Message;
+
+use super::Session;
+use super::tokens::{ALL_TENANTS, Claims, MAX_TOKEN_TTL, Principal, RELEASE_0_1_TOKENS_ID};
+
+pub(crate) const CATALOG_TENANT: &str = "_tokens";
+const DEFAULT_TOKEN_TTL: Duration = Duration::from_secs(90 * 24 * 3600);
+const TOKEN_ID_DIGITS: usize = 16;
+const MAX_LABEL_BYTES: usize = 256;
+
+/// A value of the catalog. It is part of the stored format.
+#[derive(Message)]
+struct CatalogEntry {
+    #[prost(message, required, tag = "1")]
+    summary: v1::TokenSummary,
+    #[prost(uint64, tag = "2")]
+    generation: u64,
+}
+
+/// Returns the lifetime of the token.
+fn validate_token_request(request: &v1::CreateTokenRequest) -> Result<Duration> {
+    if !request.all_tenants {
+        Tenant::parse(&request.tenant)?;
+    }
+    validate_key_part("prefix", request.prefix())?;
+    let ttl = request.ttl_ms.map_or(DEFAULT_TOKEN_TTL, Duration::from_millis);
+    let message = if request.prefix.as_deref() == Some("") {
+        "prefix is empty; omit it for a token that covers the whole tenant".into()
+    } else if request.scope() == Scope::Unspecified {
+        "scope is absent; expected read or write".into()
+    } else if request.all_tenants && !request.tenant.is_empty() {
+        "tenant and all_tenants are both set; expected one".into()
+    } else if request.all_tenants && request.scope() != Scope::Read {
+        "scope is write; a token for all tenants must have scope read".into()
+    } else if ttl.is_zero() || ttl > MAX_TOKEN_TTL {
+        format!("ttl_ms is {}; expected 1 to {}", ttl.as_millis(), MAX_TOKEN_TTL.as_millis())
+    } else if request.label.len() > MAX_LABEL_BYTES {
+        format!("label has {} bytes; the limit is {MAX_LABEL_BYTES}", request.label.len())
+    } else {
+        return Ok(ttl);
+    };
+    Err(Error::invalid_argument(message))
+}
+
+impl Session {
+    /// Creates a token for one tenant, or a read token for all.
+    pub async fn create_token(
+        &self,
+        request: v1::CreateTokenRequest,
+    ) -> Result<v1::CreateTokenResponse> {
+        self.authorize_admin()?;
+        let (ttl, state) = (validate_token_request(&request)?, self.get_state());
+        let settings = self.read_latest_settings().await?;
+        let tenant = if request.all_tenants { ALL_TENANTS } else { &request.tenant };
+        let claims = Claims {
+            token_id: format!("{:0TOKEN_ID_DIGITS$x}", state.environment.get_random_u64()),
+            expiry_time_s: (state.get_time() + ttl).0.div_ceil(1_000_000),
+            generation: settings
+                .get_tenant_state(Tenant::from_stored_name(tenant))
+                .token_generation,
+            may_write: request.scope() == Scope::Write,
+            has_issuer: true,
+            tenant: tenant.into(),
+            prefix: request.prefix().into(),
+        };
+        match settings.require_format(FormatVersion::V2, "label") {
+            Ok(()) => {
+                let entry_ttl = ttl + settings.retention.min(MAX_TOKEN_TTL);
+                self.write_catalog_entry(&claims, request, entry_ttl).await?
+            }
+            Err(_) if request.label.is_empty() => {}
+            Err(message) => return Err(Error::invalid_argument(message)),
+        }
+        let (token, expiry_time_us) =
+            (state.tokens.sign_claims(&claims), claims.get_expiry_time().0);
+        Ok(v1::CreateTokenResponse { token, token_id: claims.token_id, expiry_time_us })
+    }
+
+    async fn write_catalog_entry(
+        &self,
+        claims: &Claims,
+        request: v1::CreateTokenRequest,
+        ttl: Duration,
+    ) -> Result<()> {
+        let summary = v1::TokenSummary {
+            token_id: claims.token_id.clone(),
+            tenant: claims.tenant.clone(),
+            scope: request.scope,
+            prefix: claims.prefix.clone(),
+            label: request.label,
+            creation_time_us: self.get_state().get_time().0,
+            expiry_time_us: claims.get_expiry_time().0,
+            is_revoked: false,
+        };
+        let value = CatalogEntry { summary, generation: claims.generation }.encode_to_vec();
+        let put = v1::Mutation::put(format!("{}/{}", claims.tenant, claims.token_id), value);
+        let request = v1::TransactRequest {
+            tenant: CATALOG_TENANT.into(),
+            mutations: vec![put.with_ttl(ttl)],
+            ..Default::default()
+        };
+        match self.open_catalog().transact(request).boxed().await {
+            // At worst the catalog describes a token that nobody has.
+            Err(error) if error.get_code() == ErrorCode::OutcomeUnknown => {
+                Err(Error::unavailable("the token's description was not committed in time"))
+            }
+            outcome => outcome.map(drop),
+        }
+    }
+
+    fn open_catalog(&self) -> Self {
+        Self { principal: Principal::GatewayClient, may_be_proxied: false, ..self.clone() }
+    }
+
+    /// Reads one page of the tokens' descriptions.
+    pub async fn list_tokens(
+        &self,
+        request: v1::ListTokensRequest,
+    ) -> Result<v1::ListTokensResponse> {
+        let prefix = match (&request.tenant, &request.token_id) {
+            (Some(tenant), _) => {
+                self.authorize_keys(tenant, Scope::Read, [""])?;
+                format!("{tenant}/{:.TOKEN_ID_DIGITS$}", request.token_id())
+            }
+            (None, None) => self.authorize_all_tenants().map(|()| String::new())?,
+            (None, Some(_)) => return Err(Error::invalid_argument("token_id needs tenant")),
+        };
+        // A cursor is refused unless it has this prefix, or the prefix is empty.
+        let (tenant, limit, cursor) = (CATALOG_TENANT.into(), request.limit, request.cursor);
+        let scan = v1::ScanRequest { tenant, prefix, limit, cursor, ..Default::default() };
+        let page = self.open_catalog().scan(scan).boxed().await?;
+        let (settings, mut tokens) = (self.read_latest_settings().await?, Vec::new());
+        for item in page.items {
+            let CatalogEntry { mut summary, generation } = CatalogEntry::decode(item.value)
+                .map_err(|error| {
+                    Error::new(ErrorCode::DataCorrupt, format!("token {}: {error}", item.key))
+                })?;
+            let state = settings.get_tenant_state(Tenant::from_stored_name(&summary.tenant));
+            summary.is_revoked = generation < state.token_generation
+                || settings.revoked_tokens.contains_key(&summary.token_id);
+            if request.token_id.as_ref().is_none_or(|id| *id == summary.token_id) {
+                tokens.push(summary);
+            }
+        }
+        let next_cursor = Some(page.next_cursor).filter(|cursor| !cursor.is_empty());
+        Ok(v1::ListTokensResponse { tokens, next_cursor })
+    }
+
+    /// Revokes a token, which is named by itself or by its ID, on every node.
+    pub async fn revoke_token(
+        &self,
+        request: v1::RevokeTokenRequest,
+    ) -> Result<v1::Acknowledgement> {
+        self.authorize_admin()?;
+        let (state, token) = (self.get_state(), request.token.trim());
+        let is_id = token == RELEASE_0_1_TOKENS_ID
+            || token.len() == TOKEN_ID_DIGITS && token.bytes().all(|byte| byte.is_ascii_hexdigit());
+        let (token_id, expiry_time) = match state.tokens.verify_token(token) {
+            Ok(Principal::Tenant(claims)) => (claims.token_id.clone(), claims.get_expiry_time()),
+            Err(_) if is_id => (token.to_ascii_lowercase(), state.get_time() + MAX_TOKEN_TTL),
+            _ => {
+                return Err(Error::invalid_argument(
+                    "token is neither a tenant token nor a token ID",
+                ));
+            }
+        };
+        self.change_settings(SettingsChange::RevokeToken { token_id, expiry_time }).await
+    }
+
+    /// Revokes every token that a tenant has so far.
+    pub async fn revoke_tenant_tokens(
+        &self,
+        request: v1::RevokeTenantTokensRequest,
+    ) -> Result<v1::Acknowledgement> {
+        self.authorize_admin()?;
+        let tenant = Tenant::parse(&request.tenant)?;
+        let state = self.read_latest_settings().await?.get_tenant_state(tenant);
+        let change = TenantChange::RevokeTokens(state.token_generation + 1);
+        self.change_settings(SettingsChange::ChangeTenant(request.tenant, change)).await
+    }
+}
