@@ -295,6 +295,6 @@ pub async fn get_key(connection: &Connection, arguments: GetArguments) -> Result
     if !connection.is_json {
         return print_value(&value);
     }
-    let (entry, read_txid) = (&v1::Entry { key, value, txid }, Some(read_txid));
+    let (entry, read_txid) = (&v1::Entry { key, value, txid, ttl_ms: 0 }, Some(read_txid));
     print_json_text(&json::encode_lines([json::Entry { entry, keys_only: false, read_txid }]))
 }

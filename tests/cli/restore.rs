@@ -109,3 +109,20 @@ async fn concurrent_writes_are_kept_and_reported() {
         assert!(cli.read_text("scan") == expected, "{command}");
     }
 }
+
+#[tokio::test]
+async fn export_import_and_restore_keep_each_time_to_live() {
+    let cli = Cli::start().await;
+    cli.commit_write("put a old --ttl 2h");
+    cli.commit_write("put a permanent");
+    let txid = cli.commit_write("put b session --ttl 1h");
+    cli.cluster.wait_until_indexed().await;
+    cli.commit_write("txn --put a new --put b new");
+    cli.run(&format!("restore --all-keys --as-of {txid}")).expect_success();
+    cli.run("export --output rows.jsonl").expect_success();
+    cli.run("audit rows.jsonl").expect_success();
+    cli.run("import rows.jsonl --tenant copy").expect_success();
+    let rows = cli.run("export --tenant copy").parse_json_lines();
+    let ttls_ms: Vec<_> = rows.iter().map(|row| row["ttl_ms"].as_u64()).collect();
+    assert_eq!(ttls_ms, [None, Some(3_600_000)]);
+}

@@ -68,12 +68,21 @@ async fn existing_store_writes_format_1_until_it_is_upgraded() {
             ErrorCode::InvalidArgument
         );
     }
+    let apply_mutation = |mutation| {
+        let (tenant, mutations) = ("acme".into(), vec![mutation]);
+        admin.transact(v1::TransactRequest { tenant, mutations, ..Default::default() })
+    };
+    let put = v1::Mutation { ttl_ms: Some(1000), ..v1::Mutation::put("session", "") };
+    let error = apply_mutation(put.clone()).await.unwrap_err();
+    assert!(error.message.contains("ttl_ms needs format version 2"), "{error}");
+    apply_mutation(v1::Mutation::add("counter", 1)).await.unwrap();
     assert_eq!(write_and_list_newer_magics().await, [""; 0]);
 
     // The call may be repeated, but not undone.
     upgrade_format(2).await.unwrap();
     upgrade_format(2).await.unwrap();
     upgrade_format(1).await.unwrap_err();
+    apply_mutation(put).await.unwrap();
     let magics = write_and_list_newer_magics().await;
     assert!(magics.contains(&"LKSG") && magics.contains(&"LKCP"), "{magics:?}");
     sequencer.kill_process();

@@ -116,7 +116,7 @@ fn convert_rows(response: &mut GetResponse) -> impl Iterator<Item = v1::Entry> {
     response.take_kvs().into_iter().map(|row| {
         let txid = row.mod_revision() as u64;
         let (key, value) = row.into_key_value();
-        v1::Entry { key: strip_tenant(&key), value: value.into(), txid }
+        v1::Entry { key: strip_tenant(&key), value: value.into(), txid, ttl_ms: 0 }
     })
 }
 

@@ -25,12 +25,14 @@ impl Client {
         request: v1::ScanRequest,
     ) -> BoxStream<'static, Result<v1::ScanResponse>> {
         self.stream_pages(request, |client, request| async move {
-            let (tenant, limit) = (request.tenant.clone(), request.limit);
+            let (tenant, limit, with_ttl) =
+                (request.tenant.clone(), request.limit, request.with_ttl);
             let page = client.scan(request).await?;
             let cursor = page.next_cursor.clone();
             let next_request = (!cursor.is_empty()).then(|| v1::ScanRequest {
                 tenant,
                 limit,
+                with_ttl,
                 cursor,
                 ..Default::default()
             });
@@ -44,12 +46,14 @@ impl Client {
         request: v1::DiffRequest,
     ) -> BoxStream<'static, Result<v1::DiffResponse>> {
         self.stream_pages(request, |client, request| async move {
-            let (tenant, limit) = (request.tenant.clone(), request.limit);
+            let (tenant, limit, with_ttl) =
+                (request.tenant.clone(), request.limit, request.with_ttl);
             let page = client.diff(request).await?;
             let cursor = page.next_cursor.clone();
             let next_request = (!cursor.is_empty()).then(|| v1::DiffRequest {
                 tenant,
                 limit,
+                with_ttl,
                 cursor,
                 ..Default::default()
             });

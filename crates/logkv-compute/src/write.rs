@@ -16,7 +16,6 @@ use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::validate_transaction;
 use logkv_protocol::{Error, ErrorCode, RequestId, Result, Tenant, TenantHash, Txid};
 use logkv_runtime::Backoff;
-use logkv_storage::envelope::FormatVersion;
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::sync::oneshot;
@@ -190,16 +189,10 @@ impl Session {
             [] => self.generate_request_id()?,
             bytes => RequestId::from_slice(bytes)?,
         };
-        let mut clock_offset = Duration::ZERO;
-        if request.mutations.iter().any(|mutation| mutation.ttl_ms.is_some()) {
-            let view = self.get_state().log.get_view();
-            if view.shards.is_empty() {
-                return Err(Error::unavailable("the node does not know the store's format yet"));
-            }
-            let format = view.settings.require_format(FormatVersion::V2, "ttl_ms");
-            format.map_err(Error::invalid_argument)?;
-            clock_offset = view.settings.clock_offset;
-        }
+        let clock_offset = match request.mutations.iter().any(|each| each.ttl_ms.is_some()) {
+            true => self.get_state().log.get_view().settings.clock_offset,
+            false => Duration::ZERO,
+        };
         let content_hash = compute_content_hash(&request);
         Ok(Write { request, tenant_hash, stored_name, request_id, content_hash, clock_offset })
     }

@@ -27,7 +27,7 @@ use logkv_protocol::{KeySelector, RequestId, Tenant, TenantHash, Timestamp, Txid
 use logkv_runtime::prefetch_value;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::timer::Timer;
+use crate::timer::{RECORDS_PER_TIMER, Timer, encode_ttl_key};
 
 const CHECKSUM: Range<usize> = 4..12;
 const STAMP: Range<usize> = 12..28;
@@ -117,7 +117,10 @@ pub fn encode_transaction<'a>(
     buffer.put_bytes(0, CHECKSUM.len() + STAMP.len());
     buffer.put_u64_le(tenant.hash.0);
     buffer.put_slice(&request_id.0);
-    buffer.put_u16_le(add_flag(contents.mutations.len() + timer_count, timer_count > 0));
+    buffer.put_u16_le(add_flag(
+        contents.mutations.len() + RECORDS_PER_TIMER * timer_count,
+        timer_count > 0,
+    ));
     buffer.put_u8(tenant.name.len() as u8);
     buffer.put_u8(writer.len().try_into().expect("writer must be at most 255 bytes"));
     buffer.put_slice(tenant.name.as_bytes());
@@ -237,8 +240,11 @@ impl<'a> TransactionView<'a> {
             return Err(RecordError::ChecksumMismatch(self.get_txid()));
         }
         let mut changes = self.iterate_changes();
-        let counts = changes.by_ref().map(|change| 1 + usize::from(change.ttl_ms.is_some()));
-        let record_count = counts.sum::<usize>() + self.iterate_fired_timers().count();
+        let counts = changes
+            .by_ref()
+            .map(|change| 1 + RECORDS_PER_TIMER * usize::from(change.ttl_ms.is_some()));
+        let record_count =
+            counts.sum::<usize>() + RECORDS_PER_TIMER * self.iterate_fired_timers().count();
         if record_count != self.get_record_count() || !changes.remaining.is_empty() {
             return Err(RecordError::Malformed);
         }
@@ -311,22 +317,23 @@ impl<'a> TransactionView<'a> {
         Duration::from_micros(offset_us.unwrap_or(0))
     }
 
-    /// Returns the encoded timers that it removes, without a value, and those that it sets, with an
-    /// empty value that is located in the record.
+    /// Returns its deletes and puts in the timer tenant. The values are located in the record.
     pub fn iterate_timer_changes(self) -> impl Iterator<Item = (String, Option<&'a [u8]>)> {
         let (txid, start_time) =
             (self.get_txid(), self.get_commit_time() - self.get_clock_offset());
+        let fired_timers = (self.iterate_fired_timers())
+            .filter_map(|change| Some((Timer::decode(str::from_utf8(change.key).ok()?)?, None)));
         let new_timers =
             self.iterate_changes().filter_map(move |ChangeView { key, ttl_ms, .. }| {
                 let time = start_time + Duration::from_millis(ttl_ms?);
-                Some((
-                    Timer { time, txid, key: str::from_utf8(key).ok()? }.encode(),
-                    Some(&key[..0]),
-                ))
+                let key_offset = key.as_ptr().addr() - self.bytes.as_ptr().addr();
+                let ttl_bytes = &self.bytes[key_offset - size_of::<u64>()..key_offset];
+                Some((Timer { time, txid, key: str::from_utf8(key).ok()? }, Some(ttl_bytes)))
             });
-        self.iterate_fired_timers()
-            .map(|change| (Mutation::from(change).key, None))
-            .chain(new_timers)
+        fired_timers.chain(new_timers).flat_map(|(timer, ttl_bytes)| {
+            let empty_value = ttl_bytes.map(|bytes| &bytes[..0]);
+            [(timer.encode(), empty_value), (encode_ttl_key(timer.key, timer.txid), ttl_bytes)]
+        })
     }
 
     fn get_encoded_changes(self) -> &'a [u8] {
@@ -457,8 +464,9 @@ mod tests {
 
     #[test]
     fn rewritten_transaction_keeps_its_timers_apart_from_its_changes() {
+        let fired = Timer { time: Timestamp(1), txid: Txid(2), key: "d" };
         let put = Mutation::put("k", "v").with_ttl(Duration::from_millis(2));
-        let (mutations, fired_timers) = (&[Mutation::delete("d"), put.clone()], &["fired".into()]);
+        let (mutations, fired_timers) = (&[Mutation::delete("d"), put.clone()], &[fired.encode()]);
         let contents = Contents { mutations, fired_timers, clock_offset: Duration::ZERO };
         let (mut record, tenant) = (Vec::new(), Tenant::parse("acme").unwrap());
         encode_transaction(&mut record, tenant, RequestId([7; 16]), "admin", contents);
@@ -467,10 +475,15 @@ mod tests {
         stamp_transaction(&mut record, Txid(42), Timestamp(99));
         let view = TransactionView::parse(&record).unwrap();
         view.verify_checksum().unwrap();
-        assert_eq!((view.get_writer(), view.get_record_count()), (&b"admin"[..], 3));
+        assert_eq!((view.get_writer(), view.get_record_count()), (&b"admin"[..], 5));
         assert_eq!(view.iterate_changes().map(Mutation::from).collect::<Vec<_>>(), [put]);
         let timer = Timer { time: Timestamp(2090), txid: Txid(42), key: "k" };
-        let expected = [("fired".into(), None), (timer.encode(), Some(&b""[..]))];
+        let expected = [
+            (fired.encode(), None),
+            (encode_ttl_key("d", Txid(2)), None),
+            (timer.encode(), Some(&b""[..])),
+            (encode_ttl_key("k", Txid(42)), Some(&[2, 0, 0, 0, 0, 0, 0, 0])),
+        ];
         assert_eq!(view.iterate_timer_changes().collect::<Vec<_>>(), expected);
     }
 

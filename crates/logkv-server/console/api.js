@@ -11,7 +11,7 @@ export async function* readScanPages(tenant, parameters, signal) {
   const path = getTenantPath(tenant, "keys");
   let cursor = null;
   do {
-    const query = cursor ? { cursor, limit: parameters.limit } : parameters;
+    const query = cursor ? { ...parameters, cursor } : parameters;
     const page = await retryOperation(() => fetchJson(path, query, signal), signal);
     yield page;
     cursor = page.next_cursor;

@@ -36,7 +36,7 @@ export async function exportHistory({ tenant, prefix, txid }, signal, after = 0)
 async function* readEntries(tenant, prefix, txid, signal) {
   for await (const page of readScanPages(
     tenant,
-    { prefix, as_of: txid, limit: PAGE_ROWS },
+    { prefix, as_of: txid, limit: PAGE_ROWS, with_ttl: true },
     signal,
   )) {
     yield* page.items;

@@ -40,10 +40,11 @@ pub fn hash_key(mutation: &Mutation) -> u64 {
 }
 
 impl Batch {
-    /// Identifies the keys and the values.
+    /// Identifies the mutations.
     pub fn compute_digest(&self) -> String {
         let mut hasher = Xxh3::new();
-        for Mutation { key, value, .. } in &self.mutations {
+        for Mutation { key, value, ttl_ms, .. } in &self.mutations {
+            ttl_ms.iter().for_each(|ttl_ms| hasher.update(&ttl_ms.to_le_bytes()));
             for field in [key.as_bytes(), value.as_deref().unwrap_or_default()] {
                 hasher.update(&(field.len() as u32).to_le_bytes());
                 hasher.update(field);

@@ -126,7 +126,7 @@ impl Chunk {
 pub type Chunks = BoxStream<'static, Result<Chunk>>;
 
 fn read_snapshot(connection: &Connection, request: v1::ScanRequest) -> Chunks {
-    let request = v1::ScanRequest { tenant: connection.tenant.clone(), ..request };
+    let request = v1::ScanRequest { tenant: connection.tenant.clone(), with_ttl: true, ..request };
     prefetch_items(
         read_pages(&connection.client, request).map(|page| Ok(Chunk::from_page(page?))).boxed(),
     )
@@ -181,10 +181,10 @@ async fn verify_checkpoint(
         }
         RowId::Key(key) => {
             let (tenant, as_of) = (connection.tenant.clone(), Some(Txid(end_txid).into()));
-            let request = v1::GetRequest { tenant, key: key.clone(), as_of };
-            let v1::GetResponse { value, txid, read_txid } = connection.client.get(request).await?;
-            let items = value.map(|value| v1::Entry { key, value, txid }).into_iter().collect();
-            let page = v1::ScanResponse { read_txid, items, ..Default::default() };
+            let (prefix, limit, with_ttl) = (key, Some(1), true);
+            let request =
+                v1::ScanRequest { tenant, prefix, as_of, limit, with_ttl, ..Default::default() };
+            let page = connection.client.scan(request).await?;
             stream::iter([Ok(Chunk::from_page(page))]).boxed()
         }
     };

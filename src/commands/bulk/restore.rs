@@ -73,11 +73,15 @@ pub async fn restore_prefix(connection: &Connection, arguments: RestoreArguments
         tenant: connection.tenant.clone(),
         prefix: arguments.prefix.unwrap_or_default(),
         from: Some(arguments.as_of.into()),
+        with_ttl: true,
         limit: Some(MAX_PAGE_ROWS),
         ..Default::default()
     });
     let revert_difference = |v1::Difference { key, from, to }| Change {
-        mutation: v1::Mutation::put_or_delete(key, from.map(|version| version.value)),
+        mutation: v1::Mutation {
+            ttl_ms: from.as_ref().map(|version| version.ttl_ms).filter(|ttl_ms| *ttl_ms > 0),
+            ..v1::Mutation::put_or_delete(key, from.map(|version| version.value))
+        },
         if_txid: Some(to.map_or(0, |version| version.txid)),
     };
     let convert_page = move |page: v1::DiffResponse| {

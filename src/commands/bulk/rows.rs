@@ -100,7 +100,7 @@ impl<'a> RowReader<'a> {
     fn update_digest(&mut self, put: &v1::Mutation, txid: u64) {
         let Some(digest) = &mut self.export_digest else { return };
         let (key, value) = (put.key.clone(), put.value.clone().unwrap_or_default());
-        let entry = &v1::Entry { key, value, txid };
+        let entry = &v1::Entry { key, value, txid, ttl_ms: put.ttl_ms.unwrap_or(0) };
         self.encoded_row.clear();
         json::Entry { entry, keys_only: false, read_txid: None }.append_json(&mut self.encoded_row);
         self.encoded_row.push(b'\n');

@@ -48,8 +48,12 @@ impl RangeLength {
 
 /// Returns the pages of `request` in key order. There is at least one, and their cursors are unusable.
 pub fn read_pages(client: &Client, request: v1::ScanRequest) -> Pages {
-    let keys_request =
-        v1::ScanRequest { keys_only: true, limit: Some(MAX_PAGE_ROWS), ..request.clone() };
+    let keys_request = v1::ScanRequest {
+        keys_only: true,
+        with_ttl: false,
+        limit: Some(MAX_PAGE_ROWS),
+        ..request.clone()
+    };
     let key_pages = prefetch_items(client.scan_all(keys_request));
     let (client, length, mut next_request) = (client.clone(), RangeLength::new(), request);
     let divide_page = move |key_page: v1::ScanResponse| {
@@ -110,7 +114,12 @@ mod tests {
     fn range_holds_about_one_page_of_the_latest_rows() {
         let length = RangeLength::new();
         for (size_bytes, expected) in [(1023, 768), (PAGE_SIZE_BYTES, 1), (127, 6144)] {
-            let row = v1::Entry { key: "k".into(), value: vec![0; size_bytes].into(), txid: 1 };
+            let row = v1::Entry {
+                key: "k".into(),
+                value: vec![0; size_bytes].into(),
+                txid: 1,
+                ttl_ms: 0,
+            };
             (0..16).for_each(|_| length.observe_rows(&[row.clone(), row.clone()]));
             length.observe_rows(&[]);
             assert_eq!(length.get_row_count(), expected);

@@ -137,7 +137,12 @@ impl Log {
             };
             let v1::GetResponse { value, txid, read_txid } = self.execute_get(&get, defect);
             response.read_txid = read_txid;
-            response.items.extend(value.map(|value| v1::Entry { key: get.key, value, txid }));
+            response.items.extend(value.map(|value| v1::Entry {
+                ttl_ms: 0,
+                key: get.key,
+                value,
+                txid,
+            }));
         }
         response
     }
@@ -164,6 +169,7 @@ impl Log {
                     key: key.into(),
                     value: value.clone(),
                     txid,
+                    ttl_ms: 0,
                 });
         let items: Vec<_> =
             rows.by_ref().take(MAX_PAGE_ROW_COUNT.min(request.limit() as usize)).collect();

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use logkv_index::{RangeQuery, ShardIndex};
 use logkv_log::feed::{KeyRead, KeyRule, KeyState, ReadSet, WriteBatch};
 use logkv_log::record::Contents;
-use logkv_log::timer::{EXPIRY_WRITER, Timer, TimerTenant};
+use logkv_log::timer::{EXPIRY_WRITER, TIMER_PREFIX, Timer, TimerTenant};
 use logkv_protocol::limits::MAX_TRANSACTION_OPERATIONS;
 use logkv_protocol::v1::Mutation;
 use logkv_protocol::{Error, ErrorCode, RequestId, Result, Tenant, Timestamp, Txid};
@@ -53,7 +53,7 @@ impl Pass {
             limit = (limit * PAGE_GROWTH_FACTOR).min(MAX_TRANSACTION_OPERATIONS);
             let permits = self.state.expiry_permits.clone().acquire_many_owned(limit as u32).await;
             let (tenant, at) = (timer_tenant.as_tenant(), self.index.get_applied_txid());
-            let query = RangeQuery::new(tenant, &[], &start, limit);
+            let query = RangeQuery::new(tenant, TIMER_PREFIX.as_bytes(), &start, limit);
             let page = self.index.scan(query, at, "", true).await?;
             let (mut due_timers, mut next_time) = (Vec::new(), None);
             for entry in page.items {

@@ -321,12 +321,17 @@ impl Read {
         let query = self.create_range_query(&request.prefix, request.limit, continuation)?;
         let (end, direction) = (bounds::get_end(request), bounds::get_direction(request));
         let query = RangeQuery { end: end.as_deref(), direction, ..query };
-        let page = if request.cursor.is_empty() {
+        let mut page = if request.cursor.is_empty() {
             index.scan(query, at, &request.delimiter, request.keys_only).await?
         } else {
             Box::pin(index.continue_scan(query, at, &request.delimiter, request.keys_only)).await?
         };
         state.admission.add_usage(self.tenant_hash, page.items.len() + page.prefixes.len());
+        if request.with_ttl {
+            let items = page.items.iter_mut();
+            let versions = items.map(|item| (&*item.key, Txid(item.txid), &mut item.ttl_ms));
+            Box::pin(index.fill_ttls(query.tenant, versions.collect(), at)).await?;
+        }
         let create_cursor = |start| cursor::create_scan_cursor(request, continuation, at, start);
         Ok(Outcome::Scan(v1::ScanResponse {
             read_txid: at.0,
@@ -344,7 +349,10 @@ impl Read {
         snapshots @ [from, to]: Snapshots,
     ) -> Result<Outcome> {
         let query = self.create_range_query(&request.prefix, request.limit, continuation)?;
-        let page = index.diff(query, from, to).await?;
+        let mut page = index.diff(query, from, to).await?;
+        if request.with_ttl {
+            index.fill_diff_ttls(query.tenant, &mut page.items, snapshots).await?;
+        }
         state.admission.add_usage(self.tenant_hash, 2 * query.limit);
         let create_cursor =
             |start| cursor::create_diff_cursor(request, continuation, snapshots, start);

@@ -71,7 +71,12 @@ impl ShardIndex {
             versions[index] = version;
         }
         let create_entry = |(key, version): (&String, Option<Version>)| {
-            version.map(|Version { value, txid }| Entry { key: key.clone(), value, txid })
+            version.map(|Version { value, txid, ttl_ms }| Entry {
+                key: key.clone(),
+                value,
+                txid,
+                ttl_ms,
+            })
         };
         Ok(keys.iter().zip(versions).filter_map(create_entry).collect())
     }

@@ -45,7 +45,7 @@ impl ShardIndex {
                     .await?
             }
         };
-        Ok(value.map(|value| Version { value, txid: txid.0 }))
+        Ok(value.map(|value| Version { value, txid: txid.0, ttl_ms: 0 }))
     }
 
     /// Like [`Self::get`], for a key in the row cache. It calls `use_version` under a lock, with the

@@ -2,17 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Buf;
 use futures::future::try_join_all;
 use logkv_log::record::TransactionView;
-use logkv_log::timer::TimerTenant;
+use logkv_log::timer::{TimerTenant, encode_ttl_key};
+use logkv_protocol::v1::Difference;
 use logkv_protocol::{Result, Tenant, Timestamp, Txid};
 use logkv_storage::{BucketError, Priority};
 
 use super::PREFIX_END;
 use super::get::find_in_window;
-use crate::ShardIndex;
+use super::merge::read_values;
 use crate::layer::{Run, RunCursor, SortKey, parse_sort_key};
-use crate::shard::ReadError;
+use crate::shard::{ReadError, VisibleVersion};
+use crate::{RangeQuery, ScanPage, ShardIndex};
+
+const CONCURRENT_LOOKUP_COUNT: usize = 256;
 
 /// Timers of one tenant that have entered the tail. They may not be committed.
 #[derive(Clone, Copy, Debug)]
@@ -94,17 +99,79 @@ impl ShardIndex {
         key: &[u8],
         at: Txid,
     ) -> Result<Option<Txid>> {
-        let read_txid = || async {
-            let view = {
-                let contents = self.read_partition(tenant).await;
-                match contents.tail.find_version(&self.create_row_key(tenant, key), at) {
-                    Some((txid, _)) => return Ok(Some(txid)),
-                    None => contents.get_view()?,
-                }
-            };
-            let window = view.load_window(&self.context, at).await?;
-            Ok(find_in_window(&window, &SortKey::new(tenant, key), at).await?.map(|(txid, _)| txid))
+        let version = self.retry_read(|| self.find_uncached(tenant, key, at, false)).await?;
+        Ok(version.map(|(txid, _)| txid))
+    }
+
+    async fn find_uncached(
+        &self,
+        tenant: Tenant<'_>,
+        key: &[u8],
+        at: Txid,
+        needs_value: bool,
+    ) -> Result<Option<VisibleVersion>, ReadError> {
+        let view = {
+            let contents = self.read_partition(tenant).await;
+            match contents.tail.find_version(&self.create_row_key(tenant, key), at) {
+                None => contents.get_view()?,
+                version => return Ok(version),
+            }
         };
-        self.retry_read(read_txid).await
+        let window = view.load_window(&self.context, at).await?;
+        let version = find_in_window(&window, &SortKey::new(tenant, key), at).await?;
+        let Some((txid, value)) = version else { return Ok(None) };
+        let Some(value) = value.filter(|_| needs_value) else { return Ok(Some((txid, None))) };
+        Ok(Some((txid, read_values(vec![value]).await?.pop())))
+    }
+
+    /// Sets the `ttl_ms` of each key and txid in `versions`, which are current at `at`, if it has one.
+    pub async fn fill_ttls(
+        &self,
+        owner: Tenant<'_>,
+        mut versions: Vec<(&str, Txid, &mut u64)>,
+        at: Txid,
+    ) -> Result<()> {
+        let timer_tenant = TimerTenant::new(owner);
+        let tenant = timer_tenant.as_tenant();
+        let query = RangeQuery::new(tenant, &[], &[], 1);
+        if self.scan(query, at, "", true).await? == ScanPage::default() {
+            return Ok(());
+        }
+        for chunk in versions.chunks_mut(CONCURRENT_LOOKUP_COUNT) {
+            let keys: Vec<_> =
+                chunk.iter().map(|(key, txid, _)| encode_ttl_key(key, *txid)).collect();
+            let lookups: Vec<_> = (keys.iter())
+                .map(|key| {
+                    self.retry_read(move || self.find_uncached(tenant, key.as_bytes(), at, true))
+                })
+                .collect();
+            let entries = try_join_all(lookups).await?;
+            for ((.., ttl_ms), entry) in chunk.iter_mut().zip(entries) {
+                **ttl_ms = entry.and_then(|(_, value)| value?.try_get_u64_le().ok()).unwrap_or(0);
+            }
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::fill_ttls`], for both sides of the diff between `snapshots`.
+    pub async fn fill_diff_ttls(
+        &self,
+        owner: Tenant<'_>,
+        items: &mut [Difference],
+        snapshots: [Txid; 2],
+    ) -> Result<()> {
+        let mut sides = [Vec::new(), Vec::new()];
+        for Difference { key, from, to } in items {
+            for (side, version) in sides.iter_mut().zip([from, to]) {
+                side.extend(
+                    version.as_mut().map(|each| (&**key, Txid(each.txid), &mut each.ttl_ms)),
+                );
+            }
+        }
+        for (versions, at) in sides.into_iter().zip(snapshots) {
+            self.fill_ttls(owner, versions, at).await?;
+        }
+        Ok(())
     }
 }

@@ -221,7 +221,9 @@ impl Scenario {
                 let find_version = |key: &String| Some((key.clone(), state.get(key)?.clone()));
                 let expected: Vec<_> = keys.iter().filter_map(find_version).collect();
                 let items = index.batch_get(tenant, &keys, at).await?.into_iter();
-                let actual = items.map(|Entry { key, value, txid }| (key, Version { value, txid }));
+                let actual = items.map(|Entry { key, value, txid, ttl_ms }| {
+                    (key, Version { value, txid, ttl_ms })
+                });
                 assert_eq!(Vec::from_iter(actual), expected, "{keys:?} at {at}");
             }
             2..=4 => {

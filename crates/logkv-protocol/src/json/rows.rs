@@ -53,8 +53,8 @@ impl<'a> Object<'a> {
         self
     }
 
-    fn add_optional(self, name: &str, number: Option<u64>) -> Self {
-        number.iter().fold(self, |object, number| object.add_field(name, number))
+    fn add_ttl(self, ttl_ms: u64) -> Self {
+        if ttl_ms == 0 { self } else { self.add_field("ttl_ms", &ttl_ms) }
     }
 
     /// Adds a string whose text needs no escapes.
@@ -162,11 +162,12 @@ impl<'a> Entry<'a> {
 
 impl AppendJson for Entry<'_> {
     fn append_json(&self, output: &mut Vec<u8>) {
-        let v1::Entry { key, value, txid } = self.entry;
+        let v1::Entry { key, value, txid, ttl_ms } = self.entry;
         let mut object = Object::open(output)
             .add_field("key", key)
             .add_value((!self.keys_only).then_some(value))
-            .add_field("txid", txid);
+            .add_field("txid", txid)
+            .add_ttl(*ttl_ms);
         if let Some(read_txid) = &self.read_txid {
             object = object.add_field("read_txid", read_txid);
         }
@@ -211,7 +212,11 @@ fn convert_cursor(cursor: &str) -> Option<&str> {
 
 impl AppendJson for v1::Version {
     fn append_json(&self, output: &mut Vec<u8>) {
-        Object::open(output).add_value(Some(&self.value)).add_field("txid", &self.txid).close();
+        Object::open(output)
+            .add_value(Some(&self.value))
+            .add_field("txid", &self.txid)
+            .add_ttl(self.ttl_ms)
+            .close();
     }
 }
 
@@ -244,7 +249,7 @@ impl AppendJson for v1::Mutation {
             .add_field("op", if self.value.is_some() { "put" } else { "delete" })
             .add_field("key", &self.key)
             .add_value(self.value.as_deref())
-            .add_optional("ttl_ms", self.ttl_ms)
+            .add_ttl(self.ttl_ms.unwrap_or(0))
             .close();
     }
 }
@@ -285,7 +290,7 @@ mod tests {
 
     #[test]
     fn scan_page_has_values_and_prefixes_only_on_request() {
-        let entry = v1::Entry { key: "k".into(), value: vec![0xff].into(), txid: 7 };
+        let entry = v1::Entry { key: "k".into(), value: vec![0xff].into(), txid: 7, ttl_ms: 0 };
         let (items, prefixes) = (vec![entry], vec!["a/".into(), "b/".into()]);
         let response = &v1::ScanResponse { read_txid: 9, items, prefixes, next_cursor: "".into() };
         assert_eq!(

@@ -22,8 +22,9 @@ pub(super) fn append_response(batch: &mut Vec<u8>, response: &Response) {
             append_get(batch, response.id, value.as_deref(), [*txid, *read_txid]);
         }
         Some(Outcome::Scan(ScanResponse { read_txid, items, prefixes, next_cursor })) => {
-            let items = items.iter().map(|Entry { key, value, txid }| {
-                Field(2, (Field(1, key.as_bytes()), Field(2, &value[..]), Field(3, *txid)))
+            let items = items.iter().map(|Entry { key, value, txid, ttl_ms }| {
+                let ttl = Repeated((*ttl_ms != 0).then_some(Field(4, *ttl_ms)));
+                Field(2, (Field(1, key.as_bytes()), Field(2, &value[..]), Field(3, *txid), ttl))
             });
             let prefixes = prefixes.iter().map(|prefix| Field(3, prefix.as_bytes()));
             let next_cursor = Field(4, next_cursor.as_bytes());
@@ -85,8 +86,8 @@ fn read_scan(batch: &Bytes, mut scan: FieldReader<'_>) -> Option<ScanResponse> {
     for mut entry in scan.take_list(2).map(FieldReader) {
         let key = entry.take_string(1)?.into();
         let value = batch.slice_ref(entry.take_bytes(2).unwrap_or_default());
-        let txid = entry.take_integer(3);
-        items.push(entry.finish_with(Entry { key, value, txid })?);
+        let (txid, ttl_ms) = (entry.take_integer(3), entry.take_integer(4));
+        items.push(entry.finish_with(Entry { key, value, txid, ttl_ms })?);
     }
     let next_cursor = scan.take_string(4)?.into();
     scan.finish_with(ScanResponse { read_txid, items, prefixes: Vec::new(), next_cursor })

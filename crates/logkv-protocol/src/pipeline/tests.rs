@@ -42,7 +42,7 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
 
 fn generate_outcome() -> impl Strategy<Value = Outcome> {
     let entry = (generate_text(), generate_bytes(), generate_integer())
-        .prop_map(|(key, value, txid)| v1::Entry { key, value, txid });
+        .prop_map(|(key, value, txid)| v1::Entry { key, value, txid, ttl_ms: txid % 3 });
     prop_oneof![
         (option::of(generate_bytes()), generate_integer(), generate_integer()).prop_map(
             |(value, txid, read_txid)| Outcome::Get(v1::GetResponse { value, txid, read_txid })

@@ -112,6 +112,7 @@ pub(super) async fn scan_keys(Call { session, tenant, mut query, .. }: Call) -> 
         tenant,
         prefix: query.take_text("prefix"),
         as_of: query.take_point("as_of")?,
+        with_ttl: query.take_flag("with_ttl")?,
         limit: query.take_integer("limit")?,
         start_after: query.take_text("start_after"),
         end_before: query.take_text("end_before"),
@@ -134,6 +135,7 @@ pub(super) async fn diff_keys(Call { session, tenant, mut query, .. }: Call) -> 
         prefix: query.take_text("prefix"),
         from: query.take_point("from")?,
         to: query.take_point("to")?,
+        with_ttl: query.take_flag("with_ttl")?,
         limit: query.take_integer("limit")?,
         cursor: query.take_text("cursor"),
     };

@@ -173,7 +173,8 @@ async fn history_past_retention_is_refused_and_the_state_remains() {
         }
         let next_page = v1::ScanRequest { cursor: page.next_cursor.clone(), ..Default::default() };
         expect_error(api.scan(next_page).await, HistoryExpired, api);
-        let expected = v1::Entry { key: "00001".into(), value: Bytes::new(), txid: old_txid };
+        let expected =
+            v1::Entry { key: "00001".into(), value: Bytes::new(), txid: old_txid, ttl_ms: 0 };
         assert_eq!(api.scan(Default::default()).await.unwrap().items, [expected], "{api:?}");
         assert_eq!(api.read_history(None, None, None).await.unwrap().0, [], "{api:?}");
     }

@@ -31,7 +31,7 @@ impl Log {
         {
             for Mutation { key, value, .. } in changes {
                 match value {
-                    Some(value) => state.insert(key, v1::Version { value, txid }),
+                    Some(value) => state.insert(key, v1::Version { value, txid, ttl_ms: 0 }),
                     None => state.remove(&key),
                 };
             }
@@ -128,7 +128,8 @@ impl Workload {
         let (api, key, (as_of, txid)) =
             (self.choose_api(), self.generate_text(1..=2), self.choose_snapshot());
         let response = api.get(&key, as_of).await.unwrap();
-        let actual = response.value.map(|value| v1::Version { value, txid: response.txid });
+        let actual =
+            response.value.map(|value| v1::Version { value, txid: response.txid, ttl_ms: 0 });
         assert_eq!(
             actual,
             self.log.compute_state(txid, &key).remove(&key),
@@ -142,8 +143,8 @@ impl Workload {
         let keys: Vec<_> = (0..key_count).map(|_| self.generate_text(1..=3)).collect();
         let state = self.log.compute_state(txid, "");
         let find_entry = |key: &String| {
-            let v1::Version { value, txid } = state.get(key)?.clone();
-            Some(v1::Entry { key: key.clone(), value, txid })
+            let v1::Version { value, txid, ttl_ms } = state.get(key)?.clone();
+            Some(v1::Entry { key: key.clone(), value, txid, ttl_ms })
         };
         let expected: Vec<_> = keys.iter().filter_map(find_entry).collect();
         assert_eq!(api.batch_get(&keys, as_of).await.unwrap().items, expected, "{api:?} {txid}");
@@ -241,12 +242,13 @@ fn compute_scan(mut state: State, request: &v1::ScanRequest) -> (Vec<v1::Entry>,
     let v1::ScanRequest { prefix, delimiter, start_after, end_before, keys_only, .. } = request;
     let (mut items, mut prefixes) = (Vec::new(), BTreeSet::new());
     state.retain(|key, _| end_before.is_empty() || key < end_before);
-    for (key, v1::Version { value, txid }) in state {
+    for (key, v1::Version { value, txid, .. }) in state {
         match key[prefix.len()..].find(delimiter).filter(|_| !delimiter.is_empty()) {
             Some(index) => {
                 prefixes.insert(key[..prefix.len() + index + delimiter.len()].to_owned());
             }
             None => items.push(v1::Entry {
+                ttl_ms: 0,
                 key,
                 value: if *keys_only { Bytes::new() } else { value },
                 txid,

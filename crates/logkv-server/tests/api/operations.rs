@@ -35,7 +35,7 @@ async fn keys_and_values_are_exact_bytes() {
         for (key, value) in keys.into_iter().zip(values.into_iter().cycle()) {
             let txid = api.put(key, value).await.unwrap();
             assert_eq!(api.get(key, None).await.unwrap().value.unwrap(), value, "{api:?} {key:?}");
-            expected.push(v1::Entry { key: key.into(), value: value.into(), txid });
+            expected.push(v1::Entry { key: key.into(), value: value.into(), txid, ttl_ms: 0 });
         }
         expected.sort_by(|left, right| left.key.cmp(&right.key));
         assert_eq!(api.scan(Default::default()).await.unwrap().items, expected, "{api:?}");
@@ -174,7 +174,10 @@ async fn cursor_pins_its_snapshot_and_parameters_on_every_node() {
         for request in [&alone, &repeated] {
             let page = api.scan(request.clone()).await.unwrap();
             assert_eq!(page.read_txid, first.read_txid);
-            assert_eq!(page.items, [v1::Entry { key: "p/b".into(), value: "1".into(), txid }]);
+            assert_eq!(
+                page.items,
+                [v1::Entry { key: "p/b".into(), value: "1".into(), txid, ttl_ms: 0 }]
+            );
         }
         for request in [
             v1::ScanRequest { prefix: "p".into(), ..alone.clone() },

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use logkv_log::format::{LOG_PREFIX, Position, SEAL, Segment, SegmentHeader, SegmentLink};
 use logkv_log::record::{TENANT_DELETION_KEY, iterate_transactions};
 use logkv_log::state::{ControlRecord, SettingsChange, TenantChange, TimeEntry};
-use logkv_protocol::v1::{Transaction, Version};
+use logkv_protocol::v1::{Mutation, Transaction, Version};
 use logkv_protocol::{HashRange, KeySelector, Timestamp, Txid};
 
 use crate::world::StoredObject;
@@ -237,10 +237,13 @@ impl CommittedLog {
             }
             let matches =
                 transaction.changes.iter().filter(|change| change.key.starts_with(prefix));
-            changes.extend(matches.map(|change| (&change.key, (&change.value, transaction.txid))));
+            changes.extend(matches.map(|change| (&change.key, (change, transaction.txid))));
         }
-        let create_version = |(key, (value, txid)): (&String, (&Option<Bytes>, u64))| {
-            Some((key.clone(), Version { value: value.clone()?, txid }))
+        let create_version = |(key, (change, txid)): (&String, (&Mutation, u64))| {
+            Some((
+                key.clone(),
+                Version { value: change.value.clone()?, txid, ttl_ms: change.ttl_ms.unwrap_or(0) },
+            ))
         };
         changes.into_iter().filter_map(create_version).collect()
     }

@@ -211,6 +211,7 @@ impl Workload {
             to: Some(Txid(to_txid).into()),
             limit: Some(self.random.choose_item(&PAGE_ROW_COUNTS)),
             cursor: String::new(),
+            with_ttl: true,
         });
         let items = pages.map_ok(|page| page.items).try_concat().await;
         let items = items.inspect_err(|error| {

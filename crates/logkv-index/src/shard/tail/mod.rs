@@ -200,7 +200,7 @@ impl Tail {
         let timer_tenant = TimerTenant::new(owner);
         for (key, _) in view.iterate_timer_changes().filter(|(_, value)| value.is_some()) {
             self.dead_ranges.remove_key(timer_tenant.as_tenant(), key.as_bytes());
-            let first_time = Timer::decode(&key).expect("it was just encoded").time;
+            let Some(Timer { time: first_time, .. }) = Timer::decode(&key) else { continue };
             let timers = NewTimers { first_time, last_txid };
             self.new_timers.entry(owner.name.into()).or_insert(timers).merge_with(timers);
         }

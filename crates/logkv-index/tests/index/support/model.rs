@@ -21,7 +21,9 @@ impl Model {
             let changes = changes.iter().filter(|change| change.key.starts_with(prefix));
             for change in changes.filter(|_| *txid <= at.0) {
                 match change.value.clone() {
-                    Some(value) => state.insert(change.key.clone(), Version { value, txid: *txid }),
+                    Some(value) => {
+                        state.insert(change.key.clone(), Version { value, txid: *txid, ttl_ms: 0 })
+                    }
                     None => state.remove(&change.key),
                 };
             }
@@ -45,11 +47,11 @@ impl Model {
         };
         let mut state = self.replay_state(query.tenant.name, prefix, at);
         state.retain(|key, _| range.contains(&key.as_bytes()));
-        for (key, Version { value, txid }) in query.direction.order_items(state.into_iter()) {
+        for (key, Version { value, txid, .. }) in query.direction.order_items(state.into_iter()) {
             match key[prefix.len()..].split_once(delimiter).filter(|_| !delimiter.is_empty()) {
                 Some((name, _)) => drop(prefixes.insert(format!("{prefix}{name}{delimiter}"))),
                 None if keys_only => items.push(Entry { key, txid, ..Entry::default() }),
-                None => items.push(Entry { key, value, txid }),
+                None => items.push(Entry { key, value, txid, ttl_ms: 0 }),
             }
         }
         (items, query.direction.order_items(prefixes.into_iter()).collect())

@@ -277,6 +277,13 @@ impl<R> Appender<R> {
         if let Err(error) = self.check_tenant(&write.transaction) {
             return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
         }
+        if write.transaction.has_timers
+            && let Err(cause) =
+                self.proposed_control.settings.require_format(FormatVersion::V2, "ttl_ms")
+        {
+            let error = Error::invalid_argument(cause);
+            return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
+        }
         let due_time = write.read_set.as_ref().and_then(|read_set| read_set.due_time);
         if let Some(due_time) = due_time
             && let lead =
@@ -467,7 +474,7 @@ impl<R> Appender<R> {
         }
         if has_timers && !self.proposed_control.settings.has_timers {
             let record = ControlRecord::ChangeSettings(SettingsChange::RecordFirstTimer);
-            self.propose_record(record).expect("nodes accept a ttl_ms only from format 2 on");
+            self.propose_record(record).expect("a timer is accepted only from format 2 on");
         }
     }
 

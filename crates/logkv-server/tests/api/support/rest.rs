@@ -135,6 +135,7 @@ fn parse_entry(entry: &Value) -> v1::Entry {
         key: parse_text(&entry["key"]),
         value: parse_value(entry).unwrap_or_default(),
         txid: parse_u64(&entry["txid"]),
+        ttl_ms: 0,
     }
 }
 
@@ -167,7 +168,11 @@ async fn diff_keys(client: &HttpClient, request: v1::DiffRequest) -> Result<v1::
         .add_text("cursor", &request.cursor);
     let page = parse_reply(&client.get(&target.0).await)?;
     let parse_side = |side: &Value| {
-        parse_value(side).map(|value| v1::Version { value, txid: parse_u64(&side["txid"]) })
+        parse_value(side).map(|value| v1::Version {
+            value,
+            txid: parse_u64(&side["txid"]),
+            ttl_ms: 0,
+        })
     };
     let parse_difference = |item: &Value| v1::Difference {
         key: parse_text(&item["key"]),
