@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use logkv_runtime::Backoff;
 
 use super::fallback::follow_bucket;
@@ -30,13 +30,14 @@ type Connection = Result<(Sender<NodeMessage>, Receiver, Arc<ClusterView>, Epoch
 
 pub(super) async fn run_control_connection(shared: Arc<Shared>) {
     let (mut addresses, mut known_log) = (Vec::new(), None);
+    let mut search = find_sequencer(&shared, Vec::new(), known_log).boxed();
     loop {
         let connection = tokio::select! {
             biased;
-            connection = find_sequencer(&shared, addresses.clone(), known_log) => connection,
+            connection = search => connection,
             never = follow_bucket(&shared, known_log) => match never {},
         };
-        let (sender, receiver, view, origin) = match connection {
+        let (sender, mut receiver, mut view, origin) = match connection {
             Ok(connection) => connection,
             Err(lost_log) => return stop_serving(&shared, lost_log).await,
         };
@@ -54,19 +55,43 @@ pub(super) async fn run_control_connection(shared: Arc<Shared>) {
         });
         shared.link.send_replace(Some(link));
         let _heartbeats = shared.environment.spawn_task(send_heartbeats(shared.clone(), sender));
-        let Err(error) = receive_messages(&shared, receiver, view, &mut addresses).await;
-        tracing::warn!(%error, "lost the sequencer");
-        shared.channel.lock().sender = None;
-        shared.link.send_replace(None);
-        shared.write_link.send_replace(None);
-        let (acknowledgement_epoch, acknowledged_txid) = *shared.last_acknowledgement.lock();
-        let txids = [
-            known_log.map(|log| log.committed_txid),
-            Some(shared.get_committed_txid()).filter(|txid| *txid > initial_txid),
-            (acknowledgement_epoch <= origin.epoch).then_some(acknowledged_txid),
-        ];
-        let committed_txid = txids.into_iter().flatten().fold(origin.start_txid, Ord::max);
-        known_log = Some(KnownLog { origin, committed_txid });
+        let earlier_txid = known_log.map(|log| log.committed_txid);
+        let get_known_log = || {
+            let (acknowledgement_epoch, acknowledged_txid) = *shared.last_acknowledgement.lock();
+            let txids = [
+                earlier_txid,
+                Some(shared.get_committed_txid()).filter(|txid| *txid > initial_txid),
+                (acknowledgement_epoch <= origin.epoch).then_some(acknowledged_txid),
+            ];
+            let committed_txid = txids.into_iter().flatten().fold(origin.start_txid, Ord::max);
+            Some(KnownLog { origin, committed_txid })
+        };
+        let mut outcome = receive_messages(&shared, &mut receiver, &mut view, &mut addresses).await;
+        known_log = get_known_log();
+        search = find_sequencer(&shared, addresses.clone(), known_log).boxed();
+        let mut has_successor = false;
+        // During a handoff, reads use this connection until the successor is active.
+        if outcome.is_ok() {
+            tokio::select! {
+                biased;
+                end = receive_messages(&shared, &mut receiver, &mut view, &mut addresses) => outcome = end,
+                connection = &mut search => {
+                    has_successor = connection.is_ok();
+                    search = std::future::ready(connection).boxed();
+                }
+            }
+            known_log = get_known_log();
+        }
+        if !has_successor {
+            tracing::warn!(
+                error = outcome.err().map(tracing::field::display),
+                "lost the sequencer"
+            );
+            shared.channel.lock().sender = None;
+            shared.link.send_replace(None);
+            let is_lost = |link: &mut Link| link.epoch == origin.epoch;
+            shared.write_link.send_if_modified(|link| link.take_if(is_lost).is_some());
+        }
     }
 }
 
@@ -162,6 +187,7 @@ async fn wait_for_sequencer(
             node_id: shared.node_id,
             url: shared.url.clone(),
             clock_id: shared.environment.get_clock_id(),
+            send_time: shared.environment.get_instant().since_origin(),
         };
         let connect = async {
             let (sender, mut receiver) =
@@ -227,12 +253,13 @@ async fn send_heartbeats(shared: Arc<Shared>, sender: Sender<NodeMessage>) {
     }
 }
 
+/// Returns when the sequencer announces a handoff.
 async fn receive_messages(
     shared: &Arc<Shared>,
-    mut receiver: Receiver,
-    mut view: Arc<ClusterView>,
+    receiver: &mut Receiver,
+    view: &mut Arc<ClusterView>,
     addresses: &mut Vec<String>,
-) -> io::Result<std::convert::Infallible> {
+) -> io::Result<()> {
     receiver.set_silence_timeout(SILENCE_TIMEOUT + shared.view.load().get_silence_allowance());
     loop {
         match receiver.receive().await?.0 {
@@ -240,6 +267,7 @@ async fn receive_messages(
                 shared.record_ordered_head(head);
                 shared.record_store_time(store_time);
             }
+            SequencerMessage::Handoff => return Ok(()),
             SequencerMessage::Barrier(reply) => shared.handle_barrier_reply(&reply),
             SequencerMessage::LogDamage(_)
             | SequencerMessage::Recovered(_)
@@ -247,7 +275,7 @@ async fn receive_messages(
                 return Err(io::Error::other("unexpected second welcome"));
             }
             SequencerMessage::View(change) => {
-                view = Arc::new(change.apply_to(&view));
+                *view = Arc::new(change.apply_to(view));
                 record_view(shared, view.clone(), addresses);
                 receiver.set_silence_timeout(
                     SILENCE_TIMEOUT + shared.view.load().get_silence_allowance(),

@@ -20,7 +20,9 @@ use super::shared_writes::{SharedBatch, SharedWrites};
 use super::{LogClient, Shared};
 use crate::record::{RecordError, iterate_transactions, verify_slice};
 use crate::shard::NodeId;
-use crate::wire::{Purpose, Receiver, Sender, ShardRoute, accept_connection, open_connection};
+use crate::wire::{
+    Purpose, Receiver, Sender, ShardRoute, accept_connection, get_url_address, open_connection,
+};
 
 /// The writes of this long share a message. They are needed only when their upload has finished.
 const SEND_INTERVAL: Duration = Duration::from_millis(4);
@@ -122,7 +124,7 @@ async fn maintain_connections(shared: &Arc<Shared>) {
 
 async fn connect_to_peer(shared: Arc<Shared>, id: NodeId, url: String) {
     let environment = shared.environment.with_pool(ThreadPool::Stream);
-    let address = url.split_once("://").map_or(&*url, |(_, address)| address);
+    let address = get_url_address(&url);
     let mut backoff = RECONNECT_BACKOFF;
     loop {
         match open_connection(

@@ -91,7 +91,11 @@ impl ActiveSequencer {
         let active = Arc::new(Self {
             start_txid: state.committed.head.last_txid,
             feed_budget: FeedBudget::default(),
-            head: HeadPublisher::new(config.clone(), cluster.node_count.clone()),
+            head: HeadPublisher::new(
+                config.clone(),
+                cluster.node_count.clone(),
+                CommittedHead::new(&state),
+            ),
             segments: SegmentCache::new(process.reader.clone(), config.cache_size_bytes),
             cluster: Mutex::new(cluster),
             min_commit_time_us: state.committed.head.commit_time.0.into(),
@@ -334,8 +338,7 @@ impl ActiveSequencer {
             self.segments
                 .evict_below(oldest.map(|header| header.position).min().unwrap_or(link.end));
         }
-        let (end, head, commit_time) = (link.end, state.get_head(), link.commit_time);
-        self.head.publish_commit(CommittedHead { end, head, commit_time }, now.instant);
+        self.head.publish_commit(CommittedHead::new(state), now.instant);
         self.feed.send_modify(|feed| feed.record_commit(state, has_records, now.instant));
         metrics::counter!("logkv_log_segments_total").increment(uploads.len() as u64);
         let durations = metrics::histogram!("logkv_log_commit_duration_seconds");

@@ -13,6 +13,8 @@ use crate::shard::{ManifestCommit, NodeId};
 use crate::state::{ControlRecord, SettingsChange};
 use crate::wire::{Call, Reply};
 
+const STANDBY_RETURN_TIMEOUT: Duration = Duration::from_secs(1);
+const STANDBY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const LAGGING_TAIL_AGE: Duration = Duration::from_secs(30);
 
 pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Result<Reply> {
@@ -46,16 +48,27 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
         }
         Call::GetStatus => return Ok(Reply::Status(Box::new(get_status(&active)))),
         Call::Handoff(epoch) if epoch == active.term.epoch => {
-            if active.cluster.lock().view.sequencer_addresses.len() < 2 {
+            if !has_standby(&active) {
                 return Err(Error::invalid_argument("no standby sequencer is connected"));
             }
-            active.term.handoff.cancel();
+            active.term.handoff.request.cancel();
             // The caller repeats the call to the successor, which answers it.
             std::future::pending().await
         }
-        Call::Handoff(_) => {}
+        // The predecessor becomes a standby just after the handoff, and the next handoff needs it.
+        Call::Handoff(_) => {
+            let environment = &active.process.environment;
+            let deadline = environment.get_instant() + STANDBY_RETURN_TIMEOUT;
+            while !has_standby(&active) && environment.get_instant() < deadline {
+                environment.sleep(STANDBY_POLL_INTERVAL).await;
+            }
+        }
     }
     Ok(Reply::Done)
+}
+
+fn has_standby(active: &ActiveSequencer) -> bool {
+    active.cluster.lock().view.sequencer_addresses.len() > 1
 }
 
 async fn commit_manifest(active: &Arc<ActiveSequencer>, commit: ManifestCommit) -> Result<()> {

@@ -11,10 +11,12 @@ use tokio::sync::oneshot;
 use super::Process;
 use super::active::ActiveSequencer;
 use super::commit::appender::Write;
+use super::leadership::handoff::serve_standby;
 use super::leadership::heartbeats::send_heartbeats;
+use super::leadership::lease::LeaseState;
 use super::leadership::term::Term;
 use super::node_connection::serve_node;
-use super::placement::roster::Roster;
+use super::replication::barriers::BarrierResponder;
 use super::replication::feed::serve_shard;
 use crate::format::{Epoch, RequestIdentity, SummarizedTransaction, WriteSource};
 use crate::record::{RecordError, iterate_transactions};
@@ -24,7 +26,6 @@ use crate::wire::{
 };
 
 const WAITING_NODE_INTERVAL: Duration = Duration::from_millis(250);
-const MAX_QUEUED_HEADER_BYTES: usize = 4 << 20;
 
 pub(super) async fn accept_connections(process: Arc<Process>, mut listener: Box<dyn Listener>) {
     // Oldest first. Dropping one closes its connection, unless the handshake has ended.
@@ -76,6 +77,7 @@ async fn serve_purpose(
 ) -> io::Result<()> {
     let is_node = matches!(purpose, Purpose::Control { .. });
     let _node_connection = is_node.then(|| process.node_connections.clone());
+    let precedes_term = process.term.borrow().is_none();
     let term = match purpose {
         Purpose::Control { .. } => {
             wait_for_term(&process, &sender.cast_message_type(), &mut receiver).await
@@ -87,6 +89,8 @@ async fn serve_purpose(
         Purpose::Peer(_) => return Err(io::Error::other("this process is not a compute node")),
     };
     let term = term.ok_or_else(|| io::Error::other("this process does not hold the epoch"))?;
+    // The probes that run while a node waits for its welcome then cover its first barrier.
+    let lease_state = if precedes_term { LeaseState::default() } else { *term.lease.borrow() };
     let served = async {
         if let Purpose::Heartbeats(_) = purpose {
             return send_heartbeats(&process, &term, sender.cast_message_type(), receiver).await;
@@ -104,7 +108,9 @@ async fn serve_purpose(
             term.wait_until_active().await;
         }
         match purpose {
-            Purpose::Control { node_id, url, clock_id } => {
+            Purpose::Control { node_id, url, clock_id, send_time } => {
+                let mut responder = BarrierResponder::default();
+                responder.record_heartbeat(send_time, &lease_state);
                 let time = active.get_store_time();
                 let connection_id =
                     active.cluster.lock().add_node(node_id, url, sender.cast_message_type(), time);
@@ -112,6 +118,7 @@ async fn serve_purpose(
                     &active,
                     (node_id, connection_id),
                     &clock_id,
+                    responder,
                     sender.cast_message_type(),
                     receiver,
                 )
@@ -121,14 +128,13 @@ async fn serve_purpose(
                 active.cluster.lock().remove_node(node_id, connection_id, is_silent);
                 outcome
             }
-            Purpose::Standby { address, clock_id, .. } => Err(serve_standby(
-                &active,
-                address,
-                &clock_id,
-                sender.cast_message_type(),
-                receiver,
-            )
-            .await),
+            Purpose::Standby { address, clock_id, .. } => {
+                active.cluster.lock().record_clock(&clock_id);
+                let connection_id = active.cluster.lock().add_standby(address);
+                let outcome = serve_standby(&active, sender.cast_message_type(), receiver).await;
+                active.cluster.lock().remove_standby(connection_id);
+                outcome.map(drop)
+            }
             Purpose::Shard { shard_id, applied_txid, .. } => {
                 serve_shard(&active, shard_id, applied_txid, &sender.cast_message_type(), receiver)
                     .await
@@ -153,6 +159,7 @@ async fn wait_for_term(
     receiver: &mut Receiver,
 ) -> Option<Arc<Term>> {
     let mut terms = process.term.subscribe();
+    let is_open = |term: &Option<Arc<Term>>| term.iter().any(|term| term.handoff.is_open());
     let note_waiting_node = async {
         loop {
             *process.waiting_node_instant.lock() = Some(process.environment.get_instant());
@@ -170,7 +177,7 @@ async fn wait_for_term(
     };
     tokio::select! {
         biased;
-        term = terms.wait_for(Option::is_some) => term.ok()?.clone(),
+        term = terms.wait_for(is_open) => term.ok()?.clone(),
         _ = receiver.wait_until_closed() => None,
         () = note_waiting_node => None,
         () = report_damage => None,
@@ -180,45 +187,7 @@ async fn wait_for_term(
 async fn find_term(process: &Process, epoch: Epoch) -> Option<Arc<Term>> {
     // A rival can read this process's claim before this process learns that it won.
     drop(process.pending_claim.subscribe().wait_for(|pending| *pending != Some(epoch)).await);
-    process.term.borrow().clone().filter(|term| term.epoch == epoch && !term.handoff.is_cancelled())
-}
-
-/// Sends the committed headers, and returns why the connection ended.
-async fn serve_standby(
-    active: &ActiveSequencer,
-    address: String,
-    clock_id: &str,
-    sender: Sender<Option<Roster>>,
-    mut receiver: Receiver,
-) -> io::Error {
-    let mut headers = active.committed_headers.subscribe();
-    active.cluster.lock().record_clock(clock_id);
-    let connection_id = active.cluster.lock().add_standby(address);
-    let send_headers = async {
-        loop {
-            // A standby that lags reads the skipped headers from the bucket.
-            if let Ok(header) = headers.recv().await {
-                sender.send_with_payload(&None, header);
-            }
-            sender.wait_until_drained(MAX_QUEUED_HEADER_BYTES).await;
-        }
-    };
-    let send_rosters = async {
-        let mut rosters = active.process.roster.subscribe();
-        loop {
-            sender.send(&Some(rosters.borrow_and_update().clone()));
-            sender.wait_until_drained(MAX_QUEUED_HEADER_BYTES).await;
-            rosters.changed().await.expect("the process holds the sender");
-        }
-    };
-    let error = tokio::select! {
-        biased;
-        error = send_headers => error,
-        error = send_rosters => error,
-        error = receiver.wait_until_closed() => error,
-    };
-    active.cluster.lock().remove_standby(connection_id);
-    error
+    process.term.borrow().clone().filter(|term| term.epoch == epoch && term.handoff.is_open())
 }
 
 async fn receive_writes(
@@ -228,7 +197,7 @@ async fn receive_writes(
 ) -> io::Result<()> {
     loop {
         let (headers, payload): (Vec<WriteHeader>, _) = receiver.receive().await?;
-        if active.term.handoff.is_cancelled() {
+        if !active.term.handoff.is_open() {
             // The node sends them again to the successor.
             continue;
         }

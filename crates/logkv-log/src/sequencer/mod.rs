@@ -6,7 +6,7 @@
 //!    (`takeover`).
 //! 3. It uploads its first segment and the nodes' pending writes, and answers nothing until its
 //!    predecessors' leases have expired.
-//! 4. It serves nodes (`active`, `connections`) until it is fenced, fails or hands over.
+//! 4. It serves nodes (`active`, `connections`) until it is fenced, fails or hands over (`handoff`).
 
 mod active;
 mod calls;
@@ -152,8 +152,9 @@ pub async fn run_sequencer(
 async fn run_terms(process: Arc<Process>) {
     let mut election = Election::new();
     loop {
-        let standby = Standby::start(&process);
-        let claim = process.shutdown.run_until_cancelled(election.win_claim(&process, &standby));
+        let mut standby = Standby::start(&process);
+        let claim =
+            process.shutdown.run_until_cancelled(election.win_claim(&process, &mut standby));
         let Some(claim) = claim.await else { return };
         let end = term::run_term(&process, &claim, election.previous_claimant_id, standby).await;
         election.record_term_end(&end);

@@ -75,6 +75,7 @@ pub(super) async fn serve_node(
     active: &Arc<ActiveSequencer>,
     (node_id, connection_id): (NodeId, u64),
     clock_id: &str,
+    responder: BarrierResponder,
     sender: Sender<SequencerMessage>,
     mut receiver: Receiver,
 ) -> io::Result<()> {
@@ -85,7 +86,7 @@ pub(super) async fn serve_node(
             sender: sender.clone(),
             shares_clock: cluster.record_clock(clock_id),
             spans_hosts: cluster.spans_hosts.clone(),
-            responder: Mutex::default(),
+            responder: Mutex::new(responder),
         })
     };
     let barrier_count = metrics::counter!("logkv_barriers_total");

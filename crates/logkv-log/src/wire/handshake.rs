@@ -71,6 +71,11 @@ impl Credentials {
     }
 }
 
+/// Returns the host and the port of a node's `url`.
+pub fn get_url_address(url: &str) -> &str {
+    url.split_once("://").map_or(url, |(_, address)| address)
+}
+
 /// Connects to the process at `address`.
 pub async fn open_connection<T>(
     environment: &Environment,

@@ -19,12 +19,12 @@ use crate::state::{ControlState, SettingsChange, StoreSettings};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Purpose {
     /// [`NodeMessage`] up and [`SequencerMessage`] down. A standby holds it until it is active.
-    Control { node_id: NodeId, url: String, clock_id: String },
+    Control { node_id: NodeId, url: String, clock_id: String, send_time: NodeTime },
     /// `Vec<WriteHeader>` with the transactions as payload up, and `Vec<WriteReply>` down.
     Writes { epoch: Epoch, node_id: NodeId },
     /// [`ShardRequest`] up and [`ShardMessage`] down, for a node that has applied the shard up to `applied_txid`.
     Shard { epoch: Epoch, shard_id: ShardId, applied_txid: Option<Txid> },
-    /// `Option<Roster>` down. Each `None` has a committed segment's header as its payload.
+    /// `StandbyStage` up and `StandbyMessage` down.
     Standby { epoch: Epoch, address: String, clock_id: String },
     /// `u8` heartbeats down, and a `u64` up with the number of nodes while they wait at the standby.
     Heartbeats(Epoch),
@@ -76,6 +76,8 @@ pub enum SequencerMessage {
     Recovered(EpochOrigin),
     /// The first message of an active sequencer, with its time.
     Welcome(Arc<ClusterView>, Timestamp),
+    /// The sequencer answers barriers only until a successor is ready, and accepts no more writes.
+    Handoff,
     /// Answers a heartbeat.
     Heartbeat {
         head: Head,

@@ -16,7 +16,9 @@ mod version;
 mod view_change;
 
 pub use channel::Receiver;
-pub use handshake::{Credentials, PEER_PREFACE, accept_connection, open_connection};
+pub use handshake::{
+    Credentials, PEER_PREFACE, accept_connection, get_url_address, open_connection,
+};
 pub use messages::*;
 pub use order::SliceOrder;
 pub use read_set::{KeyRead, KeyRule, KeyState, ReadSet};

@@ -78,7 +78,7 @@ async fn hedging_bounds_the_commit_latency() {
 
 #[tokio::test(start_paused = true)]
 async fn writes_resume_within_two_seconds_of_a_failure() {
-    for fault in ["kill", "pause", "handoff"] {
+    for fault in ["kill", "pause"] {
         let mut gaps_ms = Vec::new();
         for seed in 0..20 {
             let store = Store::new(seed);
@@ -87,8 +87,7 @@ async fn writes_resume_within_two_seconds_of_a_failure() {
                 sleep_ms(2000).await;
                 match fault {
                     "kill" => active.host.kill_process(),
-                    "pause" => active.host.pause_process(),
-                    _ => active.shutdown.cancel(),
+                    _ => active.host.pause_process(),
                 }
                 Instant::now()
             });
@@ -101,6 +100,34 @@ async fn writes_resume_within_two_seconds_of_a_failure() {
         println!("{fault}: median {} ms, maximum {} ms", gaps_ms[10], gaps_ms[19]);
         assert!(gaps_ms[10] <= 1200 && gaps_ms[19] <= 2000);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn planned_handoff_delays_barriers_by_at_most_100_ms_and_writes_by_500_ms() {
+    let mut times_ms = [Vec::new(), Vec::new()];
+    for seed in 0..20 {
+        let store = Store::new(seed);
+        let (active, standby, node) = store.start_cluster().await;
+        let time_barrier = async |index: u64| {
+            sleep_ms(1000 + 5 * index).await;
+            let start = Instant::now();
+            node.client.request_barrier().await;
+            (start, Instant::now())
+        };
+        let barriers = join_all((0..500).map(time_barrier));
+        let (barriers, writes, ()) = futures::join!(barriers, time_writes(&node, 700), async {
+            sleep_ms(2000).await;
+            active.shutdown.cancel();
+        });
+        assert_eq!(node.client.get_view().epoch.0, 2);
+        for (times_ms, requests) in times_ms.iter_mut().zip([barriers, writes]) {
+            times_ms.extend(requests.iter().map(|(start, end)| (*end - *start).as_millis()).max());
+        }
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+    times_ms.iter_mut().for_each(|times_ms| times_ms.sort());
+    println!("handoff: the slowest barriers and writes took {times_ms:?} ms");
+    assert!(times_ms[0][19] <= 100 && times_ms[1][19] <= 500);
 }
 
 /// The sequencer reads a header for each segment that may hold the request ID of a pending write.

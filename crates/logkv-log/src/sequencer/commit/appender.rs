@@ -102,6 +102,8 @@ pub struct Appender<R> {
     config: SequencerConfig,
     store_id: u128,
     next_position: Position,
+    /// Set by a handoff. No segment is cut at this position.
+    end_position: Option<Position>,
     /// The end of the segments that were cut.
     cut_head: SegmentLink,
     /// Invariant: every later segment has a commit time above this.
@@ -147,6 +149,7 @@ impl<R> Appender<R> {
             required_request_time: None,
             store_id,
             next_position: epoch.get_position(0),
+            end_position: None,
             cut_head: state.committed.head,
             min_commit_time: state.committed.head.commit_time,
             last_cut_instant: Instant::default(),
@@ -187,6 +190,11 @@ impl<R> Appender<R> {
     /// Returns the position that the committed log reaches with everything accepted so far.
     pub fn get_accepted_end(&self) -> Position {
         if self.has_batch() { self.next_position.get_next() } else { self.next_position }
+    }
+
+    /// Ends the epoch after everything accepted so far, and returns that end. Later writes get no reply.
+    pub fn close_epoch(&mut self) -> Position {
+        *self.end_position.insert(self.get_accepted_end())
     }
 
     /// Returns when the oldest uncommitted segment was cut.
@@ -452,8 +460,9 @@ impl<R> Appender<R> {
     fn get_cut_instant(&self) -> Option<Instant> {
         let is_full = self.batch_size.size_bytes >= self.config.segment_size_bytes as u64;
         let interval = if is_full { Duration::ZERO } else { self.config.segment_interval };
-        (self.has_batch() && self.uploads.get_segment_count() < MAX_SEGMENTS_IN_FLIGHT)
-            .then(|| self.last_cut_instant + interval)
+        let has_slot = self.uploads.get_segment_count() < MAX_SEGMENTS_IN_FLIGHT
+            && self.end_position != Some(self.next_position);
+        (self.has_batch() && has_slot).then(|| self.last_cut_instant + interval)
     }
 
     /// Returns when a segment is due or a delayed write is released.

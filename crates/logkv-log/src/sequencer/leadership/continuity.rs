@@ -104,7 +104,6 @@ pub async fn run_continuity_checks(active: Arc<ActiveSequencer>) {
 }
 
 async fn check_last_segment(active: &ActiveSequencer) -> Result<(), BucketError> {
-    // Before the epoch's first commit, the recovery has just read the end of the log.
     let Some(position) = active.head.borrow().end.get_previous() else { return Ok(()) };
     let name = position.get_object_name();
     match active.process.bucket.get_bucket().head(&name).await {

@@ -1,9 +1,9 @@
 //! When a process claims the next epoch.
 //!
-//! A standby that was connected to the holder claims as soon as that fails. One that cannot reach the
-//! holder at all may be the one that is cut off, so it claims only once the holder has left a
-//! challenge unanswered: briefly if nodes are waiting for it or the holder's port is closed, and
-//! otherwise for longer after each term that it lost.
+//! A standby that was connected to the holder claims as soon as that fails or hands over. One that
+//! cannot reach the holder at all, or most nodes, may be the one that is cut off, so it claims only once the
+//! holder has left a challenge unanswered: briefly if nodes are waiting for it or the holder's port
+//! is closed, and otherwise for longer after each term that it lost.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,7 +53,7 @@ impl Election {
     }
 
     /// Stands by until this process holds the newest claim, and returns that claim.
-    pub async fn win_claim(&mut self, process: &Arc<Process>, standby: &Standby) -> EpochClaim {
+    pub async fn win_claim(&mut self, process: &Arc<Process>, standby: &mut Standby) -> EpochClaim {
         let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
         loop {
             match self.compete_for_claims(process, standby).await {
@@ -68,7 +68,7 @@ impl Election {
     async fn compete_for_claims(
         &mut self,
         process: &Arc<Process>,
-        standby: &Standby,
+        standby: &mut Standby,
     ) -> Result<EpochClaim, BucketError> {
         self.find_other_claim(process).await?;
         if self.newest_claim.is_none()

@@ -46,7 +46,7 @@ pub enum StandbyReport {
 /// The standby's end of the connection.
 pub type HeartbeatConnection = (Sender<StandbyReport>, Receiver);
 
-/// Serves a standby until the term is handed over.
+/// Serves a standby until its connection ends.
 pub async fn send_heartbeats(
     process: &Process,
     term: &Term,
@@ -64,8 +64,6 @@ pub async fn send_heartbeats(
     };
     tokio::select! {
         biased;
-        // The standby claims while the uploads in flight finish.
-        () = term.handoff.cancelled() => Ok(()),
         () = send => Ok(()),
         outcome = receive_reports(process, term, receiver) => outcome,
     }
@@ -84,7 +82,7 @@ async fn receive_reports(process: &Process, term: &Term, mut receiver: Receiver)
         };
         if term.is_active() && !process.should_keep_epoch(node_count) {
             tracing::warn!(%term.epoch, node_count, "more nodes reach only the standby");
-            term.handoff.cancel();
+            term.handoff.request.cancel();
         }
     }
 }

@@ -3,10 +3,12 @@
 pub mod challenges;
 pub mod continuity;
 pub mod election;
+pub mod handoff;
 pub mod heartbeats;
 pub mod lease;
 pub mod missing_objects;
 pub mod probes;
+pub mod reachability;
 pub mod standby;
 pub mod takeover;
 pub mod term;

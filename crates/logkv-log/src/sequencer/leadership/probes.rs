@@ -33,6 +33,8 @@ pub async fn run_probes(process: Arc<Process>, term: Arc<Term>) {
                     term.lease.send_modify(|lease| lease.confirm_probe(number, start));
                     durations.record(environment.get_instant() - start);
                 }
+                // The successor waits for the resignation, and the lease lasts without renewals.
+                Ok(Ok(_)) if term.handoff.has_started() => {}
                 Ok(Ok(_)) => return term.end_with("a successor has claimed the next epoch"),
                 Ok(Err(_)) | Err(_) => failures.increment(1),
             },

@@ -7,15 +7,19 @@ use std::time::Duration;
 use futures::FutureExt;
 use logkv_runtime::Task;
 use logkv_storage::BucketError;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio_util::sync::CancellationToken;
 
 use super::challenges::{ANSWER_TIMEOUT, Challenger};
+use super::handoff::{HolderStage, StandbyMessage, StandbyStage};
 use super::heartbeats::{HeartbeatConnection, receive_heartbeat, receive_heartbeats};
-use crate::format::{EpochClaim, SegmentHeader};
+use super::reachability::can_reach_most_nodes;
+use super::term::Term;
+use crate::format::{Epoch, EpochClaim, SegmentHeader, SegmentLink};
 use crate::reader::LogReader;
 use crate::sequencer::Process;
 use crate::state::LogState;
-use crate::wire::{Purpose, open_connection};
+use crate::wire::{Purpose, Receiver, open_connection};
 
 const MAX_QUEUED_HEADERS: usize = 4096;
 /// The concurrent reads of a standby whose holder may be recovering. Two full loads at once would exceed
@@ -37,10 +41,19 @@ pub struct TakeoverTimeouts {
 }
 
 pub struct Standby {
+    follower: Follower,
+    state: Task<Option<LogState>>,
+    /// The epoch whose holder has announced a handoff, and the task that returns its resignation.
+    handoff: Option<(Epoch, Task<Option<SegmentLink>>)>,
+}
+
+/// What the connection to a holder shares with the task that has the state.
+#[derive(Clone)]
+struct Follower {
     headers: mpsc::Sender<Arc<SegmentHeader>>,
     /// Closed, which lifts their limit, once the holder is active or this process takes over.
     read_permits: Arc<Semaphore>,
-    state: Task<Option<LogState>>,
+    stage: watch::Sender<StandbyStage>,
 }
 
 impl Standby {
@@ -49,58 +62,84 @@ impl Standby {
         let (headers, receiver) = mpsc::channel(MAX_QUEUED_HEADERS);
         let read_permits = Arc::new(Semaphore::new(INITIAL_HEADER_READS));
         let reader = process.reader.with_header_permits(read_permits.clone());
-        let state =
-            process.environment.spawn_task(apply_headers(process.clone(), reader, receiver));
-        Self { headers, read_permits, state }
+        let stage = watch::Sender::default();
+        let state = apply_headers(process.clone(), reader, receiver, stage.clone());
+        let follower = Follower { headers, read_permits, stage };
+        Self { follower, state: process.environment.spawn_task(state), handoff: None }
     }
 
     /// Returns a prefix of the log. A load that is in progress finishes first, so that it is not lost.
     pub async fn take_state(self) -> Option<LogState> {
-        drop(self.headers);
-        self.read_permits.close();
+        self.follower.read_permits.close();
+        drop((self.follower, self.handoff));
         self.state.await
+    }
+
+    /// Returns the end of the epoch before `term`, if its holder has announced a handoff and resigns.
+    pub async fn request_resignation(&mut self, term: &Term) -> Option<SegmentLink> {
+        // The holder of an epoch in between may have a lease and segments.
+        let (_, resignation) =
+            self.handoff.take().filter(|(epoch, _)| epoch.get_next() == term.epoch)?;
+        self.follower.stage.send_replace(StandbyStage::Claimed);
+        // The predecessor answers barriers until this process can.
+        drop(term.lease.subscribe().wait_for(|lease| lease.confirmed_number > 0).await);
+        self.follower.stage.send_replace(StandbyStage::Leased);
+        resignation.await
     }
 
     /// Follows the holder of `claim` until it should be replaced. Returns whether it was reached.
     pub async fn follow_sequencer(
-        &self,
+        &mut self,
         process: &Arc<Process>,
         claim: &EpochClaim,
         timeouts: TakeoverTimeouts,
     ) -> bool {
-        let _headers = process.environment.spawn_task(receive_headers(
-            process.clone(),
-            claim.clone(),
-            self.headers.clone(),
-            self.read_permits.clone(),
-        ));
-        let challenger = Challenger::start(process, claim.epoch);
-        loop {
-            let mut unanswered_time = challenger.unanswered_time.clone();
-            let is_overdue = |time: &Duration| match process.has_waiting_nodes() {
-                true => *time >= timeouts.vacant.max(ANSWER_TIMEOUT),
-                false => *time >= timeouts.unreachable,
-            };
-            let connection = tokio::select! {
-                biased;
-                connection = open_heartbeats(process, claim) => connection,
-                _ = unanswered_time.wait_for(is_overdue).map(drop) => return false,
-            };
-            match connection {
-                Ok(connection) => {
-                    drop(challenger);
-                    follow_heartbeats(process, claim, connection, timeouts).await;
+        let (follower, announcement) = (self.follower.clone(), CancellationToken::new());
+        let resignation = follower.follow_log(process.clone(), claim.clone(), announcement.clone());
+        let resignation = process.environment.spawn_task(resignation);
+        self.handoff = None;
+        let failure = wait_for_failure(process, claim, timeouts);
+        let was_reached = announcement.run_until_cancelled(failure).await;
+        self.handoff = was_reached.is_none().then_some((claim.epoch, resignation));
+        was_reached.unwrap_or(true)
+    }
+}
+
+/// Waits until the holder of `claim` has failed. Returns whether it was reached.
+async fn wait_for_failure(
+    process: &Arc<Process>,
+    claim: &EpochClaim,
+    timeouts: TakeoverTimeouts,
+) -> bool {
+    let (mut challenger, mut was_reached) = (Challenger::start(process, claim.epoch), false);
+    loop {
+        let mut unanswered_time = challenger.unanswered_time.clone();
+        let is_overdue = |time: &Duration| match process.has_waiting_nodes() {
+            true => *time >= timeouts.vacant.max(ANSWER_TIMEOUT),
+            false => *time >= timeouts.unreachable,
+        };
+        let connection = tokio::select! {
+            biased;
+            connection = open_heartbeats(process, claim) => connection,
+            _ = unanswered_time.wait_for(is_overdue).map(drop) => return was_reached,
+        };
+        match connection {
+            Ok(connection) => {
+                drop(challenger);
+                let is_silent = follow_heartbeats(process, claim, connection, timeouts).await;
+                if !is_silent || can_reach_most_nodes(process).await {
                     return true;
                 }
-                Err(error) if error.kind() == ErrorKind::ConnectionRefused => {
-                    if *unanswered_time.borrow() >= timeouts.vacant {
-                        return false;
-                    }
-                }
-                Err(_) => {}
+                (challenger, was_reached) = (Challenger::start(process, claim.epoch), true);
             }
-            process.request_environment.sleep(RETRY_DELAY).await;
+            Err(error) if error.kind() == ErrorKind::ConnectionRefused => {
+                if *unanswered_time.borrow() >= timeouts.vacant {
+                    return was_reached;
+                }
+            }
+            Err(_) => {}
         }
+        process.request_environment.sleep(RETRY_DELAY).await;
     }
 }
 
@@ -118,56 +157,83 @@ async fn open_heartbeats(process: &Process, claim: &EpochClaim) -> io::Result<He
     }
 }
 
-/// Returns when the holder of `claim` is silent, or has closed `connection` and accepts no other.
+/// Returns true when the holder of `claim` is silent, and false when it has closed `connection` and
+/// accepts no other.
 async fn follow_heartbeats(
     process: &Arc<Process>,
     claim: &EpochClaim,
     mut connection: HeartbeatConnection,
     timeouts: TakeoverTimeouts,
-) {
+) -> bool {
     loop {
         let heartbeats =
             receive_heartbeats(process.clone(), connection, timeouts.is_silence_extended);
         if process.request_environment.spawn_task(heartbeats).await == ErrorKind::TimedOut {
-            return;
+            return true;
         }
         // A live sequencer may close a connection, so it gets one more.
-        let Ok(next) = open_heartbeats(process, claim).await else { return };
+        let Ok(next) = open_heartbeats(process, claim).await else { return false };
         connection = next;
     }
 }
 
-/// Queues the headers that the holder of `claim` commits, and copies its roster.
-async fn receive_headers(
-    process: Arc<Process>,
-    claim: EpochClaim,
-    headers: mpsc::Sender<Arc<SegmentHeader>>,
-    read_permits: Arc<Semaphore>,
-) {
-    let environment = &process.environment;
-    loop {
-        let purpose = Purpose::Standby {
-            epoch: claim.epoch,
-            address: process.config.address.clone(),
-            clock_id: environment.get_clock_id(),
-        };
-        let connection =
-            open_connection::<()>(environment, &process.credentials, &claim.address, purpose);
-        if let Ok((_, mut receiver)) = connection.await {
-            while let Ok((roster, payload)) = receiver.receive().await {
-                if let Some(roster) = roster {
-                    process.roster.send_replace(roster);
-                    continue;
+impl Follower {
+    /// Queues the headers that the holder of `claim` commits, and copies its roster. Cancels
+    /// `announcement` when it starts a handoff, and then returns its resignation.
+    async fn follow_log(
+        self,
+        process: Arc<Process>,
+        claim: EpochClaim,
+        announcement: CancellationToken,
+    ) -> Option<SegmentLink> {
+        let environment = &process.environment;
+        loop {
+            let purpose = Purpose::Standby {
+                epoch: claim.epoch,
+                address: process.config.address.clone(),
+                clock_id: environment.get_clock_id(),
+            };
+            let connection =
+                open_connection(environment, &process.credentials, &claim.address, purpose);
+            if let Ok((sender, receiver)) = connection.await {
+                let mut stages = self.stage.subscribe();
+                stages.mark_changed();
+                let _stages = environment.spawn_task(async move {
+                    while stages.changed().await.is_ok() {
+                        sender.send(&*stages.borrow_and_update());
+                    }
+                });
+                let resignation = self.receive_messages(&process, receiver, &announcement).await;
+                if announcement.is_cancelled() {
+                    return resignation.ok();
                 }
-                read_permits.close();
-                // A header that does not fit in the queue is read from the bucket later.
-                drop(
-                    SegmentHeader::parse("feed", &payload)
-                        .map(|header| headers.try_send(header.into())),
-                );
+            }
+            environment.sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn receive_messages(
+        &self,
+        process: &Process,
+        mut receiver: Receiver,
+        announcement: &CancellationToken,
+    ) -> io::Result<SegmentLink> {
+        loop {
+            match receiver.receive().await? {
+                (StandbyMessage::Header, payload) => {
+                    self.read_permits.close();
+                    // A header that does not fit in the queue is read from the bucket later.
+                    let header = SegmentHeader::parse("feed", &payload);
+                    drop(header.map(|header| self.headers.try_send(header.into())));
+                }
+                (StandbyMessage::Roster(roster), _) => drop(process.roster.send_replace(roster)),
+                (StandbyMessage::Stage(HolderStage::Serving), _) => {}
+                (StandbyMessage::Stage(HolderStage::Offering | HolderStage::Draining), _) => {
+                    announcement.cancel()
+                }
+                (StandbyMessage::Stage(HolderStage::Resigned(head)), _) => return Ok(head),
             }
         }
-        environment.sleep(RETRY_DELAY).await;
     }
 }
 
@@ -176,6 +242,7 @@ async fn apply_headers(
     process: Arc<Process>,
     reader: LogReader,
     mut headers: mpsc::Receiver<Arc<SegmentHeader>>,
+    stage: watch::Sender<StandbyStage>,
 ) -> Option<LogState> {
     loop {
         let follow = async {
@@ -183,6 +250,7 @@ async fn apply_headers(
             process.record_head(state.committed.head);
             // After an error, the listings of this takeover may be slow.
             drop(reader.create_missing_terminator(state.committed.head.end).await);
+            stage.send_replace(StandbyStage::Loaded);
             while let Some(header) = headers.recv().await {
                 process.record_head(header.get_link());
                 reader.advance_state(&mut state, header.previous.end).await?;

@@ -116,7 +116,7 @@ async fn seal_epoch(bucket: &BucketClient, end: Position) -> Result<Position, Bu
 }
 
 /// Returns whether `position` holds a seal, as opposed to a segment.
-async fn seal_slot(bucket: &BucketClient, position: Position) -> Result<bool, BucketError> {
+pub async fn seal_slot(bucket: &BucketClient, position: Position) -> Result<bool, BucketError> {
     let outcome = bucket.create(&position.get_object_name(), Bytes::from_static(SEAL)).await?;
     Ok(outcome == CreateOutcome::Created)
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::FutureExt;
 use logkv_protocol::limits::MAX_CLOCK_DRIFT_PERCENT;
 use logkv_runtime::Instant;
 use logkv_storage::BucketError;
@@ -12,6 +13,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use super::continuity::{ContinuityChecks, run_continuity_checks};
+use super::handoff::{Handoff, hand_over};
 use super::lease::LeaseState;
 use super::missing_objects::report_missing_objects;
 use super::standby::Standby;
@@ -22,11 +24,10 @@ use crate::sequencer::active::ActiveSequencer;
 use crate::sequencer::placement::coordinator;
 use crate::sequencer::retention::clock_readings::create_commit_clock;
 use crate::sequencer::retention::run_maintenance;
+use crate::state::LogState;
 
 /// Allows for monotonic clocks whose rates differ.
 const CLOCK_DRIFT_FACTOR: f64 = 1.0 + MAX_CLOCK_DRIFT_PERCENT as f64 / 100.0;
-/// How long a handoff waits for the uploads in flight.
-const DRAIN_TIMEOUT: Duration = Duration::from_millis(600);
 const PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A process learns of its successor within this long after a pause.
 const RECENT_PAUSE_INTERVAL: Duration = Duration::from_secs(2);
@@ -43,10 +44,10 @@ pub struct Term {
     /// Set once the log is recovered. Until `active` is set too it accepts writes, but tells no process
     /// anything about the log: a predecessor may still answer barriers with a lower txid.
     pub recovered: watch::Sender<Option<Arc<ActiveSequencer>>>,
-    /// Set once the first segment is committed and the predecessors' leases have expired.
+    /// Set once the predecessor has resigned, or else the first segment is committed and the
+    /// predecessors' leases have expired.
     pub active: watch::Sender<Option<Arc<ActiveSequencer>>>,
-    /// Cancelled to request a clean handoff.
-    pub handoff: CancellationToken,
+    pub handoff: Handoff,
     /// Cancelled when the term ends, which ends its tasks and closes its connections.
     pub end: CancellationToken,
 }
@@ -129,7 +130,7 @@ pub async fn run_term(
         lease: watch::Sender::default(),
         recovered: watch::Sender::new(None),
         active: watch::Sender::new(None),
-        handoff: process.shutdown.child_token(),
+        handoff: Handoff::new(process.shutdown.child_token()),
         end: CancellationToken::new(),
     });
     process.term.send_replace(Some(term.clone()));
@@ -145,7 +146,7 @@ pub async fn run_term(
         biased;
         never = record_pauses(process, &mut pause_instant) => match never {},
         () = term.end.cancelled() => {}
-        () = hand_over(process, &term) => term.end_with("handing over"),
+        () = wait_for_handoff(&term) => term.end_with("handing over"),
         Err(error) = serve_epoch(process, &term, claim, standby) => term.end_with_error(&error),
     }
     let recovered = term.recovered.borrow().clone();
@@ -156,7 +157,7 @@ pub async fn run_term(
     let now = process.environment.get_instant();
     let was_paused = pause_instant.is_some_and(|instant| now - instant < RECENT_PAUSE_INTERVAL);
     TermEnd {
-        was_deposed_while_running: !was_paused && !term.handoff.is_cancelled(),
+        was_deposed_while_running: !was_paused && !term.handoff.request.is_cancelled(),
         is_log_damaged: term.is_log_damaged.load(Relaxed),
         has_served_nodes: active.is_some_and(|active| active.cluster.lock().has_served_nodes),
     }
@@ -174,18 +175,36 @@ async fn record_pauses(process: &Process, pause_instant: &mut Option<Instant>) -
     }
 }
 
-async fn hand_over(process: &Process, term: &Term) {
-    term.handoff.cancelled().await;
+async fn wait_for_handoff(term: &Term) {
+    term.handoff.request.cancelled().await;
     let active = term.active.borrow().clone();
     if let Some(active) = active {
-        process
-            .environment
-            .timeout(DRAIN_TIMEOUT, active.wait_until_accepted_is_committed())
-            .await
-            .ok();
-        // Lets the last acknowledgements and headers reach their sockets.
-        process.environment.sleep(Duration::from_millis(5)).await;
+        hand_over(&active).await;
     }
+}
+
+/// Returns the state at the end of the earlier epochs, and whether the predecessor has resigned there
+/// within `timeout`.
+async fn recover_state(
+    process: &Process,
+    term: &Term,
+    mut standby: Standby,
+    timeout: Duration,
+) -> Result<(LogState, bool), BucketError> {
+    let resignation = process.environment.timeout(timeout, standby.request_resignation(term)).await;
+    let known_state = match (standby.take_state().await, resignation) {
+        (Some(mut state), Ok(Some(head))) => {
+            process.record_head(head);
+            process.reader.advance_state(&mut state, head.end).await?;
+            if state.committed.head == head {
+                return Ok((state, true));
+            }
+            Some(state)
+        }
+        (known_state, _) => known_state,
+    };
+    let (Process { bucket, reader, .. }, known_head) = (process, *process.known_head.lock());
+    Ok((takeover::recover_log(bucket, reader, term.epoch, known_state, known_head).await?, false))
 }
 
 async fn serve_epoch(
@@ -202,19 +221,8 @@ async fn serve_epoch(
         claim.max_lease.mul_f64(CLOCK_DRIFT_FACTOR)
     };
     let claim_name = EpochClaim::get_object_name(claim.epoch);
-    let (state, claim_object) = futures::try_join!(
-        async {
-            let known_state = standby.take_state().await;
-            let known_head = *process.known_head.lock();
-            takeover::recover_log(
-                &process.bucket,
-                &process.reader,
-                claim.epoch,
-                known_state,
-                known_head,
-            )
-            .await
-        },
+    let ((state, has_resignation), claim_object) = futures::try_join!(
+        recover_state(process, term, standby, lease_wait),
         process.bucket.head(&claim_name),
     )?;
     let claim_time = claim_object.last_modified.into();
@@ -232,11 +240,13 @@ async fn serve_epoch(
         // The first segment creates them.
         active.wait_until_accepted_is_committed().await;
     }
-    let first_commit = active.wait_until_accepted_is_committed();
+    let first_commit = active.wait_until_accepted_is_committed().shared();
     term.recovered.send_replace(Some(active.clone()));
     let recovery_time = environment.get_instant() - claim_instant;
-    first_commit.await;
-    environment.sleep_until(claim_instant + lease_wait).await;
+    if !has_resignation {
+        first_commit.clone().await;
+        environment.sleep_until(claim_instant + lease_wait).await;
+    }
     let retention = active.cluster.lock().view.settings.retention;
     if retention != process.config.retention {
         tracing::warn!(
@@ -247,7 +257,8 @@ async fn serve_epoch(
     term.active.send_replace(Some(active.clone()));
     active.release_replies();
     metrics::counter!("logkv_sequencer_takeovers_total").increment(1);
-    tracing::info!(%claim.epoch, ?recovery_time, takeover_time = ?(environment.get_instant() - claim_instant), "active");
+    tracing::info!(%claim.epoch, has_resignation, ?recovery_time, takeover_time = ?(environment.get_instant() - claim_instant), "active");
+    first_commit.await;
     let _maintenance = environment.spawn_task(run_maintenance(active.clone()));
     active.spawn(report_missing_objects(active.clone()));
     coordinator::run_coordinator(&active).await;

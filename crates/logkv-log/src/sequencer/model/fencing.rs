@@ -1,4 +1,4 @@
-//! Three sequencers that claim, seal, commit, checkpoint and delete in every interleaving.
+//! Three sequencers that claim, seal, commit, checkpoint, delete and resign in every interleaving.
 //!
 //! Each action is one bucket request. A process may pause for any time between two of them, and never
 //! stops unless it is fenced, so crashes and late requests are included. The commit order and the seal
@@ -31,6 +31,8 @@ enum Rule {
     KeepSeals,
     DeleteBelowCheckpoint,
     ProbeAfterCheckpoint,
+    ResignAfterLastCommit,
+    ResignToNextEpoch,
 }
 
 /// A prefix of the log: the number of segments that it has of each epoch.
@@ -70,6 +72,8 @@ enum Phase {
         deletable: Prefix,
     },
     Fenced,
+    /// The process has offered its log to its successor.
+    Resigned,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -97,6 +101,10 @@ enum Action {
     WriteCheckpoint,
     Probe,
     Delete(usize, usize),
+    SealOwnEpoch,
+    Resign,
+    /// Continues the log of this epoch, without a listing or a seal.
+    AcceptResignation(usize),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -181,6 +189,20 @@ impl Fencing {
         Some(())
     }
 
+    fn find_handoff_action(&self, state: &State, own: usize) -> Option<Action> {
+        if state.objects[own][SEGMENT_COUNTS[own]] != Object::Seal {
+            return Some(Action::SealOwnEpoch);
+        }
+        let is_committed = usize::from(state.logs[own][own]) == SEGMENT_COUNTS[own];
+        (is_committed || !self.has_rule(Rule::ResignAfterLastCommit)).then_some(Action::Resign)
+    }
+
+    fn list_claimant_actions(&self, state: &State, own: usize) -> Vec<Action> {
+        let first_epoch = if self.has_rule(Rule::ResignToNextEpoch) { own - 1 } else { 0 };
+        let epochs = (first_epoch..own).filter(|epoch| state.phases[*epoch] == Phase::Resigned);
+        epochs.map(Action::AcceptResignation).chain([Action::LoadCheckpoint]).collect()
+    }
+
     fn list_serving_actions(&self, state: &State, own: usize, deletable: Prefix) -> Vec<Action> {
         let slots = usize::from(state.logs[own][own])..SEGMENT_COUNTS[own];
         let mut actions: Vec<_> = slots
@@ -188,6 +210,7 @@ impl Fencing {
             .collect();
         if state.logs[own][own] > 0 {
             actions.extend([Action::WriteCheckpoint, Action::Probe]);
+            actions.extend(self.find_handoff_action(state, own).filter(|_| own + 1 < EPOCH_COUNT));
         }
         let is_deletable = |&(epoch, slot): &(usize, usize)| match state.objects[epoch][slot] {
             Object::Absent => false,
@@ -215,6 +238,10 @@ fn finish_takeover(state: &mut State, own: usize) {
         Phase::Claimed if own == 0 => {}
         _ => return,
     }
+    start_serving(state, own);
+}
+
+fn start_serving(state: &mut State, own: usize) {
     state.bases[own] = state.logs[own];
     let (mut window, checkpoint, deletable) = (CommitWindow::new(), [0; 3], [0; 3]);
     (0..SEGMENT_COUNTS[own] as u8).for_each(|slot| window.push_segment(slot));
@@ -233,8 +260,8 @@ impl Model for Fencing {
         for (own, phase) in state.phases.iter().enumerate() {
             let enabled = match phase {
                 Phase::Standby if own == state.claim_count => vec![Action::Claim],
-                Phase::Standby | Phase::Fenced => vec![],
-                Phase::Claimed => vec![Action::LoadCheckpoint],
+                Phase::Standby | Phase::Fenced | Phase::Resigned => vec![],
+                Phase::Claimed => self.list_claimant_actions(state, own),
                 Phase::Listing(_) => vec![Action::List],
                 Phase::Sealing { search, end, empty_epoch, .. } => {
                     let seals = search.get_round().filter(|_| end.is_none()).map(Action::Seal);
@@ -275,6 +302,14 @@ impl Model for Fencing {
             }
             (Action::WriteCheckpoint | Action::Probe, _) => {
                 self.maintain_log(&mut state, own, action)?
+            }
+            (Action::SealOwnEpoch, _) => {
+                self.create_object(&mut state, own, SEGMENT_COUNTS[own], Object::Seal);
+            }
+            (Action::Resign, _) => state.phases[own] = Phase::Resigned,
+            (Action::AcceptResignation(epoch), _) => {
+                state.logs[own] = state.logs[epoch];
+                start_serving(&mut state, own);
             }
             (Action::Delete(epoch, slot), _) => state.objects[epoch][slot] = Object::Absent,
         }
@@ -336,6 +371,8 @@ fn dropping_any_rule_is_caught() {
         (Rule::KeepSeals, NO_LOSS),
         (Rule::DeleteBelowCheckpoint, RECOVERABLE),
         (Rule::ProbeAfterCheckpoint, NO_LOSS),
+        (Rule::ResignAfterLastCommit, AGREEMENT),
+        (Rule::ResignToNextEpoch, NO_LOSS),
     ] {
         print!("without {rule:?}: ");
         find_violation(Fencing(Some(rule)), property);

@@ -1,5 +1,5 @@
-//! Two latest reads of one client, in every interleaving with their barriers, a commit and a successor,
-//! while the clocks drift or one of them stands still.
+//! Two latest reads of one client, in every interleaving with their barriers, a commit, a resignation and
+//! a successor, while the clocks drift or one of them stands still.
 //!
 //! Both ends are the production [`Barriers`], [`BarrierResponder`] and [`Horizon`]. A model drops a
 //! rule by falsifying the input that the rule checks.
@@ -45,6 +45,8 @@ enum Rule {
     SeparateClientClock,
     ReadingBeforeBarrier,
     BoundedDrift,
+    ResignAfterHorizon,
+    NoBarrierAfterRelease,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -70,6 +72,8 @@ struct State {
     responder: BarrierResponder,
     held_barriers: Vec<ReceivedBarrier>,
     has_started_commit: bool,
+    /// When the sequencer may resign, once it has released its lease.
+    resignation_time: Option<Instant>,
     head: Head,
     /// The highest txid that this sequencer or its successor has published.
     published_txid: Txid,
@@ -88,6 +92,7 @@ enum Action {
     ReceiveBarrier,
     ReceiveReply,
     AdvanceCommit,
+    ReleaseLease,
     CommitOnSuccessor,
 }
 
@@ -145,6 +150,15 @@ impl Horizons {
         state.published_txid = state.published_txid.max(Txid(1));
         self.answer_barriers(state);
         Some(())
+    }
+
+    fn release_lease(&self, state: &mut State) {
+        let time = match self.lacks_rule(Rule::NoBarrierAfterRelease) {
+            true => state.horizon.get_end(),
+            false => state.horizon.release_lease(),
+        };
+        let is_immediate = self.lacks_rule(Rule::ResignAfterHorizon);
+        state.resignation_time = Some(if is_immediate { Instant::default() } else { time });
     }
 
     fn advance_read(&self, state: &mut State, index: usize) -> Option<()> {
@@ -221,11 +235,13 @@ impl Model for Horizons {
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Action::*;
         actions.extend([Tick, FaultyTick, AdvanceRead(0), AdvanceRead(1), ReceiveBarrier]);
-        actions.extend([ReceiveReply, AdvanceCommit, CommitOnSuccessor]);
+        actions.extend([ReceiveReply, AdvanceCommit, ReleaseLease, CommitOnSuccessor]);
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut state = state.clone();
+        let has_resigned =
+            state.resignation_time.is_some_and(|time| state.clocks[SEQUENCER] >= time);
         match action {
             Action::Tick | Action::FaultyTick if state.time < END => {
                 state.time = state.time + TICK;
@@ -239,8 +255,15 @@ impl Model for Horizons {
                 self.answer_barriers(&mut state);
             }
             Action::ReceiveReply => self.receive_reply(&mut state)?,
-            Action::AdvanceCommit => self.advance_commit(&mut state)?,
-            Action::CommitOnSuccessor if state.time == END => state.published_txid = Txid(2),
+            Action::AdvanceCommit if state.resignation_time.is_none() => {
+                self.advance_commit(&mut state)?
+            }
+            Action::ReleaseLease if state.resignation_time.is_none() => {
+                self.release_lease(&mut state)
+            }
+            Action::CommitOnSuccessor if state.time == END || has_resigned => {
+                state.published_txid = Txid(2)
+            }
             _ => return None,
         }
         Some(state)
@@ -273,7 +296,8 @@ fn dropping_any_rule_is_caught() {
     let sequencer_rules = [CommitAfterHorizon, NoExtensionDuringCommit, HorizonWithinLease];
     let node_rules = [CheckLeaseAtArrival, CheckNodeClock, CheckClientClock];
     let clock_rules = [SeparateClientClock, ReadingBeforeBarrier, BoundedDrift];
-    for rule in [sequencer_rules, node_rules, clock_rules].concat() {
+    let handoff_rules = [ResignAfterHorizon, NoBarrierAfterRelease];
+    for rule in [&sequencer_rules[..], &node_rules, &clock_rules, &handoff_rules].concat() {
         print!("without {rule:?}: ");
         find_violation(Horizons(Some(rule)), NOT_STALE);
     }

@@ -136,6 +136,11 @@ impl Cluster {
         self.connection_count
     }
 
+    /// Tells the nodes to connect to the successor.
+    pub fn announce_handoff(&self) {
+        self.members.values().for_each(|member| member.sender.send(&SequencerMessage::Handoff));
+    }
+
     /// Returns whether the node is a member through this connection.
     pub fn has_connection(&self, id: NodeId, connection_id: u64) -> bool {
         self.members.get(&id).is_some_and(|member| member.connection_id == connection_id)

@@ -24,7 +24,7 @@ const MAX_NAMED_NODES: usize = 5;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Roster {
     /// The nodes that were connected, and not draining, at the last update.
-    urls: BTreeSet<String>,
+    pub urls: BTreeSet<String>,
     /// The last loss of each URL.
     pub losses: BTreeMap<String, NodeLoss>,
 }

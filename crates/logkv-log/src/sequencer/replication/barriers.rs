@@ -66,6 +66,10 @@ impl BarrierResponder {
         horizon: &mut Horizon,
         head: Head,
     ) -> Result<BarrierReply, AwaitedEvent> {
+        if horizon.is_released() {
+            // No commit follows, so the node repeats the barrier to the successor.
+            return Err(AwaitedEvent::Commit);
+        }
         let BarrierContext { now, lease_state, lease, horizon_length: length, .. } = *context;
         let (barrier, arrival_time) = (received.barrier, received.arrival.since_origin());
         let create_reply =

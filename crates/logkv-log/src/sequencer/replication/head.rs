@@ -13,6 +13,7 @@ use super::barriers::{AwaitedEvent, BarrierContext, BarrierResponder, ReceivedBa
 use super::horizon::Horizon;
 use crate::format::Position;
 use crate::sequencer::SequencerConfig;
+use crate::state::LogState;
 use crate::wire::{BarrierReply, Head};
 
 /// The committed state that is readable without the appender's lock.
@@ -21,6 +22,13 @@ pub struct CommittedHead {
     pub end: Position,
     pub head: Head,
     pub commit_time: Timestamp,
+}
+
+impl CommittedHead {
+    pub fn new(state: &LogState) -> Self {
+        let link = state.committed.head;
+        Self { end: link.end, head: state.get_head(), commit_time: link.commit_time }
+    }
 }
 
 pub struct HeadPublisher {
@@ -33,9 +41,9 @@ pub struct HeadPublisher {
 }
 
 impl HeadPublisher {
-    pub fn new(config: SequencerConfig, node_count: Arc<AtomicUsize>) -> Self {
-        let (head, horizon, due_commit) = Default::default();
-        Self { config, node_count, head, horizon, due_commit }
+    pub fn new(config: SequencerConfig, node_count: Arc<AtomicUsize>, head: CommittedHead) -> Self {
+        let (horizon, due_commit) = Default::default();
+        Self { config, node_count, head: watch::Sender::new(head), horizon, due_commit }
     }
 
     pub fn borrow(&self) -> watch::Ref<'_, CommittedHead> {
@@ -59,6 +67,11 @@ impl HeadPublisher {
     /// See [`Horizon::try_start_commit`]. After success the caller must call [`Self::publish_commit`].
     pub fn try_start_commit(&self, now: Instant) -> Result<(), Instant> {
         self.horizon.lock().try_start_commit(now)
+    }
+
+    /// See [`Horizon::release_lease`].
+    pub fn release_lease(&self) -> Instant {
+        self.horizon.lock().release_lease()
     }
 
     /// Completes when a barrier finds that a pending commit is due, which a timer notices later.

@@ -13,10 +13,22 @@ pub struct Horizon {
     end: Instant,
     /// Set from a commit's first attempt until it is published.
     is_commit_pending: bool,
+    /// Set once the sequencer has given up its lease. It then answers no barrier.
+    is_released: bool,
 }
 
 impl Horizon {
     pub fn get_end(&self) -> Instant {
+        self.end
+    }
+
+    pub fn is_released(&self) -> bool {
+        self.is_released
+    }
+
+    /// Gives up the lease. Returns the time from which a successor may commit.
+    pub fn release_lease(&mut self) -> Instant {
+        self.is_released = true;
         self.end
     }
 
