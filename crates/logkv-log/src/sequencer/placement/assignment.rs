@@ -157,7 +157,16 @@ impl Placement {
         let get_count =
             |rate: u64| base_count.max(rate.div_ceil(config.replica_requests_per_s) as usize);
         let node_share = shards.len() * base_count / (loads.len() + absent_node_count).max(1);
-        for replicas in self.shards.values_mut() {
+        for (shard, replicas) in &mut self.shards {
+            // A node that was lost in an earlier epoch is known only by its report.
+            while replicas.staying.len() < base_count
+                && let Some(&node) = loads.keys().find(|node| {
+                    !replicas.staying.contains(node)
+                        && find_report(reports, **node, *shard).is_some()
+                })
+            {
+                replicas.add_node(node, &mut loads);
+            }
             while let Some(index) = replicas.lost.iter().position(|node| loads.contains_key(node)) {
                 let node = replicas.lost.remove(index);
                 replicas.add_node(node, &mut loads);

@@ -10,6 +10,7 @@ use logkv_runtime::Instant;
 
 use super::assignment::{Placement, Reports};
 use super::churn::Churn;
+use super::node_loss::{LossGrace, NodeCounts};
 use crate::format::Epoch;
 use crate::sequencer::{Process, SequencerConfig};
 use crate::shard::{NodeId, ShardState};
@@ -18,10 +19,6 @@ use crate::wire::{
     ClusterView, Frame, NodeReport, Sender, SequencerMessage, ShardRoute, ViewChange,
 };
 
-/// The nodes that one partition disconnects time out within this interval of each other.
-const NODE_LOSS_GRACE: Duration = Duration::from_millis(250);
-/// After every node was lost, how long the first to reconnect waits for the others.
-const NODE_RETURN_GRACE: Duration = Duration::from_secs(2);
 /// A killed node is usually restarted within this time. Loading its shards meanwhile would slow the
 /// other nodes just when they have taken over its requests.
 const REPLACEMENT_DELAY: Duration = Duration::from_secs(5);
@@ -62,8 +59,7 @@ pub struct Cluster {
     placed_nodes: Option<BTreeMap<NodeId, String>>,
     /// The nodes that timed out since then. They may still hold their shards.
     silent_nodes: BTreeSet<NodeId>,
-    /// Until when `silent_nodes` keep their assignment.
-    grace_deadline: Option<Instant>,
+    loss_grace: LossGrace,
     churn: Churn,
     /// The nodes whose replacement is delayed, less those that have joined since.
     absent_node_count: usize,
@@ -92,9 +88,10 @@ impl Cluster {
             placement: Placement::default(),
             placed_nodes: None,
             silent_nodes: BTreeSet::new(),
-            grace_deadline: None,
+            loss_grace: LossGrace::default(),
             churn: Churn::default(),
-            absent_node_count: 0,
+            // The fault that ended the previous epoch may still keep some nodes away.
+            absent_node_count: process.roster.borrow().urls.len(),
             replacement_delay: REPLACEMENT_DELAY,
             replacement_deadline: None,
             connection_count: 0,
@@ -238,30 +235,24 @@ impl Cluster {
         let current_urls = self.reports.keys().map(|id| &self.members[id].url).collect();
         let shards = self.control.shards.iter().filter(|_| self.placed_nodes.is_none());
         let indexers: BTreeSet<_> = shards.filter_map(|shard| shard.indexer).collect();
-        if self.churn.should_wait(&placed_urls, &current_urls, indexers.len(), now) {
+        let is_wave = self.churn.should_wait(&placed_urls, &current_urls, indexers.len(), now);
+        self.silent_nodes.retain(|id| !self.reports.contains_key(id));
+        let (placed, connected) = (placed_urls.len(), current_urls.len());
+        let counts = NodeCounts { placed, connected, silent: self.silent_nodes.len() };
+        if self.loss_grace.should_wait(counts, now) || is_wave {
             // New nodes then hold their reads, instead of forwarding them to nodes that are gone.
             self.publish_view();
             return true;
         }
-        self.should_wait_for_silent_nodes(now)
-    }
-
-    /// After a partition from every node, the first to reconnect would otherwise get all shards.
-    fn should_wait_for_silent_nodes(&mut self, now: Instant) -> bool {
-        self.silent_nodes.retain(|id| !self.reports.contains_key(id));
-        if self.reports.is_empty() {
-            self.grace_deadline = Some(now + NODE_RETURN_GRACE);
-        }
-        let deadline = *self.grace_deadline.get_or_insert(now + NODE_LOSS_GRACE);
-        if self.silent_nodes.is_empty() || now >= deadline {
-            self.silent_nodes.clear();
-            self.grace_deadline = None;
-        }
-        self.grace_deadline.is_some()
+        self.silent_nodes.clear();
+        false
     }
 
     /// Adjusts the placement to the nodes that have reported, and publishes it.
     pub fn rebalance_shards(&mut self, now: Instant) {
+        if self.placed_nodes.is_none() && self.is_busy() {
+            self.replacement_delay = SILENT_REPLACEMENT_DELAY;
+        }
         let deadline = *self.replacement_deadline.get_or_insert(now + self.replacement_delay);
         if self.absent_node_count == 0 || now >= deadline {
             (self.absent_node_count, self.replacement_deadline) = (0, None);

@@ -4,4 +4,5 @@ pub mod assignment;
 pub mod churn;
 pub mod cluster;
 pub mod coordinator;
+mod node_loss;
 pub mod roster;
