@@ -11,7 +11,7 @@ use logkv_index::{IndexLog, ShardIndex, run_garbage_collector, run_indexer};
 use logkv_log::feed::{ClusterView, NodeReport, ShardReport, ShardRoute};
 use logkv_log::shard::{Generation, ShardId};
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
-use logkv_protocol::{Error, Txid};
+use logkv_protocol::{Error, HashRange, Txid};
 use logkv_runtime::{Instant, Task, ThreadPool};
 
 use super::Replica;
@@ -26,6 +26,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a replica that is not assigned stays after its last use.
 const DEMAND_TIMEOUT: Duration = Duration::from_secs(5);
+/// A shard that is split gets no more manifests, so its tail grows and its layers become garbage.
+const PARENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The output of a compaction has no handle until its commit.
 pub(crate) const MIN_CACHE_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The ticks between two progress marks of an idle watch, unless the retention is very short. The
@@ -41,13 +43,36 @@ struct ManagedReplica {
     progress: (Instant, Txid),
     catch_up: CatchUp,
     report: ShardReport,
+    /// The replica of the shard that this one was split from. It serves the reads until this one can.
+    parent: Option<Arc<ManagedReplica>>,
     _subscription: Task,
 }
 
 impl ManagedReplica {
     fn is_warm(&self) -> bool {
-        self.catch_up == CatchUp::Complete
-            && self.replica.get_index().is_some_and(|index| index.is_warm())
+        let has_layers = self.replica.get_index().is_some_and(|index| index.is_warm());
+        self.parent.is_some() || self.catch_up == CatchUp::Complete && has_layers
+    }
+
+    fn get_serving_replica(&self) -> &Arc<Replica> {
+        self.parent.as_ref().map_or(&self.replica, |parent| &parent.replica)
+    }
+
+    /// Returns the replica that serves the halves of this one, which has been split.
+    fn into_parent(mut self) -> Option<Arc<Self>> {
+        self.indexer = None;
+        self.parent.take().or_else(|| self.is_warm().then(|| Arc::new(self)))
+    }
+
+    /// Removes the parent once this replica has caught up with it, or it can serve no longer.
+    fn take_finished_parent(&mut self, now: Instant) -> Option<Arc<Self>> {
+        self.parent.take_if(|parent| {
+            let txid = parent.replica.get_index().map(|index| index.get_applied_txid());
+            let index = txid.and_then(|txid| self.replica.find_index(txid));
+            index.is_some_and(|index| index.is_warm())
+                || parent.replica.is_closed()
+                || now - parent.use_instant >= PARENT_TIMEOUT
+        })
     }
 }
 
@@ -106,6 +131,8 @@ impl Manager {
         let (mut previous, mut has_new_replica) = (std::mem::take(&mut self.replicas), false);
         let reads_per_s = previous.values().map(|managed| managed.report.requests_per_s).sum();
         let (node_id, mut is_loading) = (self.state.log.get_node_id(), false);
+        let (parents, mut finished_parents) =
+            (self.take_split_replicas(&mut previous, &view), Vec::new());
         for route in &view.shards {
             let is_assigned = route.assigned.contains(&node_id);
             let is_urgent = route.serving.contains(&node_id) || demands.contains_key(&route.id);
@@ -116,7 +143,9 @@ impl Manager {
                 }
                 None if is_urgent || is_assigned && self.loads.try_start_load(now, reads_per_s) => {
                     has_new_replica = true;
-                    self.start_replica(route.id, now)
+                    let parent =
+                        parents.iter().find(|(range, _)| range.contains(route.range.first));
+                    self.start_replica(route.id, parent.map(|(_, parent)| parent.clone()), now)
                 }
                 _ => continue,
             };
@@ -130,6 +159,7 @@ impl Manager {
                 }
                 None => managed.catch_up = CatchUp::Unassigned,
             }
+            finished_parents.extend(managed.take_finished_parent(now));
             is_loading |= is_assigned && !managed.is_warm();
             self.replicas.insert(route.id, managed);
         }
@@ -138,6 +168,7 @@ impl Manager {
         if has_new_replica
             || self.has_new_index()
             || !previous.is_empty()
+            || !finished_parents.is_empty()
             || !Arc::ptr_eq(&view, &self.view)
         {
             let shards = view.shards.iter().map(|route| self.create_entry(route)).collect();
@@ -149,6 +180,22 @@ impl Manager {
         }
     }
 
+    /// Removes the shards that `view` has split from `replicas`, and returns those that can serve.
+    fn take_split_replicas(
+        &self,
+        replicas: &mut BTreeMap<ShardId, ManagedReplica>,
+        view: &ClusterView,
+    ) -> Vec<(HashRange, Arc<ManagedReplica>)> {
+        // Shards are never merged.
+        let old_routes =
+            self.view.shards.iter().filter(|_| view.shards.len() > self.view.shards.len());
+        let split_routes =
+            old_routes.filter(|old| view.shards.iter().all(|route| route.id != old.id));
+        split_routes
+            .filter_map(|old| Some((old.range, replicas.remove(&old.id)?.into_parent()?)))
+            .collect()
+    }
+
     fn has_new_index(&self) -> bool {
         self.state.routing.get_table().shards.iter().any(|shard| {
             let index = shard.replica.as_ref().and_then(|replica| replica.get_index());
@@ -156,13 +203,25 @@ impl Manager {
         })
     }
 
-    fn start_replica(&self, id: ShardId, now: Instant) -> ManagedReplica {
+    fn start_replica(
+        &self,
+        id: ShardId,
+        parent: Option<Arc<ManagedReplica>>,
+        now: Instant,
+    ) -> ManagedReplica {
         let state = &self.state;
         let dispatcher = Dispatcher::new(&state.environment);
         let signal = state.routing.manager_signal.clone();
         let replica = Arc::new(Replica::new(state.index_context.clone(), signal, dispatcher));
+        let (subscription, sink) =
+            (state.log.subscribe_shard(id, replica.clone()), replica.clone());
         ManagedReplica {
-            _subscription: state.log.subscribe_shard(id, replica.clone()),
+            _subscription: state.environment.spawn_task(async move {
+                subscription.await;
+                sink.close();
+                sink.manager_signal.notify_one();
+            }),
+            parent,
             replica,
             indexer: None,
             use_instant: now,
@@ -173,7 +232,8 @@ impl Manager {
     }
 
     fn create_entry(&self, route: &ShardRoute) -> ShardEntry {
-        let replica = self.replicas.get(&route.id).map(|managed| managed.replica.clone());
+        let replica =
+            self.replicas.get(&route.id).map(|managed| managed.get_serving_replica().clone());
         let location = if route.serving.contains(&self.state.log.get_node_id()) {
             Location::Local
         } else if route.serving.is_empty() {
@@ -232,11 +292,14 @@ impl Manager {
             let Some(managed) = self.replicas.get_mut(&route.id) else { continue };
             let is_withdrawn = is_withdrawing && route.serving.iter().any(|node| *node != node_id);
             let is_warm = takes_requests && !is_withdrawn && managed.is_warm();
-            let ManagedReplica { replica, report, .. } = managed;
+            let (replica, report) = (managed.get_serving_replica().clone(), &mut managed.report);
             if elapsed >= REPORT_INTERVAL {
                 let read_count = replica.read_count.swap(0, Relaxed);
                 self.state.statistics.read_count.fetch_add(read_count, Relaxed);
-                report.requests_per_s = (read_count as f64 / elapsed.as_secs_f64()) as u64;
+                // An outage of the sequencer must not cost a hot shard its replicas.
+                if self.state.log.is_connected() {
+                    report.requests_per_s = (read_count as f64 / elapsed.as_secs_f64()) as u64;
+                }
             }
             is_due |= std::mem::replace(&mut report.is_warm, is_warm) != is_warm;
         }
@@ -255,7 +318,9 @@ impl Manager {
         let retention_ticks = self.view.settings.retention.as_millis() / TICK_INTERVAL.as_millis();
         let period = (retention_ticks as u64 / 4).clamp(1, PROGRESS_TICK_COUNT);
         self.tick_count += 1;
-        for (id, ManagedReplica { replica, progress, .. }) in &mut self.replicas {
+        for (id, managed) in &mut self.replicas {
+            let (replica, progress) =
+                (managed.get_serving_replica().clone(), &mut managed.progress);
             let applied_txid =
                 replica.get_index().map_or(Txid::ZERO, |index| index.get_applied_txid());
             let is_current = log.is_connected() && applied_txid >= log.get_committed_txid();

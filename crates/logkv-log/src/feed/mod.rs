@@ -333,7 +333,8 @@ impl LogClient {
         self.shared.write_lanes[index].submit_batch(&self.shared, batch, sink);
     }
 
-    /// Feeds a shard to `sink`, until the task is dropped or the shard is split.
+    /// Feeds a shard to `sink`, until the task is dropped. After a split it continues without new
+    /// manifests, and ends once it lags or loses its connection.
     pub fn subscribe_shard(&self, shard_id: ShardId, sink: Arc<dyn ShardSink>) -> Task {
         self.shared
             .environment

@@ -303,7 +303,7 @@ pub enum ShardMessage {
     Commit { txid: Txid, sent_txid: Txid },
     /// The floor is at least as new as the state.
     State(ShardState, Txid),
-    /// The shard was split.
+    /// The shard was split, and the node lacks a part of its tail.
     End,
     /// The next segment is missing or corrupt, as the text says. The connection closes after it.
     Unreadable(String),

@@ -27,6 +27,8 @@ pub struct FeedCursor {
     /// The control state that `state` is from.
     control: Arc<ControlState>,
     state: ShardState,
+    /// The node then serves both halves from this subscription until it has loaded them.
+    is_split: bool,
     /// The node has every slice up to this txid.
     sent_txid: Option<Txid>,
     /// The committed and the sent txid of the last mark. Invariant: neither decreases.
@@ -47,6 +49,7 @@ impl FeedCursor {
         Some(Self {
             state: feed.get_control().find_shard(shard_id)?.clone(),
             control: feed.get_control().clone(),
+            is_split: false,
             sent_txid: applied_txid,
             mark: (txid, txid),
             sent_manifest_name: None,
@@ -63,8 +66,8 @@ impl FeedCursor {
         self.sent_txid < Some(feed.get_start_txid())
     }
 
-    /// Returns the steps that bring the node up to `feed`, or `None` once the shard is split. With a
-    /// backlog, `log` must be the state that `feed` belongs to.
+    /// Returns the steps that bring the node up to `feed`, or `None` if they need the tail of a shard that is
+    /// split. With a backlog, `log` must be the state that `feed` belongs to.
     pub fn plan_update(
         &mut self,
         feed: &RecentSegments,
@@ -73,7 +76,13 @@ impl FeedCursor {
         assert!(log.is_some() || !self.has_backlog(feed), "a backlog requires the log's state");
         if !Arc::ptr_eq(&self.control, feed.get_control()) {
             self.control = feed.get_control().clone();
-            self.state.clone_from(self.control.find_shard(self.state.id)?);
+            match self.control.find_shard(self.state.id) {
+                Some(state) => self.state.clone_from(state),
+                None => self.is_split = true,
+            }
+        }
+        if self.is_split && self.has_backlog(feed) {
+            return None;
         }
         let (mut steps, head, watermark) = (Vec::new(), feed.get_head(), self.state.watermark);
         let sends_slices = std::mem::take(&mut self.is_first_update);

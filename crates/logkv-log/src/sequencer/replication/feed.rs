@@ -102,7 +102,7 @@ pub async fn prefetch_tails(active: Arc<ActiveSequencer>) {
 }
 
 impl Subscription<'_> {
-    /// Sends the shard's updates until it is split, after each txid of `start_txids` in turn.
+    /// Sends the shard's updates until its cursor ends, after each txid of `start_txids` in turn.
     async fn send_shard(
         mut self,
         mut start_txids: watch::Receiver<Option<Txid>>,
