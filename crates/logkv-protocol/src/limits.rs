@@ -49,6 +49,8 @@ pub const MAX_REQUEST_ID_AGE: Duration = Duration::from_secs(60);
 pub const MAX_REQUEST_ID_LEAD: Duration = Duration::from_secs(5);
 /// How long a node waits for a handoff or a shard before it answers `unavailable`.
 pub const AVAILABILITY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A request that an outage has held for this long is part of a backlog, which yields to new requests.
+pub const MIN_BACKLOG_AGE: Duration = Duration::from_secs(1);
 /// How long backpressure delays a write before it is `throttled`.
 pub const MAX_BACKPRESSURE_DELAY: Duration = Duration::from_secs(1);
 /// The retention of a new store.

@@ -31,6 +31,7 @@ BATCH_SIZE_BYTES = 256 << 10
 
 M = TypeVar("M", bound=Message)
 
+_MAX_TIMEOUT_MS = (1 << 32) - 1
 _TICK_INTERVAL_S = 0.1
 _STREAM_PROBE_INTERVAL_S = 1.0
 _SLOW_REQUEST_INTERVAL_S = 1.0
@@ -119,7 +120,7 @@ class Connection:
         self._clock_offset_ns = 0
         """The cluster's time minus the monotonic clock, as of the last response."""
         self._next_id = 1
-        self._unsent_requests: deque[bytes] = deque()
+        self._unsent_requests: deque[tuple[Exchange, bytes]] = deque()
         self._is_write_due = asyncio.Event()
         self._exchanges: set[Exchange] = set()
         self._exchanges_by_id: dict[int, Exchange] = {}
@@ -225,7 +226,8 @@ class Connection:
         for id_, request in zip(ids, requests, strict=True):
             request.id = id_
             # Encoded batches concatenate into one batch.
-            self._unsent_requests.append(v1.RequestBatch(requests=(request,)).SerializeToString())
+            encoded_batch = v1.RequestBatch(requests=(request,)).SerializeToString()
+            self._unsent_requests.append((exchange, encoded_batch))
             self._exchanges_by_id[id_] = exchange
         if not requests:
             self._probes.append(exchange)
@@ -275,13 +277,24 @@ class Connection:
         while True:
             await self._is_write_due.wait()
             self._is_write_due.clear()
-            batch, size_bytes = [], 0
-            while self._unsent_requests and size_bytes < BATCH_SIZE_BYTES:
-                batch.append(self._unsent_requests.popleft())
-                size_bytes += len(batch[-1])
+            batch = self._take_batch()
             if self._unsent_requests:
                 self._is_write_due.set()
-            await call.send_message(b"".join(batch))
+            await call.send_message(batch)
+
+    def _take_batch(self) -> bytes:
+        """Encodes the next unsent requests, and drops those that timed out or were cancelled."""
+        parts, size_bytes, deadline = [], 0, -math.inf
+        while self._unsent_requests and size_bytes < BATCH_SIZE_BYTES:
+            exchange, part = self._unsent_requests.popleft()
+            if not exchange.completion.done():
+                parts.append(part)
+                size_bytes += len(part)
+                deadline = max(deadline, exchange.deadline)
+        if parts:
+            timeout_ms = min(max((deadline - time.monotonic()) * 1000, 1), _MAX_TIMEOUT_MS)
+            parts.append(v1.RequestBatch(timeout_ms=math.ceil(timeout_ms)).SerializeToString())
+        return b"".join(parts)
 
     async def _send_probes(self) -> None:
         """Detects a silent node on behalf of the calls beside the pipeline."""

@@ -139,7 +139,9 @@ def _split_into_groups(requests: Sequence[PendingRequest]) -> Iterator[list[Pend
 
 async def _execute_group(router: Router, tenant: str, requests: list[PendingRequest]) -> None:
     """Sets the outcome of each request, after retrying until the timeout."""
-    deadline = time.monotonic() + router.config.timeout
+    start, budget = time.monotonic(), router.retry_budget
+    budget.record_requests(len(requests), start)
+    deadline = start + router.config.timeout
     avoided_url = None
     for retry_count in itertools.count():
         url = router.select_url(tenant, avoided_url)
@@ -155,10 +157,14 @@ async def _execute_group(router: Router, tenant: str, requests: list[PendingRequ
         if not errors:
             return
         delay = max(get_retry_delay(retry_count, error) for error in errors)
-        if time.monotonic() + delay >= deadline:
+        if time.monotonic() + delay >= deadline or not budget.try_take_retries(len(requests)):
             return
         avoided_url = url if any(isinstance(error, NODE_FAILURES) for error in errors) else None
-        await asyncio.sleep(delay)
+        budget.waiting_call_count += 1
+        try:
+            await asyncio.sleep(delay)
+        finally:
+            budget.waiting_call_count -= 1
 
 
 async def _send_attempt(

@@ -7,7 +7,7 @@ import itertools
 import math
 import random
 import time
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Set
 from typing import Any
 
 import xxhash
@@ -23,6 +23,7 @@ from logkv._errors import (
     UnauthenticatedError,
     UnavailableError,
 )
+from logkv._retry_budget import RetryBudget
 from logkv._streams import schedule_callback
 from logkv.v1 import logkv_pb2 as v1
 
@@ -41,7 +42,10 @@ def get_retry_delay(retry_count: int, error: LogkvError) -> float:
 class RoutingTable:
     """An immutable map from tenants to URLs."""
 
-    def __init__(self, seeds: list[str], topology: v1.Topology) -> None:
+    def __init__(
+        self, seeds: list[str], topology: v1.Topology, earlier_urls: Set[str] = frozenset()
+    ) -> None:
+        """`earlier_urls` are those that earlier topologies have listed."""
         # The token is not sent in plain text if the configuration asks for TLS.
         scheme = "https" if any(url.startswith("https") for url in seeds) else "http"
         urls_by_index: dict[int, str] = {}
@@ -53,6 +57,10 @@ class RoutingTable:
         self.listed_urls = set(urls_by_index.values())
         """The nodes in the topology. A seed stays in `urls` without that."""
         self.urls = list(dict.fromkeys([*seeds, *urls_by_index.values()]))
+        self.departed_urls = (set(seeds) & earlier_urls) - self.listed_urls
+        """Seeds that have left the topology. They may answer probes without having a sequencer."""
+        self._current_seeds = [url for url in seeds if url not in self.departed_urls]
+        self._current_urls = [url for url in self.urls if url not in self.departed_urls]
         self._first_hashes = [route.first_hash for route in topology.routes]
         self._replicas = [
             [urls_by_index[index] for index in route.node_indexes if index in urls_by_index]
@@ -63,20 +71,22 @@ class RoutingTable:
         """Returns the first available URL among the tenant's replicas, the seeds and the rest.
 
         Each group starts at an index that depends only on the tenant, which therefore stays in
-        one node's cache. `avoided_url` is returned only if no other URL is available.
+        one node's cache. `avoided_url` is returned only if no other URL is available, apart from
+        seeds that have left the topology, which are the last choice.
         """
         tenant_hash = xxhash.xxh3_64_intdigest(tenant.encode())
         route_count = bisect.bisect_right(self._first_hashes, tenant_hash)
         replicas = self._replicas[route_count - 1] if route_count else []
         fallback_url = None
-        for group in (replicas, self.seeds, self.urls):
+        for group in (replicas, self._current_seeds, self._current_urls):
             for step in range(len(group)):
                 url = group[(tenant_hash + step) % len(group)]
                 if url not in unavailable_urls:
                     if url != avoided_url:
                         return url
                     fallback_url = url
-        return fallback_url or random.choice(self.seeds)
+        available_seeds = [url for url in self.seeds if url not in unavailable_urls]
+        return fallback_url or random.choice(available_seeds or self.seeds)
 
 
 class Router:
@@ -84,6 +94,7 @@ class Router:
 
     def __init__(self, config: Config) -> None:
         self.config = config
+        self.retry_budget = RetryBudget()
         self._table = RoutingTable(config.endpoints, v1.Topology())
         self._connections: dict[str, Connection] = {}
         self._unavailable_urls: set[str] = set()
@@ -207,7 +218,9 @@ class Router:
         if topology.is_stale and self._table.listed_urls:
             # It may be older than the table, and would then move requests to the cut-off nodes.
             return
-        previous, self._table = self._table, RoutingTable(self.config.endpoints, topology)
+        previous = self._table
+        earlier_urls = previous.listed_urls | previous.departed_urls
+        self._table = RoutingTable(self.config.endpoints, topology, earlier_urls)
         self._topology_version = topology.version
         for url in previous.listed_urls - self._table.listed_urls:
             if connection := self._connections.get(url):

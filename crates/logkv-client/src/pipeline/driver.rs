@@ -206,20 +206,24 @@ impl Driver {
         {
             let mut batch = vec![0; GRPC_HEADER_BYTES];
             if !mem::take(&mut self.is_probe_due) {
-                self.fill_batch(&mut batch, channel);
+                let fields = self.fill_batch(&mut batch, channel);
                 if batch.len() == GRPC_HEADER_BYTES {
                     return;
                 }
-                self.router.connector.sequencer_clock.stamp_batch(&mut batch);
+                self.router.connector.sequencer_clock.stamp_batch(&mut batch, fields);
             }
             permit.send(batch);
         }
     }
 
-    /// Moves requests from the backlog to `batch`, or with `use_unary` to calls of their own.
-    fn fill_batch(&mut self, batch: &mut Vec<u8>, channel: &Channel) {
+    /// Moves requests from the backlog to `batch`, or with `use_unary` to calls of their own. Returns
+    /// the other fields of the batch.
+    fn fill_batch(&mut self, batch: &mut Vec<u8>, channel: &Channel) -> v1::RequestBatch {
+        let now = self.router.environment.get_instant();
+        let is_backlog = self.backlog.front().is_some_and(|request| request.is_backlog);
+        let mut timeout = Duration::ZERO;
         if self.throttle.is_active() {
-            self.throttle.advance_time(self.router.environment.get_instant());
+            self.throttle.advance_time(now);
         }
         if !self.router.config.use_unary {
             let requests = self.backlog.iter().take(BATCH_SIZE_BYTES / size_of::<PendingRequest>());
@@ -227,7 +231,8 @@ impl Driver {
             batch.reserve(size_bytes.min(2 * BATCH_SIZE_BYTES));
         }
         while batch.len() < BATCH_SIZE_BYTES
-            && let Some(mut request) = self.backlog.pop_front()
+            && let Some(mut request) =
+                self.backlog.pop_front_if(|request| request.is_backlog == is_backlog)
         {
             if !self.throttle.take_credit(request.get_class()) {
                 let message = "not sent, because the node is refusing the tenant's requests";
@@ -235,6 +240,7 @@ impl Driver {
                 self.router.retry_or_fail(request, error, &self.node);
                 continue;
             }
+            timeout = timeout.max(request.deadline - now);
             request.assign_request_id(|| self.router.connector.clock.create_request_id());
             self.in_flight.insert_request(request, |id, operation| {
                 if self.router.config.use_unary {
@@ -245,6 +251,8 @@ impl Driver {
                 }
             });
         }
+        let timeout_ms = u32::try_from(timeout.as_millis() + 1).unwrap_or(u32::MAX);
+        v1::RequestBatch { timeout_ms, is_backlog, ..Default::default() }
     }
 
     fn handle_batch(&mut self, batch: v1::ResponseBatch) {
@@ -259,6 +267,7 @@ impl Driver {
             self.node.set_available(true);
             self.connection_error = None;
             self.backoff.reset();
+            self.router.dispatch_backlog(self.backlog.drain(..), None);
         }
         let version = Some(batch.topology_version);
         let has_changed = mem::replace(&mut self.topology_version, version) != version;
@@ -360,7 +369,8 @@ impl Driver {
         }
         if self.node.take_resend_request() {
             let requests = self.in_flight.abandon_requests(|_| true).into_iter();
-            self.router.dispatch_requests(requests.chain(self.backlog.drain(..)), Some(&self.node));
+            self.router
+                .dispatch_backlog(requests.chain(self.backlog.drain(..)), Some(self.node.clone()));
         } else if self.has_requests() && self.router.should_fail_over(&self.node) {
             self.move_requests();
         }
@@ -373,7 +383,7 @@ impl Driver {
         for request in &mut requests {
             request.failover_count = MAX_FAILOVER_DOUBLINGS.min(request.failover_count + 1);
         }
-        self.router.dispatch_requests(requests.into_iter().chain(self.backlog.drain(..)), None);
+        self.router.dispatch_backlog(requests.into_iter().chain(self.backlog.drain(..)), None);
     }
 
     /// Fails every request, because a configured endpoint refused the stream itself.

@@ -5,12 +5,14 @@
 //! ID, and sweeps its requests every [`TICK_INTERVAL`] for timeouts and failover. A request has no
 //! task, timer or channel of its own unless it is retried.
 
+mod backlog;
 mod budget;
 mod driver;
 mod in_flight;
 mod queue;
 mod request;
 mod response_reader;
+mod retry_budget;
 mod stream;
 mod streams;
 mod throttle;
@@ -27,6 +29,7 @@ use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{Error, ErrorCode, Result};
 pub(crate) use queue::RequestQueue;
 use request::PendingRequest;
+pub(crate) use retry_budget::RetryBudget;
 
 use crate::retry;
 use crate::routing::{Node, Router};
@@ -38,8 +41,8 @@ pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// The silence after which a connection is replaced, because a partition may have stalled it.
 pub(crate) const RECONNECT_TICK_COUNT: u32 = 100;
 
-/// The requests that may wait for a retry after `throttled`. Retrying more would multiply an overload.
-pub(crate) const MAX_THROTTLED_RETRIES: usize = 1024;
+/// The requests that may wait for a retry without a share of the [`RetryBudget`].
+pub(crate) const MAX_UNBUDGETED_RETRIES: usize = 1024;
 
 /// Bounds the trust in an iterator's size hint.
 const MAX_PRESIZED_REQUESTS: usize = 4096;
@@ -57,13 +60,16 @@ impl Router {
         requests: impl IntoIterator<Item = (u64, Operation)>,
         sink: &Arc<dyn ResponseSink>,
     ) {
-        let deadline = self.environment.get_instant() + self.config.timeout;
+        let (now, mut request_count) = (self.environment.get_instant(), 0);
+        let deadline = now + self.config.timeout;
         let admit_request = |(tag, operation)| {
+            request_count += 1;
             PendingRequest::admit_operation(tag, operation, sink, deadline, &self.budget)
                 .map_err(|error| sink.complete_request(tag, Err(error)))
                 .ok()
         };
         self.dispatch_requests(requests.into_iter().filter_map(admit_request), None);
+        self.retry_budget.lock().record_requests(request_count, now);
     }
 
     /// Makes the driver of `node` check within a tick that the node answers.
@@ -102,9 +108,7 @@ impl Router {
         node: &Arc<Node>,
     ) {
         let is_throttled = error.get_code() == ErrorCode::Throttled;
-        let permit =
-            is_throttled.then(|| self.throttled_retries.clone().try_acquire_owned().ok()).flatten();
-        if is_throttled && permit.is_none() {
+        if is_throttled && !self.config.retry_throttled {
             return request.report_failure(error, &self.budget);
         }
         let delay = retry::get_delay(&self.environment, request.retry_count.into(), &error);
@@ -115,8 +119,10 @@ impl Router {
             true => (2 * MAX_BACKPRESSURE_DELAY).min(self.config.timeout / 2),
             false => Duration::ZERO,
         };
+        let permit = self.unbudgeted_retries.clone().try_acquire_owned();
         if !request.record_error(&error, self.connector.clock.get_time())
             || retry_time + margin >= request.deadline
+            || permit.is_err() && !self.retry_budget.lock().try_take_retry()
         {
             return request.report_failure(error, &self.budget);
         }

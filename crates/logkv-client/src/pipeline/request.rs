@@ -28,6 +28,8 @@ pub(super) struct PendingRequest {
     pub retry_count: u8,
     /// The attempts that were abandoned because their node was silent.
     pub failover_count: u8,
+    /// Whether an outage has held it back in this client.
+    pub is_backlog: bool,
     /// Whether the client chose the request ID, and so may replace it.
     is_id_generated: bool,
     /// Whether an attempt had an unknown outcome. Invariant: the request ID is fixed once it is set.
@@ -65,6 +67,7 @@ impl PendingRequest {
             deadline,
             retry_count: 0,
             failover_count: 0,
+            is_backlog: false,
             is_id_generated: false,
             may_be_applied: false,
             last_error: None,

@@ -12,13 +12,14 @@ use arc_swap::ArcSwap;
 use logkv_protocol::{Error, Result, TenantHash};
 use logkv_runtime::Environment;
 pub(crate) use node::Node;
+use parking_lot::Mutex;
 use table::RoutingTable;
 use tokio::sync::Semaphore;
 use topology::TopologySignal;
 pub(crate) use topology::refresh_topology;
 
 use crate::ClientConfig;
-use crate::pipeline::{MAX_THROTTLED_RETRIES, MemoryBudget, TICK_INTERVAL};
+use crate::pipeline::{MAX_UNBUDGETED_RETRIES, MemoryBudget, RetryBudget, TICK_INTERVAL};
 use crate::transport::{Connector, Endpoint};
 
 /// A client has a connection to each node, so its ticks lengthen by one interval for each multiple of
@@ -34,7 +35,8 @@ pub(crate) struct Router {
     pub table: ArcSwap<RoutingTable>,
     pub topology: TopologySignal,
     pub budget: MemoryBudget,
-    pub throttled_retries: Arc<Semaphore>,
+    pub unbudgeted_retries: Arc<Semaphore>,
+    pub retry_budget: Mutex<RetryBudget>,
     /// See [`crate::Client::restrict_to_replicas`]. 0 means no restriction.
     pub replica_offset: AtomicUsize,
     /// Set once every handle is dropped. Each task then ends when its requests are complete.
@@ -52,11 +54,8 @@ impl Router {
             connector: Arc::new(Connector::new(environment.clone(), &config)?),
             topology: TopologySignal::default(),
             budget: MemoryBudget::new(config.max_pending_bytes),
-            throttled_retries: Arc::new(Semaphore::new(if config.retry_throttled {
-                MAX_THROTTLED_RETRIES
-            } else {
-                0
-            })),
+            unbudgeted_retries: Arc::new(Semaphore::new(MAX_UNBUDGETED_RETRIES)),
+            retry_budget: Mutex::default(),
             replica_offset: AtomicUsize::new(0),
             is_closed: AtomicBool::new(false),
             environment,

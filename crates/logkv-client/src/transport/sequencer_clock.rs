@@ -25,10 +25,11 @@ impl SequencerClock {
         self.sample.lock().merge_sample(sample, self.environment.get_instant().since_origin());
     }
 
-    /// Adds the current bound to an encoded `RequestBatch`, to which no request may be added later.
-    pub fn stamp_batch(&self, batch: &mut Vec<u8>) {
+    /// Adds the current bound and `fields` to an encoded `RequestBatch`, to which no request may be
+    /// added later.
+    pub fn stamp_batch(&self, batch: &mut Vec<u8>, fields: RequestBatch) {
         let sample = *self.sample.lock();
         let clock = Some(sample.extrapolate_to(self.environment.get_instant().since_origin()));
-        RequestBatch { requests: Vec::new(), clock, clock_id: self.clock_id }.encode_raw(batch);
+        RequestBatch { clock, clock_id: self.clock_id, ..fields }.encode_raw(batch);
     }
 }

@@ -6,6 +6,7 @@
 //!
 //! Large reads have a lane of their own, which runs few at a time, so they delay the others little.
 //! A local read is admitted just before it runs, so that an overloaded lane drains at once.
+//! The backlog of an outage runs one batch at a time, so new reads do not queue behind it.
 
 mod executor;
 mod lane;
@@ -35,7 +36,7 @@ use self::lane::{Lane, LaneAdmission};
 use self::outbox::{
     MAX_QUEUED_BYTES, MAX_QUEUED_BYTES_FOR_LARGE_READS, Outbox, OutboxReceiver, Responses,
 };
-use self::reads::LocalReads;
+use self::reads::{LocalReads, Schedule};
 use self::waiting_reads::WaitingRead;
 use self::wake_timer::WakeTimer;
 use crate::Session;
@@ -60,6 +61,7 @@ struct Pipeline {
     main_lane: Lane,
     large_read_lane: Lane,
     large_read_permits: Semaphore,
+    backlog_permit: Semaphore,
 }
 
 /// The requests of one batch, by the way that they are served.
@@ -89,6 +91,7 @@ impl Session {
             outbox: receiver.0.clone(),
             main_lane: Lane::new(MAX_QUEUED_BYTES),
             large_read_lane: Lane::new(MAX_QUEUED_BYTES_FOR_LARGE_READS),
+            backlog_permit: Semaphore::new(1),
             large_read_permits: Semaphore::new(MAX_LARGE_READ_TASKS),
         });
         let reader = state.environment.spawn_task(async move {
@@ -135,7 +138,7 @@ impl Pipeline {
 
     fn start_requests(
         self: &Arc<Self>,
-        RequestBatchView { requests, clock, clock_id }: RequestBatchView<'_>,
+        RequestBatchView { requests, clock, clock_id, timeout, is_backlog }: RequestBatchView<'_>,
         ready_instant: Instant,
     ) {
         let state = self.session.get_state();
@@ -169,14 +172,16 @@ impl Pipeline {
         if let Some(clock) = clock {
             state.log.record_client_clock(&mut self.clock_readings.lock(), clock.local_time_us);
         }
-        self.start_local_reads(sorted.local_reads, clock, start, ready_instant);
+        let deadline = timeout.map(|timeout| start + timeout);
+        let schedule = Schedule { start, ready_instant, deadline, is_large: false, is_backlog };
+        self.start_local_reads(sorted.local_reads, clock, schedule);
         if !sorted.forwarded_reads.is_empty() {
             self.session
                 .select_read_client(sorted.forwarded_reads.len())
                 .submit_requests(sorted.forwarded_reads, &(self.clone() as Arc<dyn ResponseSink>));
         }
         self.start_waiting_reads(sorted.unrouted_reads);
-        self.submit_writes(&sorted.writes, start);
+        self.submit_writes(&sorted.writes, schedule);
         self.outbox.send_responses(sorted.refusals);
     }
 
@@ -279,7 +284,11 @@ impl Pipeline {
         });
     }
 
-    fn submit_writes(self: &Arc<Self>, writes: &[(u64, Write)], start: Instant) {
+    fn submit_writes(
+        self: &Arc<Self>,
+        writes: &[(u64, Write)],
+        Schedule { start, deadline, .. }: Schedule,
+    ) {
         if writes.is_empty() {
             return;
         }
@@ -287,6 +296,7 @@ impl Pipeline {
         let size_bytes = writes.iter().map(|(_, write)| write.get_encoded_size(writer)).sum();
         let mut batch = WriteBatch::with_capacity(writes.len(), size_bytes);
         writes.iter().for_each(|(id, write)| write.add_to_batch(&mut batch, *id, writer, None));
+        batch.deadline = deadline;
         let sink = Arc::new(PipelineWriteSink { pipeline: self.clone(), start });
         self.session.get_state().log.submit_writes(batch, sink);
     }

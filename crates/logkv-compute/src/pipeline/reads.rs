@@ -9,9 +9,11 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use logkv_log::feed::LatestTxid;
 use logkv_log::shard::ShardId;
+use logkv_protocol::limits::MIN_BACKLOG_AGE;
 use logkv_protocol::v1::{ClockSample, point};
-use logkv_protocol::{Result, Txid};
+use logkv_protocol::{Error, Result, Txid};
 use logkv_runtime::{Instant, prefetch_value};
+use tokio::sync::SemaphorePermit;
 
 use super::Pipeline;
 use super::executor::ReadExecutor;
@@ -47,8 +49,12 @@ pub(super) struct Schedule {
     pub start: Instant,
     /// Their arrival, moved later by the time for which they waited for something other than a thread
     /// or the client.
-    ready_instant: Instant,
+    pub ready_instant: Instant,
+    /// When the client stops waiting.
+    pub deadline: Option<Instant>,
     pub is_large: bool,
+    /// Whether an outage has held them back.
+    pub is_backlog: bool,
 }
 
 #[derive(Default)]
@@ -130,19 +136,43 @@ impl Pipeline {
         self: &Arc<Self>,
         reads: LocalReads,
         client_clock: Option<ClockSample>,
-        start: Instant,
-        ready_instant: Instant,
+        schedule: Schedule,
     ) {
         for (group, is_large) in [(reads.large, true), (reads.small, false)] {
-            self.start_read_group(group, client_clock, Schedule { start, ready_instant, is_large });
+            self.start_read_group(group, client_clock, Schedule { is_large, ..schedule });
         }
     }
 
     /// Waits until the outbox has capacity for the lane of `schedule`.
     pub(super) async fn admit_reads(&self, schedule: Schedule) -> LaneAdmission<'_> {
+        let state = self.session.get_state();
+        if schedule.is_backlog {
+            // Its own delay rises while it drains, which is not overload.
+            self.outbox.wait_for_capacity(self.large_read_lane.max_queued_bytes).await;
+            return self.main_lane.admit_arrivals(state, state.environment.get_instant());
+        }
         let lane = if schedule.is_large { &self.large_read_lane } else { &self.main_lane };
         self.outbox.wait_for_capacity(lane.max_queued_bytes).await;
-        lane.admit_reads(self.session.get_state(), schedule.ready_instant)
+        lane.admit_reads(state, schedule.ready_instant)
+    }
+
+    /// Waits in the queue of `schedule`, if it has one. Fails if the client has stopped waiting by then.
+    async fn wait_for_permit(&self, schedule: Schedule) -> Result<Option<SemaphorePermit<'_>>> {
+        let permits = match schedule {
+            Schedule { is_large: true, .. } => &self.large_read_permits,
+            Schedule { is_backlog: true, .. } => &self.backlog_permit,
+            _ => return Ok(None),
+        };
+        let permit = permits.acquire().await.ok();
+        if schedule.is_backlog {
+            // The task that the previous holder woke would otherwise run before all others.
+            tokio::task::yield_now().await;
+        }
+        let now = self.session.get_state().environment.get_instant();
+        match schedule.deadline.is_some_and(|deadline| now >= deadline) {
+            true => Err(Error::unavailable("timeout_ms passed while the read was queued")),
+            false => Ok(permit),
+        }
     }
 
     /// Starts one task for an ordinary batch. Starting a second would wake another thread.
@@ -195,11 +225,13 @@ impl Pipeline {
             let catch_up = wait_for_replicas(state, &reads);
             timer.wait_for(state.environment.timeout(CATCH_UP_TIMEOUT, catch_up)).await.ok();
         }
-        schedule.ready_instant = schedule.ready_instant + (timer.get_wake_instant() - wait_start);
+        let wait_time = timer.get_wake_instant() - wait_start;
+        schedule.ready_instant = schedule.ready_instant + wait_time;
+        schedule.is_backlog |= wait_time >= MIN_BACKLOG_AGE;
         self.serve_reads(reads, schedule).await;
     }
 
-    pub(super) fn fail_reads(&self, ids: impl Iterator<Item = u64>, error: &logkv_protocol::Error) {
+    pub(super) fn fail_reads(&self, ids: impl Iterator<Item = u64>, error: &Error) {
         let mut responses = Responses::default();
         ids.for_each(|id| responses.push(id, Err(error.clone())));
         self.outbox.send_responses(responses);
@@ -208,9 +240,9 @@ impl Pipeline {
     /// Serves the reads in order. Those of a shard that has not applied their txid wait for it in
     /// another task, so that they delay no other shard.
     async fn serve_reads(self: &Arc<Self>, reads: Vec<LocalRead>, schedule: Schedule) {
-        let _permit = match schedule.is_large {
-            true => self.large_read_permits.acquire().await.ok(),
-            false => None,
+        let _permit = match self.wait_for_permit(schedule).await {
+            Ok(permit) => permit,
+            Err(error) => return self.fail_reads(reads.iter().map(|read| read.id), &error),
         };
         let table = Arc::clone(&self.session.get_state().routing.get_table());
         let mut executor = ReadExecutor::start(self, &reads, schedule).await;
@@ -246,9 +278,13 @@ impl Pipeline {
             let (state, hash) = (pipeline.session.get_state(), reads[0].read.tenant_hash);
             let wait = async { state.acquire_replica(hash).await.wait_for_txid(txid).await };
             let outcome = state.limit_wait(wait).await;
-            let schedule = Schedule { ready_instant: state.environment.get_instant(), ..schedule };
+            let ready_instant = state.environment.get_instant();
+            let is_backlog =
+                schedule.is_backlog || ready_instant - schedule.start >= MIN_BACKLOG_AGE;
+            let schedule = Schedule { ready_instant, is_backlog, ..schedule };
+            let permit = pipeline.wait_for_permit(schedule).await;
             let mut executor = ReadExecutor::start(&pipeline, &reads, schedule).await;
-            match &outcome {
+            match permit.as_ref().and(outcome.as_ref()) {
                 Ok(Some(index))
                     if reads
                         .iter()

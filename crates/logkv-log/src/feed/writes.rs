@@ -3,6 +3,9 @@
 //! A write stays pending until the sequencer replies, and is sent again on each new connection. Once a
 //! connection has ended with it unanswered, a refusal is not definite: that attempt may still be
 //! waiting in the sequencer. A stale snapshot is, because it holds for every attempt with the same read set.
+//!
+//! After an outage, new writes are sent at once, and the backlog only as fast as it commits. All of it at
+//! once would fill the tail, and the sequencer would refuse the new writes too.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -11,8 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::{Error, ErrorCode, RequestId, Tenant, TenantHash};
+use logkv_protocol::limits::{AVAILABILITY_TIMEOUT, MIN_BACKLOG_AGE};
 use logkv_runtime::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -31,6 +34,11 @@ const WRITE_INTERVAL: Duration = Duration::from_micros(100);
 /// only briefly, get them when the sequencer does.
 const MAX_QUEUED_BYTES: usize = 1 << 20;
 const MAX_PENDING_BYTES: usize = 384 << 20;
+/// The part of the backlog that is in flight holds the writes of this long, which is more than a commit
+/// takes. So it drains a little faster than it arrived, and more slowly when commits slow down.
+const BACKLOG_WINDOW: Duration = Duration::from_millis(250);
+/// The bytes of backlog that all nodes together may have in flight regardless: one round of uploads.
+const CLUSTER_BACKLOG_BYTES: usize = 32 << 20;
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Receives the outcomes of writes. It must not block.
@@ -51,6 +59,8 @@ struct PendingWrite {
 /// Writes that are encoded into one buffer and sent in one message.
 #[derive(Default)]
 pub struct WriteBatch {
+    /// When the client stops waiting, if that may be before the availability timeout.
+    pub deadline: Option<Instant>,
     buffer: Vec<u8>,
     writes: Vec<Option<PendingWrite>>,
 }
@@ -58,7 +68,11 @@ pub struct WriteBatch {
 impl WriteBatch {
     /// Creates a batch with capacity for `write_count` transactions of `size_bytes` in all.
     pub fn with_capacity(write_count: usize, size_bytes: usize) -> Self {
-        Self { buffer: Vec::with_capacity(size_bytes), writes: Vec::with_capacity(write_count) }
+        Self {
+            deadline: None,
+            buffer: Vec::with_capacity(size_bytes),
+            writes: Vec::with_capacity(write_count),
+        }
     }
 
     /// Returns whether the batch has no write.
@@ -100,6 +114,7 @@ struct PendingBatch {
     writes: Vec<Option<PendingWrite>>,
     unanswered_count: usize,
     sink: Arc<dyn WriteSink>,
+    start: Instant,
     deadline: Instant,
     send_count: u32,
 }
@@ -156,6 +171,8 @@ struct LaneState {
     next_id: u64,
     /// The batches from this ID on have not been sent on the current connection.
     first_unsent_id: u64,
+    /// The unsent batches that were old when the connection opened. All earlier ones are in flight.
+    backlog_ids: Range<u64>,
     size_bytes: usize,
 }
 
@@ -174,6 +191,35 @@ impl LaneState {
         false
     }
 
+    /// Sends the oldest batches of the backlog, as far as its window allows.
+    fn send_backlog(&mut self, shared: &Shared) {
+        let Some(sender) = self.sender.as_ref().filter(|_| !self.backlog_ids.is_empty()) else {
+            return;
+        };
+        let lane_count = shared.write_lanes.len() * shared.view.load().nodes.len().max(1);
+        let (mut window_start, mut size_bytes) = (None, 0);
+        for (&first_id, batch) in self.batches.range_mut(..self.backlog_ids.end) {
+            if batch.start - *window_start.get_or_insert(batch.start) > BACKLOG_WINDOW
+                && size_bytes >= CLUSTER_BACKLOG_BYTES / lane_count
+            {
+                return;
+            }
+            size_bytes += batch.buffer.len();
+            if self.backlog_ids.contains(&first_id) {
+                batch.send(first_id, sender, &shared.peers);
+                self.backlog_ids.start = first_id + 1;
+            }
+        }
+        self.backlog_ids = Range::default();
+    }
+
+    /// Makes every batch unsent, for the new connection of `sender`.
+    fn start_connection(&mut self, sender: Sender<Vec<WriteHeader>>, now: Instant) {
+        let first_new = self.batches.iter().find(|(_, batch)| now - batch.start < MIN_BACKLOG_AGE);
+        self.first_unsent_id = first_new.map_or(self.next_id, |(first_id, _)| *first_id);
+        (self.sender, self.backlog_ids) = (Some(sender), 0..self.first_unsent_id);
+    }
+
     fn remove_batch(&mut self, first_id: u64) -> Option<PendingBatch> {
         self.batches.remove(&first_id).inspect(|batch| self.size_bytes -= batch.buffer.len())
     }
@@ -190,17 +236,18 @@ impl WriteLane {
     pub fn submit_batch(
         &self,
         shared: &Shared,
-        WriteBatch { buffer, writes }: WriteBatch,
+        WriteBatch { deadline, buffer, writes }: WriteBatch,
         sink: Arc<dyn WriteSink>,
     ) {
         let now = shared.environment.get_instant();
-        let (unanswered_count, deadline) = (writes.len(), now + AVAILABILITY_TIMEOUT);
+        let (unanswered_count, max_deadline) = (writes.len(), now + AVAILABILITY_TIMEOUT);
         let batch = PendingBatch {
             buffer: buffer.into(),
             writes,
             unanswered_count,
             sink,
-            deadline,
+            start: now,
+            deadline: deadline.unwrap_or(max_deadline).min(max_deadline),
             send_count: 0,
         };
         let mut state = self.state.lock();
@@ -261,11 +308,11 @@ impl WriteLane {
         }
     }
 
-    fn take_expired_batch(&self, now: Instant) -> Option<PendingBatch> {
+    fn take_expired_batches(&self, now: Instant) -> Vec<PendingBatch> {
         let mut state = self.state.lock();
-        let (&first_id, _) =
-            state.batches.first_key_value().filter(|(_, batch)| batch.deadline <= now)?;
-        state.remove_batch(first_id)
+        let expired = state.batches.iter().filter(|(_, batch)| batch.deadline <= now);
+        let first_ids: Vec<_> = expired.map(|(first_id, _)| *first_id).collect();
+        first_ids.into_iter().filter_map(|first_id| state.remove_batch(first_id)).collect()
     }
 }
 
@@ -293,9 +340,10 @@ pub(super) async fn run_lane(shared: Arc<Shared>, index: usize) {
     let expire_batches = async {
         loop {
             shared.environment.sleep(EXPIRY_INTERVAL).await;
-            while let Some(batch) = lane.take_expired_batch(shared.environment.get_instant()) {
+            for batch in lane.take_expired_batches(shared.environment.get_instant()) {
                 batch.report_failure(&shared.create_timeout_error());
             }
+            lane.state.lock().send_backlog(&shared);
         }
     };
     let serve = |link| serve_lane(&shared, lane, link);
@@ -308,10 +356,7 @@ async fn serve_lane(shared: &Shared, lane: &WriteLane, link: Option<Link>) -> io
     let (sender, mut receiver) =
         open_connection(&shared.environment, &shared.credentials, &link.address, purpose).await?;
     let _connected = Connected(lane);
-    {
-        let mut state = lane.state.lock();
-        (state.sender, state.first_unsent_id) = (Some(sender.clone()), 0);
-    }
+    lane.state.lock().start_connection(sender.clone(), shared.environment.get_instant());
     let send_batches = async {
         loop {
             while lane.state.lock().send_batches(shared) {
@@ -322,6 +367,7 @@ async fn serve_lane(shared: &Shared, lane: &WriteLane, link: Option<Link>) -> io
     };
     let receive_replies = async {
         loop {
+            lane.state.lock().send_backlog(shared);
             let replies: Vec<WriteReply> = receiver.receive().await?.0;
             let txids = replies.iter().filter_map(|(_, outcome)| match outcome {
                 WriteOutcome::Committed(commit) => Some(commit.txid),

@@ -1,5 +1,7 @@
 //! A `RequestBatch`.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use prost::encoding::{WireType, encode_key, encode_varint};
 use prost::{DecodeError, Message};
@@ -27,6 +29,10 @@ pub struct RequestBatchView<'a> {
     pub clock: Option<ClockSample>,
     /// Identifies that clock.
     pub clock_id: u64,
+    /// How long the client waits, if it says so.
+    pub timeout: Option<Duration>,
+    /// Whether an outage has held the requests back.
+    pub is_backlog: bool,
 }
 
 /// The operation of a request.
@@ -90,7 +96,9 @@ fn read_batch(batch: &Bytes) -> Result<RequestBatchView<'_>> {
     }
     let rest = RequestBatch::decode(batch.slice_ref(reader.0)).map_err(convert_error)?;
     requests.extend(rest.requests.into_iter().map(convert_request));
-    Ok(RequestBatchView { requests, clock: rest.clock, clock_id: rest.clock_id })
+    let RequestBatch { clock, clock_id, timeout_ms, is_backlog, .. } = rest;
+    let timeout = (timeout_ms > 0).then(|| Duration::from_millis(timeout_ms.into()));
+    Ok(RequestBatchView { requests, clock, clock_id, timeout, is_backlog })
 }
 
 fn read_request<'a>(batch: &Bytes, mut request: FieldReader<'a>) -> Option<(u64, RequestView<'a>)> {

@@ -1,0 +1,58 @@
+//! Sends the requests that an outage has held back, without delaying new ones.
+//!
+//! At once, they would queue ahead of every new request and overload the nodes that have just returned
+//! or taken over. So they are sent at the rate at which they began, and none waits longer than the oldest.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_protocol::limits::MIN_BACKLOG_AGE;
+
+use super::PendingRequest;
+use crate::routing::{Node, Router};
+
+const RELEASE_INTERVAL: Duration = Duration::from_millis(5);
+/// A small backlog needs no pacing.
+const MIN_RELEASE_COUNT: usize = 16;
+
+impl Router {
+    /// Dispatches `requests`, which have waited for a node that did not answer.
+    pub(super) fn dispatch_backlog(
+        self: &Arc<Self>,
+        requests: impl Iterator<Item = PendingRequest>,
+        avoided: Option<Arc<Node>>,
+    ) {
+        let mut backlog: Vec<_> = requests.collect();
+        backlog.sort_by_key(|request| request.deadline);
+        let new_deadline = self.environment.get_instant() + self.config.timeout;
+        let is_old = |request: &PendingRequest| new_deadline - request.deadline >= MIN_BACKLOG_AGE;
+        self.dispatch_requests(
+            backlog.drain(backlog.partition_point(is_old)..),
+            avoided.as_deref(),
+        );
+        if !backlog.is_empty() {
+            self.environment.spawn(self.clone().release_requests(backlog.into(), avoided));
+        }
+    }
+
+    /// `backlog` is in the order of deadlines, and not empty.
+    async fn release_requests(
+        self: Arc<Self>,
+        mut backlog: VecDeque<PendingRequest>,
+        avoided: Option<Arc<Node>>,
+    ) {
+        let (start, first_deadline) = (self.environment.get_instant(), backlog[0].deadline);
+        while !backlog.is_empty() {
+            let due_deadline = first_deadline + (self.environment.get_instant() - start);
+            let due_count = backlog.partition_point(|request| request.deadline <= due_deadline);
+            let requests = backlog.drain(..due_count.max(MIN_RELEASE_COUNT).min(backlog.len()));
+            let mark_request = |mut request: PendingRequest| {
+                request.is_backlog = true;
+                request
+            };
+            self.dispatch_requests(requests.map(mark_request), avoided.as_deref());
+            self.environment.sleep(RELEASE_INTERVAL).await;
+        }
+    }
+}
