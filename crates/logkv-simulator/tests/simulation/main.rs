@@ -12,6 +12,7 @@ mod large_cluster;
 mod leases;
 mod partitions;
 mod pipelines;
+mod recovery;
 mod retention;
 mod seeds;
 mod sequencer_partitions;

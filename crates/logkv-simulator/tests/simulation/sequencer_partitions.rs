@@ -18,18 +18,6 @@ fn use_five_nodes(settings: &mut Settings) {
     (settings.node_count, settings.requests_per_s) = (5, 10);
 }
 
-/// Cuts the standby and the first `node_count` nodes off from the other servers.
-async fn split_servers(scenario: &Scenario, node_count: usize) -> Result<()> {
-    let (active, standby) = scenario.get_sequencers().await?;
-    let (standby_nodes, active_nodes) = scenario.cluster.get_nodes().split_at(node_count);
-    let hosts: Vec<_> = active_nodes.iter().chain([&active]).map(|server| server.host).collect();
-    for server in standby_nodes.iter().chain([&standby]) {
-        let peers = Peers::Hosts(hosts.clone());
-        scenario.block_links(server.host, peers, Direction::Both, PARTITION_DURATION);
-    }
-    Ok(())
-}
-
 async fn separate_sequencers(scenario: &Scenario) -> Result<()> {
     let (active, standby) = scenario.get_sequencers().await?;
     let peers = Peers::Hosts(vec![active.host]);
@@ -63,29 +51,33 @@ async fn require_progress(
 #[test]
 fn successor_with_more_nodes_keeps_its_epoch() {
     run_scenario(use_five_nodes, |scenario| async move {
-        split_servers(&scenario, 3).await?;
+        scenario.split_servers(3, PARTITION_DURATION).await?;
         require_progress(&scenario, 1, 4000).await
     });
 }
 
 #[test]
-fn successor_with_fewer_nodes_is_replaced_once() {
+fn standby_with_fewer_nodes_does_not_claim() {
     run_scenario(use_five_nodes, |scenario| async move {
         let (active, _) = scenario.get_sequencers().await?;
-        split_servers(&scenario, 1).await?;
-        require_progress(&scenario, 2, 5000).await?;
+        scenario.split_servers(1, PARTITION_DURATION).await?;
+        require_progress(&scenario, 0, 5000).await?;
         let (holder, _) = scenario.get_sequencers().await?;
         ensure!(holder.name == active.name, "the side with 1 of 5 nodes holds the epoch");
         Ok(())
     });
 }
 
-/// The client learns the successor's topology, in which both nodes then lose their sequencer.
+/// The client learns the smaller side's topology, in which both nodes then lose their sequencer.
 #[test]
 fn requests_leave_a_topology_whose_nodes_are_all_cut_off() {
     run_scenario(use_five_nodes, |scenario| async move {
-        split_servers(&scenario, 2).await?;
-        require_progress(&scenario, 2, 5000).await
+        let (_, standby) = scenario.get_sequencers().await?;
+        // The standby cannot claim until the holder has moved every shard to its two nodes.
+        scenario.block_links(standby.host, Peers::Bucket, Direction::Both, Duration::from_secs(6));
+        scenario.split_servers(3, PARTITION_DURATION + Duration::from_secs(6)).await?;
+        scenario.sleep_ms(6000).await;
+        require_progress(&scenario, 1, 5000).await
     });
 }
 

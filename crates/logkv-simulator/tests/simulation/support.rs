@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use logkv_client::v1::{Condition, Mutation, Status};
 use logkv_simulator::cluster::Server;
+use logkv_simulator::faults::{Direction, Peers};
 use logkv_simulator::world::{BucketFault, Effect, Method, RequestFilter};
 use logkv_simulator::{Settings, Simulation, Summary, install_logger, run_script};
 
@@ -87,6 +88,19 @@ impl Scenario {
         let (_, active) = self.cluster.find_newest_claim().await.context("no epoch is claimed")?;
         let standby = self.cluster.get_sequencers().iter().find(|other| other.name != active.name);
         Ok((active, standby.context("there is no standby")?.clone()))
+    }
+
+    /// Cuts the standby and the first `node_count` nodes off from the other servers.
+    pub async fn split_servers(&self, node_count: usize, duration: Duration) -> Result<()> {
+        let (active, standby) = self.get_sequencers().await?;
+        let (standby_nodes, active_nodes) = self.cluster.get_nodes().split_at(node_count);
+        let hosts: Vec<_> =
+            active_nodes.iter().chain([&active]).map(|server| server.host).collect();
+        for server in standby_nodes.iter().chain([&standby]) {
+            let peers = Peers::Hosts(hosts.clone());
+            self.block_links(server.host, peers, Direction::Both, duration);
+        }
+        Ok(())
     }
 
     /// Applies `effect` to every selected request of `server`, or else of every host.
