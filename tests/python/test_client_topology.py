@@ -22,6 +22,7 @@ class MockNode:
     def __init__(self, executor):
         self.topology, self.is_partitioned = v1.Topology(), False
         self.requests, self.topology_fetch_count = [], 0
+        self.timeouts_ms = []
         handlers = {
             "Pipeline": grpc.stream_stream_rpc_method_handler(
                 self.answer_batches, v1.RequestBatch.FromString, v1.ResponseBatch.SerializeToString
@@ -42,6 +43,7 @@ class MockNode:
     def answer_batches(self, batches, context):
         for batch in batches:
             self.requests.extend(batch.requests)
+            self.timeouts_ms.extend(batch.timeout_ms for _ in batch.requests)
             write = v1.WriteResponse(txid=TXID)
             yield v1.ResponseBatch(
                 responses=[

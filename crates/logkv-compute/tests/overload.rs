@@ -173,3 +173,55 @@ async fn node_throttles_deep_pipelines_only_above_its_hard_memory_limit() {
         assert_eq!(errors.count(), expected_count);
     }
 }
+
+/// Sends a backlog whose responses take the client 5 s, and then a new get in each interval. Returns the
+/// time until each request was answered and whether it succeeded, first for the backlog.
+async fn run_backlog(timeout_ms: u32) -> [Vec<(Duration, bool)>; 2] {
+    const REQUEST_COUNT: u64 = 500;
+    let environment = TestNetwork::new(1).create_host("host").get_environment();
+    let cache_directory = TempDir::new().unwrap();
+    let (_, session) = start_node(&environment, &cache_directory).await;
+    put_heavy_value(&session).await;
+    let (start, clock) = (environment.get_instant(), environment.clone());
+    let get_send_instant =
+        move |id: u64| start + BATCH_INTERVAL * id.saturating_sub(REQUEST_COUNT) as u32;
+    let requests = futures::stream::iter(0..2 * REQUEST_COUNT).then(move |id| {
+        let (is_backlog, delay) = (id < REQUEST_COUNT, clock.sleep_until(get_send_instant(id)));
+        let operation = Some(create_get(if is_backlog { "heavy" } else { "light" }));
+        let requests = vec![v1::Request { id, operation }];
+        let batch = v1::RequestBatch { requests, timeout_ms, is_backlog, ..Default::default() };
+        async move {
+            delay.await;
+            Ok(batch.encode_to_vec().into())
+        }
+    });
+    let (mut frames, mut outcomes) =
+        (session.run_pipeline(requests.boxed()), [Vec::new(), Vec::new()]);
+    while let Some(frame) = frames.next().await.transpose().unwrap() {
+        environment.sleep(Duration::from_secs_f64(frame.len() as f64 / RESPONSE_BYTES_PER_S)).await;
+        for response in v1::ResponseBatch::decode(&frame[FRAME_HEADER_BYTES..]).unwrap().responses {
+            let latency = environment.get_instant() - get_send_instant(response.id);
+            let is_served = matches!(response.outcome, Some(Outcome::Get(_)));
+            outcomes[usize::from(response.id >= REQUEST_COUNT)].push((latency, is_served));
+        }
+    }
+    outcomes
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlog_is_served_whole_and_does_not_delay_new_reads() {
+    let [backlog, new] = run_backlog(15_000).await;
+    assert_eq!(backlog.iter().chain(&new).filter(|(_, is_served)| *is_served).count(), 1000);
+    let max_latency = new.iter().max().unwrap().0;
+    assert!(max_latency < Duration::from_millis(150), "a new read took {max_latency:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn queued_reads_are_dropped_at_their_timeout() {
+    let [backlog, _] = run_backlog(1000).await;
+    let served_count = backlog.iter().filter(|(_, is_served)| *is_served).count();
+    assert!(
+        (90..120).contains(&served_count) && backlog.len() == 500,
+        "{served_count} were served"
+    );
+}

@@ -56,3 +56,45 @@ impl Router {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use logkv_protocol::Error;
+    use logkv_protocol::v1::request::Operation;
+    use logkv_runtime::testing::TestNetwork;
+    use parking_lot::Mutex;
+
+    use super::*;
+    use crate::{ClientConfig, ResponseSink};
+
+    #[tokio::test(start_paused = true)]
+    async fn new_requests_are_sent_at_once_and_old_ones_at_their_original_rate() {
+        let environment = TestNetwork::new(1).create_host("client").get_environment();
+        let config = ClientConfig::new(vec!["http://node:1".into()], String::new());
+        let router = Arc::new(Router::new(environment.clone(), config).unwrap());
+        let node = router.select_node(None, None);
+        assert!(node.queue.request_probe(), "the test takes the place of the driver");
+        let sink: Arc<dyn ResponseSink> = Arc::new(Mutex::new(None::<Error>));
+        let mut requests = Vec::new();
+        for _ in 0..400 {
+            let deadline = environment.get_instant() + router.config.timeout;
+            requests.extend((0..100).map(|tag| {
+                let get = Operation::Get(<_>::default());
+                PendingRequest::admit_operation(tag, get, &sink, deadline, &router.budget).unwrap()
+            }));
+            environment.sleep(Duration::from_millis(10)).await;
+        }
+        router.dispatch_backlog(requests.into_iter(), None);
+        // Thousands of new and of old requests in each second.
+        for expected in [[10, 10], [0, 10], [0, 10], [0, 0]] {
+            environment.sleep(Duration::from_secs(1)).await;
+            let mut queued = VecDeque::new();
+            node.queue.drain_into(&mut queued);
+            let old_count = queued.iter().filter(|request| request.is_backlog).count();
+            assert_eq!(
+                [queued.len() - old_count, old_count].map(|count| (count + 500) / 1000),
+                expected
+            );
+        }
+    }
+}

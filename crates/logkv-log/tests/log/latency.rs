@@ -7,7 +7,7 @@ use futures::future::join_all;
 use logkv_storage::testing::Fault;
 use tokio::time::Instant;
 
-use crate::support::{Node, Store, sleep_ms, start_indexer};
+use crate::support::{Node, Store, Write, get_txid, sleep_ms, start_indexer};
 
 /// Starts a write every 5 ms, and returns the start and the end of each.
 async fn time_writes(node: &Node, write_count: usize) -> Vec<(Instant, Instant)> {
@@ -164,4 +164,22 @@ async fn standby_leaves_the_bucket_to_a_sequencer_that_recovers() {
     assert!(standby_count < active_count * 2 / 3, "{standby_count} and {active_count} GETs");
     time_writes(&node, 400).await;
     assert!(count_reads()[0] >= active_count * 9 / 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_write_commits_before_most_of_the_backlog_of_an_outage() {
+    let store = Store::new(1);
+    let (active, standby, node) = store.start_cluster().await;
+    [active.host, standby.host].iter().for_each(|host| host.kill_process());
+    let mut backlog = Vec::new();
+    for _ in 0..100 {
+        let write = Write { value: vec![0; 1 << 20], ..node.create_write("acme", "old") };
+        backlog.push(node.submit_write(&write));
+        sleep_ms(40).await;
+    }
+    let _restarted = store.start_sequencer("a");
+    let txid = node.put_key("new").await;
+    let txids = join_all(backlog).await.into_iter().map(get_txid);
+    let later_count = txids.filter(|other| *other > txid).count();
+    assert!(later_count > 50, "only {later_count} of 100 old writes followed the new one");
 }

@@ -233,6 +233,40 @@ async fn busy_cluster_keeps_the_shards_of_silent_nodes_for_them_until_a_timeout(
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_node_gets_another_shard_when_the_sequencer_loses_most_nodes_or_is_replaced() {
+    // Three nodes reach only the standby, or one reaches neither sequencer while the active one fails.
+    for (node_count, sequencers) in [(3, &["a"][..]), (1, &["a", "b"])] {
+        let store = create_store();
+        let active = store.start_sequencer("a");
+        let nodes = start_nodes(&store, 4, &Arc::new(AtomicU64::new(100_000))).await;
+        let standby = store.start_sequencer("b");
+        sleep_ms(10_000).await;
+        let list_replicas = || -> BTreeSet<_> {
+            let routes = nodes[3].client.get_view().shards.clone().into_iter();
+            routes.flat_map(|route| std::iter::repeat(route.id).zip(route.assigned)).collect()
+        };
+        let expected = list_replicas();
+        for sequencer in sequencers {
+            (0..node_count).for_each(|index| {
+                store.network.partition_hosts(sequencer, &format!("node{index}"))
+            });
+        }
+        if node_count == 1 {
+            active.host.kill_process();
+        }
+        for _ in 0..1000 {
+            sleep_ms(10).await;
+            assert!(list_replicas().is_subset(&expected), "{node_count} nodes are cut off");
+        }
+        assert_eq!(nodes[3].client.get_view().epoch.0, 2);
+        store.network.heal_partitions();
+        wait_until(5, || list_replicas() == expected).await;
+        let hosts = nodes.iter().map(|node| &node.host).chain([&active.host, &standby.host]);
+        hosts.for_each(TestHost::kill_process);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn nodes_that_restart_in_a_wave_get_their_previous_shards_and_no_others() {
     const CLUSTER_SIZE: usize = 120;
     let store = create_store();

@@ -21,6 +21,7 @@ use super::sleep_ms;
 pub struct Write {
     pub tenant: String,
     pub key: String,
+    pub value: Vec<u8>,
     pub request_id: RequestId,
     pub read_set: Option<ReadSet>,
 }
@@ -88,14 +89,22 @@ impl Node {
     pub fn create_write(&self, tenant: &str, key: &str) -> Write {
         let random_bits = self.host.get_environment().get_random_u128();
         let request_id = RequestId::new(self.get_time(), random_bits);
-        Write { tenant: tenant.into(), key: key.into(), request_id, read_set: None }
+        Write {
+            tenant: tenant.into(),
+            key: key.into(),
+            value: b"value".into(),
+            request_id,
+            read_set: None,
+        }
     }
 
     /// Sends `write` at once, and returns a future of its outcome.
     pub fn submit_write(&self, write: &Write) -> impl Future<Output = WriteOutcome> + use<> {
         let identity = (write.request_id, xxhash_rust::xxh3::xxh3_64(write.key.as_bytes()));
-        let (tenant, mutations) =
-            (Tenant::parse(&write.tenant).unwrap(), [Mutation::put(&write.key, "value")]);
+        let (tenant, mutations) = (
+            Tenant::parse(&write.tenant).unwrap(),
+            [Mutation::put(&write.key, write.value.clone())],
+        );
         let mut batch = WriteBatch::default();
         batch.add_write(0, tenant, identity, "test", &mutations, write.read_set.clone());
         let (sender, mut outcomes) = mpsc::unbounded_channel();
