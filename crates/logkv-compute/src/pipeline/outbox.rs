@@ -70,6 +70,8 @@ struct OutboxState {
 pub(super) struct Outbox {
     state: Mutex<OutboxState>,
     capacity: Notify,
+    /// For each of the two limits, so that `capacity` wakes only the first of its waiters.
+    waiter_queues: [tokio::sync::Mutex<()>; 2],
     /// Counts the queued bytes against the stream's tenant, if it has one.
     memory: Option<(Reservation, Environment)>,
 }
@@ -168,10 +170,14 @@ impl Outbox {
     /// Waits until at most `max_bytes` are queued, which is one of the two limits, and the tenant has memory.
     pub async fn wait_for_capacity(&self, max_bytes: usize) {
         let has_capacity = || self.state.lock().size_bytes <= max_bytes;
-        while !has_capacity() {
-            let capacity = self.capacity.notified();
-            if !has_capacity() {
-                capacity.await;
+        if !has_capacity() {
+            let _first =
+                self.waiter_queues[usize::from(max_bytes == MAX_QUEUED_BYTES)].lock().await;
+            while !has_capacity() {
+                let capacity = self.capacity.notified();
+                if !has_capacity() {
+                    capacity.await;
+                }
             }
         }
         if let Some((reservation, environment)) = &self.memory {

@@ -3,6 +3,7 @@
 mod catch_up;
 mod loading;
 mod manager;
+mod waiters;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -11,9 +12,11 @@ use bytes::Bytes;
 use logkv_index::{IndexContext, ShardIndex};
 use logkv_log::shard::{ShardSink, ShardState};
 use logkv_protocol::{Error, ErrorCode, Result, Txid};
-use tokio::sync::{Notify, watch};
+use parking_lot::RwLock;
+use tokio::sync::Notify;
 
 pub(crate) use self::manager::{MIN_CACHE_IDLE_TIMEOUT, run_replica_manager};
+use self::waiters::TxidWaiters;
 use crate::changes::{Dispatcher, SubscriptionEnd};
 
 #[derive(Default)]
@@ -28,8 +31,8 @@ struct ReplicaState {
 
 pub(crate) struct Replica {
     context: Arc<IndexContext>,
-    /// Notifies its receivers of each commit too.
-    state: watch::Sender<ReplicaState>,
+    state: RwLock<ReplicaState>,
+    waiters: TxidWaiters,
     manager_signal: Arc<Notify>,
     pub dispatcher: Arc<Dispatcher>,
     /// The reads since the last report.
@@ -42,16 +45,23 @@ impl Replica {
         manager_signal: Arc<Notify>,
         dispatcher: Dispatcher,
     ) -> Self {
-        let (state, read_count) = Default::default();
-        Self { context, state, manager_signal, dispatcher: Arc::new(dispatcher), read_count }
+        let (state, waiters, read_count) = Default::default();
+        Self {
+            context,
+            state,
+            waiters,
+            manager_signal,
+            dispatcher: Arc::new(dispatcher),
+            read_count,
+        }
     }
 
     pub fn get_index(&self) -> Option<Arc<ShardIndex>> {
-        self.state.borrow().index.clone()
+        self.state.read().index.clone()
     }
 
     pub fn is_closed(&self) -> bool {
-        self.state.borrow().is_closed
+        self.state.read().is_closed
     }
 
     /// Returns the index if it has applied `txid`.
@@ -64,20 +74,23 @@ impl Replica {
         if let Some(index) = self.find_index(txid) {
             return Ok(Some(index));
         }
-        let is_settled = |state: &ReplicaState| {
-            state.is_closed
-                || state.failure.is_some()
-                || state.index.iter().any(|index| index.get_applied_txid() >= txid)
-        };
-        drop(self.state.subscribe().wait_for(is_settled).await);
-        match self.find_index(txid) {
-            None => self.state.borrow().failure.clone().map_or(Ok(None), Err),
-            index => Ok(index),
+        loop {
+            let change = self.waiters.register_waiter(txid);
+            match (self.find_index(txid), self.state.read().failure.clone()) {
+                (Some(index), _) => return Ok(Some(index)),
+                (None, Some(failure)) => return Err(failure),
+                (None, None) => {}
+            }
+            if self.is_closed() {
+                return Ok(None);
+            }
+            change.await;
         }
     }
 
     fn close(&self) {
-        self.state.send_modify(|state| state.is_closed = true);
+        self.state.write().is_closed = true;
+        self.waiters.wake_through(Txid::MAX);
         self.dispatcher.close(&SubscriptionEnd::Detached);
     }
 
@@ -90,7 +103,12 @@ impl ShardSink for Replica {
     fn reset(&self, shard: &ShardState) {
         let index = ShardIndex::new(self.context.clone(), shard);
         self.dispatcher.reset(shard.watermark);
-        self.state.send_modify(|state| (state.index, state.failure) = (Some(index), None));
+        let _previous_index = {
+            let mut state = self.state.write();
+            state.failure = None;
+            state.index.replace(index)
+        };
+        self.waiters.wake_through(shard.watermark);
         self.manager_signal.notify_one();
     }
 
@@ -101,18 +119,20 @@ impl ShardSink for Replica {
 
     fn commit_through(&self, txid: Txid) {
         self.get_loaded_index().commit_through(txid);
-        self.state.send_modify(|state| state.failure = None);
+        self.state.write().failure = None;
+        self.waiters.wake_through(txid);
         self.dispatcher.commit_through(txid);
     }
 
     fn mark_durable(&self, txid: Txid) {
         self.get_loaded_index().mark_durable(txid);
-        self.state.send_modify(|_| {});
+        self.waiters.wake_through(txid);
     }
 
     fn report_unreadable_segment(&self, cause: &str) {
         let error = Error::new(ErrorCode::DataCorrupt, cause);
-        self.state.send_modify(|state| state.failure = Some(error));
+        self.state.write().failure = Some(error);
+        self.waiters.wake_through(Txid::MAX);
     }
 
     fn discard_uncommitted(&self) {
