@@ -112,3 +112,13 @@ def test_topology_of_a_node_without_a_sequencer_is_ignored(nodes):
         partitioned.topology.is_stale = True
         run_coroutine(lambda: router._fetch_topology(partitioned.url), TIMEOUT_S)
         assert healthy.url in router._table.listed_urls
+
+
+def test_each_attempt_carries_the_remaining_timeout(nodes):
+    partitioned, healthy = nodes
+    with logkv.Client(partitioned.url, "token", tenant="tenant", timeout=60) as client:
+        client.put("first", "value")
+        wait_until(lambda: get_router(client)._table.listed_urls, "the topology is loaded")
+        partitioned.is_partitioned, healthy.topology = True, create_topology(2, [healthy])
+        client.put("second", "value")
+        assert 0 < healthy.timeouts_ms[-1] < partitioned.timeouts_ms[-1] <= 60_000

@@ -1,13 +1,15 @@
 //! Sends the requests that an outage has held back, without delaying new ones.
 //!
 //! At once, they would queue ahead of every new request and overload the nodes that have just returned
-//! or taken over. So they are sent at the rate at which they began, and none waits longer than the oldest.
+//! or taken over. So they are sent at half of the rate at which they began (journal/backlog.md).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use logkv_protocol::Error;
 use logkv_protocol::limits::MIN_BACKLOG_AGE;
+use logkv_runtime::Instant;
 
 use super::PendingRequest;
 use crate::routing::{Node, Router};
@@ -17,6 +19,11 @@ const RELEASE_INTERVAL: Duration = Duration::from_millis(5);
 const MIN_RELEASE_COUNT: usize = 16;
 
 impl Router {
+    /// Returns whether `request` belongs to a backlog if it is sent at `instant`.
+    pub(super) fn is_old(&self, request: &PendingRequest, instant: Instant) -> bool {
+        instant + self.config.timeout >= request.deadline + MIN_BACKLOG_AGE
+    }
+
     /// Dispatches `requests`, which have waited for a node that did not answer.
     pub(super) fn dispatch_backlog(
         self: &Arc<Self>,
@@ -25,8 +32,8 @@ impl Router {
     ) {
         let mut backlog: Vec<_> = requests.collect();
         backlog.sort_by_key(|request| request.deadline);
-        let new_deadline = self.environment.get_instant() + self.config.timeout;
-        let is_old = |request: &PendingRequest| new_deadline - request.deadline >= MIN_BACKLOG_AGE;
+        let now = self.environment.get_instant();
+        let is_old = |request: &PendingRequest| self.is_old(request, now);
         self.dispatch_requests(
             backlog.drain(backlog.partition_point(is_old)..),
             avoided.as_deref(),
@@ -44,7 +51,12 @@ impl Router {
     ) {
         let (start, first_deadline) = (self.environment.get_instant(), backlog[0].deadline);
         while !backlog.is_empty() {
-            let due_deadline = first_deadline + (self.environment.get_instant() - start);
+            let now = self.environment.get_instant();
+            while let Some(request) = backlog.pop_front_if(|request| request.deadline <= now) {
+                let message = format!("no node answered within timeout {:?}", self.config.timeout);
+                request.fail_after_timeout(Error::unavailable(message), &self.budget);
+            }
+            let due_deadline = first_deadline + (now - start) / 2;
             let due_count = backlog.partition_point(|request| request.deadline <= due_deadline);
             let requests = backlog.drain(..due_count.max(MIN_RELEASE_COUNT).min(backlog.len()));
             let mark_request = |mut request: PendingRequest| {
@@ -59,7 +71,6 @@ impl Router {
 
 #[cfg(test)]
 mod tests {
-    use logkv_protocol::Error;
     use logkv_protocol::v1::request::Operation;
     use logkv_runtime::testing::TestNetwork;
     use parking_lot::Mutex;
@@ -68,7 +79,7 @@ mod tests {
     use crate::{ClientConfig, ResponseSink};
 
     #[tokio::test(start_paused = true)]
-    async fn new_requests_are_sent_at_once_and_old_ones_at_their_original_rate() {
+    async fn new_requests_are_sent_at_once_and_old_ones_at_half_of_their_rate() {
         let environment = TestNetwork::new(1).create_host("client").get_environment();
         let config = ClientConfig::new(vec!["http://node:1".into()], String::new());
         let router = Arc::new(Router::new(environment.clone(), config).unwrap());
@@ -85,9 +96,9 @@ mod tests {
             environment.sleep(Duration::from_millis(10)).await;
         }
         router.dispatch_backlog(requests.into_iter(), None);
-        // Thousands of new and of old requests in each second.
+        // Thousands of new and of old requests in each 2 s.
         for expected in [[10, 10], [0, 10], [0, 10], [0, 0]] {
-            environment.sleep(Duration::from_secs(1)).await;
+            environment.sleep(Duration::from_secs(2)).await;
             let mut queued = VecDeque::new();
             node.queue.drain_into(&mut queued);
             let old_count = queued.iter().filter(|request| request.is_backlog).count();

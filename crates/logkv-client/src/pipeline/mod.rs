@@ -27,6 +27,7 @@ use logkv_protocol::limits::MAX_BACKPRESSURE_DELAY;
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{Error, ErrorCode, Result};
+use logkv_runtime::Instant;
 pub(crate) use queue::RequestQueue;
 use request::PendingRequest;
 pub(crate) use retry_budget::RetryBudget;
@@ -46,6 +47,13 @@ pub(crate) const MAX_UNBUDGETED_RETRIES: usize = 1024;
 
 /// Bounds the trust in an iterator's size hint.
 const MAX_PRESIZED_REQUESTS: usize = 4096;
+
+/// Makes retries due together, so that they share batches.
+fn round_up_instant(instant: Instant) -> Instant {
+    const RESOLUTION_US: u64 = 5000;
+    let time_us = (instant.since_origin().as_micros() as u64).next_multiple_of(RESOLUTION_US);
+    Instant::from_origin(Duration::from_micros(time_us))
+}
 
 /// Receives the results of [`Client::submit_requests`](crate::Client::submit_requests).
 pub trait ResponseSink: Send + Sync {
@@ -112,7 +120,7 @@ impl Router {
             return request.report_failure(error, &self.budget);
         }
         let delay = retry::get_delay(&self.environment, request.retry_count.into(), &error);
-        let retry_time = self.environment.get_instant() + delay;
+        let retry_time = round_up_instant(self.environment.get_instant() + delay);
         // Backpressure holds a write before it refuses it. An attempt that is still held at the
         // deadline would turn a refusal into `outcome_unknown`.
         let margin = match is_throttled && request.get_class().is_write {
@@ -126,6 +134,7 @@ impl Router {
         {
             return request.report_failure(error, &self.budget);
         }
+        request.is_backlog |= self.is_old(&request, retry_time);
         let avoided = retry::is_node_failure(&error).then(|| node.clone());
         let router = self.clone();
         self.environment.spawn(async move {

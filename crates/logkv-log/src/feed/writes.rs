@@ -34,11 +34,11 @@ const WRITE_INTERVAL: Duration = Duration::from_micros(100);
 /// only briefly, get them when the sequencer does.
 const MAX_QUEUED_BYTES: usize = 1 << 20;
 const MAX_PENDING_BYTES: usize = 384 << 20;
-/// The part of the backlog that is in flight holds the writes of this long, which is more than a commit
-/// takes. So it drains a little faster than it arrived, and more slowly when commits slow down.
-const BACKLOG_WINDOW: Duration = Duration::from_millis(250);
-/// The bytes of backlog that all nodes together may have in flight regardless: one round of uploads.
-const CLUSTER_BACKLOG_BYTES: usize = 32 << 20;
+/// The part of the backlog that is in flight holds the writes of this long, about half of a commit. So it
+/// adds half of the load that it arrived with, and less when commits slow down.
+const BACKLOG_WINDOW: Duration = Duration::from_millis(100);
+/// The bytes of backlog that all nodes together may have in flight regardless.
+const CLUSTER_BACKLOG_BYTES: usize = 8 << 20;
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Receives the outcomes of writes. It must not block.
