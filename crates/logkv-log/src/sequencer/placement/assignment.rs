@@ -213,15 +213,17 @@ impl Placement {
         let nodes = reports.keys().filter(|node| !draining.contains(node));
         let mut loads: Loads = nodes.map(|node| (*node, 0)).collect();
         self.shards.retain(|shard, _| rates.contains_key(shard));
-        let replica_count: usize = self.shards.values().map(|shard| shard.staying.len()).sum();
-        let mean_rate = rates.values().sum::<u64>() / replica_count.max(1) as u64;
-        for (shard, rate) in rates {
+        for shard in rates.keys() {
             // A new sequencer adopts what the nodes hold.
-            let replicas = self.shards.entry(*shard).or_insert_with(|| {
+            self.shards.entry(*shard).or_insert_with(|| {
                 let holders =
                     reports.iter().filter(|(_, report)| report.shards.contains_key(shard));
                 Replicas { staying: holders.map(|(node, _)| *node).collect(), ..<_>::default() }
             });
+        }
+        let replica_count: usize = self.shards.values().map(|shard| shard.staying.len()).sum();
+        let mean_rate = rates.values().sum::<u64>() / replica_count.max(1) as u64;
+        for (replicas, rate) in self.shards.values_mut().zip(rates.values()) {
             let departed = replicas.staying.extract_if(.., |node| !loads.contains_key(node));
             let departed: Vec<_> = departed.collect();
             replicas.lost.extend(departed.iter().filter(|node| !draining.contains(node)));
