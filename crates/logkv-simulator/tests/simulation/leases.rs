@@ -116,3 +116,45 @@ fn node_that_is_suspended_within_its_read_horizon_serves_no_stale_read() {
         },
     );
 }
+
+/// The first node cannot follow the handoff, so it keeps its read horizon while the second node writes
+/// through the successor. The history checker judges its reads.
+#[test]
+fn resignation_waits_for_the_last_read_horizon() {
+    run_scenario(
+        |settings| settings.sequencer.read_horizon = Some(Duration::from_millis(130)),
+        |scenario| async move {
+            let (workload, node) = (&scenario.workload, &scenario.cluster.get_nodes()[0]);
+            // Other reads would make the successor's commits wait for its own horizon.
+            workload.stop_requests().await;
+            for _ in 0..3 {
+                let ((active, standby), duration) =
+                    (scenario.get_sequencers().await?, Duration::from_secs(2));
+                scenario.block_links(
+                    node.host,
+                    Peers::Hosts(vec![standby.host]),
+                    Direction::Both,
+                    duration,
+                );
+                let write_and_read = async |index: u64| {
+                    scenario.sleep_ms(10 * index).await;
+                    let (client, tenant) = (&workload.clients[1], &workload.tenants[0]);
+                    let (read, key) = (
+                        workload.get_value(client, tenant, "c/1", Snapshot::Latest),
+                        format!("timed/{index}"),
+                    );
+                    futures::try_join!(scenario.put_value(2, &key), read).map(drop)
+                };
+                let mut requests = Vec::new();
+                (0..100).for_each(|index| requests.push(write_and_read(index)));
+                let restart = async {
+                    scenario.sleep_ms(300).await;
+                    scenario.inject_fault(&active, Fault::Shutdown, duration).await;
+                    scenario.sleep_ms(2000).await;
+                };
+                futures::join!(futures::future::try_join_all(requests), restart).0?;
+            }
+            Ok(())
+        },
+    );
+}

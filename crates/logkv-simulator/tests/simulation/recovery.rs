@@ -58,10 +58,7 @@ async fn require_latencies(
     let longest_ms = [gets?, writes?].map(|times_ms| times_ms.into_iter().max().unwrap_or(0));
     println!("{name}: gets and writes took up to {longest_ms:?} ms");
     let is_met = longest_ms[0] <= limits_ms[0] && longest_ms[1] <= limits_ms[1];
-    ensure!(
-        is_met || std::env::var("SURVEY").is_ok(),
-        "{name}: gets and writes took up to {longest_ms:?} ms; expected {limits_ms:?}"
-    );
+    ensure!(is_met, "{name}: gets and writes took up to {longest_ms:?} ms; expected {limits_ms:?}");
     Ok(())
 }
 

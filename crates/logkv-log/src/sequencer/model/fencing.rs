@@ -72,8 +72,6 @@ enum Phase {
         deletable: Prefix,
     },
     Fenced,
-    /// The process has offered its log to its successor.
-    Resigned,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -86,6 +84,8 @@ struct State {
     phases: [Phase; EPOCH_COUNT],
     /// The log as each sequencer knows it.
     logs: [Prefix; EPOCH_COUNT],
+    /// The log that each sequencer has resigned with.
+    resignations: [Option<Prefix>; EPOCH_COUNT],
     acknowledged: [[bool; SLOT_COUNT]; EPOCH_COUNT],
 }
 
@@ -199,7 +199,7 @@ impl Fencing {
 
     fn list_claimant_actions(&self, state: &State, own: usize) -> Vec<Action> {
         let first_epoch = if self.has_rule(Rule::ResignToNextEpoch) { own - 1 } else { 0 };
-        let epochs = (first_epoch..own).filter(|epoch| state.phases[*epoch] == Phase::Resigned);
+        let epochs = (first_epoch..own).filter(|epoch| state.resignations[*epoch].is_some());
         epochs.map(Action::AcceptResignation).chain([Action::LoadCheckpoint]).collect()
     }
 
@@ -260,7 +260,7 @@ impl Model for Fencing {
         for (own, phase) in state.phases.iter().enumerate() {
             let enabled = match phase {
                 Phase::Standby if own == state.claim_count => vec![Action::Claim],
-                Phase::Standby | Phase::Fenced | Phase::Resigned => vec![],
+                Phase::Standby | Phase::Fenced => vec![],
                 Phase::Claimed => self.list_claimant_actions(state, own),
                 Phase::Listing(_) => vec![Action::List],
                 Phase::Sealing { search, end, empty_epoch, .. } => {
@@ -306,9 +306,9 @@ impl Model for Fencing {
             (Action::SealOwnEpoch, _) => {
                 self.create_object(&mut state, own, SEGMENT_COUNTS[own], Object::Seal);
             }
-            (Action::Resign, _) => state.phases[own] = Phase::Resigned,
+            (Action::Resign, _) => state.resignations[own] = Some(state.logs[own]),
             (Action::AcceptResignation(epoch), _) => {
-                state.logs[own] = state.logs[epoch];
+                state.logs[own] = state.resignations[epoch]?;
                 start_serving(&mut state, own);
             }
             (Action::Delete(epoch, slot), _) => state.objects[epoch][slot] = Object::Absent,
@@ -371,7 +371,7 @@ fn dropping_any_rule_is_caught() {
         (Rule::KeepSeals, NO_LOSS),
         (Rule::DeleteBelowCheckpoint, RECOVERABLE),
         (Rule::ProbeAfterCheckpoint, NO_LOSS),
-        (Rule::ResignAfterLastCommit, AGREEMENT),
+        (Rule::ResignAfterLastCommit, NO_LOSS),
         (Rule::ResignToNextEpoch, NO_LOSS),
     ] {
         print!("without {rule:?}: ");
