@@ -157,10 +157,11 @@ impl Placement {
         let get_count =
             |rate: u64| base_count.max(rate.div_ceil(config.replica_requests_per_s) as usize);
         let node_share = shards.len() * base_count / (loads.len() + absent_node_count).max(1);
+        // A node that was lost in an earlier epoch has no replica here, but reports those that it holds.
+        let empty_nodes: Vec<_> = loads.keys().copied().filter(|node| loads[node] == 0).collect();
         for (shard, replicas) in &mut self.shards {
-            // A node that was lost in an earlier epoch is known only by its report.
             while replicas.staying.len() < base_count
-                && let Some(&node) = loads.keys().find(|node| {
+                && let Some(&node) = empty_nodes.iter().find(|node| {
                     !replicas.staying.contains(node)
                         && find_report(reports, **node, *shard).is_some()
                 })
