@@ -128,9 +128,11 @@ impl Router {
             false => Duration::ZERO,
         };
         let permit = self.unbudgeted_retries.clone().try_acquire_owned();
+        // When many requests are this late, they queue behind a backlog and mostly time out again.
+        let is_late = retry_time + self.config.timeout / 2 >= request.deadline;
         if !request.record_error(&error, self.connector.clock.get_time())
             || retry_time + margin >= request.deadline
-            || permit.is_err() && !self.retry_budget.lock().try_take_retry()
+            || permit.is_err() && (is_late || !self.retry_budget.lock().try_take_retry())
         {
             return request.report_failure(error, &self.budget);
         }
