@@ -164,6 +164,8 @@ That was not worth a second safety argument, so it was neither built nor model-c
 already in a node's socket, and every earlier epoch's lease. More promising, and not built either: the predecessor answers barriers until its
 lease ends, about 450 ms after the claim, while the nodes already send their writes to the successor. That needs no new rule, but two control connections on each node.
 
+Both were built later; see [planned-handoff.md](planned-handoff.md).
+
 ## Takeovers on a congested link
 
 With 500 nodes, a congested link kept the standby without a heartbeat for 400 ms, and there were 10 epochs in 40 s. Requiring waiting

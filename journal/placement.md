@@ -72,5 +72,13 @@ bytes of feed per byte up to 512 nodes. [cold-restart.md](cold-restart.md) has t
 The first guess was that balancing moved a new shard to a node without its layers, which then served it at once. The code allowed that, so the change stays, but it gained nothing measurable.
 The long stalls began at 25 shards, which is where the feed starts to pace its subscriptions ([sequencer-link.md](sequencer-link.md)): a new shard's tail then took a round trip for each 256 KiB.
 
-What remains is by design: both halves get their tail from the sequencer again, and start with no rows. Handing them the parent's tail in place would remove the stall, and was not built.
+The rest came from both halves getting their manifest and their tail again before they served.
+
+| Option | Verdict |
+|---|---|
+| Hand the halves the parent's tail in place | Not built. The tail, the rows and the watches would each need a way to divide |
+| **The feed continues the parent's range, and its replica serves each half until that has caught up** | Chosen. It costs a second copy of the tail for those seconds, and falls back to waiting if the parent lags or loses its connection |
+
+In the simulator, the slowest get around splits takes 4 ms, and 148 ms without the parent. One run of 28 s at multiple 1, with 600,000 keys and
+`--split-size 70MiB`, had a get p99.9 of at most 34 ms in any second, and its slowest get took 237 ms. Its shards were a quarter of the size of those above.
 By default a shard splits once for each 8 GiB that it grows.
