@@ -34,6 +34,14 @@ The first version collapsed. The tail stayed at its bound for 9 s while the node
 has a task for each lagging shard, and every commit woke all of a shard's tasks. That is about 100,000 tasks for each second of lag, up to 140 times a second,
 on the threads that had to end the lag.
 
+The second still misses the targets after the sequencers' pause. About 8% of the requests failed until the next fault, while the median was normal
+again after 14 s. That suggests one saturated client thread; it was not profiled. Two changes follow from it, and neither is measured:
+
+| Change | State |
+|---|---|
+| The budget retries no request that has used half of its timeout. Those that a node returned after 10 s had doubled the backlog, and most gets among them failed again | Built |
+| A pipeline paces a large backlog of reads, as the client and the write connections do | Left out. It would make more of the backlog time out |
+
 With the first version, killing both sequencers failed no request. Gets resumed after 1.9 s, and latency was normal after 4 s.
 With the second, a cold restart of every server failed no request that began after 8.6 s, and the watches had caught up after 18 s.
 
