@@ -14,8 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use logkv_protocol::{Error, ErrorCode, RequestId, Tenant, TenantHash};
 use logkv_protocol::limits::{AVAILABILITY_TIMEOUT, MIN_BACKLOG_AGE};
+use logkv_protocol::{Error, ErrorCode, RequestId, Tenant, TenantHash};
 use logkv_runtime::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
