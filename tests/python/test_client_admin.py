@@ -124,3 +124,11 @@ def test_throttled_tenant_is_named_only_to_the_operator(cluster, client):
     assert client.tenant not in cluster.send_request("GET", "/metrics")
     with pytest.raises(urllib.error.HTTPError, match="403"):
         send_request("GET", f"{cluster.urls[0]}/v1/tenant-metrics", client.create_token("read"))
+
+
+def test_new_holder_of_a_name_does_not_see_the_tokens_of_the_deleted_tenant(cluster, client):
+    client.create_token("read", label="old")
+    client.delete_tenant(destroy_history=True)
+    with connect_with(cluster, client.create_token("read", label="new"), client.tenant) as reader:
+        assert [token.label for token in reader.list_tokens()] == ["new"]
+    assert sorted(token.label for token in client.list_tokens()) == ["new", "old"]

@@ -149,6 +149,10 @@ impl Session {
                     Error::new(ErrorCode::DataCorrupt, format!("token {}: {error}", item.key))
                 })?;
             let state = settings.get_tenant_state(Tenant::from_stored_name(&summary.tenant));
+            // The name may have belonged to another customer before its deletion.
+            if item.txid < state.deletion_txid.0 && self.authorize_all_tenants().is_err() {
+                continue;
+            }
             summary.is_revoked = generation < state.token_generation
                 || settings.revoked_tokens.contains_key(&summary.token_id);
             if request.token_id.as_ref().is_none_or(|id| *id == summary.token_id) {

@@ -97,7 +97,7 @@ impl Session {
         self.find_incarnation(Tenant::from_stored_name(&claims.tenant)).map(drop)
     }
 
-    /// Fails if the token is of an earlier generation, and so perhaps of an earlier incarnation.
+    /// Fails if the token is of another generation, and so perhaps of another incarnation.
     fn find_incarnation(&self, tenant: Tenant<'_>) -> Result<u32> {
         let state = self.get_state().find_tenant_state(tenant).unwrap_or_default();
         match &self.principal {
@@ -107,6 +107,14 @@ impl Session {
                 let id = &claims.token_id;
                 let message = format!("token {id} was revoked with all tokens of tenant {tenant}");
                 Err(Error::new(ErrorCode::Unauthenticated, message))
+            }
+            Principal::Tenant(claims)
+                if claims.generation > state.token_generation && claims.tenant == tenant.name =>
+            {
+                let id = &claims.token_id;
+                Err(Error::unavailable(format!(
+                    "token {id} is newer than this node's state of tenant {tenant}"
+                )))
             }
             _ => Ok(state.incarnation),
         }

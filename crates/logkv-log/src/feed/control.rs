@@ -104,6 +104,7 @@ async fn stop_serving(shared: &Shared, lost_log: KnownLog) {
     shared.write_link.send_replace(None);
     // A read above the committed txid needs a sequencer.
     shared.committed_txid.store(0, Ordering::Release);
+    shared.settings_txid.store(0, Ordering::Release);
     std::future::pending().await
 }
 

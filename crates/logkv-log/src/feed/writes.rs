@@ -370,7 +370,9 @@ async fn serve_lane(shared: &Shared, lane: &WriteLane, link: Option<Link>) -> io
             lane.state.lock().send_backlog(shared);
             let replies: Vec<WriteReply> = receiver.receive().await?.0;
             let txids = replies.iter().filter_map(|(_, outcome)| match outcome {
-                WriteOutcome::Committed(commit) => Some(commit.txid),
+                WriteOutcome::Committed(commit) | WriteOutcome::Added(commit, _) => {
+                    Some(commit.txid)
+                }
                 _ => None,
             });
             if let Some(txid) = txids.max() {

@@ -71,7 +71,7 @@ async fn sequencers_acknowledge_nothing_on_an_older_copy_until_the_objects_retur
 #[tokio::test(start_paused = true)]
 async fn node_does_not_follow_sequencers_that_started_on_an_older_copy() {
     // The new epoch is above, equal to and below the node's.
-    for handoff_count in 0..3 {
+    for (handoff_count, has_barrier) in (0..3).flat_map(|count| [(count, false), (count, true)]) {
         let store = Store::new(handoff_count);
         let (active, standby, node) = store.start_cluster().await;
         let mut acknowledged = node.put_keys("copied", 5).await;
@@ -81,6 +81,9 @@ async fn node_does_not_follow_sequencers_that_started_on_an_older_copy() {
             sleep_ms(3000).await;
         }
         let lost_txid = node.put_key("lost").await;
+        if has_barrier {
+            node.client.request_barrier().await;
+        }
         [active.host, standby.host].iter().for_each(|host| host.kill_process());
         sleep_ms(500).await;
         replace_objects(&store, "", copy).await;

@@ -212,7 +212,11 @@ impl Cluster {
             use ControlRecord::{AssignIndexer, ChangeSettings, CreateStore, SplitShard};
             matches!(
                 record,
-                CreateStore { .. } | AssignIndexer(..) | SplitShard(..) | ChangeSettings(_)
+                CreateStore { .. }
+                    | AssignIndexer(..)
+                    | SplitShard(..)
+                    | ChangeSettings(_)
+                    | ControlRecord::RecordClock(_)
             )
         };
         if !{ records }.any(is_in_view) {
