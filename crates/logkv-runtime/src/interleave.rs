@@ -95,7 +95,8 @@ impl<F: Future> Future for Attempt<F> {
         let is_nested = IS_IN_ATTEMPT.replace(true);
         let poll = self.project().future.poll(&mut Context::from_waker(waker));
         IS_IN_ATTEMPT.set(is_nested);
-        let has_ended_turn = poll.is_pending() && HAS_ENDED_TURN.get();
+        // An `interleave` inside the future sets the flag too, but any other caller would not poll again.
+        let has_ended_turn = poll.is_pending() && is_interleaved(context) && HAS_ENDED_TURN.get();
         HAS_ENDED_TURN.set(has_sibling_ended_turn || has_ended_turn);
         match poll {
             Poll::Ready(output) => Poll::Ready(Some(output)),
