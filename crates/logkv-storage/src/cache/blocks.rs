@@ -103,12 +103,15 @@ impl<T: Clone> BlockTable<T> {
         self.newest_use
     }
 
-    /// Returns whether a missing block is worth storing. One that `is_expected` to be read soon needs no
-    /// earlier miss.
-    pub fn admit_block(&mut self, key: BlockKey, owner: Owner, is_expected: bool) -> bool {
-        !self.blocks.contains_key(&key)
-            && (self.blocks.len() < self.block_limit
-                || self.select_victim(owner).is_some() && (is_expected || self.record_miss(key)))
+    pub fn contains_block(&self, key: BlockKey) -> bool {
+        self.blocks.contains_key(&key)
+    }
+
+    /// Records a miss of the blocks of `object` with `indexes`, and returns whether they are worth storing.
+    pub fn admit_blocks(&mut self, object: u64, indexes: Range<u64>, owner: Owner) -> bool {
+        self.blocks.len() < self.block_limit
+            || self.select_victim(owner).is_some()
+                && indexes.filter(|index| self.record_miss((object, *index))).count() > 0
     }
 
     /// Evicts until one more block of `owner` fits, and returns whether it does.
@@ -187,8 +190,8 @@ mod tests {
     ) -> usize {
         let owner = Owner { is_history, requester: Some(tenant) };
         let miss_block = |index: &u64| {
-            let is_admitted =
-                table.admit_block((tenant, *index), owner, false) && table.evict_for_block(owner);
+            let is_admitted = table.admit_blocks(tenant, *index..index + 1, owner)
+                && table.evict_for_block(owner);
             is_admitted.then(|| table.insert_block((tenant, *index), owner, (), now)).is_some()
         };
         indexes.filter(miss_block).count()

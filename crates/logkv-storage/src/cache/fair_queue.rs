@@ -3,6 +3,9 @@
 //! A tenant with N reads waiting among T tenants starts its next one after about (N + 1) × T others. If
 //! that takes longer than [`MAX_QUEUE_DELAY`], the read is refused. So the tenant with the longest queue
 //! is refused first, and one with none waits for at most one read of each other tenant.
+//!
+//! That estimate is from the reads that have ended, so it misses a tier that has just stalled. The time for
+//! which the next tenant has waited for its turn shows that.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -16,6 +19,9 @@ use crate::BucketError;
 
 /// A get of history waits for two requests in turn, and each takes up to 200 ms of its second.
 pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
+/// A tenant that waits this long for one turn has its reads refused. They would otherwise fill their
+/// clients' pipelines, and so delay the reads from memory.
+const TURN_TIMEOUT: Duration = Duration::from_millis(600);
 /// A scan requests all its values at once, and could never succeed if it were refused because of its
 /// own requests. So a tenant's queue accepts everything for this long after it starts, unless the
 /// other tenants take longer than that between two of its turns.
@@ -41,35 +47,56 @@ pub(super) fn get_requester() -> Requester {
     TENANT_HASH.try_with(|hash| *hash).ok()
 }
 
+struct Waiter {
+    arrival: Instant,
+    is_refusable: bool,
+    /// Dropping it refuses the read.
+    sender: oneshot::Sender<Permit>,
+}
+
 struct State {
     permit_count: usize,
     held_count: usize,
     mean_hold_time_s: f64,
-    /// Each with its arrival. Invariant: no queue is empty.
-    waiters: BTreeMap<Requester, VecDeque<(Instant, oneshot::Sender<Permit>)>>,
-    /// The keys of `waiters`, in the order of their turns.
-    turns: VecDeque<Requester>,
+    /// Invariant: no queue is empty.
+    waiters: BTreeMap<Requester, VecDeque<Waiter>>,
+    /// The keys of `waiters` in the order of their turns, each with the start of its wait for that turn.
+    turns: VecDeque<(Requester, Instant)>,
 }
 
 impl State {
     fn can_start_in_time(&self, requester: Requester, now: Instant) -> bool {
+        if self.turns.front().is_some_and(|(_, start)| now - *start > MAX_QUEUE_DELAY) {
+            return false;
+        }
         let own = self.waiters.get(&requester);
         let turn_time = Duration::from_secs_f64(self.mean_hold_time_s / self.permit_count as f64);
         let turn_count = (own.map_or(0, VecDeque::len) + 1) * self.turns.len();
         turn_time.mul_f64(turn_count as f64) <= MAX_QUEUE_DELAY
-            || own.is_some_and(|own| now - own[0].0 < BURST_DURATION)
+            || own.is_some_and(|own| now - own[0].arrival < BURST_DURATION)
                 && turn_time * (self.turns.len() as u32 - 1) < BURST_DURATION
     }
 
-    fn take_next_waiter(&mut self) -> Option<oneshot::Sender<Permit>> {
-        let requester = self.turns.pop_front()?;
+    /// Calls `serve_queue` with the queue of the next tenant.
+    fn take_turn<T>(
+        &mut self,
+        now: Instant,
+        serve_queue: impl FnOnce(&mut VecDeque<Waiter>) -> T,
+    ) -> Option<T> {
+        let (requester, _) = self.turns.pop_front()?;
         let own = self.waiters.get_mut(&requester)?;
-        let (_, waiter) = own.pop_front()?;
+        let output = serve_queue(own);
         match own.is_empty() {
             true => drop(self.waiters.remove(&requester)),
-            false => self.turns.push_back(requester),
+            false => self.turns.push_back((requester, now)),
         }
-        Some(waiter)
+        Some(output)
+    }
+
+    fn refuse_overdue_reads(&mut self, now: Instant) {
+        while self.turns.front().is_some_and(|(_, start)| now - *start > TURN_TIMEOUT) {
+            self.take_turn(now, |own| own.retain(|waiter| !waiter.is_refusable));
+        }
     }
 }
 
@@ -89,14 +116,20 @@ pub(super) struct Permit {
 /// A position in a [`FairQueue`].
 pub(super) enum Ticket {
     Granted(Permit),
-    Waiting(oneshot::Receiver<Permit>),
+    /// With the name of the tier.
+    Waiting(oneshot::Receiver<Permit>, &'static str),
+}
+
+fn record_refusal(tier: &'static str) -> BucketError {
+    metrics::counter!("logkv_cache_refusals_total", "tier" => tier).increment(1);
+    BucketError::QueueFull(tier)
 }
 
 impl Ticket {
-    pub async fn wait_for_permit(self) -> Permit {
+    pub async fn wait_for_permit(self) -> Result<Permit, BucketError> {
         match self {
-            Self::Granted(permit) => permit,
-            Self::Waiting(permit) => permit.await.expect("the held permits keep the queue alive"),
+            Self::Granted(permit) => Ok(permit),
+            Self::Waiting(permit, tier) => permit.await.map_err(|_| record_refusal(tier)),
         }
     }
 }
@@ -136,26 +169,28 @@ impl FairQueue {
             state.held_count += 1;
             return Ok(Ticket::Granted(Permit { queue: self.clone(), start: now }));
         }
-        if is_refusable && requester.is_some() && !state.can_start_in_time(requester, now) {
-            metrics::counter!("logkv_cache_refusals_total", "tier" => self.tier).increment(1);
-            return Err(BucketError::QueueFull(self.tier));
+        state.refuse_overdue_reads(now);
+        let is_refusable = is_refusable && requester.is_some();
+        if is_refusable && !state.can_start_in_time(requester, now) {
+            return Err(record_refusal(self.tier));
         }
         let (own, (sender, receiver)) =
             (state.waiters.entry(requester).or_default(), oneshot::channel());
-        state.turns.extend(own.is_empty().then_some(requester));
-        own.push_back((now, sender));
-        Ok(Ticket::Waiting(receiver))
+        state.turns.extend(own.is_empty().then_some((requester, now)));
+        own.push_back(Waiter { arrival: now, is_refusable, sender });
+        Ok(Ticket::Waiting(receiver, self.tier))
     }
 
     fn grant_permits(self: &Arc<Self>, mut state: MutexGuard<'_, State>, start: Instant) {
+        state.refuse_overdue_reads(start);
         while state.held_count < state.permit_count
-            && let Some(waiter) = state.take_next_waiter()
+            && let Some(Some(Waiter { sender, .. })) = state.take_turn(start, VecDeque::pop_front)
         {
-            if !waiter.is_closed() {
+            if !sender.is_closed() {
                 state.held_count += 1;
                 // If the waiter is cancelled meanwhile, this drops the permit, which takes the lock.
                 let permit = Permit { queue: self.clone(), start };
-                MutexGuard::unlocked(&mut state, || drop(waiter.send(permit)));
+                MutexGuard::unlocked(&mut state, || drop(sender.send(permit)));
             }
         }
     }

@@ -253,7 +253,7 @@ impl CachedObject {
     }
 
     /// Joins a fetch that covers `range`, or starts one of the blocks of `range` and of `read_ahead_bytes` from its start.
-    /// Returns the offset of its bytes too.
+    /// If those would not be stored, it fetches only `range`. Returns the offset of its bytes too.
     fn start_block_fetch(
         self: &Arc<Self>,
         cache: &Arc<ObjectCache>,
@@ -277,20 +277,29 @@ impl CachedObject {
         let ticket = (priority == Priority::Foreground).then(enqueue).transpose()?;
         let fetch_end = range.end.max(range.start + read_ahead_bytes.unwrap_or(0));
         let indexes = cache.get_block_indexes(&(range.start..fetch_end.min(self.get_size())));
-        let [start, end] = [indexes.start, indexes.end]
-            .map(|index| self.get_size().min(index * cache.block_size_bytes));
+        let is_expected = read_ahead_bytes.is_some() || residency == Residency::Pinned;
+        let is_admitted =
+            is_expected || cache.blocks.lock().admit_blocks(self.id, indexes.clone(), owner);
+        let get_offset = |index| self.get_size().min(index * cache.block_size_bytes);
+        let [start, end] = match is_admitted {
+            true => [indexes.start, indexes.end].map(get_offset),
+            false => [range.start, range.end],
+        };
         let (download, outcome) = fetches.add_fetch((start, end), priority);
-        let (object, task_cache, is_read_ahead) =
-            (self.clone(), cache.clone(), read_ahead_bytes.is_some());
+        let (object, task_cache) = (self.clone(), cache.clone());
         cache.environment.spawn(async move {
             let Download { key, sender, priorities } = download;
             let result = object.download_blocks(&task_cache, start..end, priorities, ticket).await;
-            // Until the blocks are stored, further readers get the same result.
-            drop(sender.send(result.clone()));
-            if let Ok(Some(bytes)) = result {
-                object.store_blocks(&task_cache, indexes, bytes, (owner, is_read_ahead)).await;
+            let end_fetch = || object.state.fetches.lock().in_flight.remove(&key);
+            if is_admitted && let Ok(Some(bytes)) = result.clone() {
+                // Until the blocks are stored, further readers get the same result.
+                drop(sender.send(result));
+                object.store_blocks(&task_cache, indexes, bytes, owner).await;
+                end_fetch();
+            } else {
+                end_fetch();
+                drop(sender.send(result));
             }
-            object.state.fetches.lock().in_flight.remove(&key);
         });
         Ok((start, outcome))
     }
@@ -303,7 +312,8 @@ impl CachedObject {
         ticket: Option<Ticket>,
     ) -> FetchResult {
         let download = async {
-            let _permit = OptionFuture::from(ticket.map(Ticket::wait_for_permit)).await;
+            let _permit =
+                OptionFuture::from(ticket.map(Ticket::wait_for_permit)).await.transpose()?;
             self.download_range(cache, range, priorities).await
         };
         let completion = self.state.completion.notified();
@@ -331,13 +341,13 @@ impl CachedObject {
         }
     }
 
-    /// Stores those of the blocks with `indexes`, which are `bytes`, that the table admits.
+    /// Stores those of the blocks with `indexes`, which are `bytes`, that are missing.
     async fn store_blocks(
         &self,
         cache: &Arc<ObjectCache>,
         indexes: Range<u64>,
         bytes: Bytes,
-        (owner, is_read_ahead): (Owner, bool),
+        owner: Owner,
     ) {
         let (limits, id) = (&cache.downloads, self.id);
         let permit = limits.unwritten_block_bytes.try_acquire_many(bytes.len() as u32);
@@ -349,9 +359,8 @@ impl CachedObject {
             let start = ((index - indexes.start) * cache.block_size_bytes) as usize;
             (index, bytes.slice(start..bytes.len().min(start + cache.block_size_bytes as usize)))
         };
-        let is_admitted =
-            |index: &u64| cache.blocks.lock().admit_block((id, *index), owner, is_read_ahead);
-        let blocks: Vec<_> = indexes.clone().filter(is_admitted).map(get_block).collect();
+        let is_missing = |index: &u64| !cache.blocks.lock().contains_block((id, *index));
+        let blocks: Vec<_> = indexes.clone().filter(is_missing).map(get_block).collect();
         if blocks.is_empty() {
             return;
         }

@@ -1,8 +1,10 @@
 //! The handle of one object, and its reads from memory and from the disk.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use bytes::Bytes;
@@ -20,6 +22,9 @@ use crate::{BucketError, Priority};
 /// A disk transfers this much in the time of one small read. An object moves to memory once its reads
 /// have cost as much as reading all of it.
 const DISK_READ_COST_BYTES: u64 = 16 << 10;
+/// An index is a small share of the bytes that it locates, and saves as many requests as all of those. So
+/// it stays this many times longer after its last read.
+const INDEX_LIFETIME_FACTOR: u32 = 16;
 
 /// What an object is to the node. An object is evicted only for one of the same or a later variant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -125,8 +130,12 @@ impl CachedObject {
         self.state.is_index.store(true, Relaxed);
     }
 
+    pub(super) fn is_index(&self) -> bool {
+        self.state.is_index.load(Relaxed)
+    }
+
     pub(super) fn is_current_index(&self) -> bool {
-        self.state.is_index.load(Relaxed) && self.get_residency() >= Residency::Current
+        self.is_index() && self.get_residency() >= Residency::Current
     }
 
     /// Caches an object that this process is uploading. Blocks.
@@ -226,8 +235,12 @@ impl CachedObject {
                 self.discard_corrupt_bytes(&cache, &range);
             }
             let fetch = Box::pin(self.fetch_range(&cache, &range, priority, stores_blocks));
-            if let Some(bytes) = fetch.await? {
-                return decode(bytes).ok_or_else(create_error);
+            match fetch.await {
+                Ok(Some(bytes)) => return decode(bytes).ok_or_else(create_error),
+                Ok(None) => {}
+                // The node's own read had joined a tenant's fetch.
+                Err(BucketError::QueueFull(_)) if get_requester().is_none() => {}
+                Err(error) => return Err(error),
             }
         }
     }
@@ -256,7 +269,7 @@ impl CachedObject {
         let (is_bulk, mut _permit) = (priority > Priority::Foreground, None);
         if !is_bulk && !self.disk.is_in_memory() {
             let ticket = cache.disk_queue.take_ticket(get_requester(), true)?;
-            _permit = Some(ticket.wait_for_permit().await);
+            _permit = Some(ticket.wait_for_permit().await?);
             let read_count = self.state.disk_read_count.fetch_add(1, Relaxed) + 1;
             if read_count.is_multiple_of(self.size_bytes.div_ceil(DISK_READ_COST_BYTES))
                 && cache.fits_in_memory(self)
@@ -307,6 +320,12 @@ impl CachedObject {
             *last_use = now;
         }
         *last_use
+    }
+
+    /// Among objects with one residency, that with the lowest rank is evicted first.
+    pub(super) fn get_eviction_rank(&self, now: Instant) -> (Reverse<Duration>, bool) {
+        let divisor = if self.is_index() { INDEX_LIFETIME_FACTOR } else { 1 };
+        (Reverse((now - self.get_last_use(now)) / divisor), self.is_index())
     }
 
     pub(super) fn get_cache(&self) -> Result<Arc<ObjectCache>, BucketError> {

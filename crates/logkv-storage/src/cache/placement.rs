@@ -216,7 +216,7 @@ impl ObjectCache {
         kept_bytes + object.get_size() <= self.memory_limit_bytes.load(Relaxed)
     }
 
-    /// Evicts history first and indexes last. What is current or in use moves to the disk.
+    /// Evicts history first and indexes last. What is current, an index or in use moves to the disk.
     pub(super) fn evict_from_memory(&self) {
         let get_excess = || {
             let limit_bytes = self.memory_limit_bytes.load(Relaxed);
@@ -229,13 +229,14 @@ impl ObjectCache {
         let mut candidates = self.list_memory_objects();
         candidates.sort_by_cached_key(|object| {
             let residency = object.get_residency().min(Residency::Current);
-            (residency, object.is_current_index(), object.get_last_use(now))
+            (residency, object.is_current_index(), object.get_eviction_rank(now))
         });
         for object in candidates.iter().take_while(|_| get_excess() > 0) {
             let residency = object.get_residency();
-            let is_in_use = now - object.get_last_use(now) < IDLE_TIME;
+            let is_valuable = object.is_index() || now - object.get_last_use(now) < IDLE_TIME;
             if let Some(bytes) = object.memory_copy.load_full()
-                && (residency > Residency::History || residency == Residency::History && is_in_use)
+                && (residency > Residency::History
+                    || residency == Residency::History && is_valuable)
             {
                 self.store_on_disk(object, &bytes, None, residency);
             }
@@ -279,7 +280,8 @@ impl ObjectCache {
                 && residency <= max_residency
                 && (residency < Residency::Pinned || object.is_in_memory())
         });
-        candidates.sort_by_cached_key(|object| (object.get_residency(), object.get_last_use(now)));
+        candidates
+            .sort_by_cached_key(|object| (object.get_residency(), object.get_eviction_rank(now)));
         for object in candidates.iter().take_while(|_| self.get_object_disk_size() > limit_bytes) {
             self.discard_disk_copy(object);
         }

@@ -310,6 +310,22 @@ async fn memory_tier_is_bounded_and_keeps_only_current_objects_on_disk() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn index_of_the_history_outlasts_newer_values_but_not_forever() {
+    for (index_idle_time_s, expected) in [(20, "acd"), (2000, "bcd")] {
+        let fixture = Fixture::new().await;
+        let index = fixture.get_object("a");
+        index.mark_as_index();
+        for (name, idle_time_s) in [("a", index_idle_time_s), ("b", 10), ("c", 10), ("d", 0)] {
+            fixture.read_object(name).await;
+            // A pass records the time of each use.
+            fixture.cache.evict_objects();
+            tokio::time::sleep(Duration::from_secs(idle_time_s)).await;
+        }
+        assert_eq!(fixture.list_complete_objects(), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn other_users_cannot_read_the_cache() {
     let fixture = Fixture::new().await;
     fixture.read_object("a").await;

@@ -7,7 +7,9 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use logkv_runtime::try_without_waiting;
 use logkv_storage::testing::{Fault, TestBucket};
-use logkv_storage::{BucketError, CacheConfig, ObjectCache, Priority, Residency, charge_tenant};
+use logkv_storage::{
+    BucketClient, BucketError, CacheConfig, ObjectCache, Priority, Residency, charge_tenant,
+};
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -17,6 +19,7 @@ const OBJECT_BYTES: u64 = 1 << 20;
 
 /// A cache without capacity, in which each read misses another block.
 struct Fixture {
+    client: BucketClient,
     bucket: Arc<TestBucket>,
     cache: Arc<ObjectCache>,
     next_offset: AtomicU64,
@@ -46,8 +49,8 @@ impl Fixture {
             memory_capacity_bytes: 0,
             chunk_size_bytes: 1,
         };
-        let cache = ObjectCache::open(client, config);
-        Self { bucket, cache, next_offset: 0.into(), throttled_count, _directory }
+        let cache = ObjectCache::open(client.clone(), config);
+        Self { client, bucket, cache, next_offset: 0.into(), throttled_count, _directory }
     }
 
     /// Returns the read's latency, or `None` if it is refused.
@@ -127,6 +130,30 @@ async fn neither_one_large_scan_nor_the_nodes_own_reads_are_refused() {
     };
     let (scan, own) = futures::join!(charge_tenant(1, read_blocks()), read_later);
     assert!(scan.iter().chain(&own).all(Option::is_some));
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_a_sudden_slowdown_leaves_in_the_queue_are_refused() {
+    let fixture = Fixture::new(4000.0, u64::MAX).await;
+    let object = fixture.cache.get_object("History", OBJECT_BYTES);
+    let read_byte = |offset| object.read(offset..offset + 1, Priority::Foreground, Some);
+    let read_as_tenant = async |tenant| {
+        let start = Instant::now();
+        let outcome = charge_tenant(tenant, read_byte(tenant)).await;
+        matches!(outcome, Err(BucketError::QueueFull(_))).then(|| start.elapsed())
+    };
+    let read_later = async {
+        fixture.client.set_request_budget(10.0);
+        sleep(Duration::from_millis(300)).await;
+        assert_eq!(read_as_tenant(2000).await, Some(Duration::ZERO));
+        sleep(Duration::from_millis(400)).await;
+        read_as_tenant(2001).await
+    };
+    let (refusals, joined, _) =
+        futures::join!(join_all((0..1000).map(read_as_tenant)), read_byte(999), read_later);
+    // The first 600 were in flight.
+    assert_eq!(refusals[600..], [Some(Duration::from_millis(700)); 400]);
+    assert_eq!(joined.unwrap(), [0][..]);
 }
 
 #[tokio::test(start_paused = true)]
