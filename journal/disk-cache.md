@@ -71,5 +71,5 @@ On virtual time, the adaptive rate uses 80-83% of a bucket's limit over a minute
 
 ## Open
 
-- `state_on_disk` asks for more reads than this disk makes. A refused scan wastes the reads that it has made, so admission for a whole read should help, as should a row cache with frequency-based admission.
+- `state_on_disk` asks for more reads than this disk makes. A refused scan wastes the reads that it has made, so admission for a whole read should help.
 - The rate grows only while the token bucket is empty. If a miss takes over 150 ms on average, the limit on misses in flight binds first, which would explain the starved run.

@@ -47,3 +47,27 @@ On a cluster, the tail's lookup and the row's still took 1.14 cores at multiple 
 Appending a version ends the key's row, at 0.07 cores. The first read after a write goes to the tail and replaces the row. Trimming renews ended rows, but
 only for speed: the cache no longer depends on it for right answers. The costs are a table of our own, and CLOCK instead of the library's scan-resistant
 eviction; scans and replays do not insert rows.
+
+## Admission by frequency and size
+
+With 10 million keys on three nodes of 512 MiB, the disk could not make the reads that the rows missed ([disk-cache.md](disk-cache.md)). Hit ratios need no
+quiet machine, so the policies were compared in a model of the table: one node's third of the tenants, the peak mix's skew and value sizes, 10 million gets and no writes.
+The figures are percent of the second 5 million gets, and in parentheses of the second million, which is about the second 20 s at multiple 0.25. They are not from a cluster.
+
+| Policy, each with the previous changes | 154 MiB, as on that node | 256 MiB | 320 MiB |
+|---|---|---|---|
+| CLOCK with one bit | 44.5 (44.9) | 51.9 (52.7) | 55.3 (56.0) |
+| A counter up to 15 | 46.6 (46.7) | 54.1 (53.8) | 57.5 (56.6) |
+| Admission at the second miss | 49.7 (50.1) | 56.5 (55.4) | 59.7 (57.3) |
+| A row pays for its size at each pass | 55.0 (52.0) | 61.5 (55.7) | 64.4 (57.4) |
+| **Admission once the misses pay for one pass, with 4 credits per read** | 57.0 (51.4) | 63.4 (54.9) | 66.2 (56.8) |
+| The same with 2 credits | 57.8 (49.1) | 63.9 (53.2) | 66.1 (55.4) |
+| Ideal, by frequency | 55.5 | 62.1 | 65.1 |
+| Ideal, by frequency per byte | 60.5 | 67.3 | 70.3 |
+
+That is 23% fewer misses in the same memory. A frequency sketch, as in TinyLFU, would cost each hit a second cache line. It was not needed: with
+values of 1 KiB, five of a set's six ways are free, and their tags can remember misses. The counters fit in the set's spare bytes.
+Rows below about 256 bytes fill every way first, so they are always admitted, and replace the row with the fewest credits.
+
+The expected 73% was a wrong guess. It is for a cache of 14% of the keys, but rows get 30% of a node's memory, and each takes 1,280 bytes for a value of 1,024.
+Giving them the objects' memory was rejected by an estimate: key files take about 40 bytes per version, and a get whose block is not in memory reads the disk twice.

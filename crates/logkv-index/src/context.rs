@@ -81,7 +81,10 @@ pub struct IndexContext {
     pub(crate) cache: Arc<ObjectCache>,
     pub(crate) config: IndexConfig,
     pub(crate) parts: PartCache,
+    /// The current version of each key.
     pub(crate) rows: RowCache,
+    /// What as-of gets and scans have read, so that neither evicts a current row.
+    pub(crate) past_rows: RowCache,
     pub(crate) read_aheads: ReadAheadTable,
     /// Limits the images that are built at once, each of which buffers several files.
     pub(crate) image_permits: Semaphore,
@@ -90,11 +93,15 @@ pub struct IndexContext {
 impl IndexContext {
     /// Creates the memory caches.
     pub fn new(bucket: BucketClient, cache: Arc<ObjectCache>, config: IndexConfig) -> Arc<Self> {
-        let part_capacity_bytes = config.memory_size_bytes / 5 * 2;
+        let past_capacity_bytes = config.memory_size_bytes / 10;
+        let part_capacity_bytes = config.memory_size_bytes / 10 * 3;
+        let row_capacity_bytes =
+            config.memory_size_bytes - part_capacity_bytes - past_capacity_bytes;
         Arc::new(Self {
             environment: bucket.get_environment().with_pool(ThreadPool::Stream),
             parts: PartCache::new(part_capacity_bytes),
-            rows: RowCache::new(config.memory_size_bytes - part_capacity_bytes),
+            rows: RowCache::new(row_capacity_bytes),
+            past_rows: RowCache::new(past_capacity_bytes),
             read_aheads: ReadAheadTable::new(config.memory_size_bytes),
             image_permits: Semaphore::new(MAX_CONCURRENT_IMAGES),
             bucket,
@@ -119,11 +126,12 @@ impl IndexContext {
 
     /// Removes the cached rows of each tenant whose stored name `is_removed`. It visits every row.
     pub fn remove_tenant_rows(&self, is_removed: impl Fn(&str) -> bool) {
-        self.rows.remove_tenants(is_removed);
+        self.rows.remove_tenants(&is_removed);
+        self.past_rows.remove_tenants(is_removed);
     }
 
     /// Returns the memory that the caches use.
     pub fn get_memory_size(&self) -> u64 {
-        self.parts.get_size() + self.rows.get_size()
+        self.parts.get_size() + self.rows.get_size() + self.past_rows.get_size()
     }
 }

@@ -113,6 +113,12 @@ impl Run {
         start + self.meta.key_files[start..start + count].partition_point(is_before)
     }
 
+    /// Returns whether a lookup of `position` needs no request to the bucket, and may find an entry.
+    pub async fn has_cached_key_file(&self, position: (&[u8], Txid)) -> bool {
+        let file = self.key_files.get(self.find_key_file(position).await);
+        file.is_some_and(|file| file.object.is_complete())
+    }
+
     /// Returns false if no version of a key is at or below a txid.
     pub async fn may_contain(
         &self,

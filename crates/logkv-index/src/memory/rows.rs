@@ -1,11 +1,15 @@
-//! The current version of the keys that were read recently, each with the txids at which it is visible.
+//! The versions that are read most often, each with the txids at which it is visible.
 //!
 //! A hit needs neither the tail nor its lock, and touches one set of the table and one row. A batch
 //! prefetches both, which the caches of libraries do not allow (journal/row-cache.md).
 //!
 //! Invariant: of the versions that a replica has appended, none is between a row's `txid` and its
-//! `next_txid`. The replica inserts a row while it holds the lock of the tail from which it took
+//! `next_txid`. The replica inserts a current row while it holds the lock of the tail from which it took
 //! `next_txid`, and lowers `next_txid` after it adds a version to the tail, before that is committed.
+//!
+//! A row earns *credits* when it is read, and pays for its size whenever eviction passes it. A way without
+//! a row is a *ghost*, which collects the credits of a key's misses. A full cache admits a row only if
+//! those pay for one pass.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -23,8 +27,12 @@ use crate::shard::VisibleVersion;
 const MAX_VALUE_BYTES: usize = 16 << 10;
 /// A set then fills one cache line.
 const WAY_COUNT: usize = 6;
-/// The table has a way for each row of this size.
+/// The table has a way for each row of this size, and a row pays a credit for each multiple of it.
 const SMALL_ROW_BYTES: u64 = 256;
+/// Fewer credits reach a slightly higher hit ratio, but take longer to follow a change of the traffic.
+const CREDITS_PER_READ: u8 = 4;
+/// The cache is full with less than this share free, so that one eviction does not suspend the admission.
+const FREE_SHARE_DIVISOR: u64 = 64;
 /// Sets are allocated in groups when they are first used, so an idle node has none.
 const SETS_PER_GROUP: usize = 1024;
 
@@ -52,9 +60,8 @@ impl Row {
         seed == key.seed && key.matches(&self.0.slice[..usize::from(key_length)])
     }
 
-    /// The allocator rounds a size up by an eighth on average.
     fn get_weight(&self) -> u64 {
-        size_of_val(&*self.0) as u64 * 9 / 8 + 8
+        compute_weight(self.0.slice.len())
     }
 
     fn into_version(self) -> VisibleVersion {
@@ -68,6 +75,17 @@ impl Row {
     }
 }
 
+/// Returns the memory of a row with `length` bytes of key and value. The allocator rounds a size up by an
+/// eighth on average.
+fn compute_weight(length: usize) -> u64 {
+    (size_of::<([usize; 2], RowHeader)>() + length) as u64 * 9 / 8
+}
+
+/// Returns the credits that a pass of the eviction takes from a row with `weight`.
+fn compute_cost(weight: u64) -> u8 {
+    weight.div_ceil(SMALL_ROW_BYTES).try_into().unwrap_or(u8::MAX)
+}
+
 impl AsRef<[u8]> for Row {
     fn as_ref(&self) -> &[u8] {
         &self.0.slice
@@ -77,10 +95,9 @@ impl AsRef<[u8]> for Row {
 #[derive(Default)]
 struct Ways {
     rows: [Option<Row>; WAY_COUNT],
-    /// The low byte of each row's hash.
+    /// The low byte of the hash of each row or ghost.
     tags: [u8; WAY_COUNT],
-    /// A bit for each row that was read since an eviction last passed it.
-    used_mask: u8,
+    credits: [u8; WAY_COUNT],
 }
 
 impl Ways {
@@ -90,19 +107,36 @@ impl Ways {
         ways.filter_map(|way| Some((way, self.rows[way].as_ref()?)))
     }
 
-    fn find_row(&self, key: &RowKey<'_>) -> Option<(usize, &Row)> {
-        self.iterate_candidates(key.hash).find(|(_, row)| row.matches(key))
+    fn find_row(
+        &self,
+        key: &RowKey<'_>,
+        is_selected: impl Fn(&RowHeader) -> bool,
+    ) -> Option<(usize, &Row)> {
+        let mut candidates = self.iterate_candidates(key.hash);
+        candidates.find(|(_, row)| is_selected(row.get_header()) && row.matches(key))
     }
 
-    /// Returns a free way, or else one that was not read recently.
-    fn select_way(&mut self, hash: u64) -> usize {
-        let is_unused = |way: &usize| self.used_mask & 1 << way == 0;
-        let way = self.rows.iter().position(Option::is_none);
-        let way = way.or_else(|| (0..WAY_COUNT).find(is_unused));
-        way.unwrap_or_else(|| {
-            self.used_mask = 0;
-            hash as usize % WAY_COUNT
-        })
+    fn record_read(&mut self, way: usize) {
+        self.credits[way] = self.credits[way].saturating_add(CREDITS_PER_READ);
+    }
+
+    /// Returns the way of the ghost of `hash`, and the row that a new ghost replaced.
+    fn record_miss(&mut self, hash: u64) -> (usize, Option<Row>) {
+        let is_ghost = |way: &usize| self.rows[*way].is_none() && self.tags[*way] == hash as u8;
+        if let Some(way) = (0..WAY_COUNT).find(is_ghost) {
+            self.record_read(way);
+            return (way, None);
+        }
+        let way = (0..WAY_COUNT)
+            .map(|offset| (offset + usize::from(hash as u8)) % WAY_COUNT)
+            .min_by_key(|way| (self.rows[*way].is_some(), self.credits[*way]))
+            .expect("a set has ways");
+        (self.tags[way], self.credits[way]) = (hash as u8, 0);
+        if self.rows[way].is_some() {
+            // Small rows fill the table before the capacity, so that no pass takes their credits.
+            self.credits = self.credits.map(|credits| credits.saturating_sub(1));
+        }
+        (way, self.rows[way].take())
     }
 }
 
@@ -110,7 +144,7 @@ impl Ways {
 #[repr(align(64))]
 struct Set(Mutex<Ways>);
 
-/// A set-associative table. It stays within its capacity by the CLOCK algorithm.
+/// A set-associative table. It stays within its capacity by a generalized CLOCK algorithm.
 pub(crate) struct RowCache {
     groups: Box<[OnceLock<Box<[Set]>>]>,
     set_count: usize,
@@ -198,11 +232,12 @@ impl RowCache {
 
     fn use_row<T>(&self, key: &RowKey<'_>, at: Txid, use_row: impl FnOnce(&Row) -> T) -> Option<T> {
         let mut ways = self.find_set(key.hash)?.lock();
-        let (way, row) = ways.find_row(key)?;
-        let RowHeader { txid, next_txid, .. } = row.get_header();
-        let output = (txid.0..next_txid.load(Relaxed)).contains(&at.0).then(|| use_row(row));
-        ways.used_mask |= 1 << way;
-        output
+        let is_visible =
+            |header: &RowHeader| (header.txid.0..header.next_txid.load(Relaxed)).contains(&at.0);
+        let (way, row) = ways.find_row(key, is_visible)?;
+        let output = use_row(row);
+        ways.record_read(way);
+        Some(output)
     }
 
     /// Returns whether a row that may have `hash` has a later version at or below `txid`.
@@ -214,23 +249,52 @@ impl RowCache {
     /// Ends the row of `key` at `txid`, which has a later version.
     pub fn record_version(&self, key: &RowKey<'_>, txid: Txid) {
         let Some(set) = self.find_set(key.hash) else { return };
-        if let Some((_, row)) = set.lock().find_row(key) {
+        if let Some((_, row)) = set.lock().find_row(key, |_| true) {
             row.get_header().next_txid.fetch_min(txid.0, Relaxed);
         }
     }
 
-    /// Makes `version`, which is visible below `next_txid`, the row of `key`.
-    pub fn insert_version(
+    /// Offers `version`, which is visible below `next_txid`, as the only row of `key`.
+    pub fn insert_version(&self, key: &RowKey<'_>, version: &VisibleVersion, next_txid: Txid) {
+        self.insert_row(key, version, next_txid, |_| true);
+    }
+
+    /// Offers `version`, which is visible through the committed txid `at`, beside the other rows of `key`.
+    pub fn insert_past_version(&self, key: &RowKey<'_>, version: &VisibleVersion, at: Txid) {
+        self.insert_row(key, version, Txid(at.0 + 1), |header| header.txid == version.0);
+    }
+
+    fn insert_row(
         &self,
         key: &RowKey<'_>,
         (txid, value): &VisibleVersion,
         next_txid: Txid,
+        is_replaced: impl Fn(&RowHeader) -> bool,
     ) {
         let suffix = value.as_deref().unwrap_or_default();
         if suffix.len() > MAX_VALUE_BYTES {
             return;
         }
-        let encoded_key = key.encode();
+        let (encoded_key, index) = (key.encode(), self.get_set_index(key.hash));
+        let weight = compute_weight(encoded_key.len() + suffix.len());
+        let create_group =
+            || (0..SETS_PER_GROUP.min(self.set_count)).map(|_| Set::default()).collect();
+        let group = self.groups[index / SETS_PER_GROUP].get_or_init(create_group);
+        let mut ways = group[index % SETS_PER_GROUP].0.lock();
+        let way = match ways.find_row(key, is_replaced) {
+            Some((way, _)) => way,
+            None => {
+                let (way, evicted) = ways.record_miss(key.hash);
+                self.release_row(evicted);
+                let limit_bytes = self.capacity_bytes - self.capacity_bytes / FREE_SHARE_DIVISOR;
+                if self.get_size() + weight > limit_bytes
+                    && ways.credits[way] < compute_cost(weight)
+                {
+                    return;
+                }
+                way
+            }
+        };
         let header = RowHeader {
             seed: key.seed,
             txid: *txid,
@@ -240,18 +304,7 @@ impl RowCache {
         };
         let row = Row(ThinArc::from_header_and_slice(header, &[&encoded_key, suffix].concat()));
         // Adding first keeps the counter from going below zero.
-        self.counters.size_bytes.fetch_add(row.get_weight(), Relaxed);
-        let index = self.get_set_index(key.hash);
-        let create_group =
-            || (0..SETS_PER_GROUP.min(self.set_count)).map(|_| Set::default()).collect();
-        let group = self.groups[index / SETS_PER_GROUP].get_or_init(create_group);
-        let mut ways = group[index % SETS_PER_GROUP].0.lock();
-        let way = ways.find_row(key).map(|(way, _)| way).unwrap_or_else(|| {
-            let way = ways.select_way(key.hash);
-            ways.used_mask &= !(1 << way);
-            way
-        });
-        ways.tags[way] = key.hash as u8;
+        self.counters.size_bytes.fetch_add(weight, Relaxed);
         let previous = ways.rows[way].replace(row);
         drop(ways);
         self.release_row(previous);
@@ -275,15 +328,18 @@ impl RowCache {
         }
     }
 
-    /// Removes rows that were not read since the last pass, until the rest are within the capacity.
+    /// Removes the rows that cannot pay for a pass, until the rest are within the capacity.
     fn evict_rows(&self) {
         while self.get_size() > self.capacity_bytes {
             let index = self.counters.clock_index.fetch_add(1, Relaxed) % self.set_count;
             let Some(set) = self.get_set(index) else { continue };
-            let mut ways = set.lock();
-            let used_mask = std::mem::take(&mut ways.used_mask);
-            for way in (0..WAY_COUNT).filter(|way| used_mask & 1 << way == 0) {
-                self.release_row(ways.rows[way].take());
+            let Ways { rows, credits, .. } = &mut *set.lock();
+            for (row, credits) in rows.iter_mut().zip(credits) {
+                match row.as_ref().map(|row| compute_cost(row.get_weight())) {
+                    None => *credits /= 2,
+                    Some(cost) if cost <= *credits => *credits -= cost,
+                    Some(_) => self.release_row(row.take()),
+                }
             }
         }
     }
@@ -322,6 +378,44 @@ mod tests {
         cache.remove_tenants(|name| name == "acme");
         let found = [key, successor_key].map(|key| cache.find_version(&key, Txid(5)).is_some());
         assert_eq!((found, cache.get_size()), ([false, true], size_bytes));
+    }
+
+    #[test]
+    fn past_rows_of_one_key_answer_only_the_txids_that_reads_have_covered() {
+        let (cache, key) = (RowCache::new(1 << 20), create_key(1, b"a"));
+        for (txid, at) in [(2, 3), (6, 6), (2, 4)] {
+            cache.insert_past_version(&key, &(Txid(txid), None), Txid(at));
+        }
+        let find_txid = |at| cache.find_version(&key, Txid(at)).map_or(0, |(txid, _)| txid.0);
+        assert_eq!([1, 2, 3, 4, 5, 6, 7].map(find_txid), [0, 2, 2, 2, 0, 6, 0]);
+    }
+
+    #[test]
+    fn frequent_keys_survive_single_reads_and_are_replaced_by_new_frequent_keys() {
+        for value_size_bytes in [16, 1000] {
+            let cache = RowCache::new(1 << 20);
+            let version = (Txid(1), Some(vec![7; value_size_bytes].into()));
+            let read_key = |index: &u32| {
+                let bytes = index.to_le_bytes();
+                let is_hit = cache.find_version(&create_key(1, &bytes), Txid(1)).is_some();
+                if !is_hit {
+                    cache.insert_version(&create_key(1, &bytes), &version, Txid::MAX);
+                }
+                is_hit
+            };
+            let mut single_reads = 1_000_000..;
+            for first_index in (0..6000).step_by(600) {
+                let mut hit_count = 0;
+                for _ in 0..100 {
+                    assert_eq!(single_reads.by_ref().take(1000).filter(read_key).count(), 0);
+                    hit_count = (first_index..first_index + 600).filter(read_key).count();
+                }
+                assert!(
+                    hit_count > 500,
+                    "{hit_count} hits from {first_index}, {value_size_bytes} B"
+                );
+            }
+        }
     }
 
     #[test]

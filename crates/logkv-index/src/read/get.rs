@@ -1,7 +1,7 @@
 //! The read of one key.
 
-use futures::TryStreamExt;
 use futures::stream::FuturesOrdered;
+use futures::{FutureExt, TryStreamExt};
 use logkv_protocol::{Result, Tenant, Txid};
 use logkv_runtime::{interleave, try_without_waiting, wait_for_prefetch, wait_for_value};
 use logkv_storage::{BucketError, Priority};
@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::ShardIndex;
 use crate::layer::{Run, SortKey, StoredValue, prefetch_extents};
 use crate::memory::RowKey;
-use crate::shard::{ReadError, VisibleVersion, Window};
+use crate::shard::{ReadError, View, VisibleVersion, Window};
 
 /// A value and the transaction that wrote it.
 pub type Version = logkv_protocol::v1::Version;
@@ -35,14 +35,14 @@ impl ShardIndex {
         tenant: Tenant<'_>,
         key: &[u8],
         at: Txid,
-        admit_value: impl Fn(usize) -> Result<(), ReadError> + Copy,
+        admit_value: impl Fn(usize) -> Result<(), ReadError> + Copy + Send + Sync,
     ) -> Result<Option<Version>> {
         let key = self.create_row_key(tenant, key);
         let (txid, value) = match self.context.rows.find_version(&key, at) {
             Some(version) => version,
             None => {
-                Box::pin(self.retry_read(|| self.read_version(tenant, &key, at, admit_value)))
-                    .await?
+                // Erasing the type keeps the callers' futures within the compiler's recursion limit.
+                self.retry_read(|| self.read_version(tenant, &key, at, admit_value)).boxed().await?
             }
         };
         Ok(value.map(|value| Version { value, txid: txid.0, ttl_ms: 0 }))
@@ -86,9 +86,31 @@ impl ShardIndex {
             }
             contents.get_view()?
         };
-        let (window, watermark) =
-            (view.load_window(&self.context, at).await?, view.manifest.get_watermark());
-        let version = match find_in_window(&window, &SortKey::new(tenant, key.key), at).await? {
+        let (sort_key, watermark) = (SortKey::new(tenant, key.key), view.manifest.get_watermark());
+        if at < watermark {
+            return self.read_past_version(&view, (key, &sort_key), at, &admit_value).await;
+        }
+        let version = self.read_layers(&view, &sort_key, at, &admit_value).await?;
+        // The lock keeps the watermark from changing, and so the tail from being trimmed past it.
+        if let Some(contents) = partition.try_read()
+            && contents.view.as_ref().is_some_and(|view| view.manifest.get_watermark() == watermark)
+        {
+            let (_, next_txid) = contents.tail.find_versions_around(key, at);
+            self.cache_version(&contents, key, &version, next_txid);
+        }
+        Ok(version)
+    }
+
+    /// Reads a key from the window that holds `at`.
+    pub(super) async fn read_layers(
+        &self,
+        view: &View,
+        sort_key: &[u8],
+        at: Txid,
+        admit_value: &impl Fn(usize) -> Result<(), ReadError>,
+    ) -> Result<VisibleVersion, ReadError> {
+        let window = view.load_window(&self.context, at).await?;
+        Ok(match find_in_window(&window, sort_key, at).await? {
             Some((txid, Some(StoredValue::InSource(read)))) => {
                 admit_value(read.extent.length as usize)?;
                 prefetch_extents([read].into_iter()).await;
@@ -96,17 +118,8 @@ impl ShardIndex {
             }
             Some((txid, Some(StoredValue::Loaded(value)))) => (txid, Some(value)),
             Some((txid, None)) => (txid, None),
-            None => (view.manifest.get_image_txid(), None),
-        };
-        // The lock keeps the watermark from changing, and so the tail from being trimmed past it.
-        if at >= watermark
-            && let Some(contents) = partition.try_read()
-            && contents.view.as_ref().is_some_and(|view| view.manifest.get_watermark() == watermark)
-        {
-            let (_, next_txid) = contents.tail.find_versions_around(key, at);
-            self.cache_version(&contents, key, &version, next_txid);
-        }
-        Ok(version)
+            None => (view.manifest.get_image_txid().min(at), None),
+        })
     }
 }
 

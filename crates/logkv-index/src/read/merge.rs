@@ -114,25 +114,30 @@ impl ShardIndex {
         Ok(Snapshot { window, tail_rows, tail_end, at })
     }
 
-    /// Replaces `value`, which `txid` wrote, with its row, if that is in the row cache.
+    /// Replaces `value`, which `txid` wrote, with its row, if that is cached.
     pub(super) fn substitute_cached_value(
         &self,
         (tenant, key): (Tenant<'_>, &[u8]),
         txid: Txid,
         value: &mut StoredValue<'_>,
     ) {
-        // An image's values are adjacent, so one read returns them all for less than their lookups.
-        // A value in memory costs less than its lookup too.
-        if let StoredValue::InSource(ExtentRead { source, .. }) = value
-            && source.has_transactions()
-            && !source.object.is_in_memory()
-            && let Some((row_txid, Some(bytes))) =
-                self.context.rows.find_version(&self.create_row_key(tenant, key), txid)
+        if is_worth_caching(value)
+            && let key = self.create_row_key(tenant, key)
+            && let Some((row_txid, Some(bytes))) = (self.context.rows.find_version(&key, txid))
+                .or_else(|| self.context.past_rows.find_version(&key, txid))
             && row_txid == txid
         {
             *value = StoredValue::Loaded(bytes);
         }
     }
+}
+
+/// An image's values are adjacent, so one read returns them all for less than their lookups. A value in
+/// memory costs less than its lookup too.
+pub(super) fn is_worth_caching(value: &StoredValue<'_>) -> bool {
+    let is_scattered =
+        |ExtentRead { source, .. }| source.has_transactions() && !source.object.is_in_memory();
+    value.get_read().is_some_and(is_scattered)
 }
 
 /// Reads the values that are not loaded yet.

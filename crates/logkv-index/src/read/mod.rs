@@ -10,6 +10,7 @@ mod get;
 mod history;
 mod matches;
 mod merge;
+mod past;
 mod read_ahead;
 mod scan;
 mod tenants;

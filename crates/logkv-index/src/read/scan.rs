@@ -5,12 +5,14 @@
 
 use logkv_protocol::limits::{DEFAULT_PAGE_ROWS, PAGE_SIZE_BYTES};
 use logkv_protocol::v1::Entry;
-use logkv_protocol::{Result, Txid};
+use logkv_protocol::{Result, Tenant, Txid};
 use logkv_runtime::prefetch_value;
 use logkv_storage::BucketError;
 use tokio::sync::MutexGuard;
 
-use super::merge::{Deletes, KeyMerger, RangeQuery, Row, Snapshot, Step, convert_key, read_values};
+use super::merge::{
+    Deletes, KeyMerger, RangeQuery, Row, Snapshot, Step, convert_key, is_worth_caching, read_values,
+};
 use crate::layer::{SortKey, StoredValue, parse_sort_key, prefetch_extents};
 use crate::shard::{DeadRange, LiveSpan, ReadError};
 use crate::{Direction, ShardIndex};
@@ -55,15 +57,6 @@ impl PartialPage {
 
     fn is_full(&self, limit: usize) -> bool {
         self.get_row_count() == limit || self.size_bytes >= PAGE_SIZE_BYTES
-    }
-
-    /// Reads `values`, which belong to the last items.
-    async fn fill_values(&mut self, values: Vec<StoredValue<'_>>) -> Result<(), BucketError> {
-        let values = read_values(values).await?;
-        let first_index = self.page.items.len() - values.len();
-        let items = self.page.items[first_index..].iter_mut();
-        items.zip(values).for_each(|(item, value)| item.value = value);
-        Ok(())
     }
 }
 
@@ -124,13 +117,37 @@ impl ShardIndex {
                     (partial.page.next_start.as_deref(), partial.size_bytes);
                 observe_merge(MergedPage { next_start, size_bytes, values: &values });
             }
-            partial.fill_values(values).await?;
+            self.fill_values(query.tenant, &mut partial.page.items, values).await?;
             if is_last {
                 break;
             }
             tail_row_count = (query.limit - partial.get_row_count()).saturating_add(1);
         }
         Ok(partial.page)
+    }
+
+    /// Reads `values`, which belong to the last of `items`, and offers the costly ones to the past rows.
+    async fn fill_values(
+        &self,
+        tenant: Tenant<'_>,
+        items: &mut [Entry],
+        values: Vec<StoredValue<'_>>,
+    ) -> Result<(), BucketError> {
+        let first_index = items.len() - values.len();
+        let items = &mut items[first_index..];
+        let offered_indexes: Vec<_> =
+            (0..values.len()).filter(|index| is_worth_caching(&values[*index])).collect();
+        let values = read_values(values).await?;
+        items.iter_mut().zip(values).for_each(|(item, value)| item.value = value);
+        for item in offered_indexes.into_iter().map(|index| &items[index]) {
+            let (key, txid) = (self.create_row_key(tenant, item.key.as_bytes()), Txid(item.txid));
+            self.context.past_rows.insert_past_version(
+                &key,
+                &(txid, Some(item.value.clone())),
+                txid,
+            );
+        }
+        Ok(())
     }
 
     /// Only the scan that holds `guard` extends an unfinished dead range. The others wait, and then

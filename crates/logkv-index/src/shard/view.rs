@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use logkv_protocol::limits::MAX_BATCH_GET_BYTES;
 use logkv_protocol::{Error, ErrorCode, HashRange, Result, Txid};
-use logkv_runtime::{prefetch_value, wait_for_prefetch, wait_for_value};
+use logkv_runtime::{end_attempt, prefetch_value, wait_for_prefetch, wait_for_value};
 use logkv_storage::{BucketError, MAX_QUEUE_DELAY, Priority};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -158,10 +158,12 @@ impl View {
             .cloned();
         let mut closed = known.unwrap_or_else(|| root.clone());
         while closed.level > 0 {
+            end_attempt().await;
             closed = find_match(&closed.read_list(&bucket).await?)?;
         }
         let cell = self.use_cell(root.name, closed);
         let load = async || {
+            end_attempt().await;
             let meta = cell.closed.read_window(&bucket).await?;
             Ok::<_, BucketError>(Arc::new(Window::open(context, &meta, &[])))
         };

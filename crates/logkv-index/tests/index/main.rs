@@ -5,6 +5,7 @@ mod cost;
 mod diffs;
 mod faults;
 mod fixture;
+mod past_reads;
 mod properties;
 mod ranges;
 mod shapes;

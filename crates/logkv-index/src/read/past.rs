@@ -1,0 +1,61 @@
+//! Gets below the watermark, whose layers may be only in the bucket.
+
+use logkv_protocol::Txid;
+use logkv_runtime::{end_attempt, try_without_waiting};
+use logkv_storage::Priority;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::ShardIndex;
+use crate::layer::StoredValue;
+use crate::memory::RowKey;
+use crate::shard::{ReadError, View, VisibleVersion};
+
+impl ShardIndex {
+    /// Tries the past rows, the layers in memory, the current image and the other layers, in that order.
+    /// Only a version that had to be waited for becomes a past row.
+    pub(super) async fn read_past_version(
+        &self,
+        view: &View,
+        (key, sort_key): (&RowKey<'_>, &[u8]),
+        at: Txid,
+        admit_value: &impl Fn(usize) -> Result<(), ReadError>,
+    ) -> Result<VisibleVersion, ReadError> {
+        if let Some(version) = self.context.past_rows.find_version(key, at) {
+            return Ok(version);
+        }
+        let read_layers = || self.read_layers(view, sort_key, at, admit_value);
+        if let Some(outcome) = try_without_waiting(read_layers()).await {
+            return outcome;
+        }
+        end_attempt().await;
+        let version = match Box::pin(read_current_image(view, sort_key, at, admit_value)).await? {
+            Some(version) => version,
+            None => Box::pin(read_layers()).await?,
+        };
+        self.context.past_rows.insert_past_version(key, &version, at);
+        Ok(version)
+    }
+}
+
+/// Returns the version of a key in the open window's image, if that is cached and is also the version at
+/// `at` in a closed window. An image keeps each version's txid, so one at or below `at` has not changed since.
+async fn read_current_image(
+    view: &View,
+    sort_key: &[u8],
+    at: Txid,
+    admit_value: &impl Fn(usize) -> Result<(), ReadError>,
+) -> Result<Option<VisibleVersion>, ReadError> {
+    let closed_txids = view.manifest.get_oldest_txid()..view.manifest.get_image_txid();
+    let (image, position) = (&view.target_window.runs[0], (sort_key, at));
+    if !closed_txids.contains(&at) || !image.has_cached_key_file(position).await {
+        return Ok(None);
+    }
+    Ok(match image.find_version(position, xxh3_64(sort_key)).await? {
+        Some((txid, Some(StoredValue::Loaded(value)))) => Some((txid, Some(value))),
+        Some((txid, Some(StoredValue::InSource(read)))) if read.source.object.is_complete() => {
+            admit_value(read.extent.length as usize)?;
+            Some((txid, Some(read.read(Priority::Foreground).await?)))
+        }
+        _ => None,
+    })
+}

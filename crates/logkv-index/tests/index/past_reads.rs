@@ -1,0 +1,86 @@
+//! The requests that reads of closed windows take.
+
+use logkv_protocol::Txid;
+use logkv_protocol::v1::Mutation;
+use logkv_runtime::Environment;
+
+use crate::fixture::{
+    Fixture, TENANT, create_put, create_query, create_small_config, create_value, format_key,
+};
+use crate::support::platform::run_on_virtual_time;
+
+const VALUE_BYTES: usize = 500;
+
+/// Txid N + 1 writes key N up to 2,000, and from then on overwrites the even keys in turn. Key 1 is deleted
+/// in the middle. Several windows close after that.
+async fn create_history(environment: &Environment) -> Fixture {
+    let fixture = Fixture::start(environment, create_small_config()).await;
+    let create_write = |serial| {
+        let key = format_key(if serial < 2000 { serial } else { serial * 2 % 2000 });
+        create_put(TENANT, key, create_value(serial, VALUE_BYTES))
+    };
+    fixture.write_range(0..10_000, create_write).await;
+    fixture.store.commit_writes(&[(TENANT.into(), vec![Mutation::delete(format_key(1))])]);
+    fixture.write_range(10_001..60_000, create_write).await;
+    fixture.wait_until_indexed().await;
+    fixture
+}
+
+#[test]
+fn current_image_answers_only_for_keys_that_have_not_changed_since() {
+    run_on_virtual_time(1, async |environment| {
+        let fixture = create_history(&environment).await;
+        let node = fixture.start_node(1 << 30, create_small_config());
+        fixture.advance_time(5).await;
+        node.bucket.take_counts();
+        let assert_value = async |serial, at, expected: Option<u64>| {
+            let value = node.get_value(TENANT, &format_key(serial), Txid(at)).await.unwrap();
+            assert_eq!(
+                value,
+                expected.map(|seed| create_value(seed, VALUE_BYTES)),
+                "{serial} at {at}"
+            );
+        };
+        for serial in (3..2000).step_by(2) {
+            assert_value(serial, 3000, Some(serial)).await;
+        }
+        assert_eq!(node.bucket.take_counts().get_count, 0);
+        // The second round reads the past rows.
+        for _ in 0..2 {
+            assert_value(1, 3000, Some(1)).await;
+            assert_value(1, 10_001, None).await;
+            assert_value(1, 10_000, Some(1)).await;
+            assert_value(999, 999, None).await;
+            assert_value(999, 1000, Some(999)).await;
+            assert_value(10, 2005, Some(10)).await;
+            assert_value(10, 2006, Some(2005)).await;
+        }
+    });
+}
+
+#[test]
+fn readers_of_a_few_snapshots_share_rows_and_fetch_only_their_values() {
+    run_on_virtual_time(2, async |environment| {
+        let fixture = create_history(&environment).await;
+        let node = fixture.start_node(0, create_small_config());
+        let read_snapshots = async |first_serial: u64| {
+            for at in [3000, 4000, 5000] {
+                for serial in (first_serial..2000).step_by(20) {
+                    let value = node.get_value(TENANT, &format_key(serial), Txid(at)).await;
+                    assert_eq!(
+                        value.unwrap().unwrap(),
+                        create_value(at - 1000 + serial / 2, VALUE_BYTES)
+                    );
+                }
+                let scan =
+                    node.get_index(TENANT).scan(create_query(TENANT, 20), Txid(at), "", false);
+                assert_eq!(scan.await.unwrap().items[4].value, create_value(at - 998, VALUE_BYTES));
+            }
+            node.bucket.take_counts().read_bytes as usize
+        };
+        assert!(read_snapshots(0).await > 300 * VALUE_BYTES);
+        assert_eq!(read_snapshots(0).await, 0);
+        // The blocks of keys are in memory now.
+        assert_eq!(read_snapshots(22).await, 3 * 99 * VALUE_BYTES);
+    });
+}

@@ -1,0 +1,39 @@
+# The cost of reading the past
+
+## The problem
+
+Every as-of get in a closed window that was not cached took a request for a block of keys and one for the value, each of at least 16 KiB. That was so even
+if the key had not changed since, or if another reader of the same snapshot had just read it and the block had not been admitted.
+
+## The changes
+
+The counts are from `tests/index/past_reads.rs`, with values of 500 bytes.
+
+| Change | Its own gain |
+|---|---|
+| A get first looks in the open window's image, if that is cached | 999 gets of unchanged keys take no request |
+| Past rows, in a table of their own | Repeating 300 gets and 3 scans at three snapshots takes no request, on a node without a disk |
+| A miss whose block would not be admitted fetches only its range | 500 bytes per value instead of 16 or 32 KiB |
+| Key files of closed windows stay 16 times longer than values | Not measured. They are an estimated 4% of the bytes with values of 1 KiB |
+
+| Option that was not built | Reason |
+|---|---|
+| Looking in the whole open window | A key that has changed since the image is then a miss, although the image has its version |
+| Looking in the image before the closed window | With a short retention, closed windows are in memory, and every as-of get of a changed key would search twice |
+| Past rows in the table of the current ones | Frequent reads of history would evict the current state |
+| Keying past rows by snapshot | A version's txid range also serves every snapshot between its txid and the one that was read |
+| Evicting all of history's values before any of its key files | Old key files would fill the cache, and the window that has just closed would lose its values at once |
+
+A past row ends at the txid of the read that found it, because the next version may be in a run that the read did not visit.
+Its 10% of the memory came from the decoded parts, so the current rows keep theirs.
+
+## Failures
+
+- The first version hung. `try_without_waiting` took the flag that an inner `interleave` had left set for the end of a turn, and returned `Pending` to a caller that never polled again.
+- In one run on an overloaded machine, before these changes, the disk made about 1,000 reads/s. Only 0.7% of the gets succeeded, some after 30 s, and 14% of the writes.
+  The disk's queue admits 200 ms of reads by its estimate, which starts at 128,000 a second, and it never refused a read that it had admitted. So it could
+  hold over a minute of them. It now also watches how long the next tenant has waited for its turn. The run was not repeated, so that cause is an inference.
+
+## Open
+
+Scans of the past do not use the current image.
