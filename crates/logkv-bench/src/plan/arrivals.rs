@@ -203,7 +203,10 @@ impl Arrivals {
             .map_or(0, |period| mix_bits(scheduled_us / convert_to_us(period)) as u32);
         let key = population.choose_key(group.keys, key_count, shift, random);
         let age_us = group.age.map(|age| {
-            random.random_range(convert_to_us(age)..=convert_to_us(group.max_age.unwrap_or(age)))
+            let age_us = random
+                .random_range(convert_to_us(age)..=convert_to_us(group.max_age.unwrap_or(age)));
+            let period_us = group.snapshot_period.map_or(1, convert_to_us);
+            age_us + scheduled_us.saturating_sub(age_us) % period_us
         });
         let action = match group.kind {
             OperationKind::Write => {

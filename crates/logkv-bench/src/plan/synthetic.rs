@@ -68,7 +68,10 @@ pub fn plan_workload(workload: &Workload, arguments: &LoadArguments, seed: u64) 
             u64::from(count) * u64::from(data.version_count) + u64::from(count_deleted(data, count))
         })
         .sum();
-    let ages = (workload.operations.iter().map(|group| group.max_age.or(group.age)))
+    let get_max_age = |group: &OperationGroup| {
+        Some(group.max_age.or(group.age)?.saturating_add(group.snapshot_period.unwrap_or_default()))
+    };
+    let ages = (workload.operations.iter().map(get_max_age))
         .chain(workload.watches.iter().map(|group| group.age))
         .chain(workload.replays.iter().map(|group| Some(group.age)));
     let plan_thread = |thread: usize| {

@@ -29,6 +29,9 @@ pub struct OperationGroup {
     /// If set, each read's age is uniform from `age` to this.
     #[serde(with = "crate::workload::duration_text")]
     pub max_age: Option<Duration>,
+    /// If set, each read's time is rounded down to a multiple of this, so that reads share snapshots.
+    #[serde(with = "crate::workload::duration_text")]
+    pub snapshot_period: Option<Duration>,
     /// The time to live of an expiring write.
     #[serde(with = "crate::workload::duration_text")]
     pub ttl: Option<Duration>,
@@ -56,6 +59,7 @@ impl Default for OperationGroup {
             max_key_count: None,
             age: None,
             max_age: None,
+            snapshot_period: None,
             ttl: None,
             hot_set_period: None,
             from: Duration::ZERO,

@@ -78,6 +78,10 @@ impl OperationGroup {
         ensure!(is_read || self.age.is_none(), "{} needs a get or a scan", get_field("age"));
         let is_ordered = self.max_age.is_none() || self.age.is_some() && self.age <= self.max_age;
         ensure!(is_ordered, "{} needs an age that is not above it", get_field("max_age"));
+        if let Some(period) = self.snapshot_period {
+            ensure!(self.age.is_some(), "{} needs an age", get_field("snapshot_period"));
+            check_range(&get_field("snapshot_period"), period, PERIODS)?;
+        }
         let is_valid_choice = match self.keys {
             KeyChoice::Absent => self.kind == OperationKind::Get,
             KeyChoice::New => self.kind == OperationKind::Write,
