@@ -32,7 +32,9 @@ Its 10% of the memory came from the decoded parts, so the current rows keep thei
 - The first version hung. `try_without_waiting` took the flag that an inner `interleave` had left set for the end of a turn, and returned `Pending` to a caller that never polled again.
 - In one run on an overloaded machine, before these changes, the disk made about 1,000 reads/s. Only 0.7% of the gets succeeded, some after 30 s, and 14% of the writes.
   The disk's queue admits 200 ms of reads by its estimate, which starts at 128,000 a second, and it never refused a read that it had admitted. So it could
-  hold over a minute of them. It now also watches how long the next tenant has waited for its turn. The run was not repeated, so that cause is an inference.
+  hold over a minute of them. It now refuses the reads of a tenant that waits 600 ms for a turn. That cause is an inference.
+- Also refusing new reads once a turn took 200 ms raised a busy tenant's worst latency from under 0.7 to 1.8 s, on virtual time. Presumably the queue then drained, and
+  admitted that tenant's burst. It was removed.
 
 ## Open
 

@@ -26,7 +26,7 @@ use crate::shard::VisibleVersion;
 /// A larger value is read from its layer, at a cost that is small beside that of sending it.
 const MAX_VALUE_BYTES: usize = 16 << 10;
 /// A set then fills one cache line.
-const WAY_COUNT: usize = 6;
+const WAY_COUNT: usize = 5;
 /// The table has a way for each row of this size, and a row pays a credit for each multiple of it.
 const SMALL_ROW_BYTES: u64 = 256;
 /// Fewer credits reach a slightly higher hit ratio, but take longer to follow a change of the traffic.

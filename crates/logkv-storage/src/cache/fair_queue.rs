@@ -66,9 +66,6 @@ struct State {
 
 impl State {
     fn can_start_in_time(&self, requester: Requester, now: Instant) -> bool {
-        if self.turns.front().is_some_and(|(_, start)| now - *start > MAX_QUEUE_DELAY) {
-            return false;
-        }
         let own = self.waiters.get(&requester);
         let turn_time = Duration::from_secs_f64(self.mean_hold_time_s / self.permit_count as f64);
         let turn_count = (own.map_or(0, VecDeque::len) + 1) * self.turns.len();

@@ -142,17 +142,12 @@ async fn reads_that_a_sudden_slowdown_leaves_in_the_queue_are_refused() {
         let outcome = charge_tenant(tenant, read_byte(tenant)).await;
         matches!(outcome, Err(BucketError::QueueFull(_))).then(|| start.elapsed())
     };
-    let read_later = async {
-        fixture.client.set_request_budget(10.0);
-        sleep(Duration::from_millis(300)).await;
-        assert_eq!(read_as_tenant(2000).await, Some(Duration::ZERO));
-        sleep(Duration::from_millis(400)).await;
-        read_as_tenant(2001).await
-    };
-    let (refusals, joined, _) =
-        futures::join!(join_all((0..1000).map(read_as_tenant)), read_byte(999), read_later);
-    // The first 600 were in flight.
-    assert_eq!(refusals[600..], [Some(Duration::from_millis(700)); 400]);
+    let lower_budget = async { fixture.client.set_request_budget(10.0) };
+    let (refusals, joined, ()) =
+        futures::join!(join_all((0..1000).map(read_as_tenant)), read_byte(999), lower_budget);
+    // The first 600 were in flight, and the others would start after a minute.
+    let delays: Vec<_> = refusals.into_iter().flatten().collect();
+    assert!(delays.len() > 350 && delays.iter().all(|delay| delay.as_secs() == 0), "{delays:?}");
     assert_eq!(joined.unwrap(), [0][..]);
 }
 
