@@ -27,6 +27,18 @@ The counts are from `tests/index/past_reads.rs`, with values of 500 bytes.
 A past row ends at the txid of the read that found it, because the next version may be in a run that the read did not visit.
 Its 10% of the memory came from the decoded parts, so the current rows keep theirs.
 
+## On a cluster
+
+One node had 100,000 keys, 1,500 writes/s, a window each 42 s, 100 MiB of memory and 220 MiB of disk. For 20 s, 1,500 gets/s named random points 50 to 70 s ago. The versions before
+and after ran side by side, once, on a machine with 100 to 200 runnable threads on 32 cores. No answer was wrong.
+
+| | Success | p50 | p99 |
+|---|---|---|---|
+| Before | 88% | 553 ms | 9.8 s |
+| After | 100% | 47 ms | 2.7 s |
+
+In both, writes stalled for seconds once those reads began. The suspect is the bucket's stand-in, which starts a blocking task for each GET and had too little CPU.
+
 ## Failures
 
 - The first version hung. `try_without_waiting` took the flag that an inner `interleave` had left set for the end of a turn, and returned `Pending` to a caller that never polled again.

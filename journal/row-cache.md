@@ -66,8 +66,12 @@ The figures are percent of the second 5 million gets, and in parentheses of the 
 | Ideal, by frequency per byte | 60.5 | 67.3 | 70.3 |
 
 That is 23% fewer misses in the same memory. A frequency sketch, as in TinyLFU, would cost each hit a second cache line. It was not needed: with
-values of 1 KiB, five of a set's six ways are free, and their tags can remember misses. The counters fit in the set's spare bytes.
+values of 1 KiB, most of a set's ways are free, and their tags can remember misses. With the counters, a cache line holds five ways instead of the model's six, which lowers 57.0 to 56.9.
 Rows below about 256 bytes fill every way first, so they are always admitted, and replace the row with the fewest credits.
+
+On a cluster at a tenth of one such node (333,000 keys, 51 MiB, 4,600 gets/s and 1,000 writes/s on a real disk), the disk reads per get in seconds 35 to 55 fell
+from 0.57 to 0.49, and a scan of 20 rows added about 4 in both versions. That is one run each, side by side, with six ways. At full size and multiple 0.25 it extrapolates to
+85,000 reads/s instead of 96,000, on a disk that makes 115,000 when nothing is written.
 
 The expected 73% was a wrong guess. It is for a cache of 14% of the keys, but rows get 30% of a node's memory, and each takes 1,280 bytes for a value of 1,024.
 Giving them the objects' memory was rejected by an estimate: key files take about 40 bytes per version, and a get whose block is not in memory reads the disk twice.
