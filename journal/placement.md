@@ -80,5 +80,5 @@ The rest came from both halves getting their manifest and their tail again befor
 | **The feed continues the parent's range, and its replica serves each half until that has caught up** | Chosen. It costs a second copy of the tail for those seconds, and falls back to waiting if the parent lags or loses its connection |
 
 In the simulator, the slowest get around splits takes 4 ms, and 148 ms without the parent. One run of 28 s at multiple 1, with 600,000 keys and
-`--split-size 70MiB`, had a get p99.9 of at most 34 ms in any second, and its slowest get took 237 ms. Its shards were a quarter of the size of those above, and its splits were not counted.
+`--split-size 70MiB`, had a get p99.9 of at most 34 ms in any second, and its slowest get took 237 ms. Its shards were a quarter of the size of those above. Its log was not kept; the same writes on a busy machine caused 11 splits.
 By default a shard splits once for each 8 GiB that it grows.
