@@ -68,6 +68,7 @@ The figures are percent of the second 5 million gets, and in parentheses of the 
 That is 23% fewer misses in the same memory. A frequency sketch, as in TinyLFU, would cost each hit a second cache line. It was not needed: with
 values of 1 KiB, most of a set's ways are free, and their tags can remember misses. With the counters, a cache line holds five ways instead of the model's six, which lowers 57.0 to 56.9.
 Rows below about 256 bytes fill every way first, so they are always admitted, and replace the row with the fewest credits.
+The model breaks ties by the key's hash, so two keys can replace each other forever: a test lost a sixth of its frequent keys that way. The table takes its ways in turn.
 
 On a cluster at a tenth of one such node (333,000 keys, 51 MiB, 4,600 gets/s and 1,000 writes/s on a real disk), the disk reads per get in seconds 35 to 55 fell
 from 0.57 to 0.49, and a scan of 20 rows added about 4 in both versions. That is one run each, side by side, with six ways. At full size and multiple 0.25 it extrapolates to

@@ -98,6 +98,8 @@ struct Ways {
     /// The low byte of the hash of each row or ghost.
     tags: [u8; WAY_COUNT],
     credits: [u8; WAY_COUNT],
+    /// Ways with equal credits are replaced in turn, from this one.
+    next_way: u8,
 }
 
 impl Ways {
@@ -128,10 +130,10 @@ impl Ways {
             return (way, None);
         }
         let way = (0..WAY_COUNT)
-            .map(|offset| (offset + usize::from(hash as u8)) % WAY_COUNT)
+            .map(|offset| (offset + usize::from(self.next_way)) % WAY_COUNT)
             .min_by_key(|way| (self.rows[*way].is_some(), self.credits[*way]))
             .expect("a set has ways");
-        (self.tags[way], self.credits[way]) = (hash as u8, 0);
+        (self.tags[way], self.credits[way], self.next_way) = (hash as u8, 0, way as u8 + 1);
         if self.rows[way].is_some() {
             // Small rows fill the table before the capacity, so that no pass takes their credits.
             self.credits = self.credits.map(|credits| credits.saturating_sub(1));
@@ -411,7 +413,7 @@ mod tests {
                     hit_count = (first_index..first_index + 600).filter(read_key).count();
                 }
                 assert!(
-                    hit_count > 500,
+                    hit_count > 580,
                     "{hit_count} hits from {first_index}, {value_size_bytes} B"
                 );
             }
