@@ -32,8 +32,8 @@ Rejected: delaying the feed until the view arrives, which would add to every wat
 ### Caches
 
 Eviction alone gives no bound. The row cache keeps a row until it is full, and the disk cache's one file keeps freed bytes until it reuses them.
-So a node removes deleted tenants' rows, and zeroes its free space 100 times per retention while a deletion is recent. Zeroing at every eviction
-would double the disk's writes for stores that never delete a tenant.
+So a node removes deleted tenants' rows, and zeroes its free space 100 times per retention, within 1% of its time. At first it did so only after a tenant's deletion,
+but a deleted key needs it too. Zeroing at every eviction would double the disk's writes.
 
 ## Retention
 

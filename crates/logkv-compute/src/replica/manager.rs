@@ -29,7 +29,7 @@ const DEMAND_TIMEOUT: Duration = Duration::from_secs(5);
 /// A shard that is split gets no more manifests, so its tail grows and its layers become garbage.
 const PARENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The output of a compaction has no handle until its commit.
-pub(crate) const MIN_CACHE_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const MIN_CACHE_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The ticks between two progress marks of an idle watch, unless the retention is very short. The
 /// first mark after a transaction takes up to twice as long.
 const PROGRESS_TICK_COUNT: u64 = 20;

@@ -15,7 +15,7 @@ use logkv_protocol::{Error, ErrorCode, Result, Txid};
 use parking_lot::RwLock;
 use tokio::sync::Notify;
 
-pub(crate) use self::manager::{MIN_CACHE_IDLE_TIMEOUT, run_replica_manager};
+pub(crate) use self::manager::run_replica_manager;
 use self::waiters::TxidWaiters;
 use crate::changes::{Dispatcher, SubscriptionEnd};
 

@@ -1,4 +1,4 @@
-//! Removes from this node's caches what eviction alone would leave of deleted tenants.
+//! Removes from this node's caches what eviction alone would leave of deleted tenants and keys.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,41 +8,41 @@ use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_runtime::{Instant, ThreadPool};
 
 use crate::node::NodeState;
-use crate::replica::MIN_CACHE_IDLE_TIMEOUT;
 
 /// A read that passed its checks before a deletion adds its row to the cache within this time.
 const POLL_INTERVAL: Duration = AVAILABILITY_TIMEOUT;
 const DISK_ERASURES_PER_RETENTION: u32 = 100;
-/// The last layer with a deleted tenant expires after 1.1 retentions. A node that has lost the shard by
-/// then discards it one retention later.
-const RETENTIONS_UNTIL_ERASED: u32 = 3;
+/// The least pause after an erasure of the disk, as a multiple of its duration.
+const MIN_PAUSE_MULTIPLE: u32 = 100;
 
 pub(crate) async fn run_cache_erasure(state: Arc<NodeState>) {
     let environment = state.environment.with_pool(ThreadPool::Background);
     let problem = environment.create_problem("cache_disk");
     // The time of the last deletion, as of the previous two polls.
     let mut deletion_times = [None; 2];
-    let mut erasure_instant = None::<Instant>;
+    // Its start and its duration.
+    let mut last_erasure = None::<(Instant, Duration)>;
     loop {
         environment.sleep(POLL_INTERVAL).await;
-        let (settings, now) = (state.log.get_view().settings.clone(), environment.get_instant());
-        let Some(deletion_time) = settings.last_deletion_time else { continue };
-        let retention = settings.retention.max(MIN_CACHE_IDLE_TIMEOUT);
-        if deletion_times[0] != Some(deletion_time) {
+        let settings = state.log.get_view().settings.clone();
+        let deletion_time = settings.last_deletion_time;
+        let interval = settings.retention / DISK_ERASURES_PER_RETENTION;
+        if deletion_times[0] != deletion_time {
             let context = state.index_context.clone();
             let is_deleted =
                 move |name: &str| !settings.is_current_tenant(Tenant::from_stored_name(name));
             environment.run_blocking(move || context.remove_tenant_rows(is_deleted)).await;
         }
-        deletion_times = [deletion_times[1], Some(deletion_time)];
-        let is_recent =
-            state.get_time() - deletion_time < retention.saturating_mul(RETENTIONS_UNTIL_ERASED);
-        let is_due = |last| is_recent && now - last >= retention / DISK_ERASURES_PER_RETENTION;
-        if erasure_instant.is_none_or(is_due) {
+        deletion_times = [deletion_times[1], deletion_time];
+        let now = environment.get_instant();
+        let is_due = |(start, duration): (Instant, Duration)| {
+            now - start >= interval.max(duration * MIN_PAUSE_MULTIPLE)
+        };
+        if last_erasure.is_none_or(is_due) {
             let cache = state.cache.clone();
             let outcome = environment.run_blocking(move || cache.erase_discarded_bytes()).await;
             problem.record_outcome("cannot erase the free bytes of the disk cache", &outcome);
-            erasure_instant = outcome.is_ok().then_some(now);
+            last_erasure = outcome.is_ok().then(|| (now, environment.get_instant() - now));
         }
     }
 }
