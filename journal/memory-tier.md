@@ -62,4 +62,12 @@ Two runs at multiple 1.75 stopped after about 8.5 minutes at the benchmark's res
 it neither as resident nor as available. In 60 s at multiple 1.25, `nr_anon_partially_mapped` rose from 6,530 to 9,479, and the anonymous pages that no process or tmpfs file holds from 3.1 to 5.4 GiB.
 
 So the kernel should reclaim that memory, which was not tested. It also costs speed, since those ranges lose their huge mappings. Never returning pages did not work
-([core-placement.md](core-placement.md)); returning only whole huge pages was not tried.
+([core-placement.md](core-placement.md)).
+
+| Option, one run each at multiple 1.5 to 2 | Partly mapped huge pages | Result |
+|---|---|---|
+| Returning only whole huge pages | 0 | Nearly no purging, and 95% of the heap in huge pages. But nothing counts the parts that stay: the nodes took 57 GiB, and 62 under overload, which is above their hard limit |
+| `muzzy_decay_ms:1000`, so that `MADV_FREE` splits the page first | 3-11 | The nodes took 48 GiB, and purging 0.3-0.4 cores. The purge at the hard limit bypasses it |
+| The same, with a decay of 10 minutes or more | 13-27 | Purging took 1.4 cores. The purging thread returns whatever exceeds the limit of the last epoch, a 200th of the decay, so a longer decay purges more |
+| **A purge hook that calls `MADV_FREE` first** | 0 | Purging takes 0.3 cores, and a third of the heap still loses its huge pages |
+| The same, with a decay of 10 s | | 2.8 cores more in the nodes, and a get p99 of 64 ms instead of 4.2 |

@@ -69,7 +69,7 @@ the node's threads wait for cores, by `/proc/thread-self/schedstat`.
 | The wait of request threads, 64 MB/s | 48-57 MB/s | Far below the target of 200 MB/s. Once request threads had cores of their own they never waited, and the rate was 380-540 MB/s again |
 | **The wait of request and stream threads, 220 MB/s** | 157-166 MB/s | The mean includes small tenants, whose replays are bound by latency |
 
-A limit per node was rejected, since one tenant's thousand replays would starve another's one. Other systems than Linux do not pace.
+A limit per node was rejected, since one tenant's thousand replays would starve another's one. The pacing was later removed, since it gained nothing ([peak-ablations.md](peak-ablations.md)).
 
 ## Idle watches
 
