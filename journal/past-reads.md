@@ -39,6 +39,14 @@ and after ran side by side, once, on a machine with 100 to 200 runnable threads 
 
 In both, writes stalled for seconds once those reads began. The suspect is the bucket's stand-in, which starts a blocking task for each GET and had too little CPU.
 
+One later run on a quiet machine had the rates of `uncached_history.toml`, with ages of 30 to 70 s during its last 28 s. It **fails**, with no wrong answer.
+
+| | Result |
+|---|---|
+| Latest reads, writes and watches | All succeed. Get p99 is 5.8 ms. Write p99 is 514 ms: up to 680 ms in 10 seconds near the start of the as-of reads, and otherwise about 225 |
+| As-of gets; scans | 94% succeed, at a p99 of 1.5 s; 85%, at 2.1 s. Refusals end after about 12 s |
+| The bucket | The nodes' limit grows from 4,000 to 15,800 requests/s, and about 12,000 misses/s remain. It throttled none, so the refusals came before its limit |
+
 ## Failures
 
 - The first version hung. `try_without_waiting` took the flag that an inner `interleave` had left set for the end of a turn, and returned `Pending` to a caller that never polled again.
@@ -50,4 +58,5 @@ In both, writes stalled for seconds once those reads began. The suspect is the b
 
 ## Open
 
-Scans of the past do not use the current image.
+- Scans of the past do not use the current image.
+- Writes slow down while the request rate grows. It is not known whether the stand-in or the nodes cause that.
