@@ -85,7 +85,8 @@ impl FeedCursor {
             return None;
         }
         let (mut steps, head, watermark) = (Vec::new(), feed.get_head(), self.state.watermark);
-        let sends_slices = std::mem::take(&mut self.is_first_update);
+        // After a split, shared writes go to the replicas of the halves, which use them up.
+        let sends_slices = std::mem::take(&mut self.is_first_update) || self.is_split;
         if self.sent_txid.is_none_or(|txid| txid < watermark) {
             steps.push(FeedStep::Message(ShardMessage::Reset(self.state.clone(), head.floor_txid)));
             self.mark = (watermark, watermark);
