@@ -55,3 +55,11 @@ Runs of 25 s on one machine, in this order. Only the first was not warm.
 | New, for 10 minutes | 2 | 97.8% | 4,950, 5,210, 3,870 | 17.4, 8.7 |
 
 The last run stopped at the benchmark's memory reserve after about 2.5 minutes, with 54 GiB in the nodes and 50 on tmpfs. Its generator threads were 99% busy.
+
+The new version's worse overload probably comes from the further pipelines that a busy client opens to a node. Warm runs of 18 s at multiple 2 on one machine:
+
+| Variant | Gets that succeeded | Get p50 / p99, ms | Generator's cores |
+|---|---|---|---|
+| Up to four pipelines, two runs | 89.6%, 92.5% | 371 / 3,470; 58 / 3,540 | 8.7, 8.4 |
+| The same without `TCP_NOTSENT_LOWAT` | 93.8% | 340 / 2,200 | 8.6 |
+| One pipeline | 100% | 2.1 / 127 | 7.3 |
