@@ -56,7 +56,7 @@ Runs of 25 s on one machine, in this order. Only the first was not warm.
 
 The last run stopped at the benchmark's memory reserve after about 2.5 minutes, with 54 GiB in the nodes and 50 on tmpfs. Its generator threads were 99% busy.
 
-The new version's worse overload probably comes from the further pipelines that a busy client opens to a node. Warm runs of 18 s at multiple 2 on one machine:
+The cause of the new version's worse overload is not known. The further pipelines that a blocked client opens appear to amplify it, though 0.1.0 opens them too. Warm runs of 18 s at multiple 2 on one machine:
 
 | Variant | Gets that succeeded | Get p50 / p99, ms | Generator's cores |
 |---|---|---|---|
