@@ -138,7 +138,9 @@ impl Driver {
             tokio::select! {
                 biased;
                 () = &mut tick => {
-                    if senders.record_tick(!self.backlog.is_empty() && self.silent_tick_count == 0, mem::take(&mut received_bytes)) {
+                    let has_backlog = !self.backlog.is_empty() && self.silent_tick_count == 0;
+                    // On loopback the processor is the limit, and more pipelines mean smaller batches.
+                    if is_remote && senders.record_tick(has_backlog, mem::take(&mut received_bytes)) {
                         let open = PipelineStream::open(self.router.connector.clone(), self.node.clone());
                         receivers.opening.get_or_insert(open.boxed());
                     }
@@ -147,7 +149,7 @@ impl Driver {
                 event = receivers.receive_event() => match event {
                     StreamEvent::Received(result) => {
                         let message = self.node.require_message(result)?;
-                        received_bytes += if is_remote { message.len() } else { 0 };
+                        received_bytes += message.len();
                         let batch = decode_responses(&message).map_err(|error| {
                             Error::unavailable(format!("{} sent a malformed batch: {error}", self.node.endpoint))
                         })?;
