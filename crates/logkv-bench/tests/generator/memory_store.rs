@@ -84,7 +84,27 @@ impl Log {
         state
     }
 
-    fn execute_write(&mut self, request: v1::TransactRequest, defect: Defect) -> Result<Outcome> {
+    /// Replaces each add of `request` by a put of its sum, and returns the sums.
+    fn evaluate_adds(&self, request: &mut v1::TransactRequest) -> Vec<v1::AddResult> {
+        let mut results = Vec::new();
+        for mutation in &mut request.mutations {
+            let Some(v1::Add { key, delta, .. }) = mutation.add.take().map(|add| *add) else {
+                continue;
+            };
+            let state = self.replay_state(&request.tenant, self.committed_txid);
+            let text = state.get(&*key).map_or("0", |(value, _)| str::from_utf8(value).unwrap());
+            let value = text.parse::<i64>().unwrap() + delta;
+            *mutation = v1::Mutation::put(&key, value.to_string());
+            results.push(v1::AddResult { key, value });
+        }
+        results
+    }
+
+    fn execute_write(
+        &mut self,
+        mut request: v1::TransactRequest,
+        defect: Defect,
+    ) -> Result<Outcome> {
         let is_false = |condition: &v1::Condition| {
             let state = self.replay_state(&request.tenant, self.committed_txid);
             state.get(condition.key.as_str()).map_or(0, |version| version.1) != condition.txid
@@ -92,6 +112,7 @@ impl Log {
         if defect != Defect::IgnoredCondition && request.conditions.iter().any(is_false) {
             return Err(Error::new(ErrorCode::ConditionFailed, "the key changed"));
         }
+        let results = self.evaluate_adds(&mut request);
         self.committed_txid += 1;
         let txid = self.committed_txid;
         let is_dropped = matches!(defect, Defect::LostWrite | Defect::Refusal)
@@ -104,11 +125,7 @@ impl Log {
         match defect {
             Defect::UnknownOutcome => Err(Error::new(ErrorCode::OutcomeUnknown, "injected")),
             Defect::Refusal | Defect::RefusedWriteApplied => Err(Error::unavailable("injected")),
-            _ => Ok(Outcome::Write(v1::WriteResponse {
-                txid,
-                commit_time_us: 0,
-                results: Vec::new(),
-            })),
+            _ => Ok(Outcome::Write(v1::WriteResponse { txid, commit_time_us: 0, results })),
         }
     }
 
