@@ -18,9 +18,9 @@ BINARY = Path(os.environ.get("LOGKV_TEST_BINARY", TARGET_DIRECTORY / "debug/logk
 TIMEOUT_S = 60
 
 
-def wait_until(get_result, description):
+def wait_until(get_result, description, timeout_s=TIMEOUT_S):
     """Returns the first true result of `get_result`."""
-    deadline = time.monotonic() + TIMEOUT_S
+    deadline = time.monotonic() + timeout_s
     while not (result := get_result()):
         assert time.monotonic() < deadline, f"timed out waiting until {description}"
         time.sleep(0.05)

@@ -53,5 +53,9 @@ def test_deleted_value_leaves_the_bucket_and_the_caches_after_the_retention(tmp_
         snapshots = tmp_path / "bucket/objects/snapshots"
         wait_until(lambda: find_files_containing(snapshots, secret), "a snapshot has the value")
         client.delete("erased")
-        wait_until(lambda: not find_files_containing(tmp_path, secret), "no file has the value")
+        wait_until(
+            lambda: not find_files_containing(tmp_path, secret),
+            "no file has the value",
+            timeout_s=2 + 160,  # The bound of docs/tenants.md for this retention.
+        )
         assert client.get("kept").value == b"value"
