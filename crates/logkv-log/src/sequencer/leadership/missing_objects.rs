@@ -37,6 +37,8 @@ pub async fn report_missing_objects(active: Arc<ActiveSequencer>) {
         match check.await {
             Ok(_) => problem.clear_message(),
             Err(error @ BucketError::NotFound(_)) if get_start() == start => {
+                // A successor may have deleted the object while this process was paused.
+                active.term.confirm_leadership().await;
                 problem.set_message(format_args!(
                     "{error}, although logkv has not deleted it; look for a lifecycle rule, run \
                      `logkv verify`, and restore the missing objects"
