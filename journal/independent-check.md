@@ -281,3 +281,58 @@ of single nodes, and bucket errors. The workload and the second checker are thos
 | `logkv verify` | No problem; all 102 deltas equal the log |
 
 The failed gets were throttled: after two of the four kills of both sequencers, and after one of the nine pauses of the active one. In one second, when a paused node resumed, the get p99 was 10 s, for an unknown reason.
+
+## Two short runs at 539a17b
+
+**No check found a violation, and no process panicked or exited by itself.** These are the first runs with read horizons, the feed that sends each write once,
+resignations, adds, expiry and tenant deletion. Their load was far below the peak, so they do not show that the overloads of the earlier sections are gone.
+
+There were 18 machines of 4 cores: 2 sequencers, 3 bucket stripes on tmpfs, 9 compute nodes and 4 generators. The retention was 90 s, and `--split-size` 64 MiB.
+Two generators ran the peak mix at multiple 0.15 with 256 B values, and inserted 2,800 keys/s into one shard's range so that it split. The other two each sent 3,900 requests/s: those of
+`mixed.toml`, adds and expiring writes, beside tenant deletions. One of those had `uses_random_nodes`. The second run multiplied every rate by 1.5.
+
+| | 21 faults in turn, 510 s | 14 faults overlapping 41 handoffs, 170 s |
+|---|---|---|
+| Records of 240 tenants that both checkers accepted | 5.8 million | 2.9 million |
+| Values and versions that the generators accepted | 155 million | 65 million |
+| Deltas that `logkv verify` found equal to the log | All 244 within the retention | All 223 |
+| Splits; resignations | 8; 9 | 7; 37 |
+| Failed requests, apart from `condition_failed` | 86 | 235 |
+
+Every failure was a conditional update that got `outcome_unknown`. In the sampled errors, its condition had failed on a repeated attempt.
+
+The first run's times are defined as above, and each is one trial. Pauses lasted 8 s, and partitions 10 s. The machines' speeds differ, and they stall for 100 ms now and then.
+
+| Fault | Claims | Write, s | Get, s | Watch, s |
+|---|---|---|---|---|
+| None | 0 | 0.3 | 0.1 | 0.3 |
+| A handoff; four in a row; SIGTERM to the active sequencer | 1; 4; 1 | 0.5; 0.5; 0.4 | 0.1; 0.2; 0.2 | 0.6; 0.7; 0.6 |
+| A handoff's holder killed about 50 ms after the claim; its successor | 1; 2 | 0.9; 3.9 | 0.9; 3.6 | 1.0; 3.6 |
+| Active sequencer killed; paused; paused with a node | 1 each | 1.1; 1.4; 2.1 | 1.1; 1.4; 2.1 | 1.2; 1.4; 2.3 |
+| Both sequencers killed | 1 | 3.8 | 4.3 | 4.1 |
+| Active sequencer cut from the bucket; from the nodes, one-way | 1; 1 | 3.0; 2.9 | 2.9; 3.1 | 3.2; 2.9 |
+| A sequencer and nodes on each side: 6 of 9 with the standby; with the active one | 1; 0 | 3.5; 3.9 | 3.2; 3.8 | 7.1; 4.0 |
+| Every node cut from every other, two-way; one-way | 0 | 0.4; 0.5 | 0.3; 0.2 | 3.2; 3.3 |
+| Four nodes cut from the other five, with a handoff | 1 | 0.6 | 0.2 | 3.3 |
+| One node killed; paused | 0 | 0.4; 0.7 | 0.2; 0.5 | 0.5; 1.0 |
+| One node cut from the sequencers | 0 | 3.8 | 3.6 | 11 |
+| A third of the nodes killed; cut off | 0 | 0.6; 1.3 | 0.5; 2.7 | 0.7; 2.6 |
+
+The second run added delays of 80-250 ms at a node and a sequencer, a paused stripe, and a kill of all nodes. Its slowest write took 6.7 s and its slowest get 7.8 s, around a partition of 4 s with nodes
+on each side. Its slowest watch event took 12 s. Gets that were bound to a random node waited for up to 13 s in the first run, and 14.5 s in the second.
+
+### What it found
+
+Both defects are fixed, but the runs precede the fixes.
+
+1. **A deposed sequencer reported a missing object.** During its pause, the successor deleted the first expired segment. On resuming, it looked for that segment before a lease probe had
+   returned, and told the operator to look for a lifecycle rule. The problem ended with its epoch, 21 ms later. "Confirm leadership before reporting a missing object" fixes it.
+2. **A split shard and its halves used the same shared writes.** This was found by reading. A write is dropped once any subscription has used it, and a parent that lacks one cannot restart, so
+   its reads would fall to a half that is not loaded. "Feed a split shard with whole slices" fixes it.
+
+Reading the read horizons, the feed and the resignation found no wrong answer, hang or reachable assertion.
+
+ffa3488 changed when `sequencers_list_across_no_delete_marker` kills its sequencer, and none of its assertions. The old wait also meant to follow a complete deletion pass, but could interrupt one.
+A successor does list across the markers of an interrupted pass. The guarantees now say so, and this test does not check that bound.
+
+Power loss, clock steps and destroyed machines were not repeated.
