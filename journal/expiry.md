@@ -60,3 +60,5 @@ next step is to run the lookups of several pages in parallel, if that does not d
 
 - Its model of a diff compared versions, although a diff compares values. No two puts had had the same value before there were counters.
 - The tail assumed that every hidden key is a timer, and panicked on the second kind.
+- In 2 of 3,000 seeds, some keys never expired. The schedule held the timers that were received but not yet committed. An indexer that restarted under a new generation lost them, and
+  its first scan, at the applied txid, did not see them. The index now keeps them until they are applied.

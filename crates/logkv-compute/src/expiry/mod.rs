@@ -51,7 +51,9 @@ pub(crate) async fn run_expiry(state: Arc<NodeState>, index: Arc<ShardIndex>) {
     loop {
         let now = environment.get_instant();
         let timer_time = state.get_time() - state.log.get_view().settings.clock_offset;
-        schedule.add_new_timers(index.take_new_timers(), index.get_applied_txid());
+        for (tenant, timers) in index.take_new_timers() {
+            schedule.add_due_time(tenant, timers.first_time);
+        }
         for (tenant, start_time) in schedule.start_passes(timer_time, now, MAX_PASSES_PER_SHARD) {
             let pass = Pass { state: state.clone(), index: index.clone(), tenant };
             passes.push(environment.spawn_task(async move {

@@ -1,20 +1,17 @@
 //! When to read each tenant's timers. It does no I/O.
 //!
 //! Invariant: each timer that has not fired is at or after its tenant's time in `due_times`, in
-//! `unapplied`, or in a running pass.
+//! the index's new timers, or in a running pass.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use logkv_index::NewTimers;
-use logkv_protocol::{Timestamp, Txid};
+use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
 
 #[derive(Default)]
 pub(super) struct Schedule {
     due_times: BTreeMap<String, Timestamp>,
-    /// The timers that a scan may not find yet.
-    unapplied: BTreeMap<String, NewTimers>,
     /// The start time of each running pass.
     running: BTreeMap<String, Timestamp>,
     /// Since when each tenant has had passes without a successful one.
@@ -25,16 +22,6 @@ impl Schedule {
     pub fn add_due_time(&mut self, tenant: String, time: Timestamp) {
         let due_time = self.due_times.entry(tenant).or_insert(time);
         *due_time = time.min(*due_time);
-    }
-
-    /// The passes that start after this call read at `applied_txid` or later.
-    pub fn add_new_timers(&mut self, new_timers: BTreeMap<String, NewTimers>, applied_txid: Txid) {
-        for (tenant, timers) in std::mem::take(&mut self.unapplied).into_iter().chain(new_timers) {
-            if timers.last_txid > applied_txid {
-                self.unapplied.entry(tenant.clone()).or_insert(timers).merge_with(timers);
-            }
-            self.add_due_time(tenant, timers.first_time);
-        }
     }
 
     /// Returns the tenant and the start time of each pass to start, most overdue first, so that at most
@@ -85,19 +72,17 @@ mod tests {
     #[test]
     fn timer_that_a_pass_could_not_see_gets_another_pass() {
         let (mut schedule, now) = (Schedule::default(), Instant::default());
-        let timers = NewTimers { first_time: Timestamp(5), last_txid: Txid(9) };
         let expected = [("acme".to_owned(), Timestamp(5))];
-        schedule.add_new_timers([("acme".into(), timers)].into(), Txid(8));
+        schedule.add_due_time("acme".into(), Timestamp(5));
         assert_eq!(schedule.start_passes(Timestamp(4), now, 2), []);
         assert_eq!(schedule.start_passes(Timestamp(5), now, 2), expected);
-        schedule.add_new_timers(BTreeMap::new(), Txid(9));
+        schedule.add_due_time("acme".into(), Timestamp(5));
         assert_eq!(schedule.start_passes(Timestamp(6), now, 2), []);
         schedule.complete_pass("acme".into(), Some(Timestamp(100)));
         assert_eq!(schedule.start_passes(Timestamp(7), now, 2), expected);
         schedule.repeat_pass("acme".into());
         assert_eq!(schedule.start_passes(Timestamp(8), now, 2), expected);
         schedule.complete_pass("acme".into(), None);
-        schedule.add_new_timers(BTreeMap::new(), Txid(9));
         assert_eq!(schedule.start_passes(Timestamp(200), now, 2), []);
     }
 }

@@ -46,13 +46,19 @@ pub(crate) fn iterate_timers(
 }
 
 impl ShardIndex {
-    /// Returns the timers that were set since the previous call, by tenant.
+    /// Returns the timers that were set since the previous call, by tenant. Those that a scan may not
+    /// find yet are returned again by the next call, which may be that of a restarted indexer.
     pub fn take_new_timers(&self) -> BTreeMap<String, NewTimers> {
-        let partitions = self.partitions.iterate_partitions();
-        partitions
-            .filter(|partition| !partition.read_unindexed().tail.new_timers.is_empty())
-            .flat_map(|partition| std::mem::take(&mut partition.write_unindexed().tail.new_timers))
-            .collect()
+        let (applied_txid, mut taken) = (self.get_applied_txid(), BTreeMap::new());
+        for partition in self.partitions.iterate_partitions() {
+            if !partition.read_unindexed().tail.new_timers.is_empty() {
+                partition.write_unindexed().tail.new_timers.retain(|tenant, timers| {
+                    taken.insert(tenant.clone(), *timers);
+                    timers.last_txid > applied_txid
+                });
+            }
+        }
+        taken
     }
 
     /// Returns every tenant that has a timer, and some whose timers have all fired.

@@ -1,4 +1,6 @@
-//! A feed that breaks the contract of `ShardSink` causes a panic.
+//! The contract of `ShardSink`. A feed that breaks it causes a panic.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use logkv_index::ShardIndex;
@@ -17,7 +19,7 @@ fn create_slice(txid: u64) -> Bytes {
         tenant,
         RequestId([0; 16]),
         "",
-        &[Mutation::put("key", "value")],
+        &[Mutation::put("key", "value").with_ttl(Duration::from_secs(1))],
     );
     stamp_transaction(&mut bytes, Txid(txid), Timestamp(0));
     bytes.into()
@@ -69,4 +71,15 @@ fn decreasing_commit_mark_panics() {
 #[should_panic(expected = "the watermark is 2; expected at most 1")]
 fn uncommitted_watermark_panics() {
     run_feed(|index, state| index.update_state(&ShardState { watermark: Txid(2), ..state }));
+}
+
+#[test]
+fn new_timer_is_reported_until_its_transaction_is_applied() {
+    run_feed(|index, _| {
+        assert_eq!(index.take_new_timers()[TENANT].last_txid, Txid(2));
+        assert_eq!(index.take_new_timers()[TENANT].last_txid, Txid(2));
+        index.commit_through(Txid(2));
+        assert_eq!(index.take_new_timers()[TENANT].last_txid, Txid(2));
+        assert!(index.take_new_timers().is_empty());
+    });
 }
