@@ -97,6 +97,9 @@ impl Session {
         let mutations = vec![v1::Mutation::delete(TENANT_DELETION_KEY)];
         let request = v1::TransactRequest { tenant, request_id, mutations, conditions: Vec::new() };
         let response = self.run_write(self.authorize_write(request)?).await?;
+        // The acknowledgement may arrive before the view that refuses the tenant's older txids. The
+        // deletion is committed, so a failure of this wait is not its outcome.
+        drop(self.read_latest_settings().await);
         Ok(v1::DeleteTenantResponse {
             txid: response.txid,
             commit_time_us: response.commit_time_us,
