@@ -156,10 +156,11 @@ impl Backend for KvClient {
         let conditions = request.conditions.iter().map(|condition| {
             Compare::mod_revision(get_key(&condition.key), CompareOp::Equal, condition.txid as i64)
         });
-        let mutations = request.mutations.iter().map(|v1::Mutation { key, value, .. }| match value {
-            Some(value) => TxnOp::put(get_key(key), value.to_vec(), None),
-            None => TxnOp::delete(get_key(key), None),
-        });
+        let mutations =
+            request.mutations.iter().map(|v1::Mutation { key, value, .. }| match value {
+                Some(value) => TxnOp::put(get_key(key), value.to_vec(), None),
+                None => TxnOp::delete(get_key(key), None),
+            });
         let transaction =
             Txn::new().when(Vec::from_iter(conditions)).and_then(Vec::from_iter(mutations));
         let response = self.txn(transaction).await.map_err(convert_error)?;

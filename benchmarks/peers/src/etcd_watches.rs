@@ -104,8 +104,10 @@ fn convert_response(response: &WatchResponse, after_txid: Option<u64>) -> Result
     let mut transactions = Vec::<v1::Transaction>::new();
     for (event, row) in response.events().iter().filter_map(|event| Some((event, event.kv()?))) {
         let value = (event.event_type() == EventType::Put).then(|| row.value().to_vec().into());
-        let (txid, change) =
-            (row.mod_revision() as u64, v1::Mutation::put_or_delete(strip_tenant(row.key()), value));
+        let (txid, change) = (
+            row.mod_revision() as u64,
+            v1::Mutation::put_or_delete(strip_tenant(row.key()), value),
+        );
         match transactions.last_mut().filter(|last| last.txid == txid) {
             Some(last) => last.changes.push(change),
             None => transactions.push(v1::Transaction {

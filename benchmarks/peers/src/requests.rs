@@ -67,7 +67,9 @@ impl Dispatcher {
 async fn execute_operation(backend: impl Backend, operation: Operation) -> Result<Outcome> {
     let request = match operation {
         Operation::Get(request) => return backend.get_value(request).await.map(Outcome::Get),
-        Operation::Scan(request) if request.cursor.is_empty() && request.end_before.is_empty() && !request.reverse => {
+        Operation::Scan(request)
+            if request.cursor.is_empty() && request.end_before.is_empty() && !request.reverse =>
+        {
             return backend.scan_rows(request).await.map(Outcome::Scan);
         }
         Operation::Scan(_) | Operation::Diff(_) | Operation::BatchGet(_) => {

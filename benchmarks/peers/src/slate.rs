@@ -157,7 +157,12 @@ impl Backend for Arc<Db> {
         while items.len() < row_count
             && let Some(row) = rows.next().await.map_err(convert_error)?
         {
-            items.push(v1::Entry { key: strip_tenant(&row.key), value: row.value, txid: 0, ttl_ms: 0 });
+            items.push(v1::Entry {
+                key: strip_tenant(&row.key),
+                value: row.value,
+                txid: 0,
+                ttl_ms: 0,
+            });
         }
         Ok(v1::ScanResponse {
             next_cursor: create_cursor(items.len() == row_count),
