@@ -63,3 +63,17 @@ The cause of the new version's worse overload is not known. The further pipeline
 | Up to four pipelines, two runs | 89.6%, 92.5% | 371 / 3,470; 58 / 3,540 | 8.7, 8.4 |
 | The same without `TCP_NOTSENT_LOWAT` | 93.8% | 340 / 2,200 | 8.6 |
 | One pipeline | 100% | 2.1 / 127 | 7.3 |
+
+A client therefore opens further pipelines only to a node across a network (7d08471). That ended the failures, but **the new version is still slower at multiple 2**. Alternating runs of 30 s on one
+new machine, in this order:
+
+| Version | Gets that succeeded | p99, ms: get, write, delivery after the acknowledgement | Notes |
+|---|---|---|---|
+| 0.1.0 | 95.4% | 1,278, 2,277, 561 | The first use of the machine's memory |
+| 7d08471 | 100% | 72, 317, 151 | |
+| 0.1.0 | 100% | 28, 317, 39 | |
+| 7d08471 | 99.97% | 8,913, 3,129, 2,818 | Not explained |
+| 0.1.0 | 100% | 15, 259, 27 | |
+| 7d08471 | 100% | 67, 354, 76 | |
+
+The host counted 1,004 s of CPU time for the second row, against 964 and 938 for 0.1.0. Near saturation, 4-7% more could explain the p99. No profile compares the two yet.
