@@ -155,6 +155,7 @@ def write_key(key):
 watch = client.watch()
 reader = gevent.spawn(lambda: [next(watch) for _ in range(100)])
 gevent.joinall([gevent.spawn(write_key, str(index)) for index in range(100)], raise_error=True)
+reader.join()  # Otherwise the next call may take one of its transactions.
 with gevent.Timeout(0.05, False):
     next(watch)
 print(len(reader.get()), asyncio._get_running_loop())
