@@ -26,6 +26,7 @@ def test_copy_of_a_stopped_store_keeps_history_txids_and_tokens(tmp_path, tenant
         pytest.raises(logkv.UnauthenticatedError, match="another copy") as refusal,
     ):
         client.get("1")
+    (tmp_path / "copy/cluster.json").unlink()  # `start_cluster` waits until it exists.
     monkeypatch.setenv("LOGKV_ACCEPTED_TOKEN_ISSUERS", str(refusal.value).rpartition("=")[2])
     with (
         start_cluster(tmp_path / "copy") as cluster,
