@@ -175,6 +175,8 @@ async fn node_without_a_sequencer_serves_only_reads_at_a_txid() {
     cluster.sequencers[0].kill_process();
     let test = async |api: &Api| {
         wait_until(async || api.http.get("/readyz").await.status == 503).await;
+        // A read horizon that was granted before the kill is valid until the lease ends, at most.
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
         let (read, write) = tokio::join!(api.get("key", None), api.put("key", "later"));
         expect_error(read, ErrorCode::Unavailable, api);
         // The Rust client's own timeout ends its second attempt, whose outcome it cannot know.
