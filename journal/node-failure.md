@@ -109,3 +109,18 @@ A node that is cut off from the sequencers still delayed gets by 1 s for five mo
 which could be the cut one. Since nodes mark a topology as stale, the delay ends 3 s after the cut, for watches too.
 
 A fourth run with 1 KiB values, after changes that lower the load of the unreserved cores, had no failure. Its get p99 was mostly 3-16 ms between the faults, as before them.
+
+## Runs before release 0.1.0 that were not repeated
+
+At multiple 1, one run each.
+
+| Fault | Values | Failed requests | Worst second: get p99 / p99.9, ms | Get p99 before; from 2 s after, ms | 5 ms after 2 s |
+|---|---|---|---|---|---|
+| Pause 3 of 9, on an earlier commit with heap profiling | 1 KiB | 0.3% of gets, and 15% of writes | 3,359 for p99 | Not normal 12 s after they resumed; the machine is saturated | **Missed** |
+| `rolling_restart`, on an earlier commit | 1 KiB | 0 | Nodes 104-623 / 213-766; active sequencer 1,556 / 1,778 | Under 25 after 3-5 s | **Missed** |
+
+![Rolling restart](../docs/images/rolling-restart.png)
+
+An index stall, on a commit whose gets were slower than the release's:
+
+![Index stall](../docs/images/index-stall.png)
