@@ -69,6 +69,7 @@ Seeds 2000 to 11999 ran on these commits, in a release build that unwinds on pan
 | a64d32c | 0 of 7,600 | Seeds 2000 to 9599; the run was stopped there |
 | 7003d9a | 1 | 2229: the wrong scan below |
 | 09e1b37 | 0 | |
+| cb4e803 | 3 of 3,000 | Seeds 2000 to 4999. Each missed a deadline, and none had a wrong answer. In 4129, a snapshot with a cache of 4 KiB was still being written. In 3257 and 3560, the store was created under a bucket clock that was 100 days behind, so a watch from a wall-clock time stayed `unavailable` |
 
 | Bug | Seeds | Fix |
 |---|---|---|

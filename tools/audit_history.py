@@ -1,6 +1,6 @@
 """Check a client history against logkv's guarantees, independently of `logkv check`.
 
-Written from the documents alone; docs/benchmarks.md describes the history format. The exit status
+Written from the documents alone; docs/histories.md describes the history format. The exit status
 is 1 if the history has a violation, or has no record to check.
 
     python tools/audit_history.py history.jsonl --retention-seconds 60

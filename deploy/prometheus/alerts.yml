@@ -1,4 +1,4 @@
-# docs/operations.md says what to do about each alert. The rules assume one store per Prometheus.
+# docs/monitoring.md says what to do about each alert. The rules assume one store per Prometheus.
 groups:
   - name: logkv
     rules:

@@ -226,7 +226,7 @@ def test_processes_export_every_metric_of_the_rules_and_the_dashboard(deployment
 
 
 def test_each_alert_is_documented():
-    manual = (REPOSITORY / "docs/operations.md").read_text()
+    manual = (REPOSITORY / "docs/monitoring.md").read_text()
     assert set(re.findall(r"`(Logkv\w+)`", manual)) == {rule["alert"] for rule in list_rules()}
 
 
