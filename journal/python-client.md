@@ -83,6 +83,11 @@ A blocking call's timeout runs on the loop, so the call waited forever whenever 
 asyncio resolves host names in a thread pool that refuses work once the main thread ends, so the loop uses plain threads for that.
 Under gevent the loop keeps a native thread: as a greenlet it would count as the running loop of every other greenlet.
 
+That thread and its caller could deadlock at the first call. Each created its gevent hub, the first hub imports gevent's event loop, and
+after `patch_all` a wait for an import lock needs a hub too. The gevent test hung in three full runs and in none of 1,360 runs alone, so I
+first searched the server for a watch that loses events. Two cores and `faulthandler` showed the two stacks. A timer that I had added to print
+the greenlets hid the fault, because it created the hub. With 20 ms added to each import, 8 of 8 first calls hung. The caller now creates its hub first.
+
 ## Generated code
 
 The build hook compiles the `.proto` file, so no generated code is committed or can be stale. It needs the repository, which a

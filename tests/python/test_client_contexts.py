@@ -164,6 +164,20 @@ print(len(reader.get()), asyncio._get_running_loop())
     assert cluster.run_program(tenant, source, LOGKV_ENDPOINT=url) == ["100 None"]
 
 
+def test_first_call_under_gevent_does_not_deadlock_on_slow_imports(cluster, tenant):
+    source = """
+from time import sleep as block_thread
+from gevent import monkey
+monkey.patch_all()
+import logkv, sys
+client = logkv.Client()
+sys.addaudithook(lambda event, arguments: event == "exec" and block_thread(0.02))
+print(client.get("key"))
+"""
+    url = cluster.urls[0].replace("127.0.0.1", "localhost")
+    assert cluster.run_program(tenant, source, LOGKV_ENDPOINT=url) == ["None"]
+
+
 def test_blocking_call_works_inside_an_event_loop(client):
     async def write_key():
         return client.put("key", "value")

@@ -137,6 +137,9 @@ def _start_loop(process_id: int) -> None:
     start_thread = _thread.start_new_thread
     if monkey := sys.modules.get("gevent.monkey"):
         start_thread = monkey.get_original("_thread", "start_new_thread")
+        # The first hub imports modules, and waiting for a patched import lock needs a hub. So two
+        # threads that create their hubs at once can deadlock.
+        sys.modules["gevent"].get_hub()
     start_thread(run_loop, ())
     while not completion.acquire(timeout=_STALL_CHECK_INTERVAL_S):
         pass
