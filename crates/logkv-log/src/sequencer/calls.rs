@@ -7,7 +7,7 @@ use logkv_protocol::v1::{NodeStatus, ShardStatus, Status};
 use logkv_protocol::{Error, Result};
 
 use super::active::ActiveSequencer;
-use super::retention::times::resolve_time;
+use super::commit::LogView;
 use crate::activity::merge_reports;
 use crate::shard::{ManifestCommit, NodeId};
 use crate::state::{ControlRecord, SettingsChange};
@@ -21,7 +21,7 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
     match call {
         Call::CommitManifest(commit) => commit_manifest(&active, commit).await?,
         Call::ChangeSettings(SettingsChange::UpgradeFormat(_))
-            if active.process.credentials.has_met_other_release() =>
+            if active.log.process.credentials.has_met_other_release() =>
         {
             return Err(Error::invalid_argument(
                 "a process of another release is still connecting to the sequencer; upgrade or stop \
@@ -30,34 +30,39 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
         }
         Call::ChangeSettings(change) => {
             active
+                .log
                 .propose_record(ControlRecord::ChangeSettings(change))
                 .map_err(Error::invalid_argument)?;
-            active.wait_until_accepted_is_committed().await;
+            active.log.wait_until_accepted_is_committed().await;
         }
-        Call::ResolveTime(time) => return resolve_time(&active, time).await.map(Reply::Txid),
+        Call::ResolveTime(time) => return active.times.resolve_time(time).await.map(Reply::Txid),
         Call::WaitForUploads => {
             // A successor uploads segments before this epoch's lease has expired.
             futures::join!(
-                active.wait_until_accepted_is_committed(),
-                active.term.confirm_leadership()
+                active.log.wait_until_accepted_is_committed(),
+                active.log.term.confirm_leadership()
             );
         }
-        Call::ConfirmLog => active.term.continuity.wait_for_next_check().await,
+        Call::ConfirmLog => active.log.term.continuity.wait_for_next_check().await,
         Call::GetControlState => {
-            return Ok(Reply::ControlState(active.appender.lock().state.committed.control.clone()));
+            let control = active.log.read_state(|view| view.state.committed.control.clone());
+            return Ok(Reply::ControlState(control));
         }
-        Call::GetStatus => return Ok(Reply::Status(Box::new(get_status(&active)))),
-        Call::Handoff(epoch) if epoch == active.term.epoch => {
+        Call::GetStatus => {
+            let status = active.log.read_state(|view| get_status(&active, view));
+            return Ok(Reply::Status(Box::new(status)));
+        }
+        Call::Handoff(epoch) if epoch == active.log.term.epoch => {
             if !has_standby(&active) {
                 return Err(Error::invalid_argument("no standby sequencer is connected"));
             }
-            active.term.handoff.request.cancel();
+            active.log.term.handoff.request.cancel();
             // The caller repeats the call to the successor, which answers it.
             std::future::pending().await
         }
         // The predecessor becomes a standby just after the handoff, and the next handoff needs it.
         Call::Handoff(_) => {
-            let environment = &active.process.environment;
+            let environment = &active.log.process.environment;
             let deadline = environment.get_instant() + STANDBY_RETURN_TIMEOUT;
             while !has_standby(&active) && environment.get_instant() < deadline {
                 environment.sleep(STANDBY_POLL_INTERVAL).await;
@@ -68,59 +73,55 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
 }
 
 fn has_standby(active: &ActiveSequencer) -> bool {
-    active.cluster.lock().view.sequencer_addresses.len() > 1
+    active.cluster.lock().get_view().sequencer_addresses.len() > 1
 }
 
 async fn commit_manifest(active: &Arc<ActiveSequencer>, commit: ManifestCommit) -> Result<()> {
     let (shard_id, name) = (commit.shard_id, Some(commit.manifest_name.clone()));
-    let outcome = active.propose_record(ControlRecord::CommitManifest(commit));
-    let proposed_name = active
-        .appender
-        .lock()
-        .proposed_control
-        .find_shard(shard_id)
-        .map(|shard| shard.manifest_name.clone());
+    let outcome = active.log.propose_record(ControlRecord::CommitManifest(commit));
+    let proposed_name = active.log.read_state(|view| {
+        view.proposed_control.find_shard(shard_id).map(|shard| shard.manifest_name.clone())
+    });
     // An indexer repeats a commit whose reply it did not get.
     if proposed_name != Some(name) {
         outcome.map_err(Error::invalid_argument)?;
     }
-    active.wait_until_accepted_is_committed().await;
+    active.log.wait_until_accepted_is_committed().await;
     Ok(())
 }
 
-fn get_status(active: &ActiveSequencer) -> Status {
-    let appender = active.appender.lock();
-    let (cluster, state) = (active.cluster.lock(), &appender.state);
-    let get_url = |node: &NodeId| cluster.view.nodes.get(node).cloned();
+fn get_status(active: &ActiveSequencer, view: LogView) -> Status {
+    let (cluster, state) = (active.cluster.lock(), view.state);
+    let get_url = |node: &NodeId| cluster.get_view().nodes.get(node).cloned();
     let [busiest_tenants, throttled_tenants] =
-        merge_reports(cluster.reports.values().map(|report| &report.tenants));
+        merge_reports(cluster.get_reports().values().map(|report| &report.tenants));
     let mut status = Status {
         busiest_tenants,
         throttled_tenants,
         committed_txid: state.committed.head.last_txid.0,
         retention_floor_txid: state.committed.control.get_floor().last_txid.0,
-        epoch: active.term.epoch.0,
-        sequencer_address: active.process.config.address.clone(),
+        epoch: active.log.term.epoch.0,
+        sequencer_address: active.log.process.config.address.clone(),
         tail_record_count: state.get_tail_size().record_count,
         tail_size_bytes: state.get_tail_size().size_bytes,
         retention_ms: state.committed.control.settings.retention.as_millis() as u64,
         format_version: state.committed.control.settings.format_version.0,
-        store_id: format!("{:032x}", active.process.store_id),
-        standby_addresses: cluster.view.sequencer_addresses[1..].to_vec(),
-        problems: active.process.environment.list_problems(),
-        node_losses: active.process.roster.borrow().losses.values().cloned().collect(),
+        store_id: format!("{:032x}", active.log.process.store_id),
+        standby_addresses: cluster.get_view().sequencer_addresses[1..].to_vec(),
+        problems: active.log.process.environment.list_problems(),
+        node_losses: active.log.process.roster.borrow().losses.values().cloned().collect(),
         ..Status::default()
     };
-    for (node, report) in &cluster.reports {
+    for (node, report) in cluster.get_reports() {
         let url = cluster.get_member_url(*node);
         status.problems.extend(report.problems.iter().map(|text| format!("node {url}: {text}")));
     }
     if status.standby_addresses.is_empty() {
         status.problems.push("no standby sequencer is connected".into());
     }
-    for ((shard, tail), route) in state.iterate_shards().zip(&cluster.view.shards) {
+    for ((shard, tail), route) in state.iterate_shards().zip(&cluster.get_view().shards) {
         let indexer_url = shard.indexer.as_ref().and_then(get_url);
-        let tail_age = tail.get_oldest_time().map(|time| active.get_now().time - time);
+        let tail_age = tail.get_oldest_time().map(|time| active.log.get_now().time - time);
         if indexer_url.is_none() {
             status.problems.push(format!("shard {} has no indexer", shard.id));
         } else if let Some(age) = tail_age.filter(|age| *age > LAGGING_TAIL_AGE) {
@@ -144,7 +145,7 @@ fn get_status(active: &ActiveSequencer) -> Status {
             replica_urls: route.serving.iter().filter_map(get_url).collect(),
         });
     }
-    status.nodes.extend(cluster.reports.iter().map(|(node, report)| NodeStatus {
+    status.nodes.extend(cluster.get_reports().iter().map(|(node, report)| NodeStatus {
         url: cluster.get_member_url(*node).to_owned(),
         shard_count: report.shards.len() as u64,
         requests_per_s: report.shards.values().map(|shard| shard.requests_per_s).sum(),

@@ -10,6 +10,8 @@ use crate::state::TailSize;
 /// Several round trips: between threads that wait for cores, and between the zones of a region.
 const SINGLE_HOST_READ_HORIZON: Duration = Duration::from_millis(3);
 const MULTI_HOST_READ_HORIZON: Duration = Duration::from_millis(20);
+/// The interval between checkpoints, floor updates and checks of the clocks.
+pub(super) const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The settings of a sequencer. The defaults suit S3; the simulator shrinks the sizes.
 #[derive(Clone, Debug)]

@@ -8,26 +8,22 @@ use std::time::Duration;
 use logkv_runtime::{Connection, Listener};
 use tokio::sync::oneshot;
 
-use super::Process;
-use super::active::ActiveSequencer;
-use super::commit::appender::Write;
-use super::leadership::handoff::serve_standby;
+use super::active::{HeldTerm, TermReceiver};
 use super::leadership::heartbeats::send_heartbeats;
 use super::leadership::lease::LeaseState;
-use super::leadership::term::Term;
 use super::node_connection::serve_node;
-use super::replication::barriers::BarrierResponder;
-use super::replication::feed::serve_shard;
-use crate::format::{Epoch, RequestIdentity, SummarizedTransaction, WriteSource};
-use crate::record::{RecordError, iterate_transactions};
-use crate::shard::NodeId;
-use crate::wire::{
-    EpochOrigin, Purpose, Receiver, Sender, SequencerMessage, WriteHeader, accept_connection,
-};
+use super::process::Process;
+use super::retention::record_standby_clock;
+use crate::format::Epoch;
+use crate::wire::{Purpose, Receiver, Sender, SequencerMessage, accept_connection};
 
 const WAITING_NODE_INTERVAL: Duration = Duration::from_millis(250);
 
-pub(super) async fn accept_connections(process: Arc<Process>, mut listener: Box<dyn Listener>) {
+pub(super) async fn accept_connections(
+    process: Arc<Process>,
+    terms: TermReceiver,
+    mut listener: Box<dyn Listener>,
+) {
     // Oldest first. Dropping one closes its connection, unless the handshake has ended.
     let mut handshakes = VecDeque::<oneshot::Sender<()>>::new();
     loop {
@@ -39,7 +35,8 @@ pub(super) async fn accept_connections(process: Arc<Process>, mut listener: Box<
                 }
                 let (handshake, replacement) = oneshot::channel();
                 handshakes.push_back(handshake);
-                let served = serve_connection(process.clone(), connection, replacement);
+                let served =
+                    serve_connection(process.clone(), terms.clone(), connection, replacement);
                 process.request_environment.spawn(async move {
                     if let Err(error) = served.await {
                         tracing::debug!(%error, "connection ended");
@@ -56,6 +53,7 @@ pub(super) async fn accept_connections(process: Arc<Process>, mut listener: Box<
 
 async fn serve_connection(
     process: Arc<Process>,
+    terms: TermReceiver,
     connection: Connection,
     replacement: oneshot::Receiver<()>,
 ) -> io::Result<()> {
@@ -66,59 +64,61 @@ async fn serve_connection(
         _ = replacement => return Err(io::Error::other("a newer connection replaced the handshake")),
     };
     let environment = environment.with_pool(purpose.get_pool());
-    environment.spawn_task(serve_purpose(process, purpose, sender, receiver)).await
+    environment.spawn_task(serve_purpose(process, terms, purpose, sender, receiver)).await
 }
 
 async fn serve_purpose(
     process: Arc<Process>,
+    terms: TermReceiver,
     purpose: Purpose,
     sender: Sender<()>,
     mut receiver: Receiver,
 ) -> io::Result<()> {
     let is_node = matches!(purpose, Purpose::Control { .. });
-    let _node_connection = is_node.then(|| process.node_connections.clone());
-    let precedes_term = process.term.borrow().is_none();
-    let term = match purpose {
+    let _node_connection = is_node.then(|| process.register_node());
+    let precedes_term = terms.borrow().is_none();
+    let held = match purpose {
         Purpose::Control { .. } => {
-            wait_for_term(&process, &sender.cast_message_type(), &mut receiver).await
+            wait_for_term(&process, terms, &sender.cast_message_type(), &mut receiver).await
         }
         Purpose::Standby { epoch, .. }
         | Purpose::Heartbeats(epoch)
         | Purpose::Writes { epoch, .. }
-        | Purpose::Shard { epoch, .. } => find_term(&process, epoch).await,
+        | Purpose::Shard { epoch, .. } => find_term(&process, &terms, epoch).await,
         Purpose::Peer(_) => return Err(io::Error::other("this process is not a compute node")),
     };
-    let term = term.ok_or_else(|| io::Error::other("this process does not hold the epoch"))?;
+    let held = held.ok_or_else(|| io::Error::other("this process does not hold the epoch"))?;
+    let term = &held.term;
     // The probes that run while a node waits for its welcome then cover its first barrier.
-    let lease_state = if precedes_term { LeaseState::default() } else { *term.lease.borrow() };
+    let lease_state = if precedes_term { LeaseState::default() } else { term.get_lease_state() };
     let served = async {
         if let Purpose::Heartbeats(_) = purpose {
-            return send_heartbeats(&process, &term, sender.cast_message_type(), receiver).await;
+            let record_clock = |boot_id, uptime| {
+                if let Some(active) = held.get_active() {
+                    record_standby_clock(&active.log, boot_id, uptime);
+                }
+            };
+            let sender = sender.cast_message_type();
+            return send_heartbeats(&process, term, sender, receiver, record_clock).await;
         }
-        let Some(active) = term.wait_until_recovered().await else { return Ok(()) };
+        let Some(active) = held.wait_until_recovered().await else { return Ok(()) };
         if is_node {
-            sender.cast_message_type().send(&SequencerMessage::Recovered(EpochOrigin {
-                epoch: term.epoch,
-                claimant_id: term.claimant_id,
-                previous_claimant_id: term.previous_claimant_id,
-                start_txid: active.start_txid,
-            }));
+            sender.cast_message_type().send(&SequencerMessage::Recovered(active.origin));
         }
         if !matches!(purpose, Purpose::Writes { .. }) {
             term.wait_until_active().await;
         }
         match purpose {
             Purpose::Control { node_id, url, clock_id, send_time } => {
-                let mut responder = BarrierResponder::default();
-                responder.record_heartbeat(send_time, &lease_state);
-                let time = active.get_store_time();
+                let barriers = active.barriers.add_node(&clock_id, sender.cast_message_type());
+                barriers.record_heartbeat(send_time, &lease_state);
+                let time = active.log.get_store_time();
                 let connection_id =
                     active.cluster.lock().add_node(node_id, url, sender.cast_message_type(), time);
                 let outcome = serve_node(
                     &active,
                     (node_id, connection_id),
-                    &clock_id,
-                    responder,
+                    barriers,
                     sender.cast_message_type(),
                     receiver,
                 )
@@ -129,45 +129,44 @@ async fn serve_purpose(
                 outcome
             }
             Purpose::Standby { address, clock_id, .. } => {
-                active.cluster.lock().record_clock(&clock_id);
+                active.barriers.record_clock(&clock_id);
                 let connection_id = active.cluster.lock().add_standby(address);
-                let outcome = serve_standby(&active, sender.cast_message_type(), receiver).await;
+                let (headers, rosters) =
+                    (active.log.subscribe_to_headers(), process.roster.subscribe());
+                let sender = sender.cast_message_type();
+                let outcome = term.handoff.serve_standby(headers, rosters, sender, receiver).await;
                 active.cluster.lock().remove_standby(connection_id);
                 outcome.map(drop)
             }
             Purpose::Shard { shard_id, applied_txid, .. } => {
-                serve_shard(&active, shard_id, applied_txid, &sender.cast_message_type(), receiver)
-                    .await
+                let sender = sender.cast_message_type();
+                active.feed.serve_shard(shard_id, applied_txid, &sender, receiver).await
             }
             Purpose::Heartbeats(_) | Purpose::Peer(_) => unreachable!("they are handled above"),
             Purpose::Writes { node_id, .. } => {
-                let connection_id = process.environment.get_random_u64();
-                active.writers.lock().insert(connection_id, sender.cast_message_type());
-                let outcome = receive_writes(&active, (node_id, connection_id), receiver).await;
-                active.writers.lock().remove(&connection_id);
-                outcome
+                active.log.writes.serve_writes(node_id, sender.cast_message_type(), receiver).await
             }
         }
     };
-    term.end.run_until_cancelled(served).await.unwrap_or(Ok(()))
+    term.run_until_ended(served).await.unwrap_or(Ok(()))
 }
 
 /// Holds a node's connection until this process has a term, or the node has found another sequencer.
 async fn wait_for_term(
     process: &Process,
+    mut terms: TermReceiver,
     sender: &Sender<SequencerMessage>,
     receiver: &mut Receiver,
-) -> Option<Arc<Term>> {
-    let mut terms = process.term.subscribe();
-    let is_open = |term: &Option<Arc<Term>>| term.iter().any(|term| term.handoff.is_open());
-    let note_waiting_node = async {
+) -> Option<HeldTerm> {
+    let is_open = |held: &Option<HeldTerm>| held.iter().any(|held| held.term.handoff.is_open());
+    let record_waiting_node = async {
         loop {
-            *process.waiting_node_instant.lock() = Some(process.environment.get_instant());
+            process.record_waiting_node();
             process.environment.sleep(WAITING_NODE_INTERVAL).await;
         }
     };
     let report_damage = async {
-        let mut causes = process.log_damage.subscribe();
+        let mut causes = process.subscribe_to_log_damage();
         loop {
             if let Some(cause) = causes.borrow_and_update().clone() {
                 sender.send(&SequencerMessage::LogDamage(cause));
@@ -179,46 +178,16 @@ async fn wait_for_term(
         biased;
         term = terms.wait_for(is_open) => term.ok()?.clone(),
         _ = receiver.wait_until_closed() => None,
-        () = note_waiting_node => None,
+        () = record_waiting_node => None,
         () = report_damage => None,
     }
 }
 
-async fn find_term(process: &Process, epoch: Epoch) -> Option<Arc<Term>> {
+async fn find_term(process: &Process, terms: &TermReceiver, epoch: Epoch) -> Option<HeldTerm> {
     // A rival can read this process's claim before this process learns that it won.
     drop(process.pending_claim.subscribe().wait_for(|pending| *pending != Some(epoch)).await);
-    process.term.borrow().clone().filter(|term| term.epoch == epoch && term.handoff.is_open())
-}
-
-async fn receive_writes(
-    active: &Arc<ActiveSequencer>,
-    (node_id, connection_id): (NodeId, u64),
-    mut receiver: Receiver,
-) -> io::Result<()> {
-    loop {
-        let (headers, payload): (Vec<WriteHeader>, _) = receiver.receive().await?;
-        if !active.term.handoff.is_open() {
-            // The node sends them again to the successor.
-            continue;
-        }
-        let mut writes = Vec::with_capacity(headers.len());
-        let mut transactions = iterate_transactions(&payload);
-        for WriteHeader { id, content_hash, read_set, shared_id } in headers {
-            // A record that was damaged in transit would make its segment permanently unreadable.
-            let transaction = transactions.next().unwrap_or(Err(RecordError::Malformed));
-            let transaction = transaction
-                .and_then(|view| view.verify_checksum().map(|()| view))
-                .map_err(io::Error::other)?;
-            let record = payload.slice_ref(transaction.as_bytes());
-            let request = RequestIdentity::new(
-                transaction.get_tenant_hash(),
-                transaction.get_request_id(),
-                content_hash,
-            );
-            let mut transaction = SummarizedTransaction::new(record, request, active.name_seed);
-            transaction.source = shared_id.map(|write_id| WriteSource { node_id, write_id });
-            writes.push(Write { transaction, read_set, waiter: (connection_id, id) });
-        }
-        active.submit_writes(writes, payload.len()).await;
-    }
+    terms
+        .borrow()
+        .clone()
+        .filter(|HeldTerm { term, .. }| term.epoch == epoch && term.handoff.is_open())
 }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::Process;
-use super::active::ActiveSequencer;
+use super::active::{ActiveSequencer, TermReceiver};
+use super::commit::LogView;
+use super::process::Process;
 
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -29,20 +30,21 @@ const NAMES: [&str; 17] = [
 ];
 
 /// Publishes the gauges, which are all 0 on a standby.
-pub(super) async fn run_gauges(process: Arc<Process>) {
+pub(super) async fn run_gauges(process: Arc<Process>, terms: TermReceiver) {
     loop {
-        let active = process.term.borrow().as_ref().and_then(|term| term.active.borrow().clone());
-        let values = active.map(|active| read_values(&active)).unwrap_or_default();
+        let active = terms.borrow().as_ref().and_then(|held| held.get_active());
+        let values = active
+            .map(|active| active.log.read_state(|view| read_values(&active, view)))
+            .unwrap_or_default();
         NAMES.into_iter().zip(values).for_each(|(name, value)| metrics::gauge!(name).set(value));
         process.environment.sleep(UPDATE_INTERVAL).await;
     }
 }
 
 /// Returns the values in the order of [`NAMES`].
-fn read_values(active: &ActiveSequencer) -> [f64; NAMES.len()] {
-    let (view, now) = (active.cluster.lock().view.clone(), active.get_now());
-    let appender = active.appender.lock();
-    let (state, tail_size) = (&appender.state, appender.state.get_tail_size());
+fn read_values(active: &ActiveSequencer, log_view: LogView) -> [f64; NAMES.len()] {
+    let (view, now) = (active.cluster.lock().get_view().clone(), active.log.get_now());
+    let (state, tail_size) = (log_view.state, log_view.state.get_tail_size());
     let (control, shards) = (&state.committed.control, &state.committed.control.shards);
     let oldest_time = state.tails.iter().filter_map(|tail| tail.get_oldest_time()).min();
     let indexers = shards.iter().filter_map(|shard| view.nodes.get(&shard.indexer?));
@@ -56,14 +58,14 @@ fn read_values(active: &ActiveSequencer) -> [f64; NAMES.len()] {
         control.get_floor().last_txid.0 as f64,
         tail_size.record_count as f64,
         tail_size.size_bytes as f64,
-        tail_size.get_share(active.process.config.max_tail_size),
+        tail_size.get_share(active.log.process.config.max_tail_size),
         (now.time - oldest_time.unwrap_or(now.time)).as_secs_f64(),
         summaries().map(|summary| summary.unmerged_delta_count as f64).sum(),
         shards.len() as f64,
         (shards.len() - indexers.count()) as f64,
         summaries().map(|summary| summary.live_size_bytes as f64).sum(),
         summaries().map(|summary| summary.stored_size_bytes as f64).sum(),
-        (now.instant - appender.get_oldest_upload_instant().unwrap_or(now.instant)).as_secs_f64(),
+        (now.instant - log_view.oldest_upload_instant.unwrap_or(now.instant)).as_secs_f64(),
         view.message_interval.as_secs_f64(),
     ]
 }

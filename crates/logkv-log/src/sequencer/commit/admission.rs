@@ -36,7 +36,7 @@ const MAX_SEGMENTS_PER_TAIL: usize = 16_384;
 const MAX_UNMERGED_DELTAS: u64 = 96;
 
 #[derive(Debug, PartialEq)]
-pub enum Verdict {
+pub enum AdmissionDecision {
     Admit,
     Delay(Duration),
     Refuse,
@@ -136,25 +136,30 @@ impl Admission {
     }
 
     /// Judges a write of `size` to the shard at `shard_index`.
-    pub fn judge_write(&self, tenant: TenantHash, size: TailSize, shard_index: usize) -> Verdict {
+    pub fn evaluate_write(
+        &self,
+        tenant: TenantHash,
+        size: TailSize,
+        shard_index: usize,
+    ) -> AdmissionDecision {
         let (total, limit) = (self.total_size, self.max_tail_size);
         if total.record_count + size.record_count > limit.record_count
             || total.size_bytes + size.size_bytes > limit.size_bytes
         {
-            return Verdict::Refuse;
+            return AdmissionDecision::Refuse;
         }
         let ShardPressure { pressure, share, min_weight } = self.shards[shard_index];
         if pressure <= SOFT_PRESSURE {
-            return Verdict::Admit;
+            return AdmissionDecision::Admit;
         }
         // A burst of delayed writes must not take the other shards' capacity before the next update.
         let pressure = pressure.max(compute_capacity_pressure(share, total.get_share(limit)));
         match pressure * self.weights.get_weight(tenant).max(min_weight) {
-            ..=SOFT_PRESSURE => Verdict::Admit,
-            1.0.. => Verdict::Refuse,
+            ..=SOFT_PRESSURE => AdmissionDecision::Admit,
+            1.0.. => AdmissionDecision::Refuse,
             pressure => {
                 let share = (pressure - SOFT_PRESSURE) / (1.0 - SOFT_PRESSURE);
-                Verdict::Delay(MAX_BACKPRESSURE_DELAY.mul_f64(0.9 * share))
+                AdmissionDecision::Delay(MAX_BACKPRESSURE_DELAY.mul_f64(0.9 * share))
             }
         }
     }
@@ -175,12 +180,12 @@ mod tests {
     use super::*;
 
     /// Judges a write to the first of 16 shards, whose tails are in thousandths of the bound.
-    fn judge_tail(
+    fn evaluate_tail(
         first_records: u64,
         second_records: u64,
         other_records: u64,
         age_s: u64,
-    ) -> Verdict {
+    ) -> AdmissionDecision {
         let create_size = |record_count| TailSize { record_count, size_bytes: record_count };
         let age = Duration::from_secs(age_s);
         let records = [first_records, second_records].into_iter().chain([other_records; 14]);
@@ -189,26 +194,26 @@ mod tests {
         let mut admission = Admission::new(TailSize { record_count: 1000, size_bytes: 1 << 30 });
         admission.record_write(TenantHash(1), create_size(1), Instant::from_origin(age));
         admission.compute_pressures(&loads.collect::<Vec<_>>(), create_size(0), 0.0);
-        admission.judge_write(TenantHash(1), create_size(1), 0)
+        admission.evaluate_write(TenantHash(1), create_size(1), 0)
     }
 
     #[test]
     fn stalled_shard_is_delayed_then_refused_while_others_are_admitted() {
-        assert_eq!(judge_tail(250, 10, 10, 5), Verdict::Admit);
-        assert!(matches!(judge_tail(450, 10, 10, 5), Verdict::Delay(_)));
-        assert_eq!(judge_tail(570, 10, 10, 5), Verdict::Refuse);
-        assert_eq!(judge_tail(20, 570, 20, 5), Verdict::Admit);
+        assert_eq!(evaluate_tail(250, 10, 10, 5), AdmissionDecision::Admit);
+        assert!(matches!(evaluate_tail(450, 10, 10, 5), AdmissionDecision::Delay(_)));
+        assert_eq!(evaluate_tail(570, 10, 10, 5), AdmissionDecision::Refuse);
+        assert_eq!(evaluate_tail(20, 570, 20, 5), AdmissionDecision::Admit);
     }
 
     #[test]
     fn delay_grows_gradually_when_every_shard_lags() {
-        let get_delay = |count| match judge_tail(count, count, count, 5) {
-            Verdict::Delay(delay) => delay,
+        let get_delay = |count| match evaluate_tail(count, count, count, 5) {
+            AdmissionDecision::Delay(delay) => delay,
             verdict => panic!("{count} records give {verdict:?}"),
         };
         assert!([40, 50, 60].map(get_delay).is_sorted());
         assert!(get_delay(60) < MAX_BACKPRESSURE_DELAY);
-        assert_eq!(judge_tail(50, 50, 50, 1), Verdict::Admit);
+        assert_eq!(evaluate_tail(50, 50, 50, 1), AdmissionDecision::Admit);
     }
 
     #[test]
@@ -220,20 +225,23 @@ mod tests {
             count_share: 0.0,
         };
         let mut admission = Admission::new(TailSize { record_count: 1000, size_bytes: 1 << 30 });
-        let mut judge_stalled_shard = |healthy_records| {
+        let mut evaluate_stalled_shard = |healthy_records| {
             admission.compute_pressures(
                 &[create_load(450, 60), create_load(healthy_records, 1)],
                 create_size(0),
                 0.0,
             );
-            admission.judge_write(TenantHash(1), create_size(1), 0)
+            admission.evaluate_write(TenantHash(1), create_size(1), 0)
         };
-        assert_ne!(judge_stalled_shard(0), Verdict::Refuse);
-        assert_eq!([500, 0].map(judge_stalled_shard), [Verdict::Refuse, Verdict::Refuse]);
+        assert_ne!(evaluate_stalled_shard(0), AdmissionDecision::Refuse);
+        assert_eq!(
+            [500, 0].map(evaluate_stalled_shard),
+            [AdmissionDecision::Refuse, AdmissionDecision::Refuse]
+        );
     }
 
     #[test]
     fn empty_shard_cannot_exceed_the_total() {
-        assert_eq!(judge_tail(0, 1000, 0, 0), Verdict::Refuse);
+        assert_eq!(evaluate_tail(0, 1000, 0, 0), AdmissionDecision::Refuse);
     }
 }

@@ -18,7 +18,7 @@ use logkv_runtime::Instant;
 use logkv_storage::envelope::FormatVersion;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::admission::{Admission, Verdict};
+use super::admission::{Admission, AdmissionDecision};
 use super::evaluation::{Rejection, evaluate_reads};
 use super::quotas::WriteQuotas;
 use super::recent_keys::RecentKeys;
@@ -27,7 +27,7 @@ use crate::format::{
     Epoch, Position, RequestIdentity, SegmentHeader, SegmentLink, SegmentPlan,
     SummarizedTransaction,
 };
-use crate::sequencer::SequencerConfig;
+use crate::sequencer::config::SequencerConfig;
 use crate::state::{ControlRecord, ControlState, LogState, RequestMatch, SettingsChange, TailSize};
 use crate::wire::{Commit, ReadSet, WriteOutcome};
 
@@ -265,10 +265,10 @@ impl<R> Appender<R> {
 
     /// Gives `write` a txid, delays it, or replies to it.
     pub fn submit_write(&mut self, write: Write<R>, now: Now) {
-        self.judge_write(write, now, Stage::New);
+        self.admit_write(write, now, Stage::New);
     }
 
-    fn judge_write(&mut self, write: Write<R>, now: Now, stage: Stage) {
+    fn admit_write(&mut self, write: Write<R>, now: Now, stage: Stage) {
         let SummarizedTransaction { tenant_hash, request, .. } = write.transaction;
         match self.find_request(&request, now) {
             Ok(RequestLookup::Absent) => {}
@@ -311,13 +311,13 @@ impl<R> Appender<R> {
             Ok(limiter) => limiter,
             Err(error) => return self.replies.push((write.waiter, WriteOutcome::Failed(error))),
         };
-        match self.judge_load(tenant_hash, write.get_size()) {
-            Verdict::Admit => {}
-            Verdict::Delay(_) if stage >= Stage::AfterBackpressure => {}
-            Verdict::Delay(delay) if self.has_delay_capacity() => {
+        match self.evaluate_load(tenant_hash, write.get_size()) {
+            AdmissionDecision::Admit => {}
+            AdmissionDecision::Delay(_) if stage >= Stage::AfterBackpressure => {}
+            AdmissionDecision::Delay(delay) if self.has_delay_capacity() => {
                 return self.delay_write(write, now.instant + delay, Stage::AfterBackpressure);
             }
-            Verdict::Delay(_) | Verdict::Refuse => {
+            AdmissionDecision::Delay(_) | AdmissionDecision::Refuse => {
                 let error = Error::throttled("indexing or uploads lag behind writes", RETRY_DELAY);
                 return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
             }
@@ -376,12 +376,12 @@ impl<R> Appender<R> {
         self.delayed_size_bytes < MAX_DELAYED_BYTES
     }
 
-    fn judge_load(&self, tenant_hash: TenantHash, size: TailSize) -> Verdict {
+    fn evaluate_load(&self, tenant_hash: TenantHash, size: TailSize) -> AdmissionDecision {
         if self.batch_size.size_bytes > MAX_BATCH_BYTES {
-            return Verdict::Refuse;
+            return AdmissionDecision::Refuse;
         }
         let shard_index = self.state.committed.control.find_shard_index(tenant_hash);
-        self.admission.judge_write(tenant_hash, size, shard_index)
+        self.admission.evaluate_write(tenant_hash, size, shard_index)
     }
 
     fn update_pressures(&mut self) {
@@ -406,12 +406,12 @@ impl<R> Appender<R> {
         self.delayed_writes.insert((release_instant, self.delayed_write_count), (write, stage));
     }
 
-    /// Judges one delayed write whose time has come. Returns whether there was one.
+    /// Resubmits one delayed write whose time has come. Returns whether there was one.
     pub fn release_delayed_write(&mut self, now: Now) -> bool {
         let entry = self.delayed_writes.first_entry().filter(|entry| entry.key().0 <= now.instant);
         let Some((write, stage)) = entry.map(|entry| entry.remove()) else { return false };
         self.delayed_size_bytes -= write.transaction.record.len();
-        self.judge_write(write, now, stage);
+        self.admit_write(write, now, stage);
         true
     }
 

@@ -1,12 +1,25 @@
-//! Ordering writes, uploading segments and committing them.
+//! Ordering writes, uploading segments and committing them. Only this module locks the appender.
 
-pub mod admission;
-pub mod appender;
+mod admission;
+mod appender;
 mod deletions;
+mod driver;
 mod evaluation;
-pub mod quotas;
+mod head;
+mod horizon;
+mod log;
+mod quotas;
 mod recent_keys;
-pub mod request_loader;
-pub mod uploads;
-pub mod weights;
+mod recent_segments;
+mod request_loader;
+mod tail_reads;
+mod uploads;
+mod weights;
 pub mod window;
+mod writers;
+
+pub use self::driver::start_log;
+pub use self::horizon::Horizon;
+pub use self::log::{ActiveLog, LogView};
+pub use self::recent_segments::{RecentSegment, RecentSegments};
+pub use self::tail_reads::{prefetch_tails, read_segments};

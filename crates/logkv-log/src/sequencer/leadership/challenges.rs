@@ -15,7 +15,7 @@ use logkv_storage::{BucketClient, BucketError, CreateOutcome};
 use tokio::sync::watch;
 
 use crate::format::Epoch;
-use crate::sequencer::Process;
+use crate::sequencer::process::Process;
 
 /// The pause between two requests of either side.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);

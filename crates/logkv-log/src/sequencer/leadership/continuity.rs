@@ -4,7 +4,6 @@
 //! gap. So each upload runs beside a check of the last committed segment, and counts as durable only
 //! when a check that started no earlier has succeeded (journal/bucket-mistakes.md).
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -12,7 +11,8 @@ use futures::stream::FuturesUnordered;
 use logkv_storage::BucketError;
 use tokio::sync::{Notify, watch};
 
-use crate::sequencer::active::ActiveSequencer;
+use crate::format::SegmentLink;
+use crate::sequencer::process::Process;
 
 /// The time after which a check that an upload waits for is repeated. Under load, uploads start
 /// more often than this, and need no repetition.
@@ -61,57 +61,59 @@ impl ContinuityChecks {
         let outcome = self.progress.subscribe().wait_for(is_confirmed).await.map(drop);
         outcome.expect("self holds the sender")
     }
-}
 
-/// Runs the checks, and ends the term if the bucket has lost the end of the log.
-pub async fn run_continuity_checks(active: Arc<ActiveSequencer>) {
-    let (environment, term) = (&active.process.environment, &active.term);
-    let ContinuityChecks { progress, demand } = &term.continuity;
-    let mut checks = FuturesUnordered::new();
-    let mut start = environment.get_instant();
-    loop {
-        let Progress { started_count, required_number, confirmed_number } = *progress.borrow();
-        let hedge_interval = HEDGE_INTERVAL
-            * (1 + (started_count - confirmed_number) / CHECKS_PER_BACKOFF_STEP) as u32;
-        let is_required = required_number > confirmed_number;
-        let interval = if is_required { hedge_interval.min(IDLE_INTERVAL) } else { IDLE_INTERVAL };
-        tokio::select! {
-            biased;
-            Some((number, outcome)) = checks.next() => {
-                match outcome {
-                    Ok(Ok(())) if number > confirmed_number => {
-                        progress.send_modify(|progress| progress.confirmed_number = number)
+    /// Runs the checks of the head that `get_head` returns, until the bucket has lost the end of the log.
+    pub async fn run_checks(
+        &self,
+        process: &Process,
+        get_head: impl Fn() -> SegmentLink,
+    ) -> BucketError {
+        let (environment, Self { progress, demand }) = (&process.environment, self);
+        let mut checks = FuturesUnordered::new();
+        let mut start = environment.get_instant();
+        loop {
+            let Progress { started_count, required_number, confirmed_number } = *progress.borrow();
+            let hedge_interval = HEDGE_INTERVAL
+                * (1 + (started_count - confirmed_number) / CHECKS_PER_BACKOFF_STEP) as u32;
+            let is_required = required_number > confirmed_number;
+            let interval =
+                if is_required { hedge_interval.min(IDLE_INTERVAL) } else { IDLE_INTERVAL };
+            tokio::select! {
+                biased;
+                Some((number, outcome)) = checks.next() => {
+                    match outcome {
+                        Ok(Ok(())) if number > confirmed_number => {
+                            progress.send_modify(|progress| progress.confirmed_number = number)
+                        }
+                        Ok(Err(error @ BucketError::Corrupt { .. })) => return error,
+                        _ => {}
                     }
-                    Ok(Err(error @ BucketError::Corrupt { .. })) => {
-                        return term.end_with_error(&error);
-                    }
-                    _ => {}
+                    continue;
                 }
-                continue;
+                () = demand.notified() => {}
+                () = environment.sleep_until(start + interval) => {}
             }
-            () = demand.notified() => {}
-            () = environment.sleep_until(start + interval) => {}
+            start = environment.get_instant();
+            // Only confirmations wake the waiters.
+            progress.send_if_modified(|progress| {
+                progress.started_count += 1;
+                false
+            });
+            let check = environment.timeout(CHECK_TIMEOUT, check_last_segment(process, &get_head));
+            checks.push(async move { (started_count + 1, check.await) });
         }
-        start = environment.get_instant();
-        // Only confirmations wake the waiters.
-        progress.send_if_modified(|progress| {
-            progress.started_count += 1;
-            false
-        });
-        let check = environment.timeout(CHECK_TIMEOUT, check_last_segment(&active));
-        checks.push(async move { (started_count + 1, check.await) });
     }
 }
 
-async fn check_last_segment(active: &ActiveSequencer) -> Result<(), BucketError> {
-    let Some(position) = active.head.borrow().end.get_previous() else { return Ok(()) };
+async fn check_last_segment(
+    process: &Process,
+    get_head: &impl Fn() -> SegmentLink,
+) -> Result<(), BucketError> {
+    let Some(position) = get_head().end.get_previous() else { return Ok(()) };
     let name = position.get_object_name();
-    match active.process.bucket.get_bucket().head(&name).await {
+    match process.bucket.get_bucket().head(&name).await {
         // The segment may have expired during a pause, and the 404 of a HEAD may be a proxy's.
-        Err(BucketError::NotFound(_)) => {
-            let head = active.appender.lock().state.committed.head;
-            active.process.reader.verify_head(head).await
-        }
+        Err(BucketError::NotFound(_)) => process.reader.verify_head(get_head()).await,
         outcome => outcome.map(drop),
     }
 }

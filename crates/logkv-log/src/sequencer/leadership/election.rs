@@ -16,7 +16,7 @@ use super::challenges::ANSWER_TIMEOUT;
 use super::standby::{Standby, TakeoverTimeouts};
 use super::term::TermEnd;
 use crate::format::{CLAIM_PREFIX, Epoch, EpochClaim, find_log_object};
-use crate::sequencer::Process;
+use crate::sequencer::process::Process;
 
 const INITIAL_TIMEOUTS: TakeoverTimeouts = TakeoverTimeouts {
     vacant: Duration::ZERO,

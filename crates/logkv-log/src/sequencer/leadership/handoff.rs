@@ -13,24 +13,19 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
-use logkv_storage::BucketError;
+use logkv_runtime::Environment;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{broadcast, watch};
 use tokio_util::sync::CancellationToken;
 
-use super::takeover::seal_slot;
-use crate::format::{Position, SegmentLink};
-use crate::sequencer::active::ActiveSequencer;
-use crate::sequencer::placement::roster::Roster;
+use crate::format::SegmentLink;
+use crate::sequencer::roster::Roster;
 use crate::wire::{Receiver, Sender};
 
 /// How long the holder keeps accepting writes while a standby loads its state and claims.
 const CLAIM_TIMEOUT: Duration = Duration::from_millis(1500);
-/// How long the holder waits for its uploads and for the successor's lease.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
-/// Lets the last acknowledgements, marks and headers reach their sockets.
-const FLUSH_DELAY: Duration = Duration::from_millis(5);
 
 /// What the holder sends to a standby.
 #[derive(Serialize, Deserialize)]
@@ -99,86 +94,68 @@ impl Handoff {
             () = stages.wait_for(|current| *current >= stage).map(drop) => true,
         }
     }
-}
 
-/// Returns when the term may end.
-pub async fn hand_over(active: &ActiveSequencer) {
-    let (environment, handoff) = (&active.process.environment, &active.term.handoff);
-    let offer_epoch = async {
-        handoff.wait_for_standby(StandbyStage::Loaded).await;
-        handoff.holder_stage.send_replace(HolderStage::Offering);
-        handoff.wait_for_standby(StandbyStage::Claimed).await;
-    };
-    environment.timeout(CLAIM_TIMEOUT, offer_epoch).await.ok();
-    handoff.holder_stage.send_replace(HolderStage::Draining);
-    let end = active.update_appender(|appender| appender.close_epoch());
-    active.cluster.lock().announce_handoff();
-    if let Ok(Err(error)) = environment.timeout(DRAIN_TIMEOUT, resign_epoch(active, end)).await {
-        tracing::warn!(%error, "cannot seal the epoch for the successor");
+    /// Waits for a standby to claim the next epoch, and then accepts no more writes or connections.
+    pub async fn offer_epoch(&self, environment: &Environment) {
+        let claim = async {
+            self.wait_for_standby(StandbyStage::Loaded).await;
+            self.holder_stage.send_replace(HolderStage::Offering);
+            self.wait_for_standby(StandbyStage::Claimed).await;
+        };
+        environment.timeout(CLAIM_TIMEOUT, claim).await.ok();
+        self.holder_stage.send_replace(HolderStage::Draining);
     }
-}
 
-/// Passes the log, which ends at `end`, to the standby that claims the next epoch.
-async fn resign_epoch(active: &ActiveSequencer, end: Position) -> Result<(), BucketError> {
-    let (environment, handoff) = (&active.process.environment, &active.term.handoff);
-    let commit = async {
-        drop(active.head.subscribe().wait_for(|head| head.end >= end).await);
-        environment.sleep(FLUSH_DELAY).await;
-    };
-    let (is_sealed, has_successor, ()) = futures::join!(
-        seal_slot(&active.process.bucket, end),
-        handoff.wait_for_standby(StandbyStage::Leased),
-        commit,
-    );
-    if is_sealed? && has_successor {
-        environment.sleep_until(active.head.release_lease()).await;
-        let head = active.appender.lock().state.committed.head;
-        assert_eq!(head.end, end, "a closed epoch must end at its seal");
-        handoff.holder_stage.send_replace(HolderStage::Resigned(head));
-        handoff.holder_stage.closed().await;
+    /// Returns true once the successor could answer barriers, or false once no standby is connected.
+    pub async fn wait_for_successor(&self) -> bool {
+        self.wait_for_standby(StandbyStage::Leased).await
     }
-    Ok(())
-}
 
-/// Sends the committed headers, the roster and the stage, until the connection ends.
-pub async fn serve_standby(
-    active: &ActiveSequencer,
-    sender: Sender<StandbyMessage>,
-    mut receiver: Receiver,
-) -> io::Result<Infallible> {
-    const MAX_QUEUED_BYTES: usize = 4 << 20;
-    let handoff = &active.term.handoff;
-    let mut headers = active.committed_headers.subscribe();
-    let mut rosters = active.process.roster.subscribe();
-    let mut stages = handoff.holder_stage.subscribe();
-    rosters.mark_changed();
-    stages.mark_changed();
-    let send_messages = async {
-        loop {
-            tokio::select! {
-                biased;
-                // A standby that lags reads the skipped headers from the bucket.
-                header = headers.recv() => if let Ok(header) = header {
-                    sender.send_with_payload(&StandbyMessage::Header, header);
-                },
-                _ = rosters.changed() => {
-                    sender.send(&StandbyMessage::Roster(rosters.borrow_and_update().clone()));
+    /// Sends [`HolderStage::Resigned`], and waits until the standbys have disconnected.
+    pub async fn send_resignation(&self, head: SegmentLink) {
+        self.holder_stage.send_replace(HolderStage::Resigned(head));
+        self.holder_stage.closed().await;
+    }
+
+    /// Sends the committed headers, the roster and the stage, until the connection ends.
+    pub async fn serve_standby(
+        &self,
+        mut headers: broadcast::Receiver<Bytes>,
+        mut rosters: watch::Receiver<Roster>,
+        sender: Sender<StandbyMessage>,
+        mut receiver: Receiver,
+    ) -> io::Result<Infallible> {
+        const MAX_QUEUED_BYTES: usize = 4 << 20;
+        let mut stages = self.holder_stage.subscribe();
+        rosters.mark_changed();
+        stages.mark_changed();
+        let send_messages = async {
+            loop {
+                tokio::select! {
+                    biased;
+                    // A standby that lags reads the skipped headers from the bucket.
+                    header = headers.recv() => if let Ok(header) = header {
+                        sender.send_with_payload(&StandbyMessage::Header, header);
+                    },
+                    _ = rosters.changed() => {
+                        sender.send(&StandbyMessage::Roster(rosters.borrow_and_update().clone()));
+                    }
+                    _ = stages.changed() => {
+                        sender.send(&StandbyMessage::Stage(*stages.borrow_and_update()));
+                    }
                 }
-                _ = stages.changed() => {
-                    sender.send(&StandbyMessage::Stage(*stages.borrow_and_update()));
-                }
+                sender.wait_until_drained(MAX_QUEUED_BYTES).await;
             }
-            sender.wait_until_drained(MAX_QUEUED_BYTES).await;
+        };
+        let receive_stages = async {
+            loop {
+                self.standby_stage.send_replace(receiver.receive().await?.0);
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = send_messages => outcome,
+            outcome = receive_stages => outcome,
         }
-    };
-    let receive_stages = async {
-        loop {
-            handoff.standby_stage.send_replace(receiver.receive().await?.0);
-        }
-    };
-    tokio::select! {
-        biased;
-        outcome = send_messages => outcome,
-        outcome = receive_stages => outcome,
     }
 }

@@ -13,8 +13,7 @@ use logkv_runtime::Instant;
 use serde::{Deserialize, Serialize};
 
 use super::term::Term;
-use crate::sequencer::Process;
-use crate::sequencer::retention::clock_readings::record_standby_clock;
+use crate::sequencer::process::Process;
 use crate::wire::{Receiver, Sender};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
@@ -46,12 +45,13 @@ pub enum StandbyReport {
 /// The standby's end of the connection.
 pub type HeartbeatConnection = (Sender<StandbyReport>, Receiver);
 
-/// Serves a standby until its connection ends.
+/// Serves a standby until its connection ends. `record_clock` gets its [`StandbyReport::Clock`].
 pub async fn send_heartbeats(
     process: &Process,
     term: &Term,
     sender: Sender<Heartbeat>,
     receiver: Receiver,
+    record_clock: impl Fn(String, Duration),
 ) -> io::Result<()> {
     let send = async {
         loop {
@@ -65,18 +65,22 @@ pub async fn send_heartbeats(
     tokio::select! {
         biased;
         () = send => Ok(()),
-        outcome = receive_reports(process, term, receiver) => outcome,
+        outcome = receive_reports(process, term, receiver, record_clock) => outcome,
     }
 }
 
 /// Hands over if more nodes wait at the standby than are connected to this process.
-async fn receive_reports(process: &Process, term: &Term, mut receiver: Receiver) -> io::Result<()> {
+async fn receive_reports(
+    process: &Process,
+    term: &Term,
+    mut receiver: Receiver,
+    record_clock: impl Fn(String, Duration),
+) -> io::Result<()> {
     loop {
         let node_count = match receiver.receive().await?.0 {
             StandbyReport::WaitingNodes(node_count) => node_count,
             StandbyReport::Clock { boot_id, uptime } => {
-                let active = term.active.borrow().clone();
-                active.inspect(|active| record_standby_clock(active, boot_id, uptime));
+                record_clock(boot_id, uptime);
                 continue;
             }
         };

@@ -9,7 +9,7 @@ use logkv_storage::BucketError;
 
 use super::term::Term;
 use crate::format::EpochClaim;
-use crate::sequencer::Process;
+use crate::sequencer::process::Process;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// A sequencer that has no successful probe for this long lets another take over.

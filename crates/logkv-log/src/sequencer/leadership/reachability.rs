@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use crate::sequencer::Process;
+use crate::sequencer::process::Process;
 use crate::wire::get_url_address;
 
 /// Several round trips between the zones of a region.

@@ -17,7 +17,7 @@ use super::reachability::can_reach_most_nodes;
 use super::term::Term;
 use crate::format::{Epoch, EpochClaim, SegmentHeader, SegmentLink};
 use crate::reader::LogReader;
-use crate::sequencer::Process;
+use crate::sequencer::process::Process;
 use crate::state::LogState;
 use crate::wire::{Purpose, Receiver, open_connection};
 

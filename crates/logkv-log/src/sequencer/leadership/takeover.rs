@@ -3,30 +3,24 @@
 //! An epoch ends at its lowest seal. The old sequencer commits only a contiguous prefix, and its PUT
 //! of that slot fails, so nothing that it uploads later is ever acknowledged or read.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
-use logkv_protocol::Txid;
 use logkv_runtime::Backoff;
 use logkv_storage::{BucketClient, BucketError, CreateOutcome};
 
-use crate::format::{Epoch, Position, SEAL, SegmentHeader, SegmentLink};
+use super::seals::SealSearch;
+use crate::format::{Epoch, Position, SEAL, SegmentLink};
 use crate::reader::LogReader;
-use crate::sequencer::Process;
-use crate::sequencer::commit::window::SealSearch;
+use crate::sequencer::process::Process;
 use crate::state::LogState;
 
 const INITIAL_SEAL_COUNT: usize = 4;
 /// Above the upload window, so that sealing outruns a predecessor that is still writing.
 const MAX_SEAL_COUNT: usize = 512;
-/// Longer than an upload and the delivery of its commit mark.
-const RECENT_SEGMENT_AGE: Duration = Duration::from_millis(400);
-const MAX_RECENT_SEGMENT_COUNT: usize = 256;
 
 /// Seals every epoch below `epoch`, which this process has claimed, and returns the state at the end
 /// of the log, which must include `known_head`.
@@ -70,19 +64,9 @@ pub async fn recover_log(
     }
 }
 
-/// Returns the last segments of `state`. The replicas have not seen them committed, so each asks for
-/// them before it serves a latest read.
-pub fn list_recent_headers(state: &LogState) -> Vec<Arc<SegmentHeader>> {
-    let end_time = state.committed.head.commit_time;
-    let headers = state.tails.iter().flat_map(|tail| tail.iterate_headers(Txid::ZERO));
-    let recent = headers.filter(|header| end_time - header.commit_time <= RECENT_SEGMENT_AGE);
-    let unique: BTreeMap<_, _> = recent.map(|header| (header.position, header)).collect();
-    unique.into_values().rev().take(MAX_RECENT_SEGMENT_COUNT).cloned().collect()
-}
-
 /// Waits until the log up to `epoch` can be recovered. Until then a claim could only fail again.
 pub async fn wait_until_log_is_readable(process: &Process, epoch: Epoch) {
-    let known_head = *process.known_head.lock();
+    let known_head = process.get_known_head();
     let read_log = async || {
         process.reader.verify_head(known_head).await?;
         let mut state = process.reader.load_state(None, true).await?;

@@ -8,7 +8,8 @@
 use stateright::{Model, Property};
 
 use super::{check_model, find_violation};
-use crate::sequencer::commit::window::{CommitWindow, SealSearch};
+use crate::sequencer::commit::window::CommitWindow;
+use crate::sequencer::leadership::seals::SealSearch;
 
 const EPOCH_COUNT: usize = 3;
 const SEGMENT_COUNTS: [usize; EPOCH_COUNT] = [3, 2, 1];

@@ -15,9 +15,9 @@ use stateright::{Model, Property};
 use super::{check_model, find_violation};
 use crate::feed::barriers::{BarrierSettings, Barriers, LatestRead};
 use crate::format::Epoch;
+use crate::sequencer::commit::Horizon;
 use crate::sequencer::leadership::lease::LeaseState;
 use crate::sequencer::replication::barriers::{BarrierContext, BarrierResponder, ReceivedBarrier};
-use crate::sequencer::replication::horizon::Horizon;
 use crate::wire::{Barrier, BarrierReply, Head};
 
 const TICK: Duration = Duration::from_millis(50);

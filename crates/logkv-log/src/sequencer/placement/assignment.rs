@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::sequencer::SequencerConfig;
+use crate::sequencer::config::SequencerConfig;
 use crate::shard::{NodeId, ShardId};
 use crate::wire::{NodeReport, ShardReport};
 

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use logkv_protocol::Timestamp;
@@ -12,7 +11,8 @@ use super::assignment::{Placement, Reports};
 use super::churn::Churn;
 use super::node_loss::{LossGrace, NodeCounts};
 use crate::format::Epoch;
-use crate::sequencer::{Process, SequencerConfig};
+use crate::sequencer::config::SequencerConfig;
+use crate::sequencer::process::Process;
 use crate::shard::{NodeId, ShardState};
 use crate::state::{ControlRecord, ControlState};
 use crate::wire::{
@@ -37,17 +37,12 @@ struct Member {
 }
 
 pub struct Cluster {
-    pub view: Arc<ClusterView>,
-    pub reports: Reports,
-    pub has_served_nodes: bool,
-    /// Whether a process may run on another host: by the configuration, or because one has connected.
-    pub spans_hosts: Arc<AtomicBool>,
-    /// The length of `reports` at the last placement step, which barriers read without the lock.
-    pub node_count: Arc<AtomicUsize>,
+    view: Arc<ClusterView>,
+    reports: Reports,
+    has_served_nodes: bool,
     /// The committed control state.
-    pub control: ControlState,
+    control: ControlState,
     config: SequencerConfig,
-    clock_id: String,
     members: BTreeMap<NodeId, Member>,
     draining: BTreeSet<NodeId>,
     /// The nodes that have started to drain since [`Self::take_roster_update`].
@@ -76,11 +71,8 @@ impl Cluster {
             view: Arc::new(ClusterView { epoch, ..ClusterView::default() }),
             reports: Reports::new(),
             has_served_nodes: false,
-            spans_hosts: Arc::new((!process.config.is_single_host).into()),
-            node_count: Arc::default(),
             control,
             config: process.config.clone(),
-            clock_id: process.environment.get_clock_id(),
             members: BTreeMap::new(),
             draining: BTreeSet::new(),
             drained_urls: BTreeSet::new(),
@@ -100,10 +92,16 @@ impl Cluster {
         cluster
     }
 
-    /// Records a peer's clock, and returns whether it is this process's.
-    pub fn record_clock(&self, clock_id: &str) -> bool {
-        self.spans_hosts.fetch_or(clock_id != self.clock_id, Ordering::Relaxed);
-        clock_id == self.clock_id
+    pub fn get_view(&self) -> &Arc<ClusterView> {
+        &self.view
+    }
+
+    pub fn get_reports(&self) -> &Reports {
+        &self.reports
+    }
+
+    pub fn has_served_nodes(&self) -> bool {
+        self.has_served_nodes
     }
 
     /// Adds a standby, and returns the ID of its connection.
@@ -177,7 +175,7 @@ impl Cluster {
     }
 
     /// Returns the URLs of the nodes that serve, and of those that started to drain since the last call.
-    pub fn take_roster_update(&mut self) -> (BTreeSet<String>, BTreeSet<String>) {
+    pub(super) fn take_roster_update(&mut self) -> (BTreeSet<String>, BTreeSet<String>) {
         let nodes = self.reports.keys().filter(|id| !self.draining.contains(id));
         (
             nodes.map(|id| self.members[id].url.clone()).collect(),
@@ -185,7 +183,7 @@ impl Cluster {
         )
     }
 
-    pub fn count_underreplicated_shards(&self) -> usize {
+    pub(super) fn count_underreplicated_shards(&self) -> usize {
         self.view
             .shards
             .iter()
@@ -203,11 +201,7 @@ impl Cluster {
     }
 
     /// Tells the nodes what committed control records changed.
-    pub fn apply_control_state<'a>(
-        &mut self,
-        control: &ControlState,
-        records: impl Iterator<Item = &'a ControlRecord>,
-    ) {
+    pub fn apply_control_state(&mut self, control: &ControlState, records: &[&ControlRecord]) {
         let is_in_view = |record: &ControlRecord| {
             use ControlRecord::{AssignIndexer, ChangeSettings, CreateStore, SplitShard};
             matches!(
@@ -219,7 +213,7 @@ impl Cluster {
                     | ControlRecord::RecordClock(_)
             )
         };
-        if !{ records }.any(is_in_view) {
+        if !records.iter().copied().any(is_in_view) {
             return;
         }
         let previous = std::mem::replace(&mut self.control, control.clone());
@@ -233,8 +227,7 @@ impl Cluster {
     }
 
     /// Returns whether the placement must stay as it is for now.
-    pub fn should_wait_for_nodes(&mut self, now: Instant) -> bool {
-        self.node_count.store(self.reports.len(), Ordering::Relaxed);
+    pub(super) fn should_wait_for_nodes(&mut self, now: Instant) -> bool {
         let placed_urls = self.placed_nodes.iter().flat_map(BTreeMap::values).collect();
         let current_urls = self.reports.keys().map(|id| &self.members[id].url).collect();
         let shards = self.control.shards.iter().filter(|_| self.placed_nodes.is_none());
@@ -253,7 +246,7 @@ impl Cluster {
     }
 
     /// Adjusts the placement to the nodes that have reported, and publishes it.
-    pub fn rebalance_shards(&mut self, now: Instant) {
+    pub(super) fn rebalance_shards(&mut self, now: Instant) {
         if self.placed_nodes.is_none() && self.is_busy() {
             self.replacement_delay = SILENT_REPLACEMENT_DELAY;
         }

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_protocol::{TenantHash, Timestamp};
+use parking_lot::Mutex;
 
-use super::roster::run_roster;
-use crate::sequencer::SequencerConfig;
-use crate::sequencer::active::ActiveSequencer;
-use crate::sequencer::replication::feed::prefetch_tails;
+use super::cluster::Cluster;
+use super::roster_updates::run_roster;
+use crate::sequencer::commit::{ActiveLog, LogView, prefetch_tails};
+use crate::sequencer::config::SequencerConfig;
 use crate::shard::{NodeId, ShardId, ShardState};
 use crate::state::ControlRecord;
 use crate::wire::ClusterView;
@@ -25,44 +26,49 @@ const MAX_SHARDS_FOR_NODES: usize = 256;
 /// A shard as it will be once the proposed records commit, and the commit time of its oldest slice.
 type ShardProgress = (ShardState, Option<Timestamp>);
 
-pub async fn run_coordinator(active: &Arc<ActiveSequencer>) {
-    let (environment, config) = (&active.process.environment, &active.process.config);
-    active.spawn(run_roster(active.clone()));
-    if active.cluster.lock().control.shards.iter().any(|shard| shard.indexer.is_some()) {
-        while active.cluster.lock().reports.is_empty() {
+pub async fn run_coordinator(log: &Arc<ActiveLog>, cluster: &Arc<Mutex<Cluster>>) {
+    let (environment, config) = (&log.process.environment, &log.process.config);
+    let should_wait_for_nodes = || {
+        let mut cluster = cluster.lock();
+        log.set_node_count(cluster.get_reports().len());
+        cluster.should_wait_for_nodes(environment.get_instant())
+    };
+    log.term.spawn(run_roster(log.clone(), cluster.clone()));
+    if cluster.lock().get_view().shards.iter().any(|route| route.indexer.is_some()) {
+        while cluster.lock().get_reports().is_empty() {
             environment.sleep(PLACEMENT_INTERVAL / 4).await;
         }
         // Nodes that hold no shard have restarted too, and will need every tail.
-        if active.cluster.lock().reports.values().all(|report| report.shards.is_empty()) {
-            active.spawn(prefetch_tails(active.clone()));
+        if cluster.lock().get_reports().values().all(|report| report.shards.is_empty()) {
+            log.term.spawn(prefetch_tails(log.clone()));
         }
         // The wait for a wave of restarts runs during the grace period, not after it.
         let end = environment.get_instant() + RECONNECT_GRACE;
         while environment.get_instant() < end {
-            active.cluster.lock().should_wait_for_nodes(environment.get_instant());
+            should_wait_for_nodes();
             environment.sleep(PLACEMENT_INTERVAL).await;
         }
     }
     let mut indexers = IndexerPlanner::default();
     loop {
-        while active.cluster.lock().should_wait_for_nodes(environment.get_instant()) {
+        while should_wait_for_nodes() {
             environment.sleep(PLACEMENT_INTERVAL).await;
         }
         let view = {
-            let mut cluster = active.cluster.lock();
+            let mut cluster = cluster.lock();
             cluster.rebalance_shards(environment.get_instant());
-            cluster.view.clone()
+            cluster.get_view().clone()
         };
-        let shards = list_shards(active);
+        let shards = log.read_state(list_shards);
         let mut records = plan_splits(&shards, view.nodes.len(), config);
         if records.is_empty() {
-            records = indexers.plan_assignments(&shards, &view, active.get_now().time);
+            records = indexers.plan_assignments(&shards, &view, log.get_now().time);
         }
         for record in records {
             if let ControlRecord::SplitShard(shard_id, _) = record {
                 tracing::info!(%shard_id, "splitting a shard");
             }
-            if let Err(reason) = active.propose_record(record) {
+            if let Err(reason) = log.propose_record(record) {
                 tracing::debug!(reason, "placement record rejected");
             }
         }
@@ -72,13 +78,12 @@ pub async fn run_coordinator(active: &Arc<ActiveSequencer>) {
     }
 }
 
-fn list_shards(active: &ActiveSequencer) -> Vec<ShardProgress> {
-    let appender = active.appender.lock();
+fn list_shards(view: LogView) -> Vec<ShardProgress> {
     let describe_shard = |shard: &ShardState| {
-        let index = appender.state.committed.control.find_shard_index(shard.range.first);
-        (shard.clone(), appender.state.tails[index].get_oldest_time())
+        let index = view.state.committed.control.find_shard_index(shard.range.first);
+        (shard.clone(), view.state.tails[index].get_oldest_time())
     };
-    appender.proposed_control.shards.iter().map(describe_shard).collect()
+    view.proposed_control.shards.iter().map(describe_shard).collect()
 }
 
 /// Splits the shards that are too large, and those that are too wide for the number of nodes. Every

@@ -1,8 +1,11 @@
 //! Which nodes hold and index each shard. It affects speed, never an answer.
 
-pub mod assignment;
-pub mod churn;
-pub mod cluster;
-pub mod coordinator;
+mod assignment;
+mod churn;
+mod cluster;
+mod coordinator;
 mod node_loss;
-pub mod roster;
+mod roster_updates;
+
+pub use self::cluster::Cluster;
+pub use self::coordinator::run_coordinator;

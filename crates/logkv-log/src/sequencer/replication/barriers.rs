@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use logkv_runtime::Instant;
 
-use super::horizon::Horizon;
+use crate::sequencer::commit::Horizon;
 use crate::sequencer::leadership::lease::{EchoTracker, LeaseState};
 use crate::wire::{Barrier, BarrierKind, BarrierReply, Head, LeaseProof, NodeTime, ReadHorizon};
 

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use logkv_protocol::{HashRange, Txid};
 
-use super::recent_segments::{RecentSegment, RecentSegments};
 use crate::format::SegmentHeader;
+use crate::sequencer::commit::{RecentSegment, RecentSegments};
 use crate::shard::{ShardId, ShardState};
 use crate::state::{ControlState, LogState};
 use crate::wire::ShardMessage;

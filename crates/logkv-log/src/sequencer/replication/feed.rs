@@ -1,32 +1,28 @@
 //! The sequencer's side of the feed: the driver of each subscription's [`FeedCursor`].
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{Either, ready};
-use futures::{FutureExt, StreamExt, stream};
+use futures::StreamExt;
 use logkv_protocol::{HashRange, Txid};
 use logkv_storage::BucketError;
 use metrics::Counter;
 use tokio::sync::watch;
 
 use super::cursor::{FeedCursor, FeedStep};
-use super::pacing::Pacer;
-use super::recent_segments::{RecentSegment, RecentSegments};
-use crate::format::{Segment, SegmentHeader};
-use crate::sequencer::active::ActiveSequencer;
+use super::pacing::{FeedBudget, Pacer};
+use crate::format::SegmentHeader;
+use crate::sequencer::commit::{ActiveLog, RecentSegment, RecentSegments, read_segments};
 use crate::shard::ShardId;
 use crate::wire::{Receiver, Sender, ShardMessage, ShardRequest, SliceOrder};
 
 const UNREADABLE_RETRY_DELAY: Duration = Duration::from_secs(2);
-const CONCURRENT_SEGMENT_READS: usize = 128;
 const MAX_QUEUED_SLICE_BYTES: usize = 4 << 20;
 
 struct Subscription<'a> {
-    active: &'a Arc<ActiveSequencer>,
+    log: &'a Arc<ActiveLog>,
     shard_id: ShardId,
     sender: &'a Sender<ShardMessage>,
     pacer: Pacer<'a>,
@@ -34,71 +30,51 @@ struct Subscription<'a> {
     payload_bytes: Counter,
 }
 
-/// Serves a node that has applied the shard up to `applied_txid`, until the connection ends.
-pub async fn serve_shard(
-    active: &Arc<ActiveSequencer>,
-    shard_id: ShardId,
-    applied_txid: Option<Txid>,
-    sender: &Sender<ShardMessage>,
-    mut receiver: Receiver,
-) -> io::Result<()> {
-    let (answered_count, answers) = watch::channel(0);
-    let (start_txid, start_txids) = watch::channel(applied_txid);
-    let subscription = Subscription {
-        active,
-        shard_id,
-        sender,
-        pacer: Pacer::new(&active.process.environment, &active.feed_budget, sender, answers),
-        feed: active.feed.subscribe(),
-        payload_bytes: metrics::counter!("logkv_feed_payload_bytes_total"),
-    };
-    let receive_requests = async {
-        loop {
-            match receiver.receive().await?.0 {
-                ShardRequest::Pong => answered_count.send_modify(|count| *count += 1),
-                ShardRequest::Restart(txid) => {
-                    metrics::counter!("logkv_feed_restarts_total").increment(1);
-                    start_txid.send_replace(Some(txid));
+pub struct FeedServer {
+    log: Arc<ActiveLog>,
+    budget: FeedBudget,
+}
+
+impl FeedServer {
+    pub fn new(log: Arc<ActiveLog>) -> Self {
+        Self { log, budget: FeedBudget::default() }
+    }
+
+    /// Serves a node that has applied the shard up to `applied_txid`, until the connection ends.
+    pub async fn serve_shard(
+        &self,
+        shard_id: ShardId,
+        applied_txid: Option<Txid>,
+        sender: &Sender<ShardMessage>,
+        mut receiver: Receiver,
+    ) -> io::Result<()> {
+        let (answered_count, answers) = watch::channel(0);
+        let (start_txid, start_txids) = watch::channel(applied_txid);
+        let subscription = Subscription {
+            log: &self.log,
+            shard_id,
+            sender,
+            pacer: Pacer::new(&self.log.process.environment, &self.budget, sender, answers),
+            feed: self.log.subscribe_to_segments(),
+            payload_bytes: metrics::counter!("logkv_feed_payload_bytes_total"),
+        };
+        let receive_requests = async {
+            loop {
+                match receiver.receive().await?.0 {
+                    ShardRequest::Pong => answered_count.send_modify(|count| *count += 1),
+                    ShardRequest::Restart(txid) => {
+                        metrics::counter!("logkv_feed_restarts_total").increment(1);
+                        start_txid.send_replace(Some(txid));
+                    }
                 }
             }
+        };
+        tokio::select! {
+            biased;
+            outcome = receive_requests => outcome,
+            Err(error) = subscription.send_shard(start_txids) => Err(error),
         }
-    };
-    tokio::select! {
-        biased;
-        outcome = receive_requests => outcome,
-        Err(error) = subscription.send_shard(start_txids) => Err(error),
     }
-}
-
-/// Returns a segment of the tail. A miss is read in a task, because subscriptions share the read: one
-/// that waits for the budget would not poll it, while those that hold the budget wait for it.
-fn read_segment(
-    active: &Arc<ActiveSequencer>,
-    header: Arc<SegmentHeader>,
-) -> impl Future<Output = Result<Segment, BucketError>> + use<> {
-    if let Some(segment) = active.segments.find_segment(header.position) {
-        return Either::Left(ready(Ok(segment)));
-    }
-    let (environment, active) = (&active.process.environment, active.clone());
-    Either::Right(environment.spawn_task(async move { active.segments.get_segment(&header).await }))
-}
-
-/// Reads the segments of every tail, oldest first, up to half of the cache.
-pub async fn prefetch_tails(active: Arc<ActiveSequencer>) {
-    let headers: BTreeMap<_, _> = {
-        let tails = &active.appender.lock().state.tails;
-        let headers = tails.iter().flat_map(|tail| tail.iterate_headers(Txid::ZERO));
-        let is_old = |header: &&Arc<SegmentHeader>| header.position.epoch < active.term.epoch;
-        headers.filter(is_old).map(|header| (header.position, header.clone())).collect()
-    };
-    let (mut reads, mut size_bytes) = (Vec::new(), 0);
-    for header in headers.into_values() {
-        size_bytes += header.get_segment_size();
-        reads.extend((size_bytes <= active.process.config.cache_size_bytes / 2).then_some(header));
-    }
-    // A subscription that needs a segment reports its failure.
-    let read = |header| read_segment(&active, header).map(drop);
-    stream::iter(reads).for_each_concurrent(CONCURRENT_SEGMENT_READS, read).await;
 }
 
 impl Subscription<'_> {
@@ -138,12 +114,12 @@ impl Subscription<'_> {
             return cursor.plan_update(&feed, None);
         }
         drop(feed);
-        let appender = self.active.appender.lock();
-        cursor.plan_update(&self.feed.borrow_and_update(), Some(&appender.state))
+        self.log
+            .read_state(|view| cursor.plan_update(&self.feed.borrow_and_update(), Some(view.state)))
     }
 
     async fn send_steps(&mut self, steps: Vec<FeedStep>, range: HashRange) -> io::Result<()> {
-        let (active, mut old_headers, mut size_bytes) = (self.active, Vec::new(), 0);
+        let (log, mut old_headers, mut size_bytes) = (self.log, Vec::new(), 0);
         for step in &steps {
             if let FeedStep::OldSlice(header) | FeedStep::Slice(RecentSegment { header, .. }) = step
             {
@@ -151,9 +127,8 @@ impl Subscription<'_> {
                 old_headers.extend(matches!(step, FeedStep::OldSlice(_)).then(|| header.clone()));
             }
         }
-        self.pacer.start_update(size_bytes, active.feed.receiver_count());
-        let reads = old_headers.into_iter().map(|header| read_segment(active, header));
-        let mut old_segments = stream::iter(reads).buffered(CONCURRENT_SEGMENT_READS);
+        self.pacer.start_update(size_bytes, log.count_segment_subscriptions());
+        let mut old_segments = read_segments(log, old_headers);
         for step in steps {
             let (message, payload) = match step {
                 FeedStep::Message(message) => (message, Bytes::new()),
@@ -186,12 +161,12 @@ impl Subscription<'_> {
     async fn report_read_error(&self, header: &SegmentHeader, error: BucketError) -> io::Error {
         tracing::warn!(%error, "cannot read the tail");
         if matches!(error, BucketError::NotFound(_) | BucketError::Corrupt { .. }) {
-            self.active.term.confirm_leadership().await;
+            self.log.term.confirm_leadership().await;
             let control = self.feed.borrow().get_control().clone();
             let state = control.find_shard(self.shard_id);
             if state.is_some_and(|state| state.watermark < header.get_link().last_txid) {
                 self.sender.send(&ShardMessage::Unreadable(error.get_public_message()));
-                self.active.process.environment.sleep(UNREADABLE_RETRY_DELAY).await;
+                self.log.process.environment.sleep(UNREADABLE_RETRY_DELAY).await;
             }
         }
         io::Error::other(error)

@@ -1,9 +1,12 @@
 //! Carrying the log and its committed txid to the nodes.
+//!
+//! `cursor` and `barriers` are state machines without I/O. `feed` and `barrier_server` are their drivers.
 
+mod barrier_server;
 pub mod barriers;
 mod cursor;
-pub mod feed;
-pub mod head;
-pub mod horizon;
-pub mod pacing;
-pub mod recent_segments;
+mod feed;
+mod pacing;
+
+pub use self::barrier_server::{BarrierConnection, BarrierServer};
+pub use self::feed::FeedServer;

@@ -7,13 +7,11 @@ use logkv_protocol::Timestamp;
 use logkv_runtime::{Backoff, Instant};
 use logkv_storage::BucketError;
 
-use super::MAINTENANCE_INTERVAL;
-use super::bucket_clock::BucketClock;
-use super::clock::{ClockSources, CommitClock};
-use crate::sequencer::Process;
-use crate::sequencer::active::{ActiveSequencer, Waiter};
-use crate::sequencer::commit::appender::Appender;
-use crate::state::{Checkpoint, ControlRecord};
+use crate::sequencer::clock::{BucketClock, ClockSources, CommitClock};
+use crate::sequencer::commit::ActiveLog;
+use crate::sequencer::config::MAINTENANCE_INTERVAL;
+use crate::sequencer::process::Process;
+use crate::state::Checkpoint;
 
 /// The bucket's clock is read again when the wall clock moves this far against the monotonic one.
 const CLOCK_STEP_THRESHOLD: Duration = Duration::from_secs(1);
@@ -38,47 +36,42 @@ pub fn create_commit_clock(
     CommitClock::new(sources, committed, process.config.max_clock_step)
 }
 
-/// Adds the record of `clock` to the open segment. A store of format 1 rejects it.
-pub fn propose_clock_record(appender: &mut Appender<Waiter>, clock: &mut CommitClock) {
-    clock.record.remove_steps_through(appender.proposed_control.get_floor().commit_time);
-    drop(appender.propose_record(ControlRecord::RecordClock(clock.record.clone())));
-}
-
 /// Logs the origin of a standby's monotonic clock, which a restarted process on its host continues from.
-pub fn record_standby_clock(active: &ActiveSequencer, boot_id: String, uptime: Duration) {
-    active.update_appender(|appender| {
-        let mut clock = active.clock.lock();
-        if clock.record.find_origin(&boot_id).is_none() {
-            let time = clock.get_reference_time(active.process.environment.get_instant());
+pub fn record_standby_clock(log: &ActiveLog, boot_id: String, uptime: Duration) {
+    log.update_clock(|clock| {
+        let is_unknown = clock.record.find_origin(&boot_id).is_none();
+        if is_unknown {
+            let time = clock.get_reference_time(log.process.environment.get_instant());
             clock.record.set_origin(boot_id, time - uptime);
-            propose_clock_record(appender, &mut clock);
         }
+        is_unknown
     });
 }
 
 /// Reads the bucket's clock whenever the clocks are in doubt, and reports their offset. Each checkpoint
 /// reads it too.
-pub async fn run_clock_readings(active: &ActiveSequencer) {
-    let environment = &active.process.environment;
+pub async fn run_clock_readings(log: &ActiveLog) {
+    let environment = &log.process.environment;
     let problem = environment.create_problem("clock");
-    let mut wall_origin = get_wall_origin(active);
+    let mut wall_origin = get_wall_origin(log);
     let (mut backoff, mut reading_instant) = (OFFSET_BACKOFF, None);
     loop {
-        let step_us = get_wall_origin(active).0.abs_diff(wall_origin.0);
+        let step_us = get_wall_origin(log).0.abs_diff(wall_origin.0);
         // Both of this host's clocks may have stood still, which only a caller's clock reveals.
-        let is_suspect = std::mem::take(&mut active.appender.lock().is_clock_suspect);
+        let is_suspect = log.replace_clock_suspect(false);
         let is_due = reading_instant.take_if(|due| *due <= environment.get_instant()).is_some();
         if is_suspect || is_due || step_us > CLOCK_STEP_THRESHOLD.as_micros() as u64 {
-            let origin = get_wall_origin(active);
-            match probe_clock(active).await {
+            let origin = get_wall_origin(log);
+            match probe_clock(log).await {
                 Ok(()) => wall_origin = origin,
                 Err(error) => tracing::warn!(%error, "cannot read the bucket's clock"),
             }
         }
         let (now, wall_time) = (environment.get_instant(), environment.get_wall_time().into());
-        let origin_time = active.clock.lock().get_reference_time(now) - now.since_origin();
-        *active.process.clock_origin_time.lock() = Some(origin_time);
-        let offset = active.clock.lock().describe_offset(now, wall_time);
+        let origin_time =
+            log.read_clock(|clock| clock.get_reference_time(now)) - now.since_origin();
+        *log.process.clock_origin_time.lock() = Some(origin_time);
+        let offset = log.read_clock(|clock| clock.describe_offset(now, wall_time));
         if let Some(message) = offset {
             problem.set_message(message);
             reading_instant.get_or_insert_with(|| now + backoff.take_delay(environment));
@@ -92,37 +85,31 @@ pub async fn run_clock_readings(active: &ActiveSequencer) {
 
 /// Creates a new object, and corrects the commit clock with its modification time.
 pub async fn create_and_read_clock(
-    active: &ActiveSequencer,
+    log: &ActiveLog,
     name: &str,
     bytes: Bytes,
 ) -> Result<(), BucketError> {
-    let (environment, bucket) = (&active.process.environment, &active.process.bucket);
+    let (environment, bucket) = (&log.process.environment, &log.process.bucket);
     let start = environment.get_instant();
     bucket.create(name, bytes).await?;
     let end = environment.get_instant();
     let time = bucket.head(name).await?.last_modified.into();
-    // Under the appender's lock, no segment is cut between a step and its record.
-    active.update_appender(|appender| {
-        let mut clock = active.clock.lock();
-        if clock.record_reading(time, start..end, environment.get_instant()) {
-            propose_clock_record(appender, &mut clock);
-        }
-    });
+    log.update_clock(|clock| clock.record_reading(time, start..end, environment.get_instant()));
     Ok(())
 }
 
-async fn probe_clock(active: &ActiveSequencer) -> Result<(), BucketError> {
-    let name = format!("checkpoints/probes/{:x}", active.process.environment.get_random_u64());
-    create_and_read_clock(active, &name, Bytes::new()).await?;
+async fn probe_clock(log: &ActiveLog) -> Result<(), BucketError> {
+    let name = format!("checkpoints/probes/{:x}", log.process.environment.get_random_u64());
+    create_and_read_clock(log, &name, Bytes::new()).await?;
     // The reading is valid, and repeating it would leave one more object each time.
-    if let Err(error) = active.process.bucket.delete(&[name]).await {
+    if let Err(error) = log.process.bucket.delete(&[name]).await {
         tracing::warn!(%error, "cannot delete a probe");
     }
     Ok(())
 }
 
 /// Returns the wall time at the monotonic clock's origin.
-fn get_wall_origin(active: &ActiveSequencer) -> Timestamp {
-    let environment = &active.process.environment;
+fn get_wall_origin(log: &ActiveLog) -> Timestamp {
+    let environment = &log.process.environment;
     Timestamp::from(environment.get_wall_time()) - environment.get_instant().since_origin()
 }

@@ -1,26 +1,25 @@
-//! Commit times, checkpoints, the retention floor, and deleting what has expired.
+//! Clock readings, checkpoints, the retention floor, and deleting what has expired.
 
-mod bucket_clock;
 mod checkpoints;
 mod class_floors;
-pub mod clock;
-pub mod clock_readings;
+mod clock_readings;
 mod floor;
-pub mod times;
+mod missing_objects;
+mod times;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use super::active::ActiveSequencer;
-
-const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
+pub use self::clock_readings::{create_commit_clock, record_standby_clock};
+pub use self::missing_objects::report_missing_objects;
+pub use self::times::TimeResolver;
+use super::commit::ActiveLog;
 
 /// Runs the active sequencer's periodic jobs.
-pub async fn run_maintenance(active: Arc<ActiveSequencer>) {
+pub async fn run_maintenance(log: Arc<ActiveLog>, times: Arc<TimeResolver>) {
     futures::join!(
-        floor::run_floor(&active),
-        class_floors::run_class_floors(&active),
-        clock_readings::run_clock_readings(&active),
-        checkpoints::run_checkpoints(&active),
+        floor::run_floor(&log, &times),
+        class_floors::run_class_floors(&log, &times),
+        clock_readings::run_clock_readings(&log),
+        checkpoints::run_checkpoints(&log),
     );
 }

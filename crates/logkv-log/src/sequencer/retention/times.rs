@@ -9,8 +9,8 @@ use logkv_storage::{BucketClient, BucketError, Priority};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::clock::WALL_CLOCK_MARGIN;
-use crate::sequencer::active::ActiveSequencer;
+use crate::sequencer::clock::WALL_CLOCK_MARGIN;
+use crate::sequencer::commit::ActiveLog;
 use crate::state::{TimeChunk, TimeEntry};
 
 /// A time this far ahead of every clock may still be the caller's present.
@@ -20,7 +20,7 @@ const MAX_CACHED_CHUNKS: usize = 256;
 const CONCURRENT_CHUNK_READS: usize = 8;
 
 /// The archived chunks that were used last.
-pub struct ChunkCache {
+struct ChunkCache {
     /// The most recently used is first.
     chunks: Mutex<VecDeque<TimeChunk>>,
     read_permits: Semaphore,
@@ -66,40 +66,67 @@ impl ChunkCache {
     }
 }
 
-/// Returns the highest txid that is, or will ever be, committed at or before `time`.
-///
-/// A time after the last commit is first closed by committing a segment, an empty one if necessary.
-/// Commit times increase along the log, so the answer then depends on no lease and on no clock.
-pub async fn resolve_time(active: &Arc<ActiveSequencer>, time: Timestamp) -> Result<Txid> {
-    if time > active.head.borrow().commit_time {
-        let now = active.get_store_time();
-        check_clock_lead(active, time, now)?;
-        active.process.environment.sleep(time - now).await;
-        active.update_appender(|appender| appender.close_time(time));
-        drop(active.head.subscribe().wait_for(|head| head.commit_time >= time).await);
+pub struct TimeResolver {
+    log: Arc<ActiveLog>,
+    chunks: ChunkCache,
+}
+
+impl TimeResolver {
+    pub fn new(log: Arc<ActiveLog>) -> Self {
+        Self { log, chunks: ChunkCache::default() }
     }
-    let floor_txid = || active.head.borrow().head.floor_txid;
-    match find_time_entry(active, time).await {
-        Ok(Some(entry)) if entry.last_txid >= floor_txid() => Ok(entry.last_txid),
-        Ok(None) if floor_txid() == Txid::ZERO => Ok(Txid::ZERO),
-        Ok(_) => {
-            let floor = active.appender.lock().state.committed.control.get_floor();
-            Err(Error::history_expired(format_args!("time {time}"), floor.last_txid)
-                .with_earliest_time(floor.commit_time))
+
+    /// Returns the highest txid that is, or will ever be, committed at or before `time`.
+    ///
+    /// A time after the last commit is first closed by committing a segment, an empty one if necessary.
+    /// Commit times increase along the log, so the answer then depends on no lease and on no clock.
+    pub async fn resolve_time(&self, time: Timestamp) -> Result<Txid> {
+        let log = &self.log;
+        if time > log.get_head().link.commit_time {
+            let now = log.get_store_time();
+            check_clock_lead(log, time, now)?;
+            log.process.environment.sleep(time - now).await;
+            log.close_time(time);
+            drop(log.subscribe_to_head().wait_for(|head| head.link.commit_time >= time).await);
         }
-        Err(error) => {
-            tracing::warn!(%error, "cannot read the time index");
-            Err(Error::unavailable(error.get_public_message()))
+        let floor_txid = || log.get_head().head.floor_txid;
+        match self.find_entry(time).await {
+            Ok(Some(entry)) if entry.last_txid >= floor_txid() => Ok(entry.last_txid),
+            Ok(None) if floor_txid() == Txid::ZERO => Ok(Txid::ZERO),
+            Ok(_) => {
+                let floor = log.read_state(|view| view.state.committed.control.get_floor());
+                Err(Error::history_expired(format_args!("time {time}"), floor.last_txid)
+                    .with_earliest_time(floor.commit_time))
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot read the time index");
+                Err(Error::unavailable(error.get_public_message()))
+            }
         }
+    }
+
+    /// Returns the last committed segment at or before `time`, or `None` if it has expired.
+    pub(super) async fn find_entry(
+        &self,
+        time: Timestamp,
+    ) -> Result<Option<TimeEntry>, BucketError> {
+        let (entry, floor) = self.log.read_state(|view| {
+            let committed = &view.state.committed;
+            (committed.times.find_by_time(time), committed.control.get_floor())
+        });
+        if entry.is_some() || time < floor.commit_time {
+            return Ok(entry);
+        }
+        self.chunks.read_entry(&self.log.process.bucket, time).await
     }
 }
 
 /// Refuses a `time` that is too far ahead of the store's time `now` to wait for.
-fn check_clock_lead(active: &ActiveSequencer, time: Timestamp, now: Timestamp) -> Result<()> {
-    let environment = &active.process.environment;
-    let bucket_time = active.clock.lock().bucket.get_time(environment.get_instant());
+fn check_clock_lead(log: &ActiveLog, time: Timestamp, now: Timestamp) -> Result<()> {
+    let environment = &log.process.environment;
+    let bucket_time = log.read_clock(|clock| clock.bucket.get_time(environment.get_instant()));
     if time > now.max(bucket_time).max(environment.get_wall_time().into()) + MAX_CLOCK_LEAD {
-        active.appender.lock().is_clock_suspect = true;
+        log.replace_clock_suspect(true);
         return Err(Error::invalid_argument(format!(
             "time {time} is in the future; it is now {now}"
         )));
@@ -110,19 +137,4 @@ fn check_clock_lead(active: &ActiveSequencer, time: Timestamp, now: Timestamp) -
         )));
     }
     Ok(())
-}
-
-/// Returns the last committed segment at or before `time`, or `None` if it has expired.
-pub async fn find_time_entry(
-    active: &ActiveSequencer,
-    time: Timestamp,
-) -> Result<Option<TimeEntry>, BucketError> {
-    {
-        let appender = active.appender.lock();
-        let entry = appender.state.committed.times.find_by_time(time);
-        if entry.is_some() || time < appender.state.committed.control.get_floor().commit_time {
-            return Ok(entry);
-        }
-    }
-    active.time_chunks.read_entry(&active.process.bucket, time).await
 }

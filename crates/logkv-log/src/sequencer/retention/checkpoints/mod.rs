@@ -13,16 +13,16 @@ use logkv_storage::{BucketClient, BucketError};
 
 use self::deletion::SegmentDeleter;
 use self::series::CheckpointSeries;
-use super::MAINTENANCE_INTERVAL;
 use super::clock_readings::create_and_read_clock;
 use crate::format::{CHECKPOINT_PREFIX, Position};
-use crate::sequencer::active::ActiveSequencer;
+use crate::sequencer::commit::ActiveLog;
+use crate::sequencer::config::MAINTENANCE_INTERVAL;
 use crate::state::{Checkpoint, ControlRecord, TimeChunk};
 
 const MAX_DELETION_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 struct CheckpointWriter {
-    active: Arc<ActiveSequencer>,
+    log: Arc<ActiveLog>,
     bucket: BucketClient,
     /// The end of the last checkpoint whose pass completed, and of the last that was attempted.
     checkpoint_end: Position,
@@ -35,10 +35,10 @@ struct CheckpointWriter {
     deletion_problem: Problem,
 }
 
-pub async fn run_checkpoints(active: &Arc<ActiveSequencer>) {
-    let (environment, bucket) = (&active.process.environment, &active.process.bucket);
+pub async fn run_checkpoints(log: &Arc<ActiveLog>) {
+    let (environment, bucket) = (&log.process.environment, &log.process.bucket);
     let mut writer = CheckpointWriter {
-        active: active.clone(),
+        log: log.clone(),
         bucket: bucket.clone(),
         checkpoint_end: Position::default(),
         attempted_end: Position::default(),
@@ -57,23 +57,23 @@ pub async fn run_checkpoints(active: &Arc<ActiveSequencer>) {
 
 impl CheckpointWriter {
     async fn run_pass(&mut self) -> Result<(), BucketError> {
-        if self.active.head.borrow().end == self.checkpoint_end {
+        if self.log.get_head().link.end == self.checkpoint_end {
             return Ok(());
         }
         self.series.list_earlier_checkpoints().await?;
-        self.active.term.continuity.confirm_log().await;
-        let checkpoint = self.active.appender.lock().state.create_checkpoint();
+        self.log.term.continuity.confirm_log().await;
+        let checkpoint = self.log.read_state(|view| view.state.create_checkpoint());
         let (end, bytes) = (checkpoint.head.end, Bytes::from(checkpoint.encode()));
         let name = self.series.register_checkpoint(end);
         // An earlier attempt may have created the object, whose time is then not the present.
         if std::mem::replace(&mut self.attempted_end, end) == end {
             self.bucket.create(&name, bytes.clone()).await?;
         } else {
-            create_and_read_clock(&self.active, &name, bytes.clone()).await?;
+            create_and_read_clock(&self.log, &name, bytes.clone()).await?;
         }
         // A successor that claims after this probe finds the checkpoint, so it never seals a slot
         // that is deleted below. One that claimed before it may still need every segment.
-        self.active.term.confirm_leadership().await;
+        self.log.term.confirm_leadership().await;
         self.archive_times(&checkpoint).await?;
         let environment = self.bucket.get_environment();
         if environment.get_instant() < self.deletion_instant {
@@ -98,13 +98,13 @@ impl CheckpointWriter {
     }
 
     async fn archive_times(&self, checkpoint: &Checkpoint) -> Result<(), BucketError> {
-        let entry_count = self.active.process.config.time_chunk_entry_count;
+        let entry_count = self.log.process.config.time_chunk_entry_count;
         if let Some(chunk) =
             checkpoint.times.copy_oldest(entry_count, checkpoint.get_request_commit_horizon())
         {
             let time = chunk.get_last_time();
             self.bucket.create(&TimeChunk::get_object_name(time), chunk.encode().into()).await?;
-            drop(self.active.propose_record(ControlRecord::ArchiveTimes(time)));
+            drop(self.log.propose_record(ControlRecord::ArchiveTimes(time)));
         }
         Ok(())
     }

@@ -1,39 +1,34 @@
 //! The committed head of the log, and the horizon that protects it.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
-use super::barriers::{AwaitedEvent, BarrierContext, BarrierResponder, ReceivedBarrier};
 use super::horizon::Horizon;
-use crate::format::Position;
-use crate::sequencer::SequencerConfig;
+use crate::format::SegmentLink;
+use crate::sequencer::config::SequencerConfig;
 use crate::state::LogState;
-use crate::wire::{BarrierReply, Head};
+use crate::wire::Head;
 
 /// The committed state that is readable without the appender's lock.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CommittedHead {
-    pub end: Position,
+    pub link: SegmentLink,
     pub head: Head,
-    pub commit_time: Timestamp,
 }
 
 impl CommittedHead {
     pub fn new(state: &LogState) -> Self {
-        let link = state.committed.head;
-        Self { end: link.end, head: state.get_head(), commit_time: link.commit_time }
+        Self { link: state.committed.head, head: state.get_head() }
     }
 }
 
 pub struct HeadPublisher {
     config: SequencerConfig,
-    node_count: Arc<AtomicUsize>,
+    node_count: AtomicUsize,
     /// Invariant: advances before any acknowledgement or commit mark is sent, with `horizon` locked.
     head: watch::Sender<CommittedHead>,
     horizon: Mutex<Horizon>,
@@ -41,17 +36,21 @@ pub struct HeadPublisher {
 }
 
 impl HeadPublisher {
-    pub fn new(config: SequencerConfig, node_count: Arc<AtomicUsize>, head: CommittedHead) -> Self {
-        let (horizon, due_commit) = Default::default();
+    pub fn new(config: SequencerConfig, head: CommittedHead) -> Self {
+        let (node_count, horizon, due_commit) = Default::default();
         Self { config, node_count, head: watch::Sender::new(head), horizon, due_commit }
     }
 
-    pub fn borrow(&self) -> watch::Ref<'_, CommittedHead> {
-        self.head.borrow()
+    pub fn get_head(&self) -> CommittedHead {
+        *self.head.borrow()
     }
 
     pub fn subscribe(&self) -> watch::Receiver<CommittedHead> {
         self.head.subscribe()
+    }
+
+    pub fn set_node_count(&self, node_count: usize) {
+        self.node_count.store(node_count, Ordering::Relaxed);
     }
 
     /// See [`SequencerConfig::compute_message_interval`].
@@ -85,23 +84,22 @@ impl HeadPublisher {
         horizon.finish_commit(now + self.get_message_interval());
         let previous = self.head.send_replace(head);
         assert!(
-            previous.end < head.end && previous.head.committed_txid <= head.head.committed_txid,
+            previous.link.end < head.link.end
+                && previous.head.committed_txid <= head.head.committed_txid,
             "the committed head must advance, but {head:?} follows {previous:?}"
         );
     }
 
-    /// See [`BarrierResponder::try_answer`].
-    pub fn try_answer_barrier(
+    /// Calls `update` with the horizon and the head, which no commit changes during the call.
+    pub fn update_horizon<T>(
         &self,
-        responder: &mut BarrierResponder,
-        barrier: &ReceivedBarrier,
-        context: &BarrierContext,
-    ) -> Result<BarrierReply, AwaitedEvent> {
+        now: Instant,
+        update: impl FnOnce(&mut Horizon, Head) -> T,
+    ) -> T {
         let mut horizon = self.horizon.lock();
-        if horizon.is_commit_due(context.now) {
+        if horizon.is_commit_due(now) {
             self.due_commit.notify_one();
         }
-        let head = self.head.borrow().head;
-        responder.try_answer(barrier, context, &mut horizon, head)
+        update(&mut horizon, self.get_head().head)
     }
 }

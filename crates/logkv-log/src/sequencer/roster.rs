@@ -5,18 +5,12 @@
 //! forgets no loss, and also finds the nodes that failed together with the sequencer.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_protocol::Timestamp;
 use logkv_protocol::v1::NodeLoss;
 use serde::{Deserialize, Serialize};
 
-use crate::sequencer::active::ActiveSequencer;
-
-const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
-/// The time in which nodes connect to a new sequencer.
-const RECONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a loss is reported after it happened, or after its recovery.
 const LOSS_RETENTION: Duration = Duration::from_secs(3600);
 const MAX_NAMED_NODES: usize = 5;
@@ -31,7 +25,7 @@ pub struct Roster {
 
 impl Roster {
     /// Records the differences from the last update, since which `drained_urls` have started to drain.
-    fn update_nodes(
+    pub fn update_nodes(
         &mut self,
         urls: BTreeSet<String>,
         drained_urls: &BTreeSet<String>,
@@ -58,7 +52,7 @@ impl Roster {
         self.urls = urls;
     }
 
-    fn describe_problem(&self) -> Option<String> {
+    pub fn describe_problem(&self) -> Option<String> {
         let open_losses = self.losses.values().filter(|loss| loss.recovery_time_us.is_none());
         let urls: Vec<_> = open_losses.map(|loss| loss.url.as_str()).collect();
         let names = urls[..urls.len().min(MAX_NAMED_NODES)].join(", ");
@@ -66,33 +60,6 @@ impl Roster {
             0 => None,
             1 => Some(format!("compute node {names} is lost")),
             count => Some(format!("{count} compute nodes are lost, including {names}")),
-        }
-    }
-}
-
-/// Keeps the process's roster up to date, and reports lost nodes as a problem.
-pub async fn run_roster(active: Arc<ActiveSequencer>) {
-    let (process, environment) = (&active.process, &active.process.environment);
-    let problem = environment.create_problem("node_loss");
-    let is_first_term = process.roster.borrow().urls.is_empty();
-    let mut delay = if is_first_term { UPDATE_INTERVAL } else { RECONNECT_TIMEOUT };
-    loop {
-        let mut roster = process.roster.borrow().clone();
-        let shard_count = active.cluster.lock().count_underreplicated_shards();
-        match roster.describe_problem() {
-            Some(text) if shard_count == 0 => {
-                problem.set_message(format_args!("{text}; every shard has its replicas again"))
-            }
-            Some(text) => {
-                problem.set_message(format_args!("{text}; {shard_count} shards lack a replica"))
-            }
-            None => problem.clear_message(),
-        }
-        environment.sleep(std::mem::replace(&mut delay, UPDATE_INTERVAL)).await;
-        let (urls, drained_urls) = active.cluster.lock().take_roster_update();
-        roster.update_nodes(urls, &drained_urls, active.get_now().time);
-        if roster != *process.roster.borrow() {
-            process.roster.send_replace(roster);
         }
     }
 }

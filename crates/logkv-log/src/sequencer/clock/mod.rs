@@ -10,6 +10,8 @@
 //! The host's wall clock is more precise than the bucket's, and is used while it agrees with the reference.
 //! See journal/clock-steps.md.
 
+mod bucket;
+
 use std::ops::Range;
 use std::time::Duration;
 
@@ -17,7 +19,8 @@ use logkv_protocol::Timestamp;
 use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
 use logkv_runtime::Instant;
 
-use super::bucket_clock::{BUCKET_CLOCK_RESOLUTION, BucketClock};
+use self::bucket::BUCKET_CLOCK_RESOLUTION;
+pub use self::bucket::BucketClock;
 use crate::state::{Checkpoint, ClockRecord};
 
 /// The bucket truncates times to seconds, and stamps an object before its PUT returns.

@@ -1,0 +1,255 @@
+//! The driver of the [`Appender`]: it uploads segments, publishes commits and sends replies.
+//!
+//! One task feeds the appender, so its lock is hardly contended. Connections verify writes before they
+//! queue them, and upload tasks copy them, both in parallel with that task.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::FutureExt;
+use logkv_protocol::Txid;
+use logkv_runtime::Instant;
+use logkv_storage::CreateOutcome;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use super::appender::{Appender, Now, Upload};
+use super::head::CommittedHead;
+use super::log::ActiveLog;
+use super::recent_segments::RecentSegment;
+use super::request_loader::run_request_loader;
+use super::tail_reads::list_recent_headers;
+use super::uploads::UploadQueue;
+use super::writers::{Waiter, WriteMessage};
+use crate::format::{SEAL, Segment, SegmentHeader, SegmentPlan};
+use crate::sequencer::clock::CommitClock;
+use crate::sequencer::leadership::term::Term;
+use crate::sequencer::process::Process;
+use crate::state::{ControlRecord, ControlState, LogState};
+
+/// A sequencer that has uploads and commits none for this long lets another take over.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(8);
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds how long the appender's lock is held, and so how long a commit waits.
+const MAX_WRITES_PER_TURN: usize = 4096;
+
+/// Receives the committed control state and the records that changed it. It is called before the head
+/// moves, so nodes get new settings before any later barrier reply.
+pub type ControlObserver = Box<dyn Fn(&ControlState, &[&ControlRecord]) + Send>;
+
+/// Each with the start of its upload.
+type FinishedUploads = Mutex<Vec<(Arc<SegmentHeader>, Instant)>>;
+
+/// Starts appending to `state`, until the term ends.
+pub fn start_log(
+    process: &Arc<Process>,
+    term: &Arc<Term>,
+    state: LogState,
+    clock: CommitClock,
+    control_observer: ControlObserver,
+) -> Arc<ActiveLog> {
+    let (writes, queue) = mpsc::unbounded_channel();
+    let recent_headers = list_recent_headers(&state);
+    let log = Arc::new(ActiveLog::new(process, term, state, clock, writes));
+    let driver = AppenderDriver {
+        log: log.clone(),
+        control_observer,
+        uploads: UploadQueue::new(),
+        finished_uploads: Arc::default(),
+    };
+    term.spawn(driver.run_appender(queue));
+    term.spawn(run_request_loader(log.clone()));
+    term.spawn(check_continuity(log.clone()));
+    for header in recent_headers {
+        let log = log.clone();
+        // After an error, a subscription that needs the segment reads it again.
+        term.spawn(async move { drop(log.segments.get_segment(&header).await) });
+    }
+    log
+}
+
+/// Ends the term if the bucket has lost the end of the log.
+async fn check_continuity(log: Arc<ActiveLog>) {
+    let error = log.term.continuity.run_checks(&log.process, || log.get_head().link).await;
+    log.term.end_with_error(&error);
+}
+
+struct AppenderDriver {
+    log: Arc<ActiveLog>,
+    control_observer: ControlObserver,
+    uploads: UploadQueue<SegmentPlan>,
+    finished_uploads: Arc<FinishedUploads>,
+}
+
+impl AppenderDriver {
+    async fn run_appender(mut self, mut queue: mpsc::UnboundedReceiver<WriteMessage>) {
+        let log = self.log.clone();
+        let environment = &log.process.environment;
+        let mut timer_deadline = environment.get_instant();
+        let mut timer = environment.sleep_until(timer_deadline);
+        loop {
+            let mut messages = tokio::select! {
+                biased;
+                Some(message) = queue.recv() => vec![message],
+                () = log.signal.notified() => Vec::new(),
+                () = log.head.wait_for_due_commit() => Vec::new(),
+                () = &mut timer => {
+                    timer_deadline = environment.get_instant() + IDLE_INTERVAL;
+                    timer = environment.sleep_until(timer_deadline);
+                    Vec::new()
+                }
+            };
+            let mut write_count = 0;
+            while write_count < MAX_WRITES_PER_TURN
+                && let Ok(message) = queue.try_recv()
+            {
+                write_count += message.0.len();
+                messages.push(message);
+            }
+            let is_active = log.term.is_active();
+            let (deadline, replies) = {
+                let mut appender = log.appender.lock();
+                let now = log.get_now();
+                let commit_deadline = self.commit_segments(&mut appender, now);
+                self.accept_writes(&mut appender, messages, now);
+                let feed_deadline = self.notify_feed(now.instant);
+                log.min_commit_time_us.store(appender.min_commit_time.0, Ordering::Relaxed);
+                let replies = is_active.then(|| std::mem::take(&mut appender.replies));
+                let deadlines = [appender.get_deadline(), commit_deadline, feed_deadline];
+                (deadlines.into_iter().flatten().min(), replies.unwrap_or_default())
+            };
+            log.writes.send_replies(replies);
+            if let Some(deadline) = deadline.filter(|deadline| *deadline < timer_deadline) {
+                (timer_deadline, timer) = (deadline, environment.sleep_until(deadline));
+            }
+            if !queue.is_empty() {
+                // The task that was woken last runs on this thread, and no other thread can take it.
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    /// Commits what is durable, or returns the end of the read horizon that this must wait for.
+    fn commit_segments(&mut self, appender: &mut Appender<Waiter>, now: Now) -> Option<Instant> {
+        let finished_uploads = std::mem::take(&mut *self.finished_uploads.lock());
+        for (header, start) in finished_uploads {
+            self.uploads.finish_upload(header.get_segment_size(), start, now.instant);
+            appender.mark_durable(header.position);
+        }
+        if !appender.can_commit() {
+            return None;
+        }
+        if let Err(horizon_end) = self.log.head.try_start_commit(now.instant) {
+            return Some(horizon_end);
+        }
+        let committed = appender.commit_segments(now.instant);
+        self.publish_commit(&appender.state, committed, now);
+        None
+    }
+
+    /// Tells the subscriptions of the new segments, or returns when that is due.
+    fn notify_feed(&self, now: Instant) -> Option<Instant> {
+        let deadline = self
+            .log
+            .recent_segments
+            .borrow()
+            .get_notification_deadline(self.log.head.get_message_interval())?;
+        if now < deadline {
+            return Some(deadline);
+        }
+        self.log.recent_segments.send_modify(|feed| feed.record_notification(now));
+        None
+    }
+
+    /// Accepts `messages` and the delayed writes that are due, and cuts segments.
+    fn accept_writes(
+        &mut self,
+        appender: &mut Appender<Waiter>,
+        messages: Vec<WriteMessage>,
+        now: Now,
+    ) {
+        while appender.release_delayed_write(now) {
+            self.start_due_uploads(appender, now);
+        }
+        for write in messages.into_iter().flat_map(|(writes, _)| writes) {
+            appender.submit_write(write, now);
+            self.start_due_uploads(appender, now);
+        }
+        self.start_due_uploads(appender, now);
+        if appender.get_stall_start().is_some_and(|start| now.instant - start > COMMIT_TIMEOUT) {
+            self.log.term.end_with("a segment upload does not finish");
+        }
+    }
+
+    fn start_due_uploads(&mut self, appender: &mut Appender<Waiter>, now: Now) {
+        if let Some(plan) = appender.cut_segment(now) {
+            let size_bytes = plan.header.get_segment_size();
+            self.uploads.push_segment(plan, size_bytes);
+        }
+        // The feed gets a segment when its upload starts, so it cannot outrun the uploads on the link.
+        while let Some(plan) = self.uploads.start_upload() {
+            let (header, sources) = (plan.header.clone(), plan.list_sources());
+            let segment = async { plan.assemble_segment() }.boxed().shared();
+            let (log, finished) = (self.log.clone(), self.finished_uploads.clone());
+            self.log.term.spawn(upload_segment(log, finished, segment.clone(), now.instant));
+            self.log.recent_segments.send_if_modified(|feed| {
+                feed.add_segment(RecentSegment { header, sources, segment });
+                false
+            });
+        }
+    }
+
+    fn publish_commit(&self, state: &LogState, uploads: Vec<Upload>, now: Now) {
+        let (link, control) = (state.committed.head, &state.committed.control);
+        let records: Vec<_> =
+            uploads.iter().flat_map(|upload| &upload.header.control_records).collect();
+        let has_records = !records.is_empty();
+        if has_records {
+            (self.control_observer)(control, &records);
+            let oldest =
+                state.tails.iter().filter_map(|tail| tail.iterate_headers(Txid::ZERO).next());
+            self.log
+                .segments
+                .evict_below(oldest.map(|header| header.position).min().unwrap_or(link.end));
+        }
+        self.log.head.publish_commit(CommittedHead::new(state), now.instant);
+        self.log
+            .recent_segments
+            .send_modify(|feed| feed.record_commit(state, has_records, now.instant));
+        metrics::counter!("logkv_log_segments_total").increment(uploads.len() as u64);
+        let durations = metrics::histogram!("logkv_log_commit_duration_seconds");
+        for upload in uploads {
+            durations.record(now.instant - upload.cut_instant);
+            // It fails only when there is no standby.
+            drop(self.log.committed_headers.send(upload.header_bytes));
+        }
+    }
+}
+
+async fn upload_segment(
+    log: Arc<ActiveLog>,
+    finished_uploads: Arc<FinishedUploads>,
+    segment: impl Future<Output = Segment>,
+    start: Instant,
+) {
+    let segment = segment.await;
+    log.segments.insert_segment(segment.clone());
+    let Segment { header, bytes } = segment;
+    let name = header.position.get_object_name();
+    metrics::counter!("logkv_log_bytes_total").increment(bytes.len() as u64);
+    let bucket = log.process.bucket.with_eager_hedging(log.process.config.is_hedging_eager);
+    let upload = bucket.create_until_resolved(&name, bytes);
+    match futures::join!(upload, log.term.continuity.confirm_log()).0 {
+        CreateOutcome::Created => {
+            finished_uploads.lock().push((header, start));
+            log.signal.notify_one();
+        }
+        CreateOutcome::Occupied(bytes) if bytes == SEAL => {
+            log.term.end_with("a successor has sealed the epoch")
+        }
+        CreateOutcome::Occupied(_) => {
+            log.term.end_with(&format!("{name} holds another writer's bytes"))
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! The state of a sequencer that outlives its terms.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_protocol::Timestamp;
+use logkv_runtime::{Environment, Instant, Problem, ThreadPool};
+use logkv_storage::{BucketClient, BucketError};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use super::config::SequencerConfig;
+use super::roster::Roster;
+use crate::format::{Epoch, SegmentLink, StoreDescriptor};
+use crate::reader::LogReader;
+use crate::wire::Credentials;
+
+/// Longer than the gap between a waiting node's connections.
+const WAITING_NODE_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct Process {
+    /// Spawns on the stream threads, which do all work on writes, segments and the placement.
+    pub environment: Environment,
+    /// Spawns on the request threads, which run only barriers, heartbeats and lease probes.
+    pub request_environment: Environment,
+    pub config: SequencerConfig,
+    pub bucket: BucketClient,
+    pub reader: LogReader,
+    pub store_id: u128,
+    pub credentials: Credentials,
+    /// The furthest end of the log that this process has seen committed. It extends no log without it.
+    known_head: Mutex<SegmentLink>,
+    /// Why this process claims no epoch, for the nodes that wait for it and for its own metrics.
+    log_damage: watch::Sender<Option<String>>,
+    log_damage_problem: Problem,
+    /// The epoch that this process is claiming.
+    pub pending_claim: watch::Sender<Option<Epoch>>,
+    /// When this process last started to create a claim.
+    pub claim_start: Mutex<Instant>,
+    /// The commit clock's time at the origin of the monotonic clock, from the last epoch that this
+    /// process held or followed.
+    pub clock_origin_time: Mutex<Option<Timestamp>>,
+    /// When a node was last seen waiting for this process to become active.
+    waiting_node_instant: Mutex<Option<Instant>>,
+    /// Cloned by each node's control connection, whether it waits or is served.
+    node_connections: Arc<()>,
+    /// Updated while this process is active, and copied from the active one otherwise.
+    pub roster: watch::Sender<Roster>,
+    pub shutdown: CancellationToken,
+}
+
+impl Process {
+    /// Opens the store, or creates it if the bucket is empty.
+    pub async fn open_store(
+        bucket: BucketClient,
+        config: SequencerConfig,
+        shutdown: CancellationToken,
+    ) -> Result<Self, BucketError> {
+        let environment = bucket.get_environment().with_pool(ThreadPool::Stream);
+        let store = StoreDescriptor::read_or_create(&bucket).await?;
+        Ok(Self {
+            environment: environment.clone(),
+            request_environment: environment.with_pool(ThreadPool::Request),
+            config,
+            reader: LogReader::new(bucket.clone(), store.store_id),
+            bucket: bucket.clone(),
+            store_id: store.store_id,
+            credentials: Credentials::new(&bucket, &store),
+            known_head: Mutex::default(),
+            log_damage: watch::Sender::new(None),
+            log_damage_problem: environment.create_problem("log_damage"),
+            pending_claim: watch::Sender::new(None),
+            claim_start: Mutex::default(),
+            clock_origin_time: Mutex::default(),
+            waiting_node_instant: Mutex::default(),
+            node_connections: Arc::default(),
+            roster: watch::Sender::default(),
+            shutdown,
+        })
+    }
+
+    pub fn get_known_head(&self) -> SegmentLink {
+        *self.known_head.lock()
+    }
+
+    pub fn record_head(&self, head: SegmentLink) {
+        let mut known_head = self.known_head.lock();
+        if known_head.end < head.end {
+            *known_head = head;
+        }
+    }
+
+    pub fn report_log_damage(&self, error: Option<&BucketError>) {
+        let context = "the sequencer claims no epoch until the log is restored";
+        self.log_damage_problem.record_outcome(context, &error.map_or(Ok(()), Err));
+        self.log_damage
+            .send_replace(error.map(|error| format!("{context}: {}", error.get_public_message())));
+    }
+
+    pub fn subscribe_to_log_damage(&self) -> watch::Receiver<Option<String>> {
+        self.log_damage.subscribe()
+    }
+
+    pub fn record_waiting_node(&self) {
+        *self.waiting_node_instant.lock() = Some(self.environment.get_instant());
+    }
+
+    pub fn has_waiting_nodes(&self) -> bool {
+        let now = self.environment.get_instant();
+        self.waiting_node_instant.lock().is_some_and(|instant| now - instant < WAITING_NODE_TIMEOUT)
+    }
+
+    /// Returns a guard that [`Self::count_nodes`] counts until it is dropped.
+    pub fn register_node(&self) -> Arc<()> {
+        self.node_connections.clone()
+    }
+
+    pub fn count_nodes(&self) -> u64 {
+        Arc::strong_count(&self.node_connections) as u64 - 1
+    }
+
+    /// Returns whether this process serves at least as many nodes as wait at a standby. Without any node
+    /// it does not: the nodes may know only its address, and reach only the standby.
+    pub fn should_keep_epoch(&self, standby_node_count: u64) -> bool {
+        self.count_nodes() >= standby_node_count.max(1)
+    }
+}
