@@ -22,4 +22,4 @@ handoffs the nodes stayed connected but were in no view, so nothing was indexed.
 at the same time ([simulator.md](simulator.md)).
 
 The baseline's stored format is not that of a release, so its data directories cannot be opened by later commits.
-[docs/performance.md](../docs/performance.md) compares it with the current commit on an idle machine.
+[release-0.1-measurements.md](release-0.1-measurements.md) compares it with release 0.1.0 on an idle machine.

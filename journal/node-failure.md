@@ -119,8 +119,8 @@ At multiple 1, one run each.
 | Pause 3 of 9, on an earlier commit with heap profiling | 1 KiB | 0.3% of gets, and 15% of writes | 3,359 for p99 | Not normal 12 s after they resumed; the machine is saturated | **Missed** |
 | `rolling_restart`, on an earlier commit | 1 KiB | 0 | Nodes 104-623 / 213-766; active sequencer 1,556 / 1,778 | Under 25 after 3-5 s | **Missed** |
 
-![Rolling restart](../docs/images/rolling-restart.png)
+![Rolling restart](images/rolling-restart.png)
 
 An index stall, on a commit whose gets were slower than the release's:
 
-![Index stall](../docs/images/index-stall.png)
+![Index stall](images/index-stall.png)
