@@ -3,7 +3,7 @@
 //! An order waits for its writes, which a peer may still be sending, and later slices wait behind it.
 //! They have until their commit. If a write is missing then, the node restarts the subscription before
 //! that slice, and the sequencer sends whole slices up to the log's end. So no commit waits for a
-//! peer, and no timeout judges one.
+//! peer, and no timeout applies to one.
 
 use std::collections::VecDeque;
 

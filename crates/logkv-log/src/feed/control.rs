@@ -11,7 +11,7 @@ use logkv_runtime::Backoff;
 
 use super::fallback::follow_bucket;
 use super::lineage::KnownLog;
-use super::{Link, Shared};
+use super::state::{Link, LogClientState};
 use crate::format::{Epoch, EpochClaim};
 use crate::wire::{
     ClusterView, EpochOrigin, NodeMessage, Purpose, Receiver, Sender, SequencerMessage,
@@ -28,7 +28,7 @@ const MAX_KNOWN_ADDRESSES: usize = 8;
 /// A connection, or the log that this node has read and the sequencer does not continue.
 type Connection = Result<(Sender<NodeMessage>, Receiver, Arc<ClusterView>, EpochOrigin), KnownLog>;
 
-pub(super) async fn run_control_connection(shared: Arc<Shared>) {
+pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
     let (mut addresses, mut known_log) = (Vec::new(), None);
     let mut search = find_sequencer(&shared, Vec::new(), known_log).boxed();
     loop {
@@ -96,7 +96,7 @@ pub(super) async fn run_control_connection(shared: Arc<Shared>) {
 }
 
 /// Refuses every later request, since the txids of `lost_log` now name other transactions.
-async fn stop_serving(shared: &Shared, lost_log: KnownLog) {
+async fn stop_serving(shared: &LogClientState, lost_log: KnownLog) {
     let problem = shared.environment.create_problem("log_damage");
     problem.set_message(lost_log.describe_loss());
     shared.channel.lock().log_damage = Some(lost_log.describe_loss());
@@ -109,7 +109,7 @@ async fn stop_serving(shared: &Shared, lost_log: KnownLog) {
 }
 
 /// Tells a new connection what the previous one knew or did not answer.
-fn resend_state(shared: &Shared, sender: &Sender<NodeMessage>) {
+fn resend_state(shared: &LogClientState, sender: &Sender<NodeMessage>) {
     let mut channel = shared.channel.lock();
     if channel.is_draining {
         sender.send(&NodeMessage::Drain);
@@ -125,7 +125,7 @@ fn resend_state(shared: &Shared, sender: &Sender<NodeMessage>) {
 }
 
 /// Publishes `view`, and moves its sequencers to the front of `addresses`.
-fn record_view(shared: &Shared, view: Arc<ClusterView>, addresses: &mut Vec<String>) {
+fn record_view(shared: &LogClientState, view: Arc<ClusterView>, addresses: &mut Vec<String>) {
     addresses.retain(|address| !view.sequencer_addresses.contains(address));
     addresses.splice(..0, view.sequencer_addresses.iter().cloned());
     addresses.truncate(MAX_KNOWN_ADDRESSES);
@@ -135,7 +135,7 @@ fn record_view(shared: &Shared, view: Arc<ClusterView>, addresses: &mut Vec<Stri
 /// Waits at every known sequencer process at once, because a standby answers as soon as it is active.
 /// The bucket is asked only now and then, so that many nodes do not flood it.
 async fn find_sequencer(
-    shared: &Shared,
+    shared: &LogClientState,
     mut addresses: Vec<String>,
     known_log: Option<KnownLog>,
 ) -> Connection {
@@ -177,7 +177,7 @@ async fn find_sequencer(
 
 /// Returns once the process at `address` is the active sequencer of the known epoch or a later one.
 async fn wait_for_sequencer(
-    shared: &Shared,
+    shared: &LogClientState,
     address: String,
     known_log: Option<KnownLog>,
 ) -> Connection {
@@ -227,7 +227,7 @@ async fn wait_for_sequencer(
 }
 
 /// Sends the writes to `link`, unless they go to the same or a later epoch.
-fn advance_write_link(shared: &Shared, link: Link) {
+fn advance_write_link(shared: &LogClientState, link: Link) {
     shared.write_link.send_if_modified(|current| {
         let is_later = current.as_ref().is_none_or(|current| current.epoch < link.epoch);
         if is_later {
@@ -237,7 +237,7 @@ fn advance_write_link(shared: &Shared, link: Link) {
     });
 }
 
-async fn send_heartbeats(shared: Arc<Shared>, sender: Sender<NodeMessage>) {
+async fn send_heartbeats(shared: Arc<LogClientState>, sender: Sender<NodeMessage>) {
     let mut send_instant = None;
     loop {
         let now = shared.environment.get_instant();
@@ -256,7 +256,7 @@ async fn send_heartbeats(shared: Arc<Shared>, sender: Sender<NodeMessage>) {
 
 /// Returns when the sequencer announces a handoff.
 async fn receive_messages(
-    shared: &Arc<Shared>,
+    shared: &Arc<LogClientState>,
     receiver: &mut Receiver,
     view: &mut Arc<ClusterView>,
     addresses: &mut Vec<String>,

@@ -10,60 +10,27 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use logkv_protocol::Txid;
 use logkv_storage::{BucketError, Priority};
-use tokio::sync::{Notify, watch};
 
+use super::durable_log::{DurableLog, REFRESH_INTERVAL};
 use super::lineage::KnownLog;
-use super::{ClusterView, ShardRoute, Shared};
+use super::state::LogClientState;
 use crate::format::{Epoch, EpochClaim};
 use crate::reader::{LogReader, SegmentCache};
 use crate::shard::ShardState;
-use crate::state::{ControlState, LogState, ShardTail};
-use crate::wire::Head;
+use crate::state::LogState;
+use crate::wire::{ClusterView, Head, ShardRoute};
 
 /// Longer than a takeover.
 const FALLBACK_DELAY: Duration = Duration::from_secs(2);
 /// A sequencer process that is reachable is probably recovering the log, and hundreds of nodes that
 /// read it too would take the bucket's request rate from it.
 const MAX_FALLBACK_DELAY: Duration = Duration::from_secs(8);
-const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 const CACHE_SIZE_BYTES: usize = 128 << 20;
-
-/// The state at the durable end of the log.
-pub(super) struct DurableLog {
-    pub last_txid: Txid,
-    /// `last_txid` at the first reading since the sequencer was lost.
-    pub initial_txid: Txid,
-    pub control: ControlState,
-    pub tails: Vec<ShardTail>,
-    pub segments: Arc<SegmentCache>,
-}
-
-#[derive(Default)]
-pub(super) struct Fallback {
-    /// Absent while a sequencer is connected.
-    pub log: watch::Sender<Option<Arc<DurableLog>>>,
-    /// Requests one more reading of the log's end.
-    pub demand: Notify,
-    /// Cloned by each connection that waits at a sequencer process.
-    pub contact: Arc<()>,
-}
-
-impl Fallback {
-    /// Waits until the bucket has been found to hold `txid`.
-    pub async fn wait_for_txid(&self, shared: &Shared, txid: Txid) {
-        let mut logs = self.log.subscribe();
-        while logs.borrow_and_update().as_ref().is_none_or(|log| log.last_txid < txid) {
-            self.demand.notify_one();
-            drop(shared.environment.timeout(REFRESH_INTERVAL, logs.changed()).await);
-        }
-    }
-}
 
 /// Follows the durable end of the log on demand. It is cancelled when a sequencer is found.
 pub(super) async fn follow_bucket(
-    shared: &Shared,
+    shared: &LogClientState,
     known_log: Option<KnownLog>,
 ) -> std::convert::Infallible {
     let (environment, fallback) = (&shared.environment, &shared.fallback);
@@ -94,7 +61,7 @@ pub(super) async fn follow_bucket(
 
 /// Returns `known_log` instead of a state that lacks a part of it.
 async fn read_durable_state(
-    shared: &Shared,
+    shared: &LogClientState,
     reader: &LogReader,
     known_state: Option<LogState>,
     known_log: Option<KnownLog>,
@@ -117,7 +84,7 @@ async fn read_durable_state(
     Ok(Ok(state))
 }
 
-fn publish_state(shared: &Shared, state: &LogState, segments: Arc<SegmentCache>) {
+fn publish_state(shared: &LogClientState, state: &LogState, segments: Arc<SegmentCache>) {
     let (control, previous) = (state.committed.control.clone(), shared.view.load_full());
     // A floor is the end of a segment that was committed before the floor's record was written.
     let floor_txid = control.get_floor().last_txid;

@@ -2,27 +2,18 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use logkv_protocol::Txid;
 use logkv_protocol::v1::ClockSample;
 use logkv_runtime::{Instant, is_loopback_address};
 
+use super::LogClient;
 use super::barriers::{BarrierSettings, Barriers, LatestRead};
-use super::{LogClient, Shared};
+use super::state::{BarrierChannel, LogClientState};
 use crate::wire::{BarrierKind, BarrierReply, LeaseProof, NodeMessage, Sender};
 
 /// A node has at most two barriers in flight, and a reading may precede the one after those.
 const MAX_UNANSWERED_READINGS: usize = 3;
-
-#[derive(Default)]
-pub(super) struct BarrierChannel {
-    pub barriers: Barriers,
-    /// The newest control connection, which drops its messages once it has ended.
-    sender: Option<Sender<NodeMessage>>,
-    /// Of the barriers on that connection.
-    min_round_trip: Option<Duration>,
-}
 
 /// The result of [`LogClient::find_latest_txid`].
 #[derive(Clone)]
@@ -35,7 +26,7 @@ pub enum LatestTxid {
 
 /// A read that waits for a reply of the sequencer.
 #[derive(Clone)]
-pub struct PendingTxid(Arc<Shared>, LatestRead);
+pub struct PendingTxid(Arc<LogClientState>, LatestRead);
 
 impl LatestTxid {
     /// Returns the txid. The caller applies the timeout.
@@ -98,7 +89,7 @@ impl LogClient {
     }
 }
 
-impl Shared {
+impl LogClientState {
     /// Calls `update` with the time after the lock was taken, and sends the barriers that it adds.
     fn update_barriers<T>(
         &self,

@@ -7,169 +7,54 @@
 mod assembler;
 pub(crate) mod barriers;
 mod control;
+mod durable_log;
 mod fallback;
 mod latest_txid;
 mod lineage;
+mod peer_routes;
 mod peers;
 mod received;
 mod shared_writes;
+mod state;
 mod subscription;
 mod tenant_filter;
 mod view;
 mod writes;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
-use std::time::Duration;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use arc_swap::{ArcSwap, Guard};
+use arc_swap::Guard;
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::v1::Status;
 use logkv_protocol::{Error, Result, Timestamp, Txid};
-use logkv_runtime::{Environment, Task, ThreadPool};
+use logkv_runtime::{Connection, Task, ThreadPool};
 use logkv_storage::BucketClient;
-use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 
-use self::fallback::Fallback;
-use self::latest_txid::BarrierChannel;
 pub use self::latest_txid::{ClientClockReadings, LatestTxid};
-use self::peers::Peers;
-use self::received::ReceivedSlices;
+use self::state::LogClientState;
 pub use self::tenant_filter::TenantFilter;
-use self::writes::WriteLane;
+use self::writes::{WRITE_CONNECTION_COUNT, WriteLane};
 pub use self::writes::{WriteBatch, WriteSink};
 use crate::activity::ActivitySampler;
 use crate::format::{Epoch, StoreDescriptor};
 use crate::shard::{ManifestCommit, NodeId, ShardId, ShardSink};
 use crate::state::{ControlState, SettingsChange};
-use crate::wire::{Call, Credentials, Head, NodeMessage, Reply, Sender};
+use crate::wire::{Call, Head, NodeMessage, Purpose, Reply, accept_connection};
 pub use crate::wire::{
     ClusterView, Commit, KeyRead, KeyRule, KeyState, NodeReport, PEER_PREFACE, ReadSet,
     ShardReport, ShardRoute, WriteOutcome,
 };
 
-/// One TCP connection between machines may carry less than a node writes.
-const WRITE_CONNECTION_COUNT: usize = 2;
 /// A node changes the connection after this many bytes, so that few writes share few packets.
 const WRITE_CONNECTION_TURN_BYTES: usize = 256 << 10;
 
-/// The active sequencer.
-#[derive(Clone, Debug, PartialEq)]
-struct Link {
-    epoch: Epoch,
-    address: String,
-}
-
-#[derive(Default)]
-struct ControlChannel {
-    /// Present while connected.
-    sender: Option<Sender<NodeMessage>>,
-    /// The unanswered calls, which a new connection repeats.
-    calls: BTreeMap<u64, (Call, oneshot::Sender<Result<Reply>>)>,
-    last_call_id: u64,
-    report: NodeReport,
-    is_draining: bool,
-    /// See [`LogClient::get_log_damage`].
-    log_damage: Option<String>,
-}
-
-struct Shared {
-    environment: Environment,
-    bucket: BucketClient,
-    store_id: u128,
-    credentials: Credentials,
-    node_id: NodeId,
-    url: String,
-    channel: Mutex<ControlChannel>,
-    link: watch::Sender<Option<Link>>,
-    /// Like `link`, but set as soon as a successor accepts writes, so that their uploads overlap its
-    /// wait for the predecessor's lease.
-    write_link: watch::Sender<Option<Link>>,
-    view: ArcSwap<ClusterView>,
-    view_changes: watch::Sender<()>,
-    barrier_channel: Mutex<BarrierChannel>,
-    /// Notified when the reads that wait for a barrier must be polled again.
-    barrier_replies: Notify,
-    peers: Peers,
-    received_slices: Mutex<ReceivedSlices>,
-    committed_txid: AtomicU64,
-    floor_txid: AtomicU64,
-    /// A committed txid up to which the view has every change of the settings.
-    settings_txid: AtomicU64,
-    tenant_filter: TenantFilter,
-    /// The last write that a sequencer acknowledged, which may be above `committed_txid`.
-    last_acknowledgement: Mutex<(Epoch, Txid)>,
-    activity: Arc<ActivitySampler>,
-    write_lanes: [WriteLane; WRITE_CONNECTION_COUNT],
-    submitted_bytes: AtomicUsize,
-    /// The sequencer's time at the origin of this node's monotonic clock, or 0 before it is known.
-    store_time_origin_us: AtomicU64,
-    fallback: Fallback,
-}
-
-impl Shared {
-    /// Returns the error for an operation that found no sequencer in time.
-    fn create_timeout_error(&self) -> Error {
-        let message = format!("no sequencer answered within {AVAILABILITY_TIMEOUT:?}");
-        Error::unavailable(match &self.channel.lock().log_damage {
-            Some(cause) => format!("{message}: {cause}"),
-            None => message,
-        })
-    }
-
-    fn get_committed_txid(&self) -> Txid {
-        Txid(self.committed_txid.load(Ordering::Acquire))
-    }
-
-    fn record_head(&self, head: Head) {
-        for (known, txid) in
-            [(&self.committed_txid, head.committed_txid), (&self.floor_txid, head.floor_txid)]
-        {
-            // Every read loads these, so they are written only when they change.
-            if known.load(Ordering::Acquire) < txid.0 {
-                known.fetch_max(txid.0, Ordering::AcqRel);
-            }
-        }
-    }
-
-    /// Like [`Self::record_head`], for a head that follows its settings, as on the control connection.
-    /// A shard's feed may overtake them.
-    fn record_ordered_head(&self, head: Head) {
-        self.record_head(head);
-        if self.settings_txid.load(Ordering::Acquire) < head.committed_txid.0 {
-            self.settings_txid.fetch_max(head.committed_txid.0, Ordering::AcqRel);
-        }
-    }
-
-    /// Calls `serve` with each sequencer of `links` in turn, and with `None` between them. Cancels it when
-    /// its argument is no longer current, and returns when it succeeds.
-    async fn follow_link<F: Future<Output = std::io::Result<()>>>(
-        &self,
-        mut links: watch::Receiver<Option<Link>>,
-        mut serve: impl FnMut(Option<Link>) -> F,
-    ) {
-        loop {
-            let link = links.borrow_and_update().clone();
-            tokio::select! {
-                biased;
-                _ = links.changed() => {}
-                outcome = serve(link) => match outcome {
-                    Ok(()) => return,
-                    Err(error) => {
-                        tracing::debug!(%error, "reconnecting to the sequencer");
-                        drop(self.environment.timeout(Duration::from_millis(100), links.changed()).await);
-                    }
-                },
-            }
-        }
-    }
-}
-
 /// A node's handle to the log. Dropping it closes its connections.
 pub struct LogClient {
-    shared: Arc<Shared>,
+    shared: Arc<LogClientState>,
+    write_lanes: [Arc<WriteLane>; WRITE_CONNECTION_COUNT],
+    submitted_bytes: AtomicUsize,
     _tasks: Vec<Task>,
 }
 
@@ -179,39 +64,20 @@ impl LogClient {
     pub fn start(bucket: BucketClient, store: &StoreDescriptor, url: String) -> Self {
         let environment = bucket.get_environment().clone();
         bucket.set_request_budget(view::INITIAL_BUCKET_REQUESTS_PER_S);
-        let shared = Arc::new(Shared {
-            environment: environment.clone(),
-            bucket: bucket.clone(),
-            store_id: store.store_id,
-            credentials: Credentials::new(&bucket, store),
-            node_id: NodeId(environment.get_random_u64()),
-            url,
-            channel: Mutex::default(),
-            link: watch::Sender::new(None),
-            write_link: watch::Sender::new(None),
-            view: ArcSwap::default(),
-            view_changes: watch::Sender::default(),
-            barrier_channel: Mutex::default(),
-            barrier_replies: Notify::new(),
-            peers: Peers::default(),
-            received_slices: Mutex::default(),
-            committed_txid: 0.into(),
-            floor_txid: 0.into(),
-            settings_txid: 0.into(),
-            tenant_filter: TenantFilter::default(),
-            last_acknowledgement: Mutex::default(),
-            activity: Arc::new(ActivitySampler::new(environment.clone())),
-            write_lanes: Default::default(),
-            submitted_bytes: 0.into(),
-            store_time_origin_us: 0.into(),
-            fallback: Fallback::default(),
-        });
-        let lanes = (0..WRITE_CONNECTION_COUNT)
-            .map(|index| environment.spawn_task(writes::run_lane(shared.clone(), index)));
+        let shared = Arc::new(LogClientState::new(bucket, store, url));
+        let write_lanes: [Arc<WriteLane>; _] = Default::default();
+        let lanes = write_lanes
+            .iter()
+            .map(|lane| environment.spawn_task(writes::run_lane(shared.clone(), lane.clone())));
         let control = environment.spawn_task(control::run_control_connection(shared.clone()));
         let peers =
             environment.with_pool(ThreadPool::Stream).spawn_task(peers::run_peers(shared.clone()));
-        Self { _tasks: lanes.chain([peers, control]).collect(), shared }
+        Self {
+            _tasks: lanes.chain([peers, control]).collect(),
+            shared,
+            write_lanes,
+            submitted_bytes: 0.into(),
+        }
     }
 
     /// Returns this process's ID in the view.
@@ -295,12 +161,12 @@ impl LogClient {
             Ok::<_, Error>(self.get_settings_txid())
         };
         let committed_txid = tokio::select! { biased; committed_txid = ask_sequencer => committed_txid?,
-            () = self.shared.fallback.wait_for_txid(&self.shared, txid) => return Ok(()),
+            () = self.shared.fallback.wait_for_txid(&self.shared.environment, txid) => return Ok(()),
         };
         if txid > committed_txid { Err(Error::future_txid(txid, committed_txid)) } else { Ok(()) }
     }
 
-    /// Returns the time on the sequencer's clock, which judges the age of request IDs.
+    /// Returns the time on the sequencer's clock, against which the age of request IDs is checked.
     pub fn get_store_time(&self) -> Timestamp {
         self.shared.get_store_time()
     }
@@ -328,9 +194,24 @@ impl LogClient {
         if batch.is_empty() {
             return;
         }
-        let offset = self.shared.submitted_bytes.fetch_add(batch.get_size(), Ordering::Relaxed);
+        let offset = self.submitted_bytes.fetch_add(batch.get_size(), Ordering::Relaxed);
         let index = offset / WRITE_CONNECTION_TURN_BYTES % WRITE_CONNECTION_COUNT;
-        self.shared.write_lanes[index].submit_batch(&self.shared, batch, sink);
+        self.write_lanes[index].submit_batch(&self.shared, batch, sink);
+    }
+
+    /// Authenticates a connection to the node's port that began with [`PEER_PREFACE`], which
+    /// has been read. Returns the task that receives the peer's writes.
+    pub async fn accept_peer(
+        &self,
+        connection: Connection,
+    ) -> std::io::Result<Task<std::io::Result<()>>> {
+        let environment = self.shared.environment.with_pool(ThreadPool::Stream);
+        match accept_connection(&environment, &self.shared.credentials, connection).await? {
+            (Purpose::Peer(node_id), _, receiver) => {
+                Ok(environment.spawn_task(self.shared.clone().receive_writes(node_id, receiver)))
+            }
+            _ => Err(std::io::Error::other("this process is a compute node, not a sequencer")),
+        }
     }
 
     /// Feeds a shard to `sink`, until the task is dropped. After a split it continues without new

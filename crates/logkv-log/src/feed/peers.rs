@@ -9,20 +9,15 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arc_swap::ArcSwap;
 use bytes::Bytes;
-use logkv_protocol::TenantHash;
-use logkv_runtime::{Backoff, Connection, Task, ThreadPool};
-use parking_lot::{Mutex, RwLock};
-use tokio::sync::Notify;
+use logkv_runtime::{Backoff, Task, ThreadPool};
 
-use super::shared_writes::{SharedBatch, SharedWrites};
-use super::{LogClient, Shared};
+use super::peer_routes::{PeerRoutes, PeerSender};
+use super::shared_writes::SharedBatch;
+use super::state::LogClientState;
 use crate::record::{RecordError, iterate_transactions, verify_slice};
 use crate::shard::NodeId;
-use crate::wire::{
-    Purpose, Receiver, Sender, ShardRoute, accept_connection, get_url_address, open_connection,
-};
+use crate::wire::{Purpose, Receiver, ShardRoute, get_url_address, open_connection};
 
 /// The writes of this long share a message. They are needed only when their upload has finished.
 const SEND_INTERVAL: Duration = Duration::from_millis(4);
@@ -32,60 +27,8 @@ const MAX_QUEUED_BYTES: usize = 32 << 20;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 const RECONNECT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(2));
 
-/// Sends the IDs of writes, with their transactions as the payload.
-type PeerSender = Sender<Vec<u64>>;
-
-/// Where writes go, as of one view and one set of connections.
-#[derive(Default)]
-pub(super) struct PeerRoutes {
-    /// `None` is this node.
-    destinations: Vec<Option<PeerSender>>,
-    /// The last hash of each shard, and the indexes of its replicas in `destinations` if all are there.
-    shards: Vec<(TenantHash, Vec<usize>)>,
-}
-
-impl PeerRoutes {
-    /// Returns the destinations of a tenant's writes, which are none if they are not shared.
-    pub fn find_destinations(&self, hash: TenantHash) -> &[usize] {
-        let shard = self.shards.get(self.shards.partition_point(|(last, _)| *last < hash));
-        shard.map_or(&[], |(_, indexes)| indexes)
-    }
-}
-
-#[derive(Default)]
-struct WriteQueue {
-    next_write_id: u64,
-    /// The ID of each batch's first write, and its transactions.
-    batches: Vec<(u64, Bytes)>,
-}
-
-#[derive(Default)]
-pub(super) struct Peers {
-    pub routes: ArcSwap<PeerRoutes>,
-    pub writes: RwLock<SharedWrites>,
-    /// Notified after each addition to `writes`.
-    pub write_arrivals: Notify,
-    senders: Mutex<BTreeMap<NodeId, PeerSender>>,
-    queue: Mutex<WriteQueue>,
-    has_queued_writes: Notify,
-}
-
-impl Peers {
-    /// Queues the `write_count` transactions of `records`, and returns the first of their IDs.
-    pub fn queue_writes(&self, records: Bytes, write_count: usize) -> u64 {
-        let mut queue = self.queue.lock();
-        let first_id = queue.next_write_id;
-        queue.next_write_id += write_count as u64;
-        queue.batches.push((first_id, records));
-        if queue.batches.len() == 1 {
-            self.has_queued_writes.notify_one();
-        }
-        first_id
-    }
-}
-
 /// Keeps the connections to the peers, and sends them the queued writes.
-pub(super) async fn run_peers(shared: Arc<Shared>) {
+pub(super) async fn run_peers(shared: Arc<LogClientState>) {
     let (environment, peers) = (&shared.environment, &shared.peers);
     let send_writes = async {
         loop {
@@ -105,7 +48,7 @@ pub(super) async fn run_peers(shared: Arc<Shared>) {
     futures::join!(maintain_connections(&shared), send_writes, expire_writes);
 }
 
-async fn maintain_connections(shared: &Arc<Shared>) {
+async fn maintain_connections(shared: &Arc<LogClientState>) {
     let environment = shared.environment.with_pool(ThreadPool::Stream);
     let (mut views, mut tasks) = (shared.view_changes.subscribe(), BTreeMap::<NodeId, Task>::new());
     views.mark_changed();
@@ -122,7 +65,7 @@ async fn maintain_connections(shared: &Arc<Shared>) {
     }
 }
 
-async fn connect_to_peer(shared: Arc<Shared>, id: NodeId, url: String) {
+async fn connect_to_peer(shared: Arc<LogClientState>, id: NodeId, url: String) {
     let environment = shared.environment.with_pool(ThreadPool::Stream);
     let address = get_url_address(&url);
     let mut backoff = RECONNECT_BACKOFF;
@@ -148,7 +91,7 @@ async fn connect_to_peer(shared: Arc<Shared>, id: NodeId, url: String) {
     }
 }
 
-impl Shared {
+impl LogClientState {
     /// Calls `update` with the connections, and derives the routes from those and the view.
     fn update_peer_routes(&self, update: impl FnOnce(&mut BTreeMap<NodeId, PeerSender>)) {
         let mut senders = self.peers.senders.lock();
@@ -205,7 +148,7 @@ impl Shared {
         Ok(())
     }
 
-    async fn receive_writes(
+    pub(super) async fn receive_writes(
         self: Arc<Self>,
         node_id: NodeId,
         mut receiver: Receiver,
@@ -214,20 +157,6 @@ impl Shared {
             let (write_ids, records) = receiver.receive().await?;
             verify_slice(&records).map_err(io::Error::other)?;
             self.insert_writes(node_id, write_ids, records).map_err(io::Error::other)?;
-        }
-    }
-}
-
-impl LogClient {
-    /// Authenticates a connection to the node's port that began with [`super::PEER_PREFACE`], which
-    /// has been read. Returns the task that receives the peer's writes.
-    pub async fn accept_peer(&self, connection: Connection) -> io::Result<Task<io::Result<()>>> {
-        let environment = self.shared.environment.with_pool(ThreadPool::Stream);
-        match accept_connection(&environment, &self.shared.credentials, connection).await? {
-            (Purpose::Peer(node_id), _, receiver) => {
-                Ok(environment.spawn_task(self.shared.clone().receive_writes(node_id, receiver)))
-            }
-            _ => Err(io::Error::other("this process is a compute node, not a sequencer")),
         }
     }
 }

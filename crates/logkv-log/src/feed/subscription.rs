@@ -17,8 +17,8 @@ use logkv_storage::BucketError;
 use parking_lot::Mutex;
 
 use super::assembler::{ShardAction, SliceAssembler};
-use super::fallback::DurableLog;
-use super::{Link, Shared};
+use super::durable_log::DurableLog;
+use super::state::{Link, LogClientState};
 use crate::record::verify_slice;
 use crate::shard::{ShardId, ShardSink};
 use crate::wire::{Head, Purpose, ShardMessage, ShardRequest, open_connection};
@@ -36,13 +36,13 @@ enum Progress {
 }
 
 struct Subscription {
-    shared: Arc<Shared>,
+    shared: Arc<LogClientState>,
     shard_id: ShardId,
     sink: Arc<dyn ShardSink>,
     progress: Mutex<Progress>,
 }
 
-/// A connection's entry in [`Shared::received_slices`].
+/// A connection's entry in [`LogClientState::received_slices`].
 struct Registration<'a> {
     subscription: &'a Subscription,
     id: u64,
@@ -65,7 +65,7 @@ impl Drop for Registration<'_> {
 }
 
 pub(super) async fn run_subscription(
-    shared: Arc<Shared>,
+    shared: Arc<LogClientState>,
     shard_id: ShardId,
     sink: Arc<dyn ShardSink>,
 ) {

@@ -5,14 +5,15 @@ use std::sync::atomic::Ordering;
 
 use logkv_protocol::Timestamp;
 
-use super::{ClusterView, Shared};
+use super::state::LogClientState;
+use crate::wire::ClusterView;
 
 /// The share of one prefix's read rate that the nodes divide. The rest is for the sequencers.
 const CLUSTER_BUCKET_REQUESTS_PER_S: f64 = 4000.0;
 /// The budget of a node that does not know yet how many others there are.
 pub(super) const INITIAL_BUCKET_REQUESTS_PER_S: f64 = 200.0;
 
-impl Shared {
+impl LogClientState {
     pub(super) fn publish_view(&self, mut view: Arc<ClusterView>) {
         let previous = self.view.load_full();
         if !view.has_placement {

@@ -20,13 +20,15 @@ use logkv_runtime::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::peers::Peers;
-use super::{Link, Shared};
+use super::peer_routes::Peers;
+use super::state::{Link, LogClientState};
 use crate::record;
 use crate::wire::{
     Purpose, ReadSet, Sender, WriteHeader, WriteOutcome, WriteReply, open_connection,
 };
 
+/// One TCP connection between machines may carry less than a node writes.
+pub(super) const WRITE_CONNECTION_COUNT: usize = 2;
 /// A system call and two wakeups for each client's batch would cost more than its writes. Timers round
 /// this up to the next millisecond.
 const WRITE_INTERVAL: Duration = Duration::from_micros(100);
@@ -178,7 +180,7 @@ struct LaneState {
 
 impl LaneState {
     /// Sends batches while the connection has capacity. Returns whether some wait for more.
-    fn send_batches(&mut self, shared: &Shared) -> bool {
+    fn send_batches(&mut self, shared: &LogClientState) -> bool {
         let Some(sender) = &self.sender else { return false };
         sender.set_write_interval(shared.view.load().message_interval.max(WRITE_INTERVAL));
         for (&first_id, batch) in self.batches.range_mut(self.first_unsent_id..) {
@@ -192,11 +194,11 @@ impl LaneState {
     }
 
     /// Sends the oldest batches of the backlog, as far as its window allows.
-    fn send_backlog(&mut self, shared: &Shared) {
+    fn send_backlog(&mut self, shared: &LogClientState) {
         let Some(sender) = self.sender.as_ref().filter(|_| !self.backlog_ids.is_empty()) else {
             return;
         };
-        let lane_count = shared.write_lanes.len() * shared.view.load().nodes.len().max(1);
+        let lane_count = WRITE_CONNECTION_COUNT * shared.view.load().nodes.len().max(1);
         let (mut window_start, mut size_bytes) = (None, 0);
         for (&first_id, batch) in self.batches.range_mut(..self.backlog_ids.end) {
             if batch.start - *window_start.get_or_insert(batch.start) > BACKLOG_WINDOW
@@ -235,7 +237,7 @@ pub(super) struct WriteLane {
 impl WriteLane {
     pub fn submit_batch(
         &self,
-        shared: &Shared,
+        shared: &LogClientState,
         WriteBatch { deadline, buffer, writes }: WriteBatch,
         sink: Arc<dyn WriteSink>,
     ) {
@@ -266,7 +268,7 @@ impl WriteLane {
         }
     }
 
-    fn handle_replies(&self, shared: &Shared, replies: Vec<WriteReply>) {
+    fn handle_replies(&self, shared: &LogClientState, replies: Vec<WriteReply>) {
         let mut replies = replies.into_iter().peekable();
         let mut outcomes = Vec::new();
         while let Some(&(id, _)) = replies.peek() {
@@ -317,26 +319,26 @@ impl WriteLane {
 }
 
 /// Clears a lane's sender when its connection ends, so that later writes count as not sent.
-struct Connected<'a>(&'a WriteLane);
+struct ConnectionGuard<'a>(&'a WriteLane);
 
-impl Drop for Connected<'_> {
+impl Drop for ConnectionGuard<'_> {
     fn drop(&mut self) {
         self.0.state.lock().sender = None;
     }
 }
 
 /// Drops a lane's writes with its task, since their sinks may hold the client that holds the lane.
-struct Running<'a>(&'a WriteLane);
+struct LaneGuard<'a>(&'a WriteLane);
 
-impl Drop for Running<'_> {
+impl Drop for LaneGuard<'_> {
     fn drop(&mut self) {
         let _batches = std::mem::take(&mut self.0.state.lock().batches);
     }
 }
 
-pub(super) async fn run_lane(shared: Arc<Shared>, index: usize) {
-    let lane = &shared.write_lanes[index];
-    let _running = Running(lane);
+pub(super) async fn run_lane(shared: Arc<LogClientState>, lane: Arc<WriteLane>) {
+    let lane = &*lane;
+    let _lane_guard = LaneGuard(lane);
     let expire_batches = async {
         loop {
             shared.environment.sleep(EXPIRY_INTERVAL).await;
@@ -350,12 +352,16 @@ pub(super) async fn run_lane(shared: Arc<Shared>, index: usize) {
     futures::join!(shared.follow_link(shared.write_link.subscribe(), serve), expire_batches);
 }
 
-async fn serve_lane(shared: &Shared, lane: &WriteLane, link: Option<Link>) -> io::Result<()> {
+async fn serve_lane(
+    shared: &LogClientState,
+    lane: &WriteLane,
+    link: Option<Link>,
+) -> io::Result<()> {
     let Some(link) = link else { return std::future::pending().await };
     let purpose = Purpose::Writes { epoch: link.epoch, node_id: shared.node_id };
     let (sender, mut receiver) =
         open_connection(&shared.environment, &shared.credentials, &link.address, purpose).await?;
-    let _connected = Connected(lane);
+    let _connection_guard = ConnectionGuard(lane);
     lane.state.lock().start_connection(sender.clone(), shared.environment.get_instant());
     let send_batches = async {
         loop {

@@ -26,7 +26,7 @@ pub enum Purpose {
     Shard { epoch: Epoch, shard_id: ShardId, applied_txid: Option<Txid> },
     /// `StandbyStage` up and `StandbyMessage` down.
     Standby { epoch: Epoch, address: String, clock_id: String },
-    /// `u8` heartbeats down, and a `u64` up with the number of nodes while they wait at the standby.
+    /// `StandbyReport` up and `Heartbeat` down.
     Heartbeats(Epoch),
     /// From this node to another: `Vec<u64>` of write IDs, with the transactions as payload.
     Peer(NodeId),

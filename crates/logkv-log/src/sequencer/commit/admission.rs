@@ -135,7 +135,7 @@ impl Admission {
         self.shards = loads.iter().zip(shares()).map(compute_pressure).collect();
     }
 
-    /// Judges a write of `size` to the shard at `shard_index`.
+    /// Evaluates a write of `size` to the shard at `shard_index`.
     pub fn evaluate_write(
         &self,
         tenant: TenantHash,
@@ -179,7 +179,7 @@ fn compute_capacity_pressure(share: f64, total_share: f64) -> f64 {
 mod tests {
     use super::*;
 
-    /// Judges a write to the first of 16 shards, whose tails are in thousandths of the bound.
+    /// Evaluates a write to the first of 16 shards, whose tails are in thousandths of the bound.
     fn evaluate_tail(
         first_records: u64,
         second_records: u64,

@@ -1,0 +1,44 @@
+//! The end of the log as the bucket shows it, and the demand for another reading.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_protocol::Txid;
+use logkv_runtime::Environment;
+use tokio::sync::{Notify, watch};
+
+use crate::reader::SegmentCache;
+use crate::state::{ControlState, ShardTail};
+
+pub(super) const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The state at the durable end of the log.
+pub(super) struct DurableLog {
+    pub last_txid: Txid,
+    /// `last_txid` at the first reading since the sequencer was lost.
+    pub initial_txid: Txid,
+    pub control: ControlState,
+    pub tails: Vec<ShardTail>,
+    pub segments: Arc<SegmentCache>,
+}
+
+#[derive(Default)]
+pub(super) struct Fallback {
+    /// Absent while a sequencer is connected.
+    pub log: watch::Sender<Option<Arc<DurableLog>>>,
+    /// Requests one more reading of the log's end.
+    pub demand: Notify,
+    /// Cloned by each connection that waits at a sequencer process.
+    pub contact: Arc<()>,
+}
+
+impl Fallback {
+    /// Waits until the bucket has been found to hold `txid`.
+    pub async fn wait_for_txid(&self, environment: &Environment, txid: Txid) {
+        let mut logs = self.log.subscribe();
+        while logs.borrow_and_update().as_ref().is_none_or(|log| log.last_txid < txid) {
+            self.demand.notify_one();
+            drop(environment.timeout(REFRESH_INTERVAL, logs.changed()).await);
+        }
+    }
+}
