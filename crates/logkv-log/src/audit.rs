@@ -10,7 +10,7 @@ use crate::format::{
     SegmentLink, StoreDescriptor, TIME_INDEX_PREFIX, is_log_object,
 };
 use crate::reader::LogReader;
-use crate::state::{Checkpoint, ControlState, LogState, TimeChunk, TimeEntry};
+use crate::state::{Checkpoint, LogState, TimeChunk, TimeEntry};
 
 const CONCURRENT_SEGMENT_READS: usize = 64;
 /// A running sequencer deletes a checkpoint when it writes the next.
@@ -21,11 +21,6 @@ const RESTORED_CHUNK_ENTRY_COUNT: usize = 8192;
 pub struct RetainedLog {
     bucket: BucketClient,
     reader: LogReader,
-}
-
-/// Returns the first position that may not be deleted in `control`.
-pub fn get_retained_start(control: &ControlState) -> Position {
-    control.get_deletion_boundary().map(|entry| entry.position.get_next()).unwrap_or_default()
 }
 
 impl RetainedLog {
@@ -180,7 +175,7 @@ impl RetainedLog {
     /// time. So these chunks need not end where the remaining ones of the sequencer do.
     pub async fn restore_time_index(&self, state: &Checkpoint) -> Result<(), BucketError> {
         let end = state.times.get_first_entry().position.get_next();
-        let start = get_retained_start(&state.control);
+        let start = state.control.get_retained_start();
         let mut chunk =
             TimeChunk::from_entry(state.control.get_deletion_boundary().unwrap_or_default());
         if state.times.get_first_entry().position <= state.control.get_floor().position {

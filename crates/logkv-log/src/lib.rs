@@ -16,6 +16,7 @@ pub mod feed;
 pub mod format;
 pub mod reader;
 pub mod record;
+mod segment_cache;
 pub mod sequencer;
 pub mod shard;
 pub mod state;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
-use logkv_log::audit::{RetainedLog, get_retained_start};
+use logkv_log::audit::RetainedLog;
 use logkv_log::format::{Position, Segment};
 use logkv_log::shard::{ShardId, ShardState, SnapshotReference};
 use logkv_log::state::ControlState;
@@ -176,7 +176,7 @@ impl Rebuild<'_> {
         let mut batch = Vec::new();
         if let Some(start) = lagging().map(|shard| shard.next_position).min() {
             batch =
-                self.read_log(start.max(get_retained_start(control)), end_txid, control).await?;
+                self.read_log(start.max(control.get_retained_start()), end_txid, control).await?;
         }
         self.add_batch(&batch, Txid::MAX, control).await
     }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use logkv_log::audit::{RetainedLog, get_retained_start};
+use logkv_log::audit::RetainedLog;
 use logkv_log::format::{IGNORED_CONDITION_MESSAGE, Position, Segment, has_atomic_create};
 use logkv_log::shard::{ShardId, ShardState};
 use logkv_log::state::Checkpoint;
@@ -295,7 +295,7 @@ async fn verify_log(
     report: &mut VerifyReport,
     progress: Progress<'_>,
 ) -> Result<(), BucketError> {
-    let (mut start, mut last_link) = (get_retained_start(&state.control), None);
+    let (mut start, mut last_link) = (state.control.get_retained_start(), None);
     loop {
         let pass = async {
             let mut segments = log.read_segments(start, state.head.end).await?;
@@ -310,7 +310,7 @@ async fn verify_log(
         };
         let Err(error) = pass.await else { break };
         let BucketError::NotFound(name) = &error else { return Err(error) };
-        start = get_retained_start(&log.read_state().await?.control);
+        start = log.read_state().await?.control.get_retained_start();
         if Position::parse_object_name(name).is_none_or(|position| position >= start) {
             return Err(error);
         }

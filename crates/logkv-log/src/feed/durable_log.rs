@@ -7,7 +7,7 @@ use logkv_protocol::Txid;
 use logkv_runtime::Environment;
 use tokio::sync::{Notify, watch};
 
-use crate::reader::SegmentCache;
+use crate::segment_cache::SegmentCache;
 use crate::state::{ControlState, ShardTail};
 
 pub(super) const REFRESH_INTERVAL: Duration = Duration::from_millis(500);

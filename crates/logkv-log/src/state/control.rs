@@ -8,6 +8,7 @@ use logkv_storage::envelope::FormatVersion;
 use serde::{Deserialize, Serialize};
 
 use super::{ClockRecord, SettingsChange, StoreSettings, TimeEntry};
+use crate::format::Position;
 use crate::shard::{
     Generation, IndexSummary, ManifestCommit, NodeId, ShardId, ShardState, SnapshotCoverage,
 };
@@ -97,6 +98,11 @@ impl ControlState {
     pub fn get_deletion_boundary(&self) -> Option<TimeEntry> {
         let covered_txid = self.shards.iter().map(|shard| shard.snapshots[0].covered_txid).min()?;
         self.floors.iter().rev().find(|floor| floor.last_txid <= covered_txid).copied()
+    }
+
+    /// Returns the first position that may not be deleted.
+    pub fn get_retained_start(&self) -> Position {
+        self.get_deletion_boundary().map(|entry| entry.position.get_next()).unwrap_or_default()
     }
 
     /// Returns whether `generation` was granted and can never commit again.

@@ -8,7 +8,6 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use logkv_index::{IndexContext, IndexLog, ShardIndex};
-use logkv_log::audit::get_retained_start;
 use logkv_log::format::{
     BOUNDARY_PREFIX, Epoch, EpochClaim, LOG_PREFIX, PendingTransaction, RequestIdentity, Segment,
     SegmentHeader, StoreDescriptor,
@@ -124,7 +123,7 @@ impl Store {
     /// Deletes the segments that snapshots cover, as the sequencer does.
     pub async fn delete_expired_segments(&self) {
         let checkpoint = self.log.lock().state.create_checkpoint();
-        let end = get_retained_start(&checkpoint.control).get_object_name();
+        let end = checkpoint.control.get_retained_start().get_object_name();
         let name = checkpoint.head.end.get_descending_name(BOUNDARY_PREFIX);
         self.delete_objects(BOUNDARY_PREFIX).await;
         self.objects.create(&name, checkpoint.encode().into()).await.unwrap();

@@ -16,7 +16,7 @@ use super::horizon::Horizon;
 use super::recent_segments::RecentSegments;
 use super::writers::{Waiter, WriteMessage, WriteServer};
 use crate::format::Position;
-use crate::reader::SegmentCache;
+use crate::segment_cache::SegmentCache;
 use crate::sequencer::clock::CommitClock;
 use crate::sequencer::leadership::term::Term;
 use crate::sequencer::process::Process;

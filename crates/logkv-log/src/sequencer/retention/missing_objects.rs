@@ -8,7 +8,6 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use logkv_storage::BucketError;
 
-use crate::audit::get_retained_start;
 use crate::format::{Epoch, EpochClaim, StoreDescriptor};
 use crate::sequencer::commit::ActiveLog;
 
@@ -17,7 +16,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(3);
 pub async fn report_missing_objects(log: Arc<ActiveLog>) {
     let environment = &log.process.environment;
     let problem = environment.create_problem("missing_object");
-    let get_start = || log.read_state(|view| get_retained_start(&view.state.committed.control));
+    let get_start = || log.read_state(|view| view.state.committed.control.get_retained_start());
     // The start of the retained log, and the first segment from there on.
     let mut oldest = None;
     loop {

@@ -1,12 +1,12 @@
 //! Resolving times to txids.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_protocol::{Error, Result, Timestamp, Txid};
 use logkv_storage::{BucketClient, BucketError, Priority};
 use parking_lot::Mutex;
+use quick_cache::unsync::Cache;
 use tokio::sync::Semaphore;
 
 use crate::sequencer::clock::WALL_CLOCK_MARGIN;
@@ -19,30 +19,30 @@ const MAX_CLOCK_LEAD: Duration = Duration::from_secs(1);
 const MAX_CACHED_CHUNKS: usize = 256;
 const CONCURRENT_CHUNK_READS: usize = 8;
 
-/// The archived chunks that were used last.
+/// The archived chunks that were used recently.
 struct ChunkCache {
-    /// The most recently used is first.
-    chunks: Mutex<VecDeque<TimeChunk>>,
+    /// By the time of their last entry.
+    chunks: Mutex<Cache<Timestamp, TimeChunk>>,
     read_permits: Semaphore,
 }
 
 impl Default for ChunkCache {
     fn default() -> Self {
-        Self { chunks: Mutex::default(), read_permits: Semaphore::new(CONCURRENT_CHUNK_READS) }
+        Self {
+            chunks: Mutex::new(Cache::new(MAX_CACHED_CHUNKS)),
+            read_permits: Semaphore::new(CONCURRENT_CHUNK_READS),
+        }
     }
 }
 
 impl ChunkCache {
     fn find_entry(&self, time: Timestamp) -> Option<TimeEntry> {
-        let mut chunks = self.chunks.lock();
-        let resolve = |chunk: &TimeChunk| {
-            (time < chunk.get_last_time()).then(|| chunk.find_by_time(time)).flatten()
-        };
-        let (index, entry) =
-            chunks.iter().enumerate().find_map(|(index, chunk)| Some((index, resolve(chunk)?)))?;
-        let chunk = chunks.remove(index)?;
-        chunks.push_front(chunk);
-        Some(entry)
+        let chunks = self.chunks.lock();
+        let (last_time, _) = chunks.iter().find(|(last_time, chunk)| {
+            (chunk.get_first_entry().commit_time..**last_time).contains(&time)
+        })?;
+        // Unlike the iteration, this lookup counts as a use.
+        chunks.get(last_time)?.find_by_time(time)
     }
 
     async fn read_entry(
@@ -58,10 +58,8 @@ impl ChunkCache {
             return Ok(Some(entry));
         }
         let chunk = TimeChunk::read(&bucket.with_priority(Priority::Foreground), time).await?;
-        let (entry, mut chunks) = (chunk.find_by_time(time), self.chunks.lock());
-        chunks.retain(|other| other.get_last_time() != chunk.get_last_time());
-        chunks.push_front(chunk);
-        chunks.truncate(MAX_CACHED_CHUNKS);
+        let entry = chunk.find_by_time(time);
+        self.chunks.lock().insert(chunk.get_last_time(), chunk);
         Ok(entry)
     }
 }
