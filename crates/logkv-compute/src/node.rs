@@ -11,7 +11,7 @@ use logkv_log::format::StoreDescriptor;
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::pipeline::compute_clock_id;
 use logkv_protocol::{Error, Result, Timestamp, Txid};
-use logkv_runtime::{Backoff, Connection, Environment, Task, ThreadPool};
+use logkv_runtime::{BacklogPacer, Backoff, Connection, Environment, Task, ThreadPool};
 use logkv_storage::{BucketClient, BucketError, CacheConfig, ObjectCache, Priority};
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
@@ -94,6 +94,8 @@ pub(crate) struct NodeState {
     pub revocations: RevocationLease,
     pub routing: Routing,
     pub admission: Admission,
+    /// For the pipelined reads that an outage has held on this node.
+    pub backlog: BacklogPacer,
     pub changes: ChangeResources,
     pub statistics: Statistics,
     /// A permit for each timer whose expiry is being read or committed.
@@ -153,6 +155,7 @@ impl Node {
         let state = Arc::new(NodeState {
             index_context: IndexContext::new(bucket, cache.clone(), config.index),
             admission: Admission::new(config.max_waiting_requests, log.get_activity().clone()),
+            backlog: BacklogPacer::new(environment.clone()),
             changes: ChangeResources::new(config.watch_buffer_bytes),
             revocations: RevocationLease::new(environment.get_instant()),
             clock_id: compute_clock_id(&environment.get_clock_id()),

@@ -6,6 +6,7 @@
 //! given a faulty clock.
 
 mod background_output;
+mod backlog;
 mod backoff;
 mod core_wait;
 mod cores;
@@ -28,6 +29,7 @@ mod time;
 mod tls;
 
 pub use background_output::{BACKGROUND_STDERR, BACKGROUND_STDOUT, BackgroundOutput};
+pub use backlog::{BacklogPacer, HeldRequests};
 pub use backoff::Backoff;
 pub use core_wait::read_core_wait;
 pub use cores::{

@@ -3,6 +3,7 @@
 //! The `slab` crate reads a slot before it returns its address, and keeps its free list in the slots. So
 //! each insertion and each lookup waits for a cache miss (journal/cpu-per-request.md).
 
+use std::cmp::Reverse;
 use std::ops::Index;
 
 use crate::prefetch_value;
@@ -80,8 +81,10 @@ impl<T> SlotTable<T> {
         if self.slots.len() > MIN_SLOT_COUNT.max(8 * value_count) {
             while self.slots.pop_if(|slot| slot.is_none()).is_some() {}
             self.slots.shrink_to_fit();
-            self.free_indexes =
-                (0..self.slots.len()).rev().filter(|index| self.slots[*index].is_none()).collect();
+            // Reading the slots instead would take milliseconds for the backlog of an outage.
+            self.free_indexes.retain(|index| *index < self.slots.len());
+            self.free_indexes.sort_by_key(|index| Reverse(*index));
+            self.free_indexes.shrink_to(self.slots.len());
         }
     }
 }

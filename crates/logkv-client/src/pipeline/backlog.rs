@@ -1,27 +1,23 @@
 //! Sends the requests that an outage has held back, without delaying new ones.
-//!
-//! At once, they would queue ahead of every new request and overload the nodes that have just returned
-//! or taken over. So they are sent at half of the rate at which they began (journal/backlog.md).
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_protocol::Error;
 use logkv_protocol::limits::MIN_BACKLOG_AGE;
-use logkv_runtime::Instant;
+use logkv_runtime::{HeldRequests, Instant};
 
 use super::PendingRequest;
 use crate::routing::{Node, Router};
 
-const RELEASE_INTERVAL: Duration = Duration::from_millis(5);
-/// A small backlog needs no pacing.
-const MIN_RELEASE_COUNT: usize = 16;
+/// The requests that began within this long are released together.
+const GROUP_INTERVAL: Duration = Duration::from_millis(1);
 
 impl Router {
-    /// Returns whether `request` belongs to a backlog if it is sent at `instant`.
-    pub(super) fn is_old(&self, request: &PendingRequest, instant: Instant) -> bool {
-        instant + self.config.timeout >= request.deadline + MIN_BACKLOG_AGE
+    /// Returns when `request` was submitted.
+    pub(super) fn get_start(&self, request: &PendingRequest) -> Instant {
+        Instant::from_origin(request.deadline.since_origin().saturating_sub(self.config.timeout))
     }
 
     /// Dispatches `requests`, which have waited for a node that did not answer.
@@ -30,47 +26,49 @@ impl Router {
         requests: impl Iterator<Item = PendingRequest>,
         avoided: Option<Arc<Node>>,
     ) {
-        let mut backlog: Vec<_> = requests.collect();
-        backlog.sort_by_key(|request| request.deadline);
         let now = self.environment.get_instant();
-        let is_old = |request: &PendingRequest| self.is_old(request, now);
-        self.dispatch_requests(
-            backlog.drain(backlog.partition_point(is_old)..),
-            avoided.as_deref(),
-        );
-        if !backlog.is_empty() {
-            self.environment.spawn(self.clone().release_requests(backlog.into(), avoided));
+        let (mut groups, mut new_requests) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for request in requests {
+            let age = now - self.get_start(&request);
+            if age < MIN_BACKLOG_AGE {
+                new_requests.push(request);
+            } else {
+                groups
+                    .entry(age.as_micros() / GROUP_INTERVAL.as_micros())
+                    .or_default()
+                    .push(request);
+            }
+        }
+        new_requests.sort_by_key(|request| request.deadline);
+        self.dispatch_requests(new_requests, avoided.as_deref());
+        for requests in groups.into_values().rev() {
+            self.environment.spawn(self.clone().dispatch_paced(requests, avoided.clone()));
         }
     }
 
-    /// `backlog` is in the order of deadlines, and not empty.
-    async fn release_requests(
+    /// Dispatches `requests`, which began together, when the pacer releases them.
+    pub(super) async fn dispatch_paced(
         self: Arc<Self>,
-        mut backlog: VecDeque<PendingRequest>,
+        mut requests: Vec<PendingRequest>,
         avoided: Option<Arc<Node>>,
     ) {
-        let (start, first_deadline) = (self.environment.get_instant(), backlog[0].deadline);
-        while !backlog.is_empty() {
-            let now = self.environment.get_instant();
-            while let Some(request) = backlog.pop_front_if(|request| request.deadline <= now) {
-                let message = format!("no node answered within timeout {:?}", self.config.timeout);
-                request.fail_after_timeout(Error::unavailable(message), &self.budget);
-            }
-            let due_deadline = first_deadline + (now - start) / 2;
-            let due_count = backlog.partition_point(|request| request.deadline <= due_deadline);
-            let requests = backlog.drain(..due_count.max(MIN_RELEASE_COUNT).min(backlog.len()));
-            let mark_request = |mut request: PendingRequest| {
-                request.is_backlog = true;
-                request
-            };
-            self.dispatch_requests(requests.map(mark_request), avoided.as_deref());
-            self.environment.sleep(RELEASE_INTERVAL).await;
+        let (start, deadline) = (self.get_start(&requests[0]), requests[0].deadline);
+        self.pacer.wait_for_release(HeldRequests { start, deadline, count: requests.len() }).await;
+        if self.environment.get_instant() < deadline {
+            requests.iter_mut().for_each(|request| request.is_backlog = true);
+            return self.dispatch_requests(requests, avoided.as_deref());
+        }
+        let message = format!("no node answered within timeout {:?}", self.config.timeout);
+        for request in requests {
+            request.fail_after_timeout(Error::unavailable(&message), &self.budget);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use logkv_protocol::v1::request::Operation;
     use logkv_runtime::testing::TestNetwork;
     use parking_lot::Mutex;

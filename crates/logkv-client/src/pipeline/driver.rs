@@ -6,10 +6,10 @@
 //! connection stays open, so a node that resumes is available again at its first response.
 
 use std::collections::VecDeque;
-use std::mem;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{iter, mem};
 
 use futures::StreamExt;
 use futures::future::{BoxFuture, Fuse, FusedFuture, FutureExt};
@@ -19,11 +19,11 @@ use logkv_protocol::limits::BATCH_SIZE_BYTES;
 use logkv_protocol::pipeline::{append_request, decode_responses};
 use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{Error, ErrorCode, Result, Timestamp, v1};
-use logkv_runtime::{Backoff, Instant, is_loopback_address};
+use logkv_runtime::{Backoff, Instant};
 
 use super::in_flight::InFlightRequests;
 use super::stream::{PipelineStream, start_unary_call};
-use super::streams::{BatchSenders, StreamEvent, split_stream};
+use super::streams::{BatchSenders, StreamEvent, TrafficMeter, split_stream};
 use super::throttle::Throttle;
 use super::{PendingRequest, RECONNECT_TICK_COUNT, TICK_INTERVAL};
 use crate::retry;
@@ -44,7 +44,9 @@ pub(super) struct Driver {
     router: Arc<Router>,
     node: Arc<Node>,
     /// Requests that have not been sent to this node.
-    backlog: VecDeque<PendingRequest>,
+    unsent: VecDeque<PendingRequest>,
+    /// Since when the connection has not taken all of `unsent`.
+    blocked_instant: Option<Instant>,
     in_flight: InFlightRequests,
     throttle: Throttle,
     unary_calls: FuturesUnordered<BoxFuture<'static, v1::Response>>,
@@ -62,10 +64,15 @@ pub(super) struct Driver {
 
 impl Driver {
     pub fn spawn(router: &Arc<Router>, node: &Arc<Node>) {
-        let driver = Self {
+        router.environment.spawn(Self::new(router, node).run_connections());
+    }
+
+    fn new(router: &Arc<Router>, node: &Arc<Node>) -> Self {
+        Self {
             router: router.clone(),
             node: node.clone(),
-            backlog: VecDeque::new(),
+            unsent: VecDeque::new(),
+            blocked_instant: None,
             in_flight: InFlightRequests::default(),
             throttle: Throttle::new(&router.environment),
             unary_calls: FuturesUnordered::new(),
@@ -75,17 +82,17 @@ impl Driver {
             connection_error: None,
             backoff: RECONNECT_BACKOFF,
             next_refresh_instant: Instant::default(),
-        };
-        router.environment.spawn(driver.run_connections());
+        }
     }
 
     async fn run_connections(mut self) {
         while let Err(error) = self.run_connection().await {
             tracing::debug!(endpoint = %self.node.endpoint, %error, "the pipeline failed");
             self.unary_calls.clear();
-            self.backlog.extend(self.in_flight.abandon_requests(|_| true));
+            self.blocked_instant = None;
+            self.unsent.extend(self.in_flight.abandon_requests(|_| true));
             if !retry::is_transient(&error) && self.node.is_seed {
-                self.refuse_backlog(&error);
+                self.refuse_requests(&error);
                 if self.node.queue.try_release_driver() {
                     return;
                 }
@@ -119,11 +126,12 @@ impl Driver {
     async fn serve_stream(&mut self, stream: PipelineStream) -> Result<()> {
         let (mut senders, mut receivers) = split_stream(stream);
         let mut tick = Fuse::terminated();
-        let (mut response_count, mut received_bytes) = (0, 0);
-        let is_remote = !is_loopback_address(&self.node.endpoint.address);
+        let mut response_count = 0;
+        let mut traffic = TrafficMeter::new(self.router.environment.get_instant());
         loop {
             self.drain_queue();
-            self.send_backlog(&mut senders);
+            self.send_requests(&mut senders, &mut traffic);
+            self.blocked_instant.take_if(|_| self.unsent.is_empty());
             if self.try_stop() {
                 return Ok(());
             }
@@ -134,13 +142,15 @@ impl Driver {
                 response_count = 0;
                 tokio::task::yield_now().await;
             }
-            let is_blocked = self.is_probe_due || !self.backlog.is_empty();
+            let is_blocked = self.is_probe_due || !self.unsent.is_empty();
             tokio::select! {
                 biased;
                 () = &mut tick => {
-                    let has_backlog = !self.backlog.is_empty() && self.silent_tick_count == 0;
-                    // On loopback the processor is the limit, and more pipelines mean smaller batches.
-                    if is_remote && senders.record_tick(has_backlog, mem::take(&mut received_bytes)) {
+                    let now = self.router.environment.get_instant();
+                    if !self.unsent.is_empty() {
+                        self.blocked_instant.get_or_insert(now);
+                    }
+                    if senders.set_stream_count(traffic.finish_tick(now)) {
                         let open = PipelineStream::open(self.router.connector.clone(), self.node.clone());
                         receivers.opening.get_or_insert(open.boxed());
                     }
@@ -149,11 +159,12 @@ impl Driver {
                 event = receivers.receive_event() => match event {
                     StreamEvent::Received(result) => {
                         let message = self.node.require_message(result)?;
-                        received_bytes += message.len();
+                        traffic.size_bytes += message.len();
                         let batch = decode_responses(&message).map_err(|error| {
                             Error::unavailable(format!("{} sent a malformed batch: {error}", self.node.endpoint))
                         })?;
                         response_count += batch.responses.len();
+                        traffic.record_response(self.find_start(&batch), self.router.environment.get_instant());
                         self.handle_batch(batch);
                     }
                     StreamEvent::Opened(Some(stream)) => senders.add_stream(&mut receivers, *stream),
@@ -174,7 +185,7 @@ impl Driver {
         loop {
             environment.sleep_until(end.min(environment.get_instant() + TICK_INTERVAL)).await;
             self.sweep_requests();
-            let is_needed = !self.backlog.is_empty() || self.router.is_unused(&self.node);
+            let is_needed = !self.unsent.is_empty() || self.router.is_unused(&self.node);
             if is_needed || environment.get_instant() >= end {
                 return;
             }
@@ -182,14 +193,14 @@ impl Driver {
     }
 
     fn drain_queue(&mut self) {
-        let is_probe_requested = self.node.queue.drain_into(&mut self.backlog);
+        let is_probe_requested = self.node.queue.drain_into(&mut self.unsent);
         if is_probe_requested && self.silent_tick_count == 0 {
             (self.silent_tick_count, self.is_probe_due) = (1, true);
         }
     }
 
     fn has_requests(&self) -> bool {
-        !self.backlog.is_empty() || !self.in_flight.is_empty()
+        !self.unsent.is_empty() || !self.in_flight.is_empty()
     }
 
     fn expects_response(&self) -> bool {
@@ -202,8 +213,8 @@ impl Driver {
             && self.node.queue.try_release_driver()
     }
 
-    fn send_backlog(&mut self, senders: &mut BatchSenders) {
-        while (self.is_probe_due || !self.backlog.is_empty())
+    fn send_requests(&mut self, senders: &mut BatchSenders, traffic: &mut TrafficMeter) {
+        while (self.is_probe_due || !self.unsent.is_empty())
             && let Some((permit, channel)) = senders.try_reserve_batch()
         {
             let mut batch = vec![0; GRPC_HEADER_BYTES];
@@ -214,27 +225,28 @@ impl Driver {
                 }
                 self.router.connector.sequencer_clock.stamp_batch(&mut batch, fields);
             }
+            traffic.size_bytes += batch.len();
             permit.send(batch);
         }
     }
 
-    /// Moves requests from the backlog to `batch`, or with `use_unary` to calls of their own. Returns
+    /// Moves unsent requests to `batch`, or with `use_unary` to calls of their own. Returns
     /// the other fields of the batch.
     fn fill_batch(&mut self, batch: &mut Vec<u8>, channel: &Channel) -> v1::RequestBatch {
         let now = self.router.environment.get_instant();
-        let is_backlog = self.backlog.front().is_some_and(|request| request.is_backlog);
+        let is_backlog = self.unsent.front().is_some_and(|request| request.is_backlog);
         let mut timeout = Duration::ZERO;
         if self.throttle.is_active() {
             self.throttle.advance_time(now);
         }
         if !self.router.config.use_unary {
-            let requests = self.backlog.iter().take(BATCH_SIZE_BYTES / size_of::<PendingRequest>());
+            let requests = self.unsent.iter().take(BATCH_SIZE_BYTES / size_of::<PendingRequest>());
             let size_bytes: usize = requests.map(PendingRequest::get_encoded_size).sum();
             batch.reserve(size_bytes.min(2 * BATCH_SIZE_BYTES));
         }
         while batch.len() < BATCH_SIZE_BYTES
             && let Some(mut request) =
-                self.backlog.pop_front_if(|request| request.is_backlog == is_backlog)
+                self.unsent.pop_front_if(|request| request.is_backlog == is_backlog)
         {
             if !self.throttle.take_credit(request.get_class()) {
                 let message = "not sent, because the node is refusing the tenant's requests";
@@ -257,6 +269,11 @@ impl Driver {
         v1::RequestBatch { timeout_ms, is_backlog, ..Default::default() }
     }
 
+    /// Returns when the last request that `batch` answers was submitted.
+    fn find_start(&self, batch: &v1::ResponseBatch) -> Option<Instant> {
+        Some(self.router.get_start(self.in_flight.find_request(batch.responses.last()?.id)?))
+    }
+
     fn handle_batch(&mut self, batch: v1::ResponseBatch) {
         self.silent_tick_count = 0;
         if batch.time_us > 0 {
@@ -269,7 +286,7 @@ impl Driver {
             self.node.set_available(true);
             self.connection_error = None;
             self.backoff.reset();
-            self.router.dispatch_backlog(self.backlog.drain(..), None);
+            self.router.dispatch_backlog(self.unsent.drain(..), None);
         }
         let version = Some(batch.topology_version);
         let has_changed = mem::replace(&mut self.topology_version, version) != version;
@@ -344,25 +361,13 @@ impl Driver {
     fn sweep_requests(&mut self) {
         self.drain_queue();
         let now = self.router.environment.get_instant();
+        self.refuse_blocked_requests(now);
         let mut expired = self.in_flight.abandon_expired_requests(now);
-        // A request that is sent this late would likely time out after the node has served it, and an
-        // overloaded client would complete nothing. The backlog is nearly in the order of deadlines.
-        let is_congested = self.node.is_available() && !self.in_flight.is_empty();
-        let margin = if is_congested { self.router.config.timeout / 2 } else { Duration::ZERO };
-        while let Some(request) =
-            self.backlog.pop_front_if(|request| request.deadline <= now + margin)
-        {
-            if is_congested {
-                let message =
-                    format!("{} takes requests more slowly than they arrive", self.node.endpoint);
-                request
-                    .report_failure(Error::throttled(message, TICK_INTERVAL), &self.router.budget);
-            } else {
-                expired.push(request);
-            }
-        }
-        if self.backlog.len() < self.backlog.capacity() / 8 {
-            self.backlog.shrink_to(self.backlog.len().max(1024));
+        // They are nearly in the order of deadlines.
+        expired
+            .extend(iter::from_fn(|| self.unsent.pop_front_if(|request| request.deadline <= now)));
+        if self.unsent.len() < self.unsent.capacity() / 8 {
+            self.unsent.shrink_to(self.unsent.len().max(1024));
         }
         for request in expired {
             let error = self.connection_error.clone();
@@ -372,9 +377,26 @@ impl Driver {
         if self.node.take_resend_request() {
             let requests = self.in_flight.abandon_requests(|_| true).into_iter();
             self.router
-                .dispatch_backlog(requests.chain(self.backlog.drain(..)), Some(self.node.clone()));
+                .dispatch_backlog(requests.chain(self.unsent.drain(..)), Some(self.node.clone()));
         } else if self.has_requests() && self.router.should_fail_over(&self.node) {
             self.move_requests();
+        }
+    }
+
+    /// Fails the requests that have waited half of their timeout for the connection to a node that answers.
+    /// They would likely time out after it has served them, and an overloaded client would complete nothing.
+    fn refuse_blocked_requests(&mut self, now: Instant) {
+        let margin = self.router.config.timeout / 2;
+        if !self.node.is_available()
+            || self.blocked_instant.is_none_or(|start| now - start < margin)
+        {
+            return;
+        }
+        let message = format!("{} takes requests more slowly than they arrive", self.node.endpoint);
+        while let Some(request) =
+            self.unsent.pop_front_if(|request| request.deadline <= now + margin)
+        {
+            request.report_failure(Error::throttled(&message, TICK_INTERVAL), &self.router.budget);
         }
     }
 
@@ -385,15 +407,52 @@ impl Driver {
         for request in &mut requests {
             request.failover_count = MAX_FAILOVER_DOUBLINGS.min(request.failover_count + 1);
         }
-        self.router.dispatch_backlog(requests.into_iter().chain(self.backlog.drain(..)), None);
+        self.router.dispatch_backlog(requests.into_iter().chain(self.unsent.drain(..)), None);
     }
 
     /// Fails every request, because a configured endpoint refused the stream itself.
-    fn refuse_backlog(&mut self, error: &Error) {
+    fn refuse_requests(&mut self, error: &Error) {
         self.node.set_available(true);
         self.drain_queue();
-        for request in self.backlog.drain(..) {
+        for request in self.unsent.drain(..) {
             request.report_failure(error.clone(), &self.router.budget);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use logkv_protocol::v1::request::Operation;
+    use logkv_runtime::testing::TestNetwork;
+    use parking_lot::Mutex;
+
+    use super::*;
+    use crate::{ClientConfig, ResponseSink};
+
+    #[tokio::test(start_paused = true)]
+    async fn late_retry_is_throttled_only_behind_a_blocked_connection() {
+        let environment = TestNetwork::new(1).create_host("client").get_environment();
+        let config = ClientConfig::new(vec!["http://node:1".into()], String::new());
+        let router = Arc::new(Router::new(environment.clone(), config).unwrap());
+        let mut driver = Driver::new(&router, &router.select_node(None, None));
+        let (error, start) = (Arc::new(Mutex::new(None::<Error>)), environment.get_instant());
+        let (sink, deadline): (Arc<dyn ResponseSink>, _) =
+            (error.clone(), start + router.config.timeout);
+        let [sent, retry] = [0, 1].map(|tag| {
+            let get = Operation::Get(<_>::default());
+            PendingRequest::admit_operation(tag, get, &sink, deadline, &router.budget).unwrap()
+        });
+        driver.in_flight.insert_request(sent, |_, _| {});
+        environment.sleep(Duration::from_secs(10)).await;
+        driver.unsent.push_back(retry);
+        for (blocked_instant, expected) in [(None, None), (Some(start), Some(ErrorCode::Throttled))]
+        {
+            driver.blocked_instant = blocked_instant;
+            driver.sweep_requests();
+            assert_eq!(error.lock().take().map(|error| error.get_code()), expected);
+        }
+        environment.sleep_until(deadline).await;
+        driver.sweep_requests();
+        assert_eq!(error.lock().take().unwrap().get_code(), ErrorCode::Unavailable);
     }
 }

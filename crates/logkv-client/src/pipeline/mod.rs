@@ -136,13 +136,15 @@ impl Router {
         {
             return request.report_failure(error, &self.budget);
         }
-        request.is_backlog |= self.is_old(&request, retry_time);
         let avoided = retry::is_node_failure(&error).then(|| node.clone());
         let router = self.clone();
         self.environment.spawn(async move {
             router.environment.sleep_until(retry_time).await;
-            router.dispatch_requests([request], avoided.as_deref());
-            drop(permit);
+            match permit {
+                Ok(_permit) => router.dispatch_requests([request], avoided.as_deref()),
+                // The budget holds seconds of requests, so it limits their number but not their rate.
+                Err(_) => router.dispatch_paced(vec![request], avoided).await,
+            }
         });
     }
 }

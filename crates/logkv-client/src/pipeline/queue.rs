@@ -53,15 +53,15 @@ impl RequestQueue {
         self.changed.notified().await;
     }
 
-    /// Moves the queued requests to `backlog`, and returns whether a probe was requested.
-    pub(super) fn drain_into(&self, backlog: &mut VecDeque<PendingRequest>) -> bool {
+    /// Moves the queued requests to `unsent`, and returns whether a probe was requested.
+    pub(super) fn drain_into(&self, unsent: &mut VecDeque<PendingRequest>) -> bool {
         let mut state = self.state.lock();
         let batches = mem::take(&mut state.batches);
         let is_probe_requested = mem::take(&mut state.is_probe_requested);
         drop(state);
         for batch in batches {
             // The conversion moves no request.
-            if backlog.is_empty() { *backlog = batch.into() } else { backlog.extend(batch) }
+            if unsent.is_empty() { *unsent = batch.into() } else { unsent.extend(batch) }
         }
         is_probe_requested
     }

@@ -27,7 +27,7 @@ use crate::transport::{Channel, Connector};
 use crate::unary::is_refusal;
 
 const PIPELINE_PATH: &str = "/logkv.v1.KeyValue/Pipeline";
-/// The encoded batches that may wait for the connection. Later requests stay in the backlog, where
+/// The encoded batches that may wait for the connection. Later requests stay in the driver, where
 /// they are known not to be applied.
 const MAX_BUFFERED_BATCHES: usize = 2;
 

@@ -1,16 +1,18 @@
 //! The pipelines to one node.
 //!
-//! One TCP connection between machines may carry less than one tenant reads. So while the pipelines
-//! are busy, or blocked although the node answers, another is opened, and batches go to them in turn
-//! (journal/separate-machines.md).
+//! A TCP connection carries one window in each round trip, which may be less than one tenant reads. So
+//! the number of pipelines follows the bytes that pass in the shortest round trip, and batches go to them
+//! in turn. Overload raises neither of the two, so it adds no pipeline (journal/client-pipeline.md).
 
 use std::future::poll_fn;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, select_all};
 use futures::{FutureExt, StreamExt};
 use logkv_protocol::Result;
+use logkv_runtime::Instant;
 use tokio::sync::mpsc::{Permit, Sender};
 use tonic::Status;
 
@@ -20,18 +22,47 @@ use crate::transport::Channel;
 
 /// Two machines carry two to three times as much as one of their connections.
 const MAX_STREAM_COUNT: usize = 4;
-/// A congestion window follows the shortest round trip, so a connection with more than this in a tick
-/// stalls whenever the round trip rises.
-const BUSY_BYTES_PER_TICK: usize = 2 << 20;
-/// A backlog after a handoff drains sooner.
-const BLOCKED_TICK_COUNT: u32 = 3;
+/// A congestion window follows the shortest round trip, so a connection that carries more than this in
+/// one stalls whenever the round trip rises.
+const MAX_BYTES_PER_ROUND_TRIP: f64 = (32 << 10) as f64;
+
+/// The traffic with one node, from which the number of pipelines follows. It does no I/O.
+pub(super) struct TrafficMeter {
+    /// Sent and received since `tick_instant`.
+    pub size_bytes: usize,
+    tick_instant: Instant,
+    min_round_trip: Option<Duration>,
+    /// When the first probe was sent.
+    open_instant: Instant,
+}
+
+impl TrafficMeter {
+    pub fn new(now: Instant) -> Self {
+        Self { size_bytes: 0, tick_instant: now, min_round_trip: None, open_instant: now }
+    }
+
+    /// Records a response, with the start of its request unless it answers a probe.
+    pub fn record_response(&mut self, start: Option<Instant>, now: Instant) {
+        let round_trip = now - start.unwrap_or_default().max(self.open_instant);
+        self.min_round_trip = Some(round_trip.min(self.min_round_trip.unwrap_or(round_trip)));
+    }
+
+    /// Returns the number of pipelines that the traffic since the previous call needs.
+    pub fn finish_tick(&mut self, now: Instant) -> usize {
+        let elapsed = now - std::mem::replace(&mut self.tick_instant, now);
+        let share = self.min_round_trip.unwrap_or_default().div_duration_f64(elapsed);
+        let size_bytes = std::mem::take(&mut self.size_bytes) as f64 * share;
+        ((size_bytes / MAX_BYTES_PER_ROUND_TRIP).ceil() as usize).clamp(1, MAX_STREAM_COUNT)
+    }
+}
 
 /// The sending halves of the pipelines.
 pub(super) struct BatchSenders {
     /// Invariant: not empty. Each channel keeps its connection open.
     senders: Vec<(Sender<Vec<u8>>, Channel)>,
     last_index: usize,
-    blocked_tick_count: u32,
+    /// Only this many of the first pipelines get batches. Invariant: from 1 to `senders.len()`.
+    used_count: usize,
 }
 
 /// The receiving halves of the pipelines, and the pipeline that is being opened.
@@ -50,7 +81,7 @@ pub(super) enum StreamEvent {
 pub(super) fn split_stream(stream: PipelineStream) -> (BatchSenders, BatchReceivers) {
     let senders = vec![(stream.batches, stream.channel)];
     (
-        BatchSenders { senders, last_index: 0, blocked_tick_count: 0 },
+        BatchSenders { senders, last_index: 0, used_count: 1 },
         BatchReceivers { receivers: vec![stream.responses], last_index: 0, opening: None },
     )
 }
@@ -63,9 +94,9 @@ impl BatchSenders {
 
     /// Reserves one batch on the next pipeline that has capacity.
     pub fn try_reserve_batch(&mut self) -> Option<(Permit<'_, Vec<u8>>, &Channel)> {
-        let Self { senders, last_index, .. } = self;
-        (0..senders.len()).find_map(|_| {
-            *last_index = (*last_index + 1) % senders.len();
+        let Self { senders, last_index, used_count } = self;
+        (0..*used_count).find_map(|_| {
+            *last_index = (*last_index + 1) % *used_count;
             let (sender, channel) = &senders[*last_index];
             Some((sender.try_reserve().ok()?, channel))
         })
@@ -81,16 +112,14 @@ impl BatchSenders {
                 }
             })
         };
-        select_all(self.senders.iter().map(reserve)).await;
+        select_all(self.senders[..self.used_count].iter().map(reserve)).await;
     }
 
-    /// Records whether requests were waiting at a tick, and the bytes that have crossed a network since
-    /// the previous one. Returns whether to open another pipeline.
-    pub fn record_tick(&mut self, is_blocked: bool, received_bytes: usize) -> bool {
-        self.blocked_tick_count = if is_blocked { self.blocked_tick_count + 1 } else { 0 };
-        let is_busy = received_bytes > BUSY_BYTES_PER_TICK * self.senders.len();
-        (is_busy || is_blocked && self.blocked_tick_count.is_multiple_of(BLOCKED_TICK_COUNT))
-            && self.senders.len() < MAX_STREAM_COUNT
+    /// Uses `stream_count` pipelines, but at most one fewer than before, since a stalled connection carries
+    /// little. Returns whether to open another.
+    pub fn set_stream_count(&mut self, stream_count: usize) -> bool {
+        self.used_count = stream_count.clamp(self.used_count - 1, self.senders.len());
+        stream_count > self.senders.len()
     }
 }
 
@@ -114,5 +143,27 @@ impl BatchReceivers {
             Poll::Pending
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the pipelines for 80 MB/s, after responses with each of `latencies_us`.
+    fn count_streams(latencies_us: &[u64]) -> usize {
+        let get_instant = |time_us| Instant::from_origin(Duration::from_micros(time_us));
+        let (mut meter, now) = (TrafficMeter::new(get_instant(0)), get_instant(1_000_000));
+        for latency_us in latencies_us {
+            meter.record_response(Some(get_instant(1_000_000 - latency_us)), now);
+        }
+        meter.size_bytes = 80_000_000;
+        meter.finish_tick(now)
+    }
+
+    #[test]
+    fn distance_adds_pipelines_and_queueing_does_not() {
+        assert_eq!([count_streams(&[1000]), count_streams(&[20_000])], [3, MAX_STREAM_COUNT]);
+        assert_eq!([count_streams(&[]), count_streams(&[200, 900_000])], [1, 1]);
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use logkv_protocol::{Error, Result, TenantHash};
-use logkv_runtime::Environment;
+use logkv_runtime::{BacklogPacer, Environment};
 pub(crate) use node::Node;
 use parking_lot::Mutex;
 use table::RoutingTable;
@@ -37,6 +37,7 @@ pub(crate) struct Router {
     pub budget: MemoryBudget,
     pub unbudgeted_retries: Arc<Semaphore>,
     pub retry_budget: Mutex<RetryBudget>,
+    pub pacer: BacklogPacer,
     /// See [`crate::Client::restrict_to_replicas`]. 0 means no restriction.
     pub replica_offset: AtomicUsize,
     /// Set once every handle is dropped. Each task then ends when its requests are complete.
@@ -56,6 +57,7 @@ impl Router {
             budget: MemoryBudget::new(config.max_pending_bytes),
             unbudgeted_retries: Arc::new(Semaphore::new(MAX_UNBUDGETED_RETRIES)),
             retry_budget: Mutex::default(),
+            pacer: BacklogPacer::new(environment.clone()),
             replica_offset: AtomicUsize::new(0),
             is_closed: AtomicBool::new(false),
             environment,

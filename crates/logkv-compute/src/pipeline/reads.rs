@@ -9,10 +9,10 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use logkv_log::feed::LatestTxid;
 use logkv_log::shard::ShardId;
-use logkv_protocol::limits::MIN_BACKLOG_AGE;
+use logkv_protocol::limits::{AVAILABILITY_TIMEOUT, MIN_BACKLOG_AGE};
 use logkv_protocol::v1::{ClockSample, point};
 use logkv_protocol::{Error, Result, Txid};
-use logkv_runtime::{Instant, prefetch_value};
+use logkv_runtime::{HeldRequests, Instant, prefetch_value};
 use tokio::sync::SemaphorePermit;
 
 use super::Pipeline;
@@ -156,6 +156,16 @@ impl Pipeline {
         lane.admit_reads(state, schedule.ready_instant)
     }
 
+    /// Waits until `count` reads that an outage has held may run, unless they were paced before.
+    async fn join_backlog(&self, schedule: &mut Schedule, count: usize) {
+        if !mem::replace(&mut schedule.is_backlog, true) {
+            let Schedule { start, deadline, .. } = *schedule;
+            let deadline = deadline.unwrap_or(start + AVAILABILITY_TIMEOUT);
+            let backlog = &self.session.get_state().backlog;
+            backlog.wait_for_release(HeldRequests { start, deadline, count }).await;
+        }
+    }
+
     /// Waits in the queue of `schedule`, if it has one. Fails if the client has stopped waiting by then.
     async fn wait_for_permit(&self, schedule: Schedule) -> Result<Option<SemaphorePermit<'_>>> {
         let permits = match schedule {
@@ -227,7 +237,9 @@ impl Pipeline {
         }
         let wait_time = timer.get_wake_instant() - wait_start;
         schedule.ready_instant = schedule.ready_instant + wait_time;
-        schedule.is_backlog |= wait_time >= MIN_BACKLOG_AGE;
+        if wait_time >= MIN_BACKLOG_AGE {
+            self.join_backlog(&mut schedule, reads.len()).await;
+        }
         self.serve_reads(reads, schedule).await;
     }
 
@@ -254,12 +266,20 @@ impl Pipeline {
             if read_index % PREFETCH_READ_COUNT == 0 {
                 prefetch_rows(state, &table, reads.as_slice());
             }
-            let read = reads.next().expect("read_index is below the length");
+            let mut read = reads.next().expect("read_index is below the length");
             let shard =
                 table.find_shard(read.read.tenant_hash).expect("a table with a shard has all");
             // A random read stands for all, since every thread updates these counters.
             if let Some(replica) = shard.replica.as_ref().filter(|_| read_index == sample_index) {
                 replica.read_count.fetch_add(read_count, Relaxed);
+            }
+            // The row cache no longer has the versions at the txid of the first barrier after an outage.
+            if schedule.is_backlog
+                && read.read.get_point().is_none()
+                && let Some(index) = &shard.index
+            {
+                read.txid =
+                    read.txid.max(index.get_applied_txid().min(state.log.get_settings_txid()));
             }
             match shard.index.as_ref().filter(|index| index.get_applied_txid() >= read.txid) {
                 Some(index) => executor.add_read(index, read).await,
@@ -279,9 +299,10 @@ impl Pipeline {
             let wait = async { state.acquire_replica(hash).await.wait_for_txid(txid).await };
             let outcome = state.limit_wait(wait).await;
             let ready_instant = state.environment.get_instant();
-            let is_backlog =
-                schedule.is_backlog || ready_instant - schedule.start >= MIN_BACKLOG_AGE;
-            let schedule = Schedule { ready_instant, is_backlog, ..schedule };
+            let mut schedule = Schedule { ready_instant, ..schedule };
+            if outcome.is_ok() && ready_instant - schedule.start >= MIN_BACKLOG_AGE {
+                pipeline.join_backlog(&mut schedule, reads.len()).await;
+            }
             let permit = pipeline.wait_for_permit(schedule).await;
             let mut executor = ReadExecutor::start(&pipeline, &reads, schedule).await;
             match permit.as_ref().and(outcome.as_ref()) {
