@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Args;
 use logkv_client::{Client, ClientConfig, Environment, Error};
 use logkv_protocol::Tenant;
@@ -92,10 +92,9 @@ impl ConnectionArguments {
         let mut config = ClientConfig::new(endpoints, token);
         (config.timeout, config.is_direct) = (self.timeout, self.direct);
         if let Some(path) = &self.ca_certificate {
-            let context = || format!("cannot read --ca-certificate {}", path.display());
-            config.ca_certificate_pem = Some(std::fs::read(path).with_context(context)?);
             require_tls_endpoint(&config.endpoints, path)?;
         }
+        config.ca_certificate_path = self.ca_certificate;
         let tenant = DEFAULT_TENANT.to_owned();
         let client = Client::connect(Environment::from_system(), config)?;
         Ok(Connection { client, tenant, has_explicit_tenant: false, is_json: self.json })

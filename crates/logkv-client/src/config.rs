@@ -1,6 +1,7 @@
 //! The settings of a client.
 
 use std::fmt;
+use std::path::PathBuf;
 use std::time::Duration;
 
 /// The settings of a [`Client`](crate::Client).
@@ -23,6 +24,8 @@ pub struct ClientConfig {
     pub retry_throttled: bool,
     /// The certificate authorities that `https` trusts instead of the system's.
     pub ca_certificate_pem: Option<Vec<u8>>,
+    /// The same as a file, which each new connection reads, so that the authorities can change.
+    pub ca_certificate_path: Option<PathBuf>,
     /// The limit on the memory of incomplete requests. A request beyond it fails with `throttled`.
     pub max_pending_bytes: usize,
     /// What a node may send to a watch beyond the initial 256 KiB before the subscriber has read it. A
@@ -45,6 +48,7 @@ impl ClientConfig {
             use_unary: false,
             retry_throttled: true,
             ca_certificate_pem: None,
+            ca_certificate_path: None,
             // About two seconds of 500,000 writes/s of 1 KiB.
             max_pending_bytes: 1 << 30,
             extra_watch_credit_bytes: 0,

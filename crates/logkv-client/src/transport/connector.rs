@@ -2,23 +2,21 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use http::{HeaderMap, HeaderValue};
 use logkv_protocol::{Error, Result};
-use logkv_runtime::{
-    Connection, Environment, TlsConnector, create_tls_connector, is_tls_mismatch, start_tls,
-};
+use logkv_runtime::{Connection, Environment, is_tls_mismatch, start_tls};
 use parking_lot::Mutex;
 
 use super::clock::ServerClock;
 use super::sequencer_clock::SequencerClock;
+use super::trust_store::TrustStore;
 use super::{Channel, Endpoint};
 use crate::ClientConfig;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-const APPLICATION_PROTOCOL: Option<&str> = Some("h2");
 
 /// What all connections of one client share.
 pub(crate) struct Connector {
@@ -26,8 +24,7 @@ pub(crate) struct Connector {
     pub clock: ServerClock,
     pub sequencer_clock: SequencerClock,
     pub(super) authorization: HeaderValue,
-    /// Without configured authorities, the system's are loaded for the first `https` connection.
-    tls: OnceLock<TlsConnector>,
+    trust_store: TrustStore,
     /// The addresses of the configured endpoints that have had no TLS mismatch. `None` once
     /// a node has responded, which shows that the client's settings are right.
     candidate_addresses: Mutex<Option<BTreeSet<String>>>,
@@ -38,17 +35,19 @@ impl Connector {
         let mut authorization = HeaderValue::try_from(format!("Bearer {}", config.token.trim()))
             .map_err(|_| Error::invalid_argument("token contains a control character"))?;
         authorization.set_sensitive(true);
-        let tls = match &config.ca_certificate_pem {
-            Some(pem) => create_tls_connector(Some(pem), APPLICATION_PROTOCOL)
-                .map_err(|error| Error::invalid_argument(error.to_string()))?
-                .into(),
-            None => OnceLock::new(),
-        };
+        let trust_store = TrustStore::new(config)?;
         let addresses = config.endpoints.iter().map(|url| Ok(Endpoint::parse(url)?.address));
         let candidate_addresses = Mutex::new(Some(addresses.collect::<Result<_>>()?));
         let clock = ServerClock::new(environment.clone());
         let sequencer_clock = SequencerClock::new(environment.clone());
-        Ok(Self { clock, sequencer_clock, environment, authorization, tls, candidate_addresses })
+        Ok(Self {
+            clock,
+            sequencer_clock,
+            environment,
+            authorization,
+            trust_store,
+            candidate_addresses,
+        })
     }
 
     /// Connects to `endpoint`. A failure is `unavailable`, unless the client has never had a response
@@ -95,9 +94,6 @@ impl Connector {
         if !endpoint.uses_tls() || network.has_tls() {
             return Ok(connection);
         }
-        let tls = self.tls.get_or_init(|| {
-            create_tls_connector(None, APPLICATION_PROTOCOL).expect("there is no PEM to parse")
-        });
-        start_tls(tls, &endpoint.address, connection).await
+        start_tls(&self.trust_store.load_connector(), &endpoint.address, connection).await
     }
 }

@@ -5,6 +5,7 @@ mod clock;
 mod connector;
 mod endpoint;
 mod sequencer_clock;
+mod trust_store;
 
 pub(crate) use channel::Channel;
 pub(crate) use connector::Connector;

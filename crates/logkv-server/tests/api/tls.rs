@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use logkv_client::{Client, ClientConfig};
 use logkv_protocol::{ErrorCode, Result, v1};
-use logkv_runtime::{Environment, Network, TcpNetwork, TlsIdentity, TlsNetwork};
+use logkv_runtime::{Environment, Network, TcpNetwork, TlsError, TlsIdentity, TlsNetwork};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -35,11 +35,13 @@ impl Identity {
         }
     }
 
-    fn create_network(&self) -> Result<TlsNetwork, logkv_runtime::TlsError> {
+    fn parse_pem(&self) -> Result<TlsIdentity, TlsError> {
         let Self { authority, certificate, key } = self;
-        let identity =
-            TlsIdentity::new(certificate.as_bytes(), key.as_bytes(), Some(authority.as_bytes()))?;
-        Ok(TlsNetwork::new(Arc::new(TcpNetwork), identity))
+        TlsIdentity::new(certificate.as_bytes(), key.as_bytes(), Some(authority.as_bytes()))
+    }
+
+    fn create_network(&self) -> Result<TlsNetwork, TlsError> {
+        Ok(TlsNetwork::new(Arc::new(TcpNetwork), self.parse_pem()?))
     }
 }
 
@@ -120,6 +122,29 @@ async fn refused_certificate_fails_a_request_only_if_every_endpoint_has_one() {
     let client = connect_client(vec![get_other_url(0), get_other_url(1)], &identity.authority);
     let result = client.put("acme", "key", "").await;
     expect_error(result, ErrorCode::InvalidArgument, "two unverified servers");
+}
+
+#[tokio::test]
+async fn client_reads_its_ca_file_for_each_connection_and_keeps_the_last_valid_one() {
+    let [old, new] = [(); 2].map(|()| Identity::generate_for_host("127.0.0.1"));
+    let network = Arc::new(old.create_network().unwrap());
+    let cluster =
+        Cluster::start_with(ClusterConfig { network: network.clone(), ..Default::default() }).await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, &old.authority).unwrap();
+    let config = ClientConfig {
+        ca_certificate_path: Some(file.path().into()),
+        is_direct: true,
+        ..ClientConfig::new(vec![cluster.get_url(0)], ADMIN_TOKEN.into())
+    };
+    let client = Client::connect(Environment::from_system(), config).unwrap();
+    std::fs::write(&file, "").unwrap();
+    client.put("acme", "key", "").await.unwrap();
+    std::fs::write(&file, &new.authority).unwrap();
+    network.replace_identity(new.parse_pem().unwrap());
+    // Watches have a connection of their own.
+    let mut watch = client.watch(v1::WatchRequest { tenant: "acme".into(), ..Default::default() });
+    watch.try_next().await.unwrap();
 }
 
 #[test]
