@@ -33,7 +33,8 @@ const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 #[command(after_help = "\
 Environment variables without a flag:
   LOGKV_ADMIN_TOKEN            the token that may do everything, of at least 16 bytes; without it, only tenant tokens are accepted
-  LOGKV_SECONDARY_ADMIN_TOKEN  a second admin token, for a rotation")]
+  LOGKV_SECONDARY_ADMIN_TOKEN  a second admin token, for a rotation
+  LOGKV_TOKEN_SECRETS          secrets that keep a reader of the bucket or of a backup from forging tokens, separated by commas; the first signs")]
 pub struct ComputeArguments {
     #[command(flatten)]
     storage: StorageArguments,
@@ -146,6 +147,7 @@ fn create_config(arguments: &ComputeArguments, url: String) -> Result<NodeConfig
     config.index.memory_size_bytes = index_size_bytes;
     config.admin_token = read_admin_token("LOGKV_ADMIN_TOKEN")?;
     config.secondary_admin_token = read_admin_token("LOGKV_SECONDARY_ADMIN_TOKEN")?;
+    config.token_secrets = read_token_secrets()?;
     config.accepted_token_issuers.clone_from(&arguments.accepted_token_issuers);
     Ok(config)
 }
@@ -153,8 +155,19 @@ fn create_config(arguments: &ComputeArguments, url: String) -> Result<NodeConfig
 fn read_admin_token(variable_name: &str) -> Result<Option<String>> {
     let text = std::env::var(variable_name).unwrap_or_default();
     let Some(token) = Some(text.trim()).filter(|token| !token.is_empty()) else { return Ok(None) };
-    logkv_compute::validate_admin_token(variable_name, token)?;
+    logkv_compute::validate_secret(variable_name, token)?;
     Ok(Some(token.to_owned()))
+}
+
+/// An empty variable is refused, because it would silently accept forged tokens.
+fn read_token_secrets() -> Result<Vec<String>> {
+    let Some(text) = std::env::var_os("LOGKV_TOKEN_SECRETS") else { return Ok(Vec::new()) };
+    let secrets =
+        Vec::from_iter(text.to_string_lossy().split(',').map(|part| part.trim().to_owned()));
+    for secret in secrets.iter().filter(|secret| *secret != logkv_compute::NO_TOKEN_SECRET) {
+        logkv_compute::validate_secret("a secret in LOGKV_TOKEN_SECRETS", secret)?;
+    }
+    Ok(secrets)
 }
 
 fn parse_issuer_id(text: &str) -> Result<String> {

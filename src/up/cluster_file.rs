@@ -17,7 +17,7 @@ pub fn load_admin_token(directory: &Path) -> Result<String> {
     let path = directory.join(ADMIN_TOKEN_FILE_NAME);
     match std::fs::read_to_string(&path) {
         Ok(text) if !text.trim().is_empty() => {
-            logkv_compute::validate_admin_token(&path.display().to_string(), text.trim())?;
+            logkv_compute::validate_secret(&path.display().to_string(), text.trim())?;
             Ok(text.trim().to_owned())
         }
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error),

@@ -24,7 +24,7 @@ mod statistics;
 mod tenants;
 mod write;
 
-pub use access::{Session, validate_admin_token};
+pub use access::{NO_TOKEN_SECRET, Session, validate_secret};
 pub use changes::EncodedBatch;
 pub use logkv_log::feed::PEER_PREFACE;
 pub use memory::{MemoryAccount, MemoryLimits, MemoryPurpose, Reservation};

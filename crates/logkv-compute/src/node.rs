@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use crate::Session;
 use crate::access::{
     Admission, RevocationLease, TokenAuthority, read_issuer_ids, run_admission_controller,
-    run_lease_renewal, validate_admin_token,
+    run_lease_renewal, validate_secret,
 };
 use crate::changes::ChangeResources;
 use crate::expiry::MAX_TIMERS_IN_FLIGHT;
@@ -50,6 +50,9 @@ pub struct NodeConfig {
     pub admin_token: Option<String>,
     /// A second admin token, which is accepted during a rotation.
     pub secondary_admin_token: Option<String>,
+    /// Secrets outside the bucket, without which a reader of the bucket or of a copy can forge tokens.
+    /// The first signs, and each verifies. All nodes must accept each other's first.
+    pub token_secrets: Vec<String>,
     /// The issuer IDs of other copies of the store, whose tenant tokens are accepted.
     pub accepted_token_issuers: Vec<String>,
     /// A live watch whose undelivered transactions exceed this size is cut off.
@@ -71,6 +74,7 @@ impl NodeConfig {
             index: IndexConfig::default(),
             admin_token: None,
             secondary_admin_token: None,
+            token_secrets: Vec::new(),
             accepted_token_issuers: Vec::new(),
             watch_buffer_bytes: 16 << 20,
             max_waiting_requests: 64 << 10,
@@ -142,7 +146,7 @@ impl Node {
     pub async fn start(bucket: BucketClient, mut config: NodeConfig) -> Result<Self> {
         config
             .iterate_admin_tokens()
-            .try_for_each(|token| validate_admin_token("admin_token", token))?;
+            .try_for_each(|token| validate_secret("admin_token", token))?;
         let environment = bucket.get_environment().clone();
         let (store, issuer_ids) = wait_for_store(&bucket).await?;
         config.cache.directory.push(format!("{:032x}", store.store_id));

@@ -1,5 +1,5 @@
-//! Bearer tokens. A tenant token is a JWT signed with a key derived from the store's secret, so every
-//! node verifies it without a lookup. A node's own token has the same form.
+//! Bearer tokens. A tenant token is a JWT signed with a key derived from the store's secret and
+//! optionally the operator's, so every node verifies it without a lookup. A node's own token has the same form.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +20,8 @@ pub(crate) const MAX_TOKEN_TTL: Duration = Duration::from_secs(3650 * 24 * 3600)
 pub(crate) const ALL_TENANTS: &str = "*";
 /// Revoking this ID revokes every token that names no issuer, and so is valid on every copy of the store.
 pub(crate) const RELEASE_0_1_TOKENS_ID: &str = "release-0.1";
+/// In [`NodeConfig::token_secrets`], the key that derives from the bucket alone.
+pub const NO_TOKEN_SECRET: &str = "none";
 /// As random hexadecimal digits, these are 64 bits, which no rate of requests can guess.
 const MIN_ADMIN_TOKEN_BYTES: usize = 16;
 /// Verifying a signature costs more than a read, and a unary call does it each time.
@@ -60,8 +62,8 @@ pub(crate) enum Principal {
     Tenant(Arc<Claims>),
 }
 
-/// Refuses an admin token that can be guessed or cannot be sent. `name` is its source in the message.
-pub fn validate_admin_token(name: &str, token: &str) -> Result<()> {
+/// Refuses an admin token or a token secret that can be guessed or cannot be sent. `name` is its source in the message.
+pub fn validate_secret(name: &str, token: &str) -> Result<()> {
     let problem = if token.len() < MIN_ADMIN_TOKEN_BYTES {
         format!("has {} bytes; expected at least {MIN_ADMIN_TOKEN_BYTES}", token.len())
     } else if !token.bytes().all(|byte| byte == b' ' || byte.is_ascii_graphic()) {
@@ -101,7 +103,8 @@ fn create_refusal(message: impl Into<String>) -> Error {
 }
 
 pub(crate) struct TokenAuthority {
-    signing_key: [u8; 32],
+    /// The first signs, and each verifies. Invariant: not empty.
+    signing_keys: Vec<[u8; 32]>,
     issuer_ids: Vec<String>,
     accepted_issuer_ids: Vec<String>,
     /// Tokens are compared by their hashes, whose equality takes constant time.
@@ -115,8 +118,16 @@ impl TokenAuthority {
     pub fn new(store: &StoreDescriptor, issuer_ids: Vec<String>, config: &NodeConfig) -> Self {
         let hash_token = |token: &String| blake3::hash(token.as_bytes());
         let unversioned_node_token = Hash::from(store.derive_key("logkv node token")).to_string();
+        let store_key = store.derive_key("logkv tenant token");
+        let derive_key = |secret: &String| match &**secret {
+            NO_TOKEN_SECRET => store_key,
+            secret => blake3::keyed_hash(&store_key, secret.as_bytes()).into(),
+        };
         Self {
-            signing_key: store.derive_key("logkv tenant token"),
+            signing_keys: match &config.token_secrets[..] {
+                [] => vec![store_key],
+                secrets => secrets.iter().map(derive_key).collect(),
+            },
             issuer_ids,
             accepted_issuer_ids: config.accepted_token_issuers.clone(),
             admin_token_hashes: config.iterate_admin_tokens().map(hash_token).collect(),
@@ -133,7 +144,7 @@ impl TokenAuthority {
 
     pub fn sign_claims(&self, claims: &impl Serialize) -> String {
         let payload = Payload { claims, issuers: self.issuer_ids.clone() };
-        EncodingKey::from_secret(&self.signing_key)
+        EncodingKey::from_secret(&self.signing_keys[0])
             .and_then(|key| jsonwebtoken::encode(&Header::new(Algorithm::HS256), &payload, &key))
             .expect("claims are serializable and the key suits the algorithm")
     }
@@ -154,11 +165,13 @@ impl TokenAuthority {
         let mut validation = Validation::new(Algorithm::HS256);
         validation.validate_exp = false;
         validation.required_spec_claims.clear();
-        let signing_key = &self.signing_key;
+        let decode_with = |key: &[u8; 32]| {
+            jsonwebtoken::decode(token, &DecodingKey::from_secret(key).ok()?, &validation).ok()
+        };
+        let signing_keys = &self.signing_keys;
         let Payload { claims, issuers } = contain_panic("token", || {
-            DecodingKey::from_secret(signing_key)
-                .and_then(|key| jsonwebtoken::decode(token, &key, &validation))
-                .map_err(|_| create_refusal("the token is not valid for this store"))
+            (signing_keys.iter().find_map(decode_with))
+                .ok_or_else(|| create_refusal("the token is not valid for this store"))
         })?
         .claims;
         let is_issued_by = |ids: &[String]| issuers.iter().any(|issuer| ids.contains(issuer));
