@@ -1,6 +1,7 @@
 //! The request headers that change a request's meaning, and those that reveal a proxy.
 
-use http::header::{HOST, IF_MATCH, IF_NONE_MATCH};
+use http::header::{ACCEPT_ENCODING, HOST, IF_MATCH, IF_NONE_MATCH, USER_AGENT};
+use http::uri::Authority;
 use http::{HeaderMap, HeaderName, Request, Version};
 use logkv_protocol::{Error, Result};
 use logkv_runtime::is_loopback_address;
@@ -67,12 +68,17 @@ pub(crate) fn is_from_proxy<B>(request: &Request<B>) -> bool {
         matches!(name.as_str(), "forwarded" | "via" | "x-real-ip")
             || ["x-forwarded-", "x-envoy-"].iter().any(|prefix| name.as_str().starts_with(prefix))
     };
-    // By default nginx adds no header. It sends HTTP/1.0 or gRPC to the name of its upstream group.
-    let names_other_host = || {
-        let authority = request.uri().authority().map(|authority| authority.as_str());
-        let host = authority.or_else(|| request.headers().get(HOST)?.to_str().ok());
-        host.is_some_and(|host| !is_loopback_address(host))
+    // nginx adds no header, but names its upstream group or, with `$host`, omits the port. A script that
+    // writes HTTP/1.1 itself may send any `Host`, and is told from a library by the headers that it lacks.
+    let names_other_server = || {
+        let (headers, authority) = (request.headers(), request.uri().authority());
+        let is_from_library =
+            || [USER_AGENT, ACCEPT_ENCODING].iter().any(|name| headers.contains_key(name));
+        match authority.map(Authority::as_str).or_else(|| headers.get(HOST)?.to_str().ok()) {
+            Some(host) if is_loopback_address(host) => !host.contains(':') && is_from_library(),
+            Some(_) => request.version() != Version::HTTP_11 || is_from_library(),
+            None => false,
+        }
     };
-    request.headers().keys().any(is_proxy_header)
-        || request.version() != Version::HTTP_11 && names_other_host()
+    request.headers().keys().any(is_proxy_header) || names_other_server()
 }

@@ -22,15 +22,13 @@ struct Nginx {
 
 impl Nginx {
     /// Returns `None` if nginx is not installed, except in CI.
-    async fn start(upstream_servers: &str, grpc_settings: &str) -> Option<Self> {
+    async fn start(upstream_servers: &str, settings: &str) -> Option<Self> {
         let reservation = bind_socket("127.0.0.1:0".parse().unwrap()).unwrap();
         let (address, directory) = (reservation.local_addr().unwrap(), TempDir::new().unwrap());
         let paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
         let paths = paths.map(|name| format!("{name}_temp_path {name};")).concat();
-        let listener = match grpc_settings {
-            "" => format!("listen {address}; location / {{ proxy_pass http://nodes; }}"),
-            _ => format!("listen {address} http2; location / {{ {grpc_settings} }}"),
-        };
+        let protocol = if settings.contains("grpc_pass") { "http2" } else { "" };
+        let listener = format!("listen {address} {protocol}; location / {{ {settings} }}");
         let config = format!(
             "daemon off; master_process off; pid pid; error_log stderr crit; events {{}} http {{ \
              access_log off; {paths} upstream nodes {{ {upstream_servers} }} server {{ {listener} }} }}"
@@ -75,18 +73,29 @@ async fn put_that_nginx_repeats_is_applied_at_most_once() {
     let (failing, node) = (listener.local_addr().unwrap(), &cluster.nodes[0].address);
     tokio::spawn(drop_responses(listener, node.clone()));
     let servers = format!("server {failing} max_fails=0; server {node} backup;");
-    let Some(nginx) = Nginx::start(&servers, "").await else { return };
-    let (http, path) = (nginx.create_api(Interface::Http).http, "/v1/tenants/acme/keys/k");
+    for (index, (setting, library_header)) in [
+        ("", None),
+        ("proxy_http_version 1.1;", Some(("user-agent", "curl"))),
+        ("proxy_set_header Host $host;", Some(("accept-encoding", "identity"))),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let settings = format!("proxy_pass http://nodes; {setting}");
+        let Some(nginx) = Nginx::start(&servers, &settings).await else { return };
+        let (http, path) =
+            (nginx.create_api(Interface::Http).http, format!("/v1/tenants/t{index}/keys/k"));
 
-    let refusal = http.send("PUT", path, &[], "without an ID").await;
-    let request_id = create_request_id(SystemTime::now()).to_string();
-    let headers = [("idempotency-key", &*request_id), ("if-none-match", "*")];
-    let reply = http.send("PUT", path, &headers, "with an ID").await;
+        let refusal = http.send("PUT", &path, library_header.as_slice(), "without an ID").await;
+        let request_id = create_request_id(SystemTime::now()).to_string();
+        let headers = [("idempotency-key", &*request_id), ("if-none-match", "*")];
+        let reply = http.send("PUT", &path, &headers, "with an ID").await;
 
-    let history = http.get("/v1/tenants/acme/history").await;
-    assert_eq!(history.get_text().matches("commit_time").count(), 1, "{history:?}");
-    refusal.expect_error(400, "invalid_argument", "Idempotency-Key");
-    assert_eq!(reply.status, 200, "{reply:?}");
+        let history = http.get(&format!("/v1/tenants/t{index}/history")).await;
+        assert_eq!(history.get_text().matches("commit_time").count(), 1, "{setting} {history:?}");
+        refusal.expect_error(400, "invalid_argument", "Idempotency-Key");
+        assert_eq!(reply.status, 200, "{reply:?}");
+    }
 }
 
 #[tokio::test]
