@@ -78,6 +78,7 @@ async fn field_that_changes_the_meaning_of_a_row_is_not_ignored() {
         ("base64", "false", "aGk="),
         ("encoding", "\"UTF-8\"", "aGk="),
         ("op", "\"put\"", "aGk="),
+        ("type", "\"string\"", "aGk="),
         ("export", "true", "aGk="),
     ] {
         for input in [create_row(name, field), format!("[{}]", create_row(name, field))] {
@@ -91,6 +92,13 @@ async fn field_that_changes_the_meaning_of_a_row_is_not_ignored() {
         ("isBase64Encoded", "true"),
         ("encoding", "\"hex\""),
         ("op", "\"delete\""),
+        ("type", "\"Base64\""),
+        ("binary", "true"),
+        ("compression", "\"zstd\""),
+        ("type", "\"DELETE\""),
+        ("if_absent", "true"),
+        ("if_txid", "0"),
+        ("pttl", "500"),
         ("deleted", "true"),
         ("expiration_ttl", "60"),
         ("flags", "0"),

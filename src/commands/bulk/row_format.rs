@@ -117,8 +117,12 @@ fn describe_unsupported_field(format: Format, name: &str, field: &Value) -> Opti
             .iter()
             .any(|text| field.as_str().is_some_and(|field| field.eq_ignore_ascii_case(text)))
     };
-    let names_encoding = ["base64", "b64", "encod"].iter().any(|part| name.contains(part));
-    let names_expiry = name == "lease" || name.starts_with("ttl") || name.starts_with("expir");
+    let names_encoding =
+        ["base64", "b64", "encod", "binary", "compress"].iter().any(|part| name.contains(part));
+    let names_expiry = name == "lease"
+        || name.starts_with("ttl")
+        || name.ends_with("ttl")
+        || name.starts_with("expir");
     match &*name {
         "flags" if format != Format::Consul && number.is_some() => {
             Some("marks a Consul row, whose value is Base64; pass --format consul")
@@ -126,12 +130,20 @@ fn describe_unsupported_field(format: Format, name: &str, field: &Value) -> Opti
         "createrevision" | "modrevision" if format != Format::Etcd => {
             Some("marks an etcd row, whose key and value are Base64; pass --format etcd")
         }
+        "iftxid" | "ifabsent" if number.is_some() || *field == true => {
+            Some("is a condition, which an import cannot check; use `logkv txn`")
+        }
         _ if is_unset => None,
         "flags" if format == Format::Consul => Some("is not 0, and cannot be stored; remove it"),
         "op" | "deleted" | "isdeleted" | "tombstone" if !is_any_of(&["put", "set"]) => {
             Some("says that the row is not a put; remove the row")
         }
-        _ if names_encoding && !is_any_of(&["utf-8", "utf8", "text"]) => {
+        "type" | "action" | "operation" | "event" if is_any_of(&["delete", "del", "remove"]) => {
+            Some("says that the row is a delete; remove the row")
+        }
+        _ if names_encoding && !is_any_of(&["utf-8", "utf8", "text", "none"])
+            || is_any_of(&["base64", "hex", "gzip"]) =>
+        {
             Some("names an encoding; use \"value_base64\" or \"base64\": true instead")
         }
         _ if names_expiry => Some("names an expiry; write it as a positive integer \"ttl_ms\""),
