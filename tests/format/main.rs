@@ -44,6 +44,25 @@ fn checkpoint_of_format_1_keeps_its_bytes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn takeover_during_a_long_clock_step_expires_no_history_of_format_1() {
+    let fixture = Fixture::read_files(FormatVersion::V1);
+    let cluster = Cluster::create(&fixture.objects, 100 * 86_400).await;
+    let (sequencer, _) = cluster.start_sequencer("sequencer");
+    let (_node, admin) = cluster.start_ready_node().await;
+    // These segments move the step from the checkpoint to an archived chunk of the time index.
+    for _ in 0..20 {
+        let (tenant, mutations) = ("other".into(), vec![v1::Mutation::put("key", "")]);
+        admin.transact(v1::TransactRequest { tenant, mutations, ..<_>::default() }).await.unwrap();
+    }
+    tokio::time::sleep(IDLE_DURATION).await;
+    sequencer.kill_process();
+    let _successor = cluster.start_sequencer("successor");
+    tokio::time::sleep(IDLE_DURATION).await;
+    let status = admin.get_status(v1::GetStatusRequest {}).await.unwrap();
+    assert_eq!(status.retention_floor_txid, fixture.expected.floor_txid);
+}
+
+#[tokio::test(start_paused = true)]
 async fn existing_store_writes_format_1_until_it_is_upgraded() {
     let fixture = Fixture::read_files(FormatVersion::V1);
     let cluster = Cluster::create(&fixture.objects, WALL_OFFSET_S).await;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use logkv_protocol::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::Checkpoint;
+use super::{Checkpoint, TimeChunk};
 
 /// Each segment expires in turn, so an idle store writes them only this often.
 pub(crate) const IDLE_SEGMENT_INTERVAL: Duration = Duration::from_secs(15);
@@ -21,6 +21,14 @@ const MAX_ORIGIN_COUNT: usize = 8;
 struct ClockStep {
     end_time: Timestamp,
     duration: Duration,
+}
+
+fn infer_steps(chunk: &TimeChunk, retention: Duration) -> impl Iterator<Item = ClockStep> {
+    let entries = chunk.entries.iter().filter(|entry| **entry != Default::default());
+    let times = entries.map(|entry| entry.commit_time);
+    (times.clone().zip(times.skip(1)))
+        .map(|(start_time, end_time)| ClockStep { end_time, duration: end_time - start_time })
+        .filter(move |step| step.duration > ClockRecord::get_max_commit_interval(retention))
 }
 
 /// The relation of the commit clock to monotonic time.
@@ -45,18 +53,25 @@ impl ClockRecord {
     /// Estimates the steps of a log without a record, from the long intervals between its recent commits
     /// and from the lead of its last commit over `now`.
     pub fn infer_from_log(committed: &Checkpoint, now: Timestamp) -> Self {
-        let max_interval = 2 * Self::get_idle_commit_interval(committed.control.settings.retention);
         let (mut record, mut lead) = (Self::default(), committed.head.commit_time - now);
-        let entries = committed.times.entries.iter().filter(|entry| **entry != Default::default());
-        let times = entries.map(|entry| entry.commit_time);
-        for (start_time, end_time) in times.clone().zip(times.skip(1)) {
-            if end_time - start_time > max_interval {
-                record.add_step(end_time, end_time - start_time);
-                lead = lead.saturating_sub(end_time - start_time);
-            }
+        for step in infer_steps(&committed.times, committed.control.settings.retention) {
+            record.add_step(step.end_time, step.duration);
+            lead = lead.saturating_sub(step.duration);
         }
         record.add_step(committed.head.commit_time, lead);
         record
+    }
+
+    /// Returns the longest interval between two commits that is not inferred to be a step.
+    pub fn get_max_commit_interval(retention: Duration) -> Duration {
+        2 * Self::get_idle_commit_interval(retention)
+    }
+
+    /// Extends [`Self::infer_from_log`] to `chunk`, which is older than every chunk so far.
+    pub fn infer_from_older_chunk(&mut self, chunk: &TimeChunk, retention: Duration) {
+        let known_time = self.steps.first().map(|step| step.end_time);
+        let is_unknown = |step: &ClockStep| known_time.is_none_or(|time| step.end_time < time);
+        self.steps.splice(..0, infer_steps(chunk, retention).filter(is_unknown));
     }
 
     /// Returns the commit clock's time at the origin of the monotonic clock of `boot_id`.

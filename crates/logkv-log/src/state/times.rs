@@ -5,6 +5,7 @@
 //! GET however old the store is.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use logkv_protocol::{Timestamp, Txid};
 use logkv_storage::envelope::Stored;
@@ -77,6 +78,23 @@ impl TimeChunk {
             Some(object) => bucket.get_stored(&object.name).await,
             None => Err(BucketError::NotFound(start_after)),
         }
+    }
+
+    /// Returns the names of the archived chunks that cover more than `min_span` after `time`, oldest first.
+    pub async fn list_long_chunks(
+        bucket: &BucketClient,
+        mut time: Timestamp,
+        min_span: Duration,
+    ) -> Result<Vec<String>, BucketError> {
+        let objects =
+            bucket.list_while(TIME_INDEX_PREFIX, &Self::get_object_name(time), |_| true).await?;
+        let names =
+            objects.into_iter().map(|object| object.name).filter(|name| is_log_object(name));
+        let select_name = |name: String| {
+            let end_time = Timestamp(name.strip_prefix(TIME_INDEX_PREFIX)?.parse().ok()?);
+            (end_time - std::mem::replace(&mut time, end_time) > min_span).then_some(name)
+        };
+        Ok(names.filter_map(select_name).collect())
     }
 
     /// Returns the commit time of the last entry.

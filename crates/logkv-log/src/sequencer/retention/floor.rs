@@ -5,11 +5,12 @@ use std::time::Duration;
 use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
 use logkv_storage::BucketError;
+use logkv_storage::envelope::FormatVersion;
 
 use super::times::TimeResolver;
 use crate::sequencer::commit::ActiveLog;
 use crate::sequencer::config::MAINTENANCE_INTERVAL;
-use crate::state::{ClockRecord, IDLE_SEGMENT_INTERVAL, TimeEntry};
+use crate::state::{ClockRecord, IDLE_SEGMENT_INTERVAL, TimeChunk, TimeEntry};
 
 /// The floor moves in steps of this share of the retention, or of the interval if that is longer.
 const FLOOR_STEP_SHARE: f64 = 0.004;
@@ -20,6 +21,8 @@ const MIN_REPORTED_DELAY: Duration = Duration::from_secs(10);
 pub async fn run_floor(log: &ActiveLog, times: &TimeResolver) {
     let problem = log.process.environment.create_problem("retention");
     let (mut floor_instant, mut previous_retention) = (Instant::default(), get_retention(log));
+    let mut has_all_steps =
+        log.read_state(|view| view.proposed_control.settings.format_version > FormatVersion::V1);
     loop {
         let retention = get_retention(log);
         if retention < std::mem::replace(&mut previous_retention, retention) {
@@ -27,6 +30,10 @@ pub async fn run_floor(log: &ActiveLog, times: &TimeResolver) {
         }
         commit_idle_time(log, retention);
         let pass = async {
+            if !has_all_steps {
+                infer_archived_steps(log, retention).await?;
+                has_all_steps = true;
+            }
             advance_floor(log, times, retention, &mut floor_instant).await?;
             find_expiry_delay(log, times, retention).await
         };
@@ -63,6 +70,21 @@ pub(super) fn get_floor_time(log: &ActiveLog, retention: Duration) -> Timestamp 
     // Rounding down makes the steps, and so the number of floor records, independent of the write rate.
     let step_us = retention.mul_f64(FLOOR_STEP_SHARE).as_micros().clamp(1, u64::MAX.into()) as u64;
     Timestamp(get_expiry_time(log, retention).0 / step_us * step_us)
+}
+
+/// A store of format 1 records no steps, and a takeover infers only those in the unarchived time index.
+async fn infer_archived_steps(log: &ActiveLog, retention: Duration) -> Result<(), BucketError> {
+    let (bucket, min_span) = (&log.process.bucket, ClockRecord::get_max_commit_interval(retention));
+    let names = TimeChunk::list_long_chunks(bucket, get_floor(log).commit_time, min_span).await?;
+    for name in names.iter().rev() {
+        let chunk = bucket.get_stored(name).await?;
+        log.update_clock(|clock| {
+            clock.record.infer_from_older_chunk(&chunk, retention);
+            // The store may have been upgraded meanwhile.
+            true
+        });
+    }
+    Ok(())
 }
 
 /// An operator who shortens the retention has confirmed the deletion of every older commit time. That
