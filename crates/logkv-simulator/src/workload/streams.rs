@@ -140,13 +140,14 @@ impl Workload {
                         0..=3000,
                     ])))
                     .await;
+                // The commit clock takes days to reach a time beyond a large step.
                 let is_refused = |error: Error| {
                     matches!(
                         error.get_code(),
                         ErrorCode::HistoryExpired
                             | ErrorCode::FutureTxid
                             | ErrorCode::InvalidArgument
-                    )
+                    ) || error.message.contains("has not followed a clock step")
                 };
                 if error.is_some_and(is_refused) || self.random.draw_bool(0.15) {
                     break;
