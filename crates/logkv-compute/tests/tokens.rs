@@ -191,3 +191,23 @@ async fn rewriting_one_object_invalidates_no_token() {
         assert_eq!(use_token(&earlier, &create_token(&later).await).await, Ok(()), "{name}");
     }
 }
+
+/// The node would otherwise serve the deleted tenant's keys to the name's next holder.
+#[tokio::test(start_paused = true)]
+async fn node_that_has_missed_a_deletion_refuses_a_later_token() {
+    let store = Store::start(None).await;
+    let (connected, _) = store.start_node("connected", |_| {}).await;
+    let (cut_off, _) = store.start_node("cut-off", |_| {}).await;
+    store.network.partition_hosts("cut-off", "sequencer");
+    let request = v1::DeleteTenantRequest {
+        tenant: "acme".into(),
+        destroy_history: true,
+        ..Default::default()
+    };
+    connected.open_session(ADMIN_TOKEN).unwrap().delete_tenant(request).await.unwrap();
+    let token = create_token(&connected).await;
+    assert_eq!(use_token(&cut_off, &token).await, Err(Unavailable));
+    store.network.heal_partitions();
+    sleep_s(10).await;
+    assert_eq!(cut_off.open_session(&token).err(), None);
+}

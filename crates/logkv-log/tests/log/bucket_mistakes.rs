@@ -6,6 +6,7 @@ use bytes::Bytes;
 use logkv_log::audit::RetainedLog;
 use logkv_log::feed::WriteOutcome;
 use logkv_log::format::StoreDescriptor;
+use logkv_storage::testing::Fault;
 
 use crate::support::{Node, Store, sleep_ms, start_indexer};
 
@@ -119,6 +120,48 @@ async fn node_without_a_sequencer_reads_nothing_from_an_older_copy() {
         assert!(!node.client.is_log_halted());
         assert_write_fails(&node, "older copy").await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_detects_an_older_copy_that_lacks_only_an_add() {
+    let store = Store::new(1);
+    let (active, standby, node) = store.start_cluster().await;
+    let snapshot_txid = node.put_key("copied").await;
+    let copy = copy_objects(&store, "").await;
+    let add = node.create_write("acme", "counter").with_add(1, snapshot_txid);
+    assert!(matches!(node.submit_write(&add).await, WriteOutcome::Added(..)));
+    [active.host, standby.host].iter().for_each(|host| host.kill_process());
+    sleep_ms(500).await;
+    replace_objects(&store, "", copy).await;
+    let _sequencer = store.start_sequencer("a");
+    assert_write_fails(&node, "restart the node").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn deposed_sequencer_does_not_report_the_deletions_of_its_successor() {
+    let store = Store::new(1);
+    let (active, _standby, node) = store.start_cluster().await;
+    node.put_keys("k", 20).await;
+    sleep_ms(5000).await;
+    // Only the check for missing objects reaches the bucket, so the sequencer cannot see a new epoch.
+    let checked_names = ["store", "epochs/0000000001", "log/0000000001/000000000000"];
+    active.bucket.set_faults(move |request| {
+        (!checked_names.contains(&&*request.name)).then_some(Fault::Delay(Duration::from_secs(60)))
+    });
+    active.host.pause_process();
+    ["b", "node"].iter().for_each(|peer| store.network.partition_hosts("a", peer));
+    sleep_ms(4000).await;
+    assert_eq!(store.get_newest_epoch().await.0, 2);
+    replace_objects(&store, checked_names[2], Vec::new()).await;
+    let count_checks = || active.bucket.count_requests("HEAD", checked_names[2]);
+    let check_count = count_checks();
+    active.host.resume_process(Duration::ZERO);
+    for _ in 0..1000 {
+        sleep_ms(10).await;
+        let problems = active.host.get_environment().list_problems().concat();
+        assert!(!problems.contains("logkv has not deleted it"), "{problems}");
+    }
+    assert!(count_checks() > check_count);
 }
 
 #[tokio::test(start_paused = true)]

@@ -89,6 +89,18 @@ async fn persistent_step_is_reported_then_followed_and_slewed_back_after_its_cor
     assert!(!node.has_problem("clock").await);
 }
 
+/// A node subtracts the offset from the commit clock to find the timers that are due.
+#[tokio::test(start_paused = true)]
+async fn connected_node_learns_the_offset_of_a_step() {
+    let store = Store::new(1);
+    let (active, _standby, node) = store.start_cluster().await;
+    sleep_ms(30_000).await;
+    let get_offset = || node.client.get_view().settings.clock_offset;
+    let previous_offset = get_offset();
+    [&store.host, &active.host].iter().for_each(|host| host.set_wall_offset(30));
+    wait_until(5, || get_offset() >= previous_offset + Duration::from_secs(28)).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn writes_succeed_after_the_bucket_clock_steps_forward_and_back() {
     for (max_step_s, is_followed) in [(60, false), (3600, true)] {

@@ -195,6 +195,7 @@ async fn idle_store_writes_only_for_retention() {
         let (terminators, checkpoints): (Vec<_>, Vec<_>) =
             names.try_iter().partition(|name| name.ends_with(".end"));
         assert!(count_puts("") - put_count - terminators.len() <= 3 * max_segment_count);
+        assert!(terminators.len() <= checkpoints.len());
         assert!(terminators.iter().all(|name| checkpoints.contains(&name.replace(".end", ""))));
         [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
     }

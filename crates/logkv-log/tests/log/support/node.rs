@@ -29,7 +29,16 @@ pub struct Write {
 impl Write {
     /// Requires that the key still has the version `txid`, which it had at `snapshot_txid`.
     pub fn with_condition(self, txid: Txid, snapshot_txid: Txid) -> Self {
-        let (state, rule) = (KeyState { txid, number: None }, KeyRule::Condition(txid));
+        self.with_read(KeyState { txid, number: None }, KeyRule::Condition(txid), snapshot_txid)
+    }
+
+    /// Adds `delta` to the key, which was absent at `snapshot_txid`.
+    pub fn with_add(self, delta: i64, snapshot_txid: Txid) -> Self {
+        let rule = KeyRule::Add { delta, min: i64::MIN, max: i64::MAX };
+        self.with_read(KeyState::new(Txid::ZERO, None), rule, snapshot_txid)
+    }
+
+    fn with_read(self, state: KeyState, rule: KeyRule, snapshot_txid: Txid) -> Self {
         let reads = vec![KeyRead { key: self.key.clone(), state, rule }];
         Self { read_set: Some(ReadSet { snapshot_txid, reads, due_time: None }), ..self }
     }
