@@ -38,9 +38,14 @@ MinIO 2025-01-20 on tmpfs with 120,000 markers, on a store that release 0.1 wrot
 | First start of this release, at a load average near 150 | 31 s | 23.7 s |
 | Next two starts | 0.09 s | 0.80 s and 0.78 s, of which 0.58 s is the wait for the lease |
 
+A second test, of 7770cb8, had 120,000 markers under `checkpoints/state/` and as many under one shard's `index/`. Listing them took 6.7 s and 2.7 s. After each of two
+kills of the active sequencer a write took 0.6 s, and a restart of everything 1.8 s. The collector deleted a planted object 26 s after that restart, against 21 s without markers.
+MinIO creates no marker for a key that never existed, so my first attempt measured an empty bucket.
+
 ## What remains
 
 - A store of release 0.1 has no terminator, so its first recovery pays for one scan. The first attempt of a listing has 60 s for that.
 - A pass that is interrupted while it crosses an epoch's end is listed again.
-- Layer names are random, so the garbage collector cannot skip the markers inside a directory. That needs names in upload order, or a record of the uploads.
+- Layer names are random, so the garbage collector cannot skip the markers inside a directory. That needs names in upload order, or a record of the uploads, and also a record of the pending
+  deletions and of the files that split shards share. A paused indexer can upload at any later time, and format 1 has no such records, so the listing would have to stay beside them. No request waits for it.
 - A crash between a terminator's creation and the next DELETE leaves one old checkpoint, which nothing deletes.

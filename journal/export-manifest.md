@@ -14,6 +14,9 @@ These options were compared by reasoning; only the last was built.
 | A field in the last row only | A truncated file looks like one that was written by hand, or by 0.1.0 |
 | A field in the first row and one in the last | Chosen. The first says that the last must come. A file that lacks both is not detected |
 
+A mark in every row would detect that too. But a full disk, a broken pipe or a partial copy loses one end, and of the pieces that `split` makes, the
+first and the last are refused. Only selecting rows on purpose, as with `grep`, removes both. So I left the other rows as 0.1.0 wrote them.
+
 The exporter does not know that a row is the last until the next page is empty. It leaves the latest line without its closing brace, so
 it holds no row back, and the output of a failed export ends in a line that no JSON parser accepts. The 0.1.0 binary accepted a new
 export of 200,000 rows in a dry run, and the new binary an old one.

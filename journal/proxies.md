@@ -9,7 +9,9 @@ nginx repeats a PUT whose node dies. Each node generated its own request ID, so 
 | Require it beyond loopback, or with a proxy's header | Not enough: a default nginx adds no header |
 | Also when HTTP/1.0 or HTTP/2 names another host | Chosen. nginx sends the name of its upstream group |
 
-HTTP/1.1 with another host and no proxy header counts as direct, because small scripts send any `Host`. A proxy like that on the node's own machine is not detected.
+At first, HTTP/1.1 with another host counted as direct, because small scripts send any `Host`. A test that killed the node then committed a PUT twice through an nginx with
+`proxy_http_version 1.1`, and through one with `Host $host`. HTTP libraries derive `Host` from the URL, and send `User-Agent` or `Accept-Encoding`, which nginx passes on. With one of
+those, another host or a missing port now counts. A local proxy that names the node's own address, and adds nothing, cannot be told from a client.
 
 Limits, retention and revocations set a value, and a token is not stored, so their repeats are harmless. A repeated handoff would end a second epoch,
 so it names the epoch. A request ID would have needed a stored record.

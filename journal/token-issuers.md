@@ -27,7 +27,10 @@ recovery, and release 0.1 still accepts the token after a rollback. A token with
 
 Cursors are not bound. One holds a txid and the request's parameters, and is authorized like the request.
 
-## Not solved
+## Readers of a copy
 
-Whoever can read the copy's `store` has the original's secret, and can sign any claim. Only a secret outside the bucket would prevent that,
-and a process would then need more than the bucket to start.
+Whoever can read the copy's `store` has the original's secret, and can sign any claim. A process starts from the bucket alone, so whatever
+it signs with is in every copy. Accepting only the tokens that the log lists would not help, because the nodes' own tokens have the admin's rights.
+
+So `LOGKV_TOKEN_SECRETS` mixes a secret of the operator's into the key of both kinds. It cannot be the default, since a generated one would have to be stored in the
+bucket. The sequencers' handshake does not use it: `rebuild-index` would need it too, and their port is not for clients.
