@@ -15,10 +15,9 @@ use logkv_runtime::{Environment, HashMap, prefetch_value};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use super::Topic;
 use super::encoding::{BatchBuilder, EncodedBatch};
 use super::mailbox::{Mailbox, SubscriptionEnd};
-use super::topics::{Commit, TenantTopics, WatchedTopic};
+use super::topics::{Commit, TenantTopics, Topic, WatchedTopic};
 
 /// The tenants whose transactions are prefetched ahead of the one that is being encoded.
 const PREFETCH_DISTANCE: usize = 4;

@@ -20,10 +20,11 @@ use logkv_runtime::{HashMap, ThreadPool};
 use parking_lot::Mutex;
 
 use super::mailbox::Mailbox;
-use super::outbox::Outbox;
+use super::outbox::{Outbox, OutboxContext};
 use super::replay::BatchStream;
-use crate::Session;
+use super::watch::open_watch;
 use crate::statistics::record_error;
+use crate::{MemoryPurpose, Session};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// The watches that are polled before the task yields its thread.
@@ -68,28 +69,38 @@ struct Multiplexer {
     heartbeat: BoxFuture<'static, ()>,
 }
 
-impl Session {
-    /// Runs the watches that `commands` open, each with its own flow control. Returns
-    /// [`v1::WatchUpdateBatch`] messages in gRPC's framing.
-    pub fn multiplex_watches(
-        &self,
-        commands: BoxStream<'static, Result<v1::WatchCommandBatch>>,
-    ) -> BoxStream<'static, Result<Bytes>> {
-        let (environment, outbox) = (&self.get_state().environment, Outbox::new(self.clone()));
-        let multiplexer = Multiplexer {
-            session: self.clone(),
-            commands: Some(commands),
-            watches: HashMap::with_hasher(environment.create_hasher()),
-            ready: Arc::default(),
-            outbox: outbox.clone(),
-            heartbeat: environment.sleep(HEARTBEAT_INTERVAL),
-        };
-        let task = environment.with_pool(ThreadPool::Stream).spawn_task(multiplexer.run_call());
-        let keep_task = move |_: &_| {
-            let _task = &task;
-        };
-        outbox.read_messages().inspect(keep_task).boxed()
-    }
+pub(super) fn multiplex_watches(
+    session: &Session,
+    commands: BoxStream<'static, Result<v1::WatchCommandBatch>>,
+) -> BoxStream<'static, Result<Bytes>> {
+    let (environment, outbox) = (&session.get_state().environment, create_outbox(session));
+    let multiplexer = Multiplexer {
+        session: session.clone(),
+        commands: Some(commands),
+        watches: HashMap::with_hasher(environment.create_hasher()),
+        ready: Arc::default(),
+        outbox: outbox.clone(),
+        heartbeat: environment.sleep(HEARTBEAT_INTERVAL),
+    };
+    let task = environment.with_pool(ThreadPool::Stream).spawn_task(multiplexer.run_call());
+    let keep_task = move |_: &_| {
+        let _task = &task;
+    };
+    outbox.read_messages().inspect(keep_task).boxed()
+}
+
+fn create_outbox(session: &Session) -> Arc<Outbox> {
+    let (state, owner) = (session.get_state(), session.clone());
+    Outbox::new(
+        state.changes.create_outbox_id(),
+        OutboxContext {
+            environment: state.environment.clone(),
+            budget: state.changes.buffers.clone(),
+            reservation: session.reserve_for_stream(MemoryPurpose::Changes),
+            delivered_transaction_count: state.statistics.delivered_transaction_count.clone(),
+            is_token_valid: Box::new(move || owner.check_token().is_ok()),
+        },
+    )
 }
 
 impl Multiplexer {
@@ -164,7 +175,7 @@ impl Multiplexer {
         let (session, destination) = (self.session.clone(), (self.outbox.clone(), watch_id));
         let mailbox = Mailbox::new(session.get_state().changes.buffers.clone(), Some(destination));
         let watch_mailbox = mailbox.clone();
-        let open = Box::pin(async move { session.open_watch(request, watch_mailbox).await });
+        let open = Box::pin(async move { open_watch(&session, request, watch_mailbox).await });
         let waker = Waker::from(Arc::new(WatchWaker { watch_id, queue: self.ready.clone() }));
         waker.wake_by_ref();
         let batches = stream::once(open).try_flatten().boxed();

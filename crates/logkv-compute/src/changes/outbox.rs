@@ -13,16 +13,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{self, Stream};
 use futures::task::AtomicWaker;
-use logkv_protocol::fields::GRPC_HEADER_BYTES;
+use logkv_protocol::fields::{GRPC_HEADER_BYTES, finish_grpc_message};
 use logkv_protocol::limits::BATCH_SIZE_BYTES;
 use logkv_protocol::v1::watch_update::Outcome;
 use logkv_protocol::{Error, Result, v1};
-use logkv_runtime::Instant;
+use logkv_runtime::{Environment, Instant};
+use metrics::Counter;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::budget::BufferBudget;
 use super::encoding::{EncodedBatch, encode_update};
-use crate::{MemoryPurpose, Reservation, Session};
+use crate::Reservation;
 
 /// Publishers write up to this size, which holds the events of a large commit.
 const MAX_DIRECT_BYTES: usize = 2 << 20;
@@ -46,15 +47,23 @@ struct OutboxState {
     end: Option<Result<()>>,
 }
 
+/// What an outbox needs of its node and of its call.
+pub(super) struct OutboxContext {
+    pub environment: Environment,
+    pub budget: Arc<BufferBudget>,
+    /// Counts the messages against the stream's tenant, if it has one.
+    pub reservation: Option<Reservation>,
+    pub delivered_transaction_count: Counter,
+    pub is_token_valid: Box<dyn Fn() -> bool + Send + Sync>,
+}
+
 pub(super) struct Outbox {
     /// Unique on the node, and above 0.
     pub id: u64,
-    session: Session,
+    context: OutboxContext,
     state: Mutex<OutboxState>,
     /// The size of the messages. It changes under the lock.
     size_bytes: AtomicUsize,
-    /// Counts `size_bytes` against the stream's tenant, if it has one.
-    reservation: Option<Reservation>,
     reader_waker: AtomicWaker,
     multiplexer_waker: AtomicWaker,
 }
@@ -76,23 +85,9 @@ pub(super) struct OutboxWriter<'a> {
 }
 
 impl Outbox {
-    pub fn new(session: Session) -> Arc<Self> {
-        let id = session.get_state().changes.create_outbox_id();
+    pub fn new(id: u64, context: OutboxContext) -> Arc<Self> {
         let (state, size_bytes, reader_waker, multiplexer_waker) = Default::default();
-        let reservation = session.reserve_for_stream(MemoryPurpose::Changes);
-        Arc::new(Self {
-            id,
-            session,
-            state,
-            size_bytes,
-            reservation,
-            reader_waker,
-            multiplexer_waker,
-        })
-    }
-
-    fn get_budget(&self) -> &BufferBudget {
-        &self.session.get_state().changes.buffers
+        Arc::new(Self { id, context, state, size_bytes, reader_waker, multiplexer_waker })
     }
 
     fn get_size(&self) -> usize {
@@ -100,13 +95,13 @@ impl Outbox {
     }
 
     fn set_size(&self, size_bytes: usize) {
-        self.get_budget().record_resize(self.get_size(), size_bytes);
+        self.context.budget.record_resize(self.get_size(), size_bytes);
         self.size_bytes.store(size_bytes, Relaxed);
-        self.reservation.iter().for_each(|reservation| reservation.set_size(size_bytes));
+        self.context.reservation.iter().for_each(|reservation| reservation.set_size(size_bytes));
     }
 
     fn has_memory(&self) -> bool {
-        self.reservation.iter().all(|reservation| reservation.get_account().has_capacity())
+        self.context.reservation.iter().all(|reservation| reservation.get_account().has_capacity())
     }
 
     pub fn lock_writer(&self) -> OutboxWriter<'_> {
@@ -119,7 +114,7 @@ impl Outbox {
 
     /// Returns `None` once the token is invalid, which each watch then reports by itself.
     pub fn lock_for_publisher(&self) -> Option<OutboxWriter<'_>> {
-        self.session.check_token().ok().map(|()| self.lock_writer())
+        (self.context.is_token_valid)().then(|| self.lock_writer())
     }
 
     /// Is ready while the multiplexer may write.
@@ -134,7 +129,7 @@ impl Outbox {
     /// Returns the messages in gRPC's framing.
     pub fn read_messages(self: Arc<Self>) -> impl Stream<Item = Result<Bytes>> {
         stream::try_unfold((self, Instant::default()), async |(outbox, send_instant)| {
-            let environment = &outbox.session.get_state().environment;
+            let environment = &outbox.context.environment;
             poll_fn(|context| outbox.poll_state(context).map(drop)).await;
             if outbox.get_size() < BATCH_SIZE_BYTES && environment.get_instant() < send_instant {
                 environment.sleep_until(send_instant).await;
@@ -173,10 +168,8 @@ impl Outbox {
         let transaction_count = std::mem::take(&mut state.transaction_count) as u64;
         drop(state);
         self.multiplexer_waker.wake();
-        let statistics = &self.session.get_state().statistics;
-        statistics.delivered_transaction_count.increment(transaction_count);
-        let length = (message.len() - GRPC_HEADER_BYTES) as u32;
-        message[1..GRPC_HEADER_BYTES].copy_from_slice(&length.to_be_bytes());
+        self.context.delivered_transaction_count.increment(transaction_count);
+        finish_grpc_message(&mut message);
         Poll::Ready(Ok(Some((message.into(), is_last))))
     }
 }
@@ -193,7 +186,7 @@ impl OutboxWriter<'_> {
         let copy_count = if self.state.accepts_shared_updates { 0 } else { watch_count };
         let size_bytes = self.outbox.get_size() + copy_count * size_bytes;
         size_bytes < MAX_DIRECT_BYTES
-            && !self.outbox.get_budget().is_exceeded(size_bytes)
+            && !self.outbox.context.budget.is_exceeded(size_bytes)
             && self.outbox.has_memory()
     }
 

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_protocol::{Txid, v1};
 
-use super::Topic;
 use super::encoding::EncodedBatch;
 use super::read_ahead::TxidRange;
 use super::replay::BatchStream;
+use super::topics::Topic;
 use crate::{MemoryPurpose, Session};
 
 /// Like [`super::replay::replay_locally`], but from another node's replica.

@@ -3,18 +3,17 @@
 use std::sync::Arc;
 
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt};
 use logkv_index::{HistoryQuery, HistoryRecords, ShardIndex};
-use logkv_protocol::limits::{BATCH_SIZE_BYTES, STREAM_WINDOW_BYTES};
-use logkv_protocol::{Error, Result, Txid, v1};
+use logkv_protocol::limits::BATCH_SIZE_BYTES;
+use logkv_protocol::{Result, Txid};
 use logkv_runtime::ThreadPool;
 
-use super::Topic;
 use super::encoding::{BatchBuilder, EncodedBatch};
 use super::read_ahead::{Page, PageSource, ReadAhead, TxidRange};
+use super::topics::Topic;
+use crate::MemoryPurpose;
 use crate::node::NodeState;
-use crate::read::get_point_kind;
-use crate::{MemoryPurpose, Session};
 
 /// A page of the index can be small: it also ends with its window, or after a number of files or
 /// matches. One read joins this many, while they hold less than [`MAX_JOINED_BYTES`].
@@ -164,94 +163,4 @@ impl LocalReplay {
             }
         }
     }
-}
-
-impl Session {
-    /// Replays the transactions of a txid range. The first batch has none, and names the range.
-    pub async fn history(&self, request: v1::HistoryRequest) -> Result<BatchStream> {
-        let topic = self.authorize_topic(&request.tenant, request.selector.clone())?;
-        let batches = self.start_history(topic.clone(), request);
-        let batches = self.get_state().limit_wait(batches).await?;
-        let (session, mut resume_txid) = (self.clone(), None);
-        let batches = batches.map(move |batch| {
-            let batch = batch.and_then(|batch| {
-                session.check_token()?;
-                let position = resume_txid.map_or(batch.resume_txid, Txid);
-                session.get_state().check_incarnation(topic.get_tenant(), position).map(|()| batch)
-            });
-            batch.inspect(|batch| resume_txid = Some(batch.resume_txid.0)).map_err(|mut error| {
-                error.resume_txid = resume_txid;
-                error
-            })
-        });
-        Ok(end_after_error(batches))
-    }
-
-    async fn start_history(
-        &self,
-        topic: Arc<Topic>,
-        request: v1::HistoryRequest,
-    ) -> Result<BatchStream> {
-        let state = self.get_state();
-        state.prepare_routes(get_point_kind(&request.through)).await?;
-        if self.should_forward(topic.tenant_hash).await {
-            // The replica sends a window ahead of a client that does not read.
-            let account = self.get_memory_account(MemoryPurpose::Forwarding, &topic.tenant);
-            account.wait_for_capacity(&state.environment).await;
-            let reservation = account.reserve_bytes(STREAM_WINDOW_BYTES as usize);
-            let memory = self.get_memory_account(MemoryPurpose::Changes, &topic.tenant);
-            let upstream = (
-                state.routing.peers.history(request),
-                state.environment.clone(),
-                memory,
-                reservation,
-            );
-            let mut batches = stream::try_unfold(upstream, async |mut upstream| {
-                let (batches, environment, memory, _) = &mut upstream;
-                let batch = batches.try_next().await?;
-                memory.wait_for_capacity(environment).await;
-                Ok(batch.map(|batch| (batch.into(), upstream)))
-            })
-            .boxed();
-            let first = batches.try_next().await?;
-            return Ok(stream::iter(first.map(Ok)).chain(batches).boxed());
-        }
-        state.admit_read(topic.get_tenant())?;
-        // `after` is resolved first, so that a time or a txid up to the present is not above `through`.
-        let after = match get_point_kind(&request.after) {
-            Some(kind) => Some(state.resolve_point("after", Some(kind)).await?),
-            None => None,
-        };
-        let through = state.resolve_point("through", get_point_kind(&request.through)).await?;
-        let after = after.unwrap_or_else(|| state.get_floor_txid(topic.get_tenant()).min(through));
-        if after > through && get_point_kind(&request.through).is_none() {
-            // `after` was read from a durable segment that the sequencer has not committed yet.
-            return Err(Error::unavailable(format!(
-                "after {after} is not committed yet; the latest txid is {through}"
-            )));
-        }
-        if after > through {
-            return Err(Error::invalid_argument(format!(
-                "after {after} is above through {through}"
-            )));
-        }
-        if get_point_kind(&request.after).is_some() {
-            state.check_retention(topic.get_tenant(), after)?;
-        }
-        state.check_retention(topic.get_tenant(), through)?;
-        let first = EncodedBatch::create_progress_mark(after);
-        let batches = replay_locally(state, &topic, (after, through), ThreadPool::Background);
-        Ok((stream::iter([Ok(first)]).chain(batches))
-            .map_ok(move |batch| EncodedBatch { through_txid: Some(through), ..batch })
-            .boxed())
-    }
-}
-
-fn end_after_error(
-    batches: impl futures::Stream<Item = Result<EncodedBatch>> + Send + Unpin + 'static,
-) -> BatchStream {
-    stream::try_unfold(batches, |mut batches| async move {
-        Ok(batches.try_next().await?.map(|batch| (batch, batches)))
-    })
-    .boxed()
 }

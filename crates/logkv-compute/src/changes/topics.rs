@@ -9,13 +9,28 @@ use std::sync::Arc;
 use arrayvec::ArrayString;
 use logkv_log::record::TransactionView;
 use logkv_protocol::limits::{BATCH_SIZE_BYTES, MAX_STORED_TENANT_BYTES};
-use logkv_protocol::{KeySelector, Txid};
+use logkv_protocol::{KeySelector, Tenant, TenantHash, Txid};
 use logkv_runtime::{Environment, HashMap, prefetch_value};
 use smallvec::SmallVec;
 
 use super::encoding::{BatchBuilder, EncodedBatch};
 use super::mailbox::{Mailbox, SubscriptionEnd};
 use super::subscribers::Subscribers;
+
+/// The transactions that a watch or a replay follows.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Topic {
+    pub tenant_hash: TenantHash,
+    /// The stored name.
+    pub tenant: Box<str>,
+    pub selector: KeySelector,
+}
+
+impl Topic {
+    pub fn get_tenant(&self) -> Tenant<'_> {
+        Tenant { hash: self.tenant_hash, name: &self.tenant }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct WatchedTopic {

@@ -8,12 +8,15 @@ use logkv_protocol::{Error, ErrorCode, Result, Txid, v1};
 use logkv_runtime::{Backoff, ThreadPool};
 
 use super::budget::UNCOUNTED_BYTES;
+use super::dispatcher::Dispatcher;
 use super::encoding::EncodedBatch;
+use super::history::authorize_topic;
 use super::mailbox::{Mailbox, SubscriptionEnd};
 use super::relay::Relay;
 use super::remote_replay::replay_remotely;
 use super::replay::{BatchStream, replay_locally};
-use super::{Dispatcher, Topic};
+use super::topics::Topic;
+use super::upstream::acquire_relay;
 use crate::access::WatchPermit;
 use crate::read::get_point_kind;
 use crate::routing::Location;
@@ -55,50 +58,35 @@ struct WatchCursor {
     _permit: WatchPermit,
 }
 
-impl Session {
-    /// Follows the transactions after a point. The first batch has none, and names that point.
-    pub async fn watch(&self, request: v1::WatchRequest) -> Result<BatchStream> {
-        self.open_watch(request, Mailbox::new(self.get_state().changes.buffers.clone(), None)).await
+/// The stream omits the batches that publishers write to the outbox of `mailbox`, if it has one.
+pub(super) async fn open_watch(
+    session: &Session,
+    request: v1::WatchRequest,
+    mailbox: Arc<Mailbox>,
+) -> Result<BatchStream> {
+    let (state, topic) =
+        (session.get_state(), authorize_topic(session, &request.tenant, request.selector)?);
+    let _permit = state.admit_watch(topic.get_tenant(), session.is_node())?;
+    // A watch needs a sequencer, so resuming one must not make the node read the log itself.
+    if !state.log.is_connected() {
+        state.request_barrier().await?;
     }
-
-    /// The stream omits the batches that publishers write to the outbox of `mailbox`, if it has one.
-    pub(super) async fn open_watch(
-        &self,
-        request: v1::WatchRequest,
-        mailbox: Arc<Mailbox>,
-    ) -> Result<BatchStream> {
-        let (state, topic) =
-            (self.get_state(), self.authorize_topic(&request.tenant, request.selector)?);
-        let _permit = state.admit_watch(topic.get_tenant(), self.is_node())?;
-        // A watch needs a sequencer, so resuming one must not make the node read the log itself.
-        if !state.log.is_connected() {
-            state.request_barrier().await?;
+    let position =
+        state.limit_wait(state.resolve_point("after", get_point_kind(&request.after))).await?;
+    state.check_retention(topic.get_tenant(), position)?;
+    let (session, subscription, catch_up) = (session.clone(), None, None);
+    let memory = session.get_memory_account(MemoryPurpose::Changes, &topic.tenant);
+    let mut cursor =
+        WatchCursor { session, topic, position, mailbox, subscription, catch_up, memory, _permit };
+    cursor.subscribe_to_topic().await?;
+    let batches = stream::try_unfold(cursor, |mut cursor| async move {
+        match cursor.read_batch().await {
+            Ok(batch) => Ok(Some((batch, cursor))),
+            Err(error) => Err(error.with_resume_txid(cursor.position)),
         }
-        let position =
-            state.limit_wait(state.resolve_point("after", get_point_kind(&request.after))).await?;
-        state.check_retention(topic.get_tenant(), position)?;
-        let (session, subscription, catch_up) = (self.clone(), None, None);
-        let memory = self.get_memory_account(MemoryPurpose::Changes, &topic.tenant);
-        let mut cursor = WatchCursor {
-            session,
-            topic,
-            position,
-            mailbox,
-            subscription,
-            catch_up,
-            memory,
-            _permit,
-        };
-        cursor.subscribe_to_topic().await?;
-        let batches = stream::try_unfold(cursor, |mut cursor| async move {
-            match cursor.read_batch().await {
-                Ok(batch) => Ok(Some((batch, cursor))),
-                Err(error) => Err(error.with_resume_txid(cursor.position)),
-            }
-        });
-        let first = EncodedBatch::create_progress_mark(position);
-        Ok(stream::iter([Ok(first)]).chain(batches).boxed())
-    }
+    });
+    let first = EncodedBatch::create_progress_mark(position);
+    Ok(stream::iter([Ok(first)]).chain(batches).boxed())
 }
 
 impl WatchCursor {
@@ -218,7 +206,7 @@ async fn open_subscription(
         }
         mailbox.clear_subscription();
         let (start_txid, source) = if session.should_forward(topic.tenant_hash).await {
-            let relay = state.changes.relays.acquire_relay(session, topic).await;
+            let relay = acquire_relay(session, topic).await;
             (relay.add_subscriber(mailbox.clone()), Source::Remote(relay))
         } else {
             // A replica that is loading would send the mailbox its whole tail.

@@ -1,0 +1,114 @@
+//! The call that replays a txid range, on a replica or through one.
+
+use std::sync::Arc;
+
+use futures::stream;
+use futures::{StreamExt, TryStreamExt};
+use logkv_protocol::limits::STREAM_WINDOW_BYTES;
+use logkv_protocol::v1::{self, Scope};
+use logkv_protocol::validation::validate_selector;
+use logkv_protocol::{Error, KeySelector, Result, Txid};
+use logkv_runtime::ThreadPool;
+
+use super::encoding::EncodedBatch;
+use super::replay::{BatchStream, replay_locally};
+use super::topics::Topic;
+use crate::read::get_point_kind;
+use crate::{MemoryPurpose, Session};
+
+pub(super) fn authorize_topic(
+    session: &Session,
+    tenant: &str,
+    selector: Option<v1::Selector>,
+) -> Result<Arc<Topic>> {
+    session.check_token()?;
+    let selector = KeySelector::from(selector);
+    validate_selector(&selector)?;
+    let tenant = session.authorize_keys(tenant, Scope::Read, [selector.as_str()])?;
+    let stored_name = session.find_stored_name(tenant)?.unwrap_or_else(|| tenant.name.into());
+    Ok(Arc::new(Topic { tenant_hash: tenant.hash, tenant: stored_name, selector }))
+}
+
+pub(super) async fn open_history(
+    session: &Session,
+    request: v1::HistoryRequest,
+) -> Result<BatchStream> {
+    let topic = authorize_topic(session, &request.tenant, request.selector.clone())?;
+    let batches = start_history(session, topic.clone(), request);
+    let batches = session.get_state().limit_wait(batches).await?;
+    let (session, mut resume_txid) = (session.clone(), None);
+    let batches = batches.map(move |batch| {
+        let batch = batch.and_then(|batch| {
+            session.check_token()?;
+            let position = resume_txid.map_or(batch.resume_txid, Txid);
+            session.get_state().check_incarnation(topic.get_tenant(), position).map(|()| batch)
+        });
+        batch.inspect(|batch| resume_txid = Some(batch.resume_txid.0)).map_err(|mut error| {
+            error.resume_txid = resume_txid;
+            error
+        })
+    });
+    Ok(end_after_error(batches))
+}
+
+async fn start_history(
+    session: &Session,
+    topic: Arc<Topic>,
+    request: v1::HistoryRequest,
+) -> Result<BatchStream> {
+    let state = session.get_state();
+    state.prepare_routes(get_point_kind(&request.through)).await?;
+    if session.should_forward(topic.tenant_hash).await {
+        // The replica sends a window ahead of a client that does not read.
+        let account = session.get_memory_account(MemoryPurpose::Forwarding, &topic.tenant);
+        account.wait_for_capacity(&state.environment).await;
+        let reservation = account.reserve_bytes(STREAM_WINDOW_BYTES as usize);
+        let memory = session.get_memory_account(MemoryPurpose::Changes, &topic.tenant);
+        let upstream =
+            (state.routing.peers.history(request), state.environment.clone(), memory, reservation);
+        let mut batches = stream::try_unfold(upstream, async |mut upstream| {
+            let (batches, environment, memory, _) = &mut upstream;
+            let batch = batches.try_next().await?;
+            memory.wait_for_capacity(environment).await;
+            Ok(batch.map(|batch| (batch.into(), upstream)))
+        })
+        .boxed();
+        let first = batches.try_next().await?;
+        return Ok(stream::iter(first.map(Ok)).chain(batches).boxed());
+    }
+    state.admit_read(topic.get_tenant())?;
+    // `after` is resolved first, so that a time or a txid up to the present is not above `through`.
+    let after = match get_point_kind(&request.after) {
+        Some(kind) => Some(state.resolve_point("after", Some(kind)).await?),
+        None => None,
+    };
+    let through = state.resolve_point("through", get_point_kind(&request.through)).await?;
+    let after = after.unwrap_or_else(|| state.get_floor_txid(topic.get_tenant()).min(through));
+    if after > through && get_point_kind(&request.through).is_none() {
+        // `after` was read from a durable segment that the sequencer has not committed yet.
+        return Err(Error::unavailable(format!(
+            "after {after} is not committed yet; the latest txid is {through}"
+        )));
+    }
+    if after > through {
+        return Err(Error::invalid_argument(format!("after {after} is above through {through}")));
+    }
+    if get_point_kind(&request.after).is_some() {
+        state.check_retention(topic.get_tenant(), after)?;
+    }
+    state.check_retention(topic.get_tenant(), through)?;
+    let first = EncodedBatch::create_progress_mark(after);
+    let batches = replay_locally(state, &topic, (after, through), ThreadPool::Background);
+    Ok((stream::iter([Ok(first)]).chain(batches))
+        .map_ok(move |batch| EncodedBatch { through_txid: Some(through), ..batch })
+        .boxed())
+}
+
+fn end_after_error(
+    batches: impl futures::Stream<Item = Result<EncodedBatch>> + Send + Unpin + 'static,
+) -> BatchStream {
+    stream::try_unfold(batches, |mut batches| async move {
+        Ok(batches.try_next().await?.map(|batch| (batch, batches)))
+    })
+    .boxed()
+}
