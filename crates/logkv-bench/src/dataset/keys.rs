@@ -12,16 +12,25 @@ pub const DIRECTORY_KEY_COUNT: u32 = 128;
 pub const MIN_KEY_SIZE_BYTES: usize = 11;
 const SHARED_PREFIX_BYTE: u8 = b'p';
 const DIRECTORY_SIZE_BYTES: usize = 8;
+const PART_SIZE_BYTES: usize = 4;
 const ONES: u64 = 0x0101_0101_0101_0101;
 
 pub enum KeySpace {
     /// Key 255 is the shared prefix, `0000001/7f-`, and random letters from `a` to `p`.
-    Generated { shared_prefix_bytes: usize, size_bytes: usize },
+    /// In a tenant that several generators divide, the shared prefix starts with `part` in hexadecimal.
+    Generated { shared_prefix_bytes: usize, size_bytes: usize, part: Option<u16> },
     /// The keys of a trace, sorted.
     Listed(Box<IndexSet<Box<str>, RandomState>>),
 }
 
 impl KeySpace {
+    /// `part` lengthens the shared prefix, and the keys only if they would be too short for it.
+    pub fn generate_keys(shared_prefix_bytes: usize, size_bytes: usize, part: Option<u16>) -> Self {
+        let shared_prefix_bytes = shared_prefix_bytes + part.map_or(0, |_| PART_SIZE_BYTES);
+        let size_bytes = size_bytes.max(shared_prefix_bytes + MIN_KEY_SIZE_BYTES);
+        Self::Generated { shared_prefix_bytes, size_bytes, part }
+    }
+
     /// Returns the space of the distinct `keys`, and the index of each of them.
     pub fn sort_keys(keys: impl IntoIterator<Item = Box<str>>) -> (Self, Vec<u32>) {
         let mut keys: Vec<(Box<str>, usize)> = keys.into_iter().zip(0..).collect();
@@ -33,10 +42,10 @@ impl KeySpace {
 
     pub fn get_key(&self, index: u32) -> String {
         match *self {
-            Self::Generated { shared_prefix_bytes, size_bytes } => {
+            Self::Generated { shared_prefix_bytes, size_bytes, part } => {
                 // A new allocation is seldom in the processor's cache, so the key is checked before the copy.
                 let mut key = SmallVec::<[u8; 64]>::from_elem(SHARED_PREFIX_BYTE, size_bytes);
-                write_path(index, &mut key[shared_prefix_bytes..]);
+                write_key(index, part, shared_prefix_bytes, &mut key);
                 str::from_utf8(&key).expect("a generated key is ASCII").into()
             }
             Self::Listed(ref keys) => keys[index as usize].as_ref().into(),
@@ -46,17 +55,25 @@ impl KeySpace {
     /// Returns `None` unless `key` is exactly the key of an index.
     pub fn find_index(&self, key: &str) -> Option<u32> {
         match self {
-            Self::Generated { shared_prefix_bytes, size_bytes } => {
-                let (prefix, path) = key.split_at_checked(*shared_prefix_bytes)?;
+            Self::Generated { shared_prefix_bytes, size_bytes, part } => {
+                let path = key.get(*shared_prefix_bytes..)?;
                 let directory = u32::from_str_radix(path.get(..7)?, 16).ok()?;
                 let offset = u32::from_str_radix(path.get(8..10)?, 16).ok()?;
                 let index = directory.checked_mul(DIRECTORY_KEY_COUNT)?.checked_add(offset)?;
-                let mut expected = SmallVec::<[u8; 64]>::from_elem(0, size_bytes - prefix.len());
-                write_path(index, &mut expected);
-                let has_prefix = prefix.bytes().all(|byte| byte == SHARED_PREFIX_BYTE);
-                (has_prefix && *expected == *path.as_bytes()).then_some(index)
+                let mut expected = SmallVec::<[u8; 64]>::from_elem(SHARED_PREFIX_BYTE, *size_bytes);
+                write_key(index, *part, *shared_prefix_bytes, &mut expected);
+                (*expected == *key.as_bytes()).then_some(index)
             }
             Self::Listed(keys) => keys.get_index_of(key).map(|index| index as u32),
+        }
+    }
+
+    /// Selects every key of this space, and none of another generator's part.
+    pub fn select_all(&self) -> Selection {
+        let Self::Generated { part: Some(part), .. } = self else { return Selection::ALL };
+        Selection {
+            selector: KeySelector::Prefix(format!("{part:04x}")),
+            keys: Selection::ALL.keys,
         }
     }
 
@@ -79,9 +96,12 @@ impl KeySpace {
     }
 }
 
-/// Fills `path`, the part of a generated key after the shared prefix.
-fn write_path(index: u32, path: &mut [u8]) {
-    let (name, suffix) = path.split_at_mut(MIN_KEY_SIZE_BYTES);
+/// Completes a generated `key`, which is filled with [`SHARED_PREFIX_BYTE`].
+fn write_key(index: u32, part: Option<u16>, shared_prefix_bytes: usize, key: &mut [u8]) {
+    if let Some(part) = part {
+        key[..PART_SIZE_BYTES].copy_from_slice(&encode_hex(part.into())[8 - PART_SIZE_BYTES..]);
+    }
+    let (name, suffix) = key[shared_prefix_bytes..].split_at_mut(MIN_KEY_SIZE_BYTES);
     name[..7].copy_from_slice(&encode_hex(index / DIRECTORY_KEY_COUNT)[1..]);
     name[8..10].copy_from_slice(&encode_hex(index % DIRECTORY_KEY_COUNT)[6..]);
     (name[7], name[10]) = (b'/', b'-');
@@ -110,7 +130,8 @@ fn encode_hex(bits: u32) -> [u8; 8] {
 mod tests {
     use super::*;
 
-    const KEYS: KeySpace = KeySpace::Generated { shared_prefix_bytes: 3, size_bytes: 48 };
+    const KEYS: KeySpace =
+        KeySpace::Generated { shared_prefix_bytes: 3, size_bytes: 48, part: None };
 
     #[test]
     fn keys_sort_by_index_and_parse_back() {
@@ -126,6 +147,15 @@ mod tests {
         let key = KEYS.get_key(300);
         for altered in [&key[..47], &format!("{}z", &key[..47]), "", "pppé000001/7f"] {
             assert_eq!(KEYS.find_index(altered), None);
+        }
+    }
+
+    #[test]
+    fn part_neither_selects_nor_parses_the_keys_of_another() {
+        let [own, other] = [10, 11].map(|part| KeySpace::generate_keys(3, 48, Some(part)));
+        for (key, expected) in [(own.get_key(7), Some(7)), (other.get_key(7), None)] {
+            assert_eq!((own.find_index(&key), key.len()), (expected, 48));
+            assert_eq!(own.select_all().selector.matches(key.as_bytes()), expected.is_some());
         }
     }
 

@@ -11,12 +11,11 @@ use rand::{Rng, SeedableRng};
 use rand_distr::weighted::WeightedAliasIndex;
 use rand_distr::{Distribution, Exp1, Zipf};
 
-use super::synthetic::create_key_space;
 use super::{Action, Scan, Schedule, Step, Value, Write};
 use crate::clock::convert_to_us;
 use crate::dataset::{DIRECTORY_KEY_COUNT, KeySpace, Selection, mix_bits};
 use crate::measurement::Metric;
-use crate::workload::{Data, KeyChoice, OperationGroup, OperationKind};
+use crate::workload::{KeyChoice, OperationGroup, OperationKind};
 
 /// A prime above every key count, so that multiplication by it permutes a tenant's keys.
 const KEY_STRIDE: u64 = 2_654_435_761;
@@ -32,15 +31,24 @@ pub struct KeyPopulation {
     oldest_key: AtomicU32,
     /// The most popular key.
     offset: u32,
+    /// Boxed, since only scans read it.
+    keys: Box<KeySpace>,
 }
 
 impl KeyPopulation {
-    pub fn new(key_count: u32, deleted_count: u32, skew: f64, random: &mut SmallRng) -> Self {
+    pub fn new(
+        keys: KeySpace,
+        key_count: u32,
+        deleted_count: u32,
+        skew: f64,
+        random: &mut SmallRng,
+    ) -> Self {
         Self {
             ranks: Zipf::new(key_count.into(), skew).expect("the workload is valid"),
             loaded_count: key_count,
             key_count: key_count.into(),
             oldest_key: deleted_count.into(),
+            keys: keys.into(),
             offset: random.random_range(0..key_count),
         }
     }
@@ -160,14 +168,12 @@ pub struct Arrivals {
     sources: Vec<Source>,
     /// By tenant.
     populations: Arc<[KeyPopulation]>,
-    keys: KeySpace,
     random: SmallRng,
 }
 
 impl Arrivals {
-    pub fn new(populations: Arc<[KeyPopulation]>, data: &Data, seed: u64) -> Self {
-        let (keys, random) = (create_key_space(data), SmallRng::seed_from_u64(seed));
-        Self { sources: Vec::new(), populations, keys, random }
+    pub fn new(populations: Arc<[KeyPopulation]>, seed: u64) -> Self {
+        Self { sources: Vec::new(), populations, random: SmallRng::seed_from_u64(seed) }
     }
 
     /// `rate_per_s` is this thread's part of the group's rate.
@@ -192,7 +198,7 @@ impl Arrivals {
     }
 
     fn draw_step(&mut self, source_index: usize) -> Option<Step> {
-        let Self { sources, populations, keys, .. } = self;
+        let Self { sources, populations, .. } = self;
         let Source { group, metric, tenants, next_us, random, .. } = &mut sources[source_index];
         let scheduled_us = *next_us as u64;
         let tenant = tenants.choose_tenant(scheduled_us, populations, random)?;
@@ -220,9 +226,12 @@ impl Arrivals {
             }
             OperationKind::Get => Action::Get { key, age_us },
             OperationKind::Scan | OperationKind::ReverseScan | OperationKind::BatchGet => {
-                let (selection, first_key) = select_rows(keys, population, key, key_count);
-                let selection =
-                    if group.keys == KeyChoice::First { Selection::ALL } else { selection };
+                let (selection, first_key) = select_rows(population, key, key_count);
+                let selection = if group.keys == KeyChoice::First {
+                    population.keys.select_all()
+                } else {
+                    selection
+                };
                 let is_reverse = group.kind == OperationKind::ReverseScan;
                 let scan = Box::new(Scan {
                     selection,
@@ -251,16 +260,11 @@ impl Arrivals {
 
 /// Returns a prefix and a start near `key` after which there are `row_count` rows even if a fifth
 /// of the keys are deleted, unless the tenant is too small.
-fn select_rows(
-    keys: &KeySpace,
-    population: &KeyPopulation,
-    key: u32,
-    row_count: u32,
-) -> (Selection, u32) {
-    let span = row_count + row_count / 4;
+fn select_rows(population: &KeyPopulation, key: u32, row_count: u32) -> (Selection, u32) {
+    let (keys, span) = (&population.keys, row_count + row_count / 4);
     let first_key = key.min(population.count_keys().saturating_sub(span));
     let fits_directory = first_key % DIRECTORY_KEY_COUNT + span <= DIRECTORY_KEY_COUNT;
-    (if fits_directory { keys.select_directory(first_key) } else { Selection::ALL }, first_key)
+    (if fits_directory { keys.select_directory(first_key) } else { keys.select_all() }, first_key)
 }
 
 impl Schedule for Arrivals {

@@ -4,9 +4,12 @@
 //! owner also sends all of its requests, unless the tenant is hot. Hot tenants have threads of their own,
 //! each of which sends requests of every hot tenant. So one tenant can use many threads, and its flood
 //! does not delay the other tenants in the generator.
+//!
+//! One machine cannot receive the responses of a large tenant, so several generators *divide* it. Each
+//! takes the keys under a prefix of its own, and treats them as a tenant, so its checks stay exact.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::Range;
 
 use crate::LoadArguments;
@@ -66,10 +69,19 @@ pub fn find_owner(owned_tenants: &[Range<u32>], tenant: u32) -> usize {
     owned_tenants.partition_point(|tenants| tenants.end <= tenant)
 }
 
-/// Returns the ranks of this generator's tenants. `weights` are by rank, and decrease.
-pub fn select_ranks(weights: &[f64], arguments: &LoadArguments) -> Vec<usize> {
-    balance_weights(weights, 0..weights.len(), arguments.generator_count.into())
-        .swap_remove(arguments.generator_index.into())
+/// Returns the increasing ranks of this generator's tenants, which include `divided_ranks`. `weights` are
+/// by rank, and decrease.
+pub fn select_ranks(
+    weights: &[f64],
+    divided_ranks: &BTreeSet<usize>,
+    arguments: &LoadArguments,
+) -> Vec<usize> {
+    let whole_ranks = (0..weights.len()).filter(|rank| !divided_ranks.contains(rank));
+    let mut ranks = balance_weights(weights, whole_ranks, arguments.generator_count.into())
+        .swap_remove(arguments.generator_index.into());
+    ranks.extend(divided_ranks);
+    ranks.sort_unstable();
+    ranks
 }
 
 /// Returns `--threads`, or its default for `rate_per_s`.

@@ -236,20 +236,37 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn moving_hot_tenant_is_spread_over_threads_that_no_other_tenant_uses() {
+    fn plan_moving_hot_tenant(options: &[&str]) -> Plan {
         let path =
             concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/uneven/moving_hot_tenant.toml");
-        let matches = LoadArguments::augment_args(clap::Command::new("bench")).get_matches_from([
-            "bench",
-            "--workload",
-            path,
-            "--threads=8",
-            "--multiple=0.01",
-        ]);
-        let arguments = LoadArguments::from_arg_matches(&matches).unwrap();
-        let mut workload = Workload::from_arguments(&arguments).unwrap();
-        let plan = Plan::build(&mut workload, &arguments, 1).unwrap();
+        let words = [&["bench", "--workload", path, "--threads=8", "--multiple=0.01"], options];
+        let command = LoadArguments::augment_args(clap::Command::new("bench"));
+        let arguments =
+            LoadArguments::from_arg_matches(&command.get_matches_from(words.concat())).unwrap();
+        Plan::build(&mut Workload::from_arguments(&arguments).unwrap(), &arguments, 1).unwrap()
+    }
+
+    #[test]
+    fn generators_divide_a_hot_tenant_into_disjoint_keys_and_equal_rates() {
+        let parts = ["--generator-index=0", "--generator-index=3"].map(|index| {
+            let options = [index, "--generator-count=4", "--start-time=2030-01-01T00:00:00Z"];
+            let (mut plan, mut steps) = (plan_moving_hot_tenant(&options), Vec::new());
+            for thread in &mut plan.threads {
+                thread.schedule.take_steps(12_000_000, &mut steps).unwrap();
+            }
+            steps.retain(|step| Some(step.metric) == plan.metric_names.find_metric("hot_get"));
+            // A quarter of 3,300 gets a second, for 3 s.
+            assert!((2200..2750).contains(&steps.len()), "{} gets", steps.len());
+            let tenant = &plan.tenants[steps[0].tenant as usize];
+            (tenant.name.clone(), tenant.keys.select_all())
+        });
+        assert_eq!(parts[0].0, parts[1].0);
+        assert_ne!(parts[0].1, parts[1].1);
+    }
+
+    #[test]
+    fn moving_hot_tenant_is_spread_over_threads_that_no_other_tenant_uses() {
+        let plan = plan_moving_hot_tenant(&[]);
         assert_eq!(plan.hot_threads, 3..8);
         let hot_get = plan.metric_names.find_metric("hot_get").unwrap();
         for (index, mut thread) in plan.threads.into_iter().enumerate() {

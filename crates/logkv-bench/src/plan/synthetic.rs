@@ -1,9 +1,11 @@
 //! Plans a workload file.
 
 use std::collections::BTreeSet;
+use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
 
+use foldhash::quality::FixedState;
 use logkv_client::KeySelector;
 use logkv_protocol::TenantHash;
 use rand::rngs::SmallRng;
@@ -26,6 +28,8 @@ const LOAD_TRANSACTION_BYTES: u32 = 64 << 10;
 const MAX_LOAD_TRANSACTION_KEYS: u32 = 256;
 /// The replays that each thread draws in advance and then repeats.
 const REPLAY_CYCLE_LENGTH: usize = 1024;
+/// Generators divide a tenant that has more than this fraction of one generator's traffic.
+const MAX_WHOLE_TENANT_SHARE: f64 = 0.125;
 /// The last hash of the first of 16 equal shards.
 const FIRST_SHARD_END: TenantHash = TenantHash(u64::MAX / 16);
 
@@ -36,8 +40,15 @@ struct Planner<'a> {
     seed: u64,
     /// Is in every tenant's name, so that a run finds no data of an earlier one with its seed.
     run_id: u32,
+    /// The same for the divided tenants, which all generators must name alike.
+    common_run_id: u32,
+    generator_index: u16,
+    generator_count: u16,
+    /// The tenants of which each generator takes a part.
+    divided_ranks: BTreeSet<usize>,
     /// Their sum is 1.
     weights: Vec<f64>,
+    /// Of this generator's part, if the tenant is divided.
     key_counts: Vec<u32>,
     is_sampled: Vec<bool>,
     /// The tenants that the workload singles out.
@@ -106,6 +117,10 @@ impl<'a> Planner<'a> {
             multiple: arguments.multiple,
             seed,
             run_id: rand::random(),
+            common_run_id: FixedState::default().hash_one(arguments.start_time) as u32,
+            generator_index: arguments.generator_index,
+            generator_count: arguments.generator_count,
+            divided_ranks: BTreeSet::new(),
             key_counts: divide_total(workload.data.key_count, &weights),
             is_sampled: super::sample_tenants(weights.len(), workload.history_tenant_count),
             named_ranks: list_named_ranks(workload),
@@ -114,6 +129,10 @@ impl<'a> Planner<'a> {
             replay_permits: replay_permits.collect(),
             metric_names,
         };
+        planner.divided_ranks = planner.list_divided_ranks();
+        for &rank in &planner.divided_ranks {
+            planner.key_counts[rank] /= u32::from(planner.generator_count);
+        }
         planner.key_counts.iter_mut().for_each(|count| *count = (*count).max(1));
         planner.watch_counts = (workload.watches.iter())
             .map(|group| {
@@ -122,6 +141,32 @@ impl<'a> Planner<'a> {
             })
             .collect();
         planner
+    }
+
+    /// A recorded history must be of a whole tenant, and so must a group of watches or replays that names one.
+    fn list_divided_ranks(&self) -> BTreeSet<usize> {
+        let (tenant_count, stream_ranks) = (self.weights.len(), list_stream_ranks(self.workload));
+        let max_weight = MAX_WHOLE_TENANT_SHARE / f64::from(self.generator_count);
+        (0..tenant_count)
+            .filter(|_| self.generator_count > 1)
+            .filter(|rank| self.weights[*rank] > max_weight || self.named_ranks.contains(rank))
+            .filter(|rank| !self.is_sampled[*rank] && !stream_ranks.contains(rank))
+            .collect()
+    }
+
+    /// Returns the fraction of the tenant's requests that its generator, or each of them, sends.
+    fn get_generator_share(&self, rank: usize) -> f64 {
+        if self.divided_ranks.contains(&rank) { 1.0 / f64::from(self.generator_count) } else { 1.0 }
+    }
+
+    /// Like [`Self::list_shares`], for this generator's parts of `ranks`.
+    fn list_own_shares(&self, choice: TenantChoice, ranks: &[usize]) -> Vec<f64> {
+        let shares = self.list_shares(choice, ranks.iter().copied());
+        shares
+            .iter()
+            .zip(ranks)
+            .map(|(share, rank)| share * self.get_generator_share(*rank))
+            .collect()
     }
 
     /// Returns the fraction of a group's traffic that each of `ranks` gets.
@@ -167,8 +212,10 @@ impl<'a> Planner<'a> {
         let groups = &self.workload.operations;
         let estimate_group = |group: &OperationGroup| {
             let share: f64 = match group.list_ranks(self.weights.len()).as_slice() {
-                [] => self.list_shares(group.tenants, ranks.iter().copied()).iter().sum(),
-                named => named.iter().any(|rank| ranks.binary_search(rank).is_ok()).into(),
+                [] => self.list_own_shares(group.tenants, ranks).iter().sum(),
+                named => (named.iter().filter(|rank| ranks.binary_search(rank).is_ok()))
+                    .map(|rank| self.get_generator_share(*rank))
+                    .fold(0.0, f64::max),
             };
             let factor = self.multiple * group.burst.map_or(1.0, |burst| burst.factor);
             group.rate_per_s * factor * share * self.estimate_cost(group)
@@ -186,7 +233,7 @@ impl<'a> Planner<'a> {
 
     /// A tenant is hot if the workload singles it out, or if it has more than one thread's share.
     fn plan_layout(&self, arguments: &LoadArguments) -> Layout {
-        let ranks = layout::select_ranks(&self.weights, arguments);
+        let ranks = layout::select_ranks(&self.weights, &self.divided_ranks, arguments);
         let rate_per_s = self.estimate_rate(&ranks);
         let thread_rate_per_s = rate_per_s / layout::count_threads(rate_per_s, arguments) as f64;
         let (mut hot, mut others): (Vec<_>, Vec<_>) =
@@ -229,24 +276,30 @@ impl<'a> Planner<'a> {
         let ranks = table.layout.get_ranks(tenants);
         let find_tenant =
             |rank| Some(tenants.start + ranks.iter().position(|&other| other == rank)? as u32);
-        let mut arrivals = Arrivals::new(table.populations.clone(), &self.workload.data, seed);
+        let mut arrivals = Arrivals::new(table.populations.clone(), seed);
         for group in &self.workload.operations {
-            let (share, source) = match group.list_ranks(self.weights.len()).as_slice() {
-                [] => {
-                    let shares = self.list_shares(group.tenants, ranks.iter().copied());
-                    (shares.iter().sum(), TenantSource::from_weights(tenants.start, shares))
-                }
-                named_ranks => {
-                    let tenants = named_ranks.iter().copied().map(find_tenant).collect();
-                    let period_us =
-                        group.rotation.map_or(u64::MAX, |rotation| convert_to_us(rotation.period));
-                    (1.0, Some(TenantSource::Rotating { tenants, period_us }))
+            let metric = self.metric_names.find_metric(group.get_name()).expect("it is registered");
+            let mut add_source = |share: f64, source: Option<TenantSource>| {
+                if let Some(source) = source.filter(TenantSource::has_tenants) {
+                    let rate_per_s = group.rate_per_s * self.multiple * fraction * share;
+                    arrivals.add_group(group, metric, rate_per_s, source);
                 }
             };
-            let metric = self.metric_names.find_metric(group.get_name()).expect("it is registered");
-            if let Some(source) = source.filter(TenantSource::has_tenants) {
-                let rate_per_s = group.rate_per_s * self.multiple * fraction * share;
-                arrivals.add_group(group, metric, rate_per_s, source);
+            let named_ranks = group.list_ranks(self.weights.len());
+            if named_ranks.is_empty() {
+                let shares = self.list_own_shares(group.tenants, ranks);
+                add_source(shares.iter().sum(), TenantSource::from_weights(tenants.start, shares));
+            }
+            let period_us =
+                group.rotation.map_or(u64::MAX, |rotation| convert_to_us(rotation.period));
+            // A source has one rate, and a rotation may have both divided and whole tenants.
+            for (is_divided, share) in [(true, 1.0 / f64::from(self.generator_count)), (false, 1.0)]
+            {
+                let find_in_source = |rank: &usize| {
+                    find_tenant(*rank).filter(|_| self.divided_ranks.contains(rank) == is_divided)
+                };
+                let tenants = named_ranks.iter().map(find_in_source).collect();
+                add_source(share, Some(TenantSource::Rotating { tenants, period_us }));
             }
         }
         arrivals
@@ -255,17 +308,31 @@ impl<'a> Planner<'a> {
     fn create_population(&self, rank: usize) -> KeyPopulation {
         let (data, key_count) = (&self.workload.data, self.key_counts[rank]);
         let random = &mut SmallRng::seed_from_u64(super::compute_salt(self.seed, rank));
-        KeyPopulation::new(key_count, count_deleted(data, key_count), data.key_skew, random)
+        KeyPopulation::new(
+            self.create_key_space(rank),
+            key_count,
+            count_deleted(data, key_count),
+            data.key_skew,
+            random,
+        )
     }
 
     fn format_name(&self, rank: usize) -> String {
-        format!("t{:08x}-{rank}", self.run_id)
+        let run_id =
+            if self.divided_ranks.contains(&rank) { self.common_run_id } else { self.run_id };
+        format!("t{run_id:08x}-{rank}")
+    }
+
+    fn create_key_space(&self, rank: usize) -> KeySpace {
+        let Data { shared_prefix_bytes, key_size_bytes, .. } = self.workload.data;
+        let part = self.divided_ranks.contains(&rank).then_some(self.generator_index);
+        KeySpace::generate_keys(shared_prefix_bytes, key_size_bytes, part)
     }
 
     fn create_tenant(&self, rank: usize) -> Tenant {
         Tenant {
             name: self.format_name(rank),
-            keys: create_key_space(&self.workload.data),
+            keys: self.create_key_space(rank),
             salt: super::compute_salt(self.seed, rank),
             activity: match self.named_ranks.contains(&rank) {
                 true => Activity::Hot,
@@ -326,7 +393,7 @@ impl<'a> Planner<'a> {
     ) -> Vec<ReplayLoop> {
         let mut loops = Vec::new();
         for (group, (permits, count)) in self.workload.replays.iter().zip(&self.replay_permits) {
-            let shares = self.list_shares(group.tenants, ranks.iter().copied());
+            let shares = self.list_own_shares(group.tenants, ranks);
             let Ok(indexes) = WeightedAliasIndex::new(shares) else { continue };
             let mut plan_replay = |_| {
                 let index = indexes.sample(random);
@@ -350,9 +417,9 @@ impl<'a> Planner<'a> {
 
     fn select_keys(&self, kind: SelectorKind, rank: usize, random: &mut SmallRng) -> Selection {
         let key = random.random_range(0..self.key_counts[rank]);
-        let keys = create_key_space(&self.workload.data);
+        let keys = self.create_key_space(rank);
         match kind {
-            SelectorKind::Tenant => Selection::ALL,
+            SelectorKind::Tenant => keys.select_all(),
             SelectorKind::Directory => keys.select_directory(key),
             SelectorKind::Key => keys.select_key(key),
             SelectorKind::Idle => {
@@ -362,16 +429,17 @@ impl<'a> Planner<'a> {
     }
 }
 
-pub fn create_key_space(data: &Data) -> KeySpace {
-    let Data { shared_prefix_bytes, key_size_bytes, .. } = *data;
-    KeySpace::Generated { shared_prefix_bytes, size_bytes: key_size_bytes }
+/// Returns the tenants that a group of watches or replays singles out.
+fn list_stream_ranks(workload: &Workload) -> BTreeSet<usize> {
+    (workload.watches.iter().map(|group| group.tenants))
+        .chain(workload.replays.iter().map(|group| group.tenants))
+        .filter_map(|choice| choice.get_rank(workload.data.tenant_count as usize))
+        .collect()
 }
 
 fn list_named_ranks(workload: &Workload) -> BTreeSet<usize> {
     let tenant_count = workload.data.tenant_count as usize;
-    (workload.watches.iter().map(|group| group.tenants))
-        .chain(workload.replays.iter().map(|group| group.tenants))
-        .filter_map(|choice| choice.get_rank(tenant_count))
+    (list_stream_ranks(workload).into_iter())
         .chain(workload.operations.iter().flat_map(|group| group.list_ranks(tenant_count)))
         .chain(workload.data.largest_tenant_share.map(|_| 0))
         .collect()

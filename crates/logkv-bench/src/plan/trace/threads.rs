@@ -60,7 +60,7 @@ pub fn plan_layout(
     };
     let mut sets = [(); 2].map(|()| TenantSet { ranks: Vec::new(), rate_per_s: 0.0 });
     let mut set_indexes = vec![None; ranking.len()];
-    for rank in layout::select_ranks(&weights, arguments) {
+    for rank in layout::select_ranks(&weights, &<_>::default(), arguments) {
         let index = usize::from(tenant_rates[ranking[rank]] > hot_rate_per_s);
         sets[index].ranks.push(rank);
         set_indexes[ranking[rank]] = Some(index);
