@@ -92,6 +92,8 @@ impl ShardIndex {
         let key_limit = MAX_TAIL_KEYS_PER_PAGE.min(self.context.config.page_work_limit);
         let view = {
             let contents = self.read_partition(query.tenant).await;
+            let view = contents.get_view()?;
+            let has_all_later_versions = view.manifest.get_watermark() <= at;
             let (start, direction) = (query.clamp_start(), query.direction);
             let keys = contents.tail.iterate_keys(query.tenant, &start, direction);
             let is_selected = |key: &&[u8]| {
@@ -103,12 +105,24 @@ impl ShardIndex {
                     tail_end = Some(direction.get_boundary_before(key.to_vec()));
                     break;
                 }
-                let version =
-                    contents.tail.find_version(&self.create_row_key(query.tenant, key), at);
-                live_row_count -= usize::from(matches!(version, Some((_, Some(_)))));
+                let row_key = self.create_row_key(query.tenant, key);
+                let (version, next_txid) = contents.tail.find_versions_around(&row_key, at);
+                // A key whose next version is a delete is probably live in a layer. A queue's head has
+                // thousands of those, whose deletes are not committed yet.
+                let is_live = match &version {
+                    Some((_, value)) => value.is_some(),
+                    None => {
+                        has_all_later_versions
+                            && matches!(
+                                contents.tail.find_version(&row_key, next_txid),
+                                Some((_, None))
+                            )
+                    }
+                };
+                live_row_count -= usize::from(is_live);
                 tail_rows.extend(version.map(|version| (key.to_vec(), version)));
             }
-            contents.get_view()?
+            view
         };
         let window = view.load_window(&self.context, at).await?;
         Ok(Snapshot { window, tail_rows, tail_end, at })

@@ -262,7 +262,8 @@ impl ShardIndex {
         };
         let txid = deletes.max_txid.max(view.manifest.get_image_txid());
         let is_unfinished = direction == Direction::Forward && matches!(step, Step::Pause(_));
-        let range = DeadRange { end: SortKey::new(tenant, high), txid, is_unfinished };
+        let range =
+            DeadRange { end: SortKey::new(tenant, high), txid, min_txid: txid, is_unfinished };
         contents.tail.record_dead_range(tenant, low, range, view.manifest.get_watermark());
     }
 }

@@ -19,12 +19,17 @@ const MAX_RANGE_COUNT: usize = 1024;
 /// One deleted key in this many is sampled, so a scan crosses about this many before a dead range.
 const DELETES_PER_SAMPLE: u64 = 1024;
 const MAX_SAMPLE_COUNT: usize = 256;
+/// A joined range is at least this many times as old as the span of its parts' txids. So a scan of the
+/// past crosses deletes in proportion to its age, and a queue needs a logarithmic number of ranges.
+const MIN_AGE_PER_SPAN: u64 = 4;
 
 #[derive(Clone)]
 pub(crate) struct DeadRange {
     /// Exclusive.
     pub end: SortKey,
     pub txid: Txid,
+    /// The lowest `txid` of the ranges that were joined into this one.
+    pub min_txid: Txid,
     /// Whether a forward scan stopped at its work limit, so that more deletes probably follow.
     pub is_unfinished: bool,
 }
@@ -79,17 +84,18 @@ impl DeadRanges {
     fn find_span_above(&self, position: &SortKey, at: Txid) -> LiveSpan {
         let first =
             self.ranges.range::<SortKey, _>(..=position).next_back().map(|(_, range)| range);
-        let first = first.filter(|range| *position <= range.end && range.txid <= at);
-        let find_next =
-            |range: &&DeadRange| self.ranges.get(&range.end).filter(|next| next.txid <= at);
-        let skipped = std::iter::successors(first, find_next).last();
-        let position = skipped.map_or(position, |range| &range.end);
-        let mut later =
-            self.ranges.range::<SortKey, _>((Bound::Excluded(position), Bound::Unbounded));
+        let mut skipped = first.filter(|range| *position <= range.end && range.txid <= at);
+        let later = self.ranges.range::<SortKey, _>((Bound::Excluded(position), Bound::Unbounded));
+        let mut later = later.take_while(|(_, range)| range.txid <= at).peekable();
+        while let Some(previous) = skipped
+            && let Some((_, range)) = later.next_if(|(start, _)| **start == previous.end)
+        {
+            skipped = Some(range);
+        }
         LiveSpan {
             start: skipped.map(|range| range.end.clone()),
             is_unfinished: skipped.is_some_and(|range| range.is_unfinished),
-            end: later.next().filter(|(_, range)| range.txid <= at).map(|(start, _)| start.clone()),
+            end: later.next().map(|(start, _)| start.clone()),
         }
     }
 
@@ -129,8 +135,8 @@ impl DeadRanges {
 
     /// Records the keys from `start` to `end`, or to the next range, unless `start` is in one.
     ///
-    /// Neighbors are joined once both are at or below `joined_txid`. Joining them at once would make
-    /// the whole range useless to a concurrent scan at a slightly lower txid.
+    /// Neighbors are joined once both are old, counted from `joined_txid`. Joining them at once would make
+    /// the whole range useless to a scan at a lower txid.
     pub fn insert_range(&mut self, start: SortKey, range: DeadRange, joined_txid: Txid) {
         let next_start =
             self.ranges.range::<SortKey, _>(&start..).next().map(|(next_start, _)| next_start);
@@ -139,7 +145,16 @@ impl DeadRanges {
         if start < end && self.find_range(&start).is_none() {
             self.ranges.insert(start, DeadRange { end, ..range });
         }
-        self.join_ranges(if self.ranges.len() > MAX_RANGE_COUNT { Txid::MAX } else { joined_txid });
+        let is_old = |min_txid: Txid, txid: Txid, now: Txid| {
+            txid.0 + (txid.0 - min_txid.0) * MIN_AGE_PER_SPAN <= now.0
+        };
+        self.join_ranges(|min_txid, txid| is_old(min_txid, txid, joined_txid));
+        if self.ranges.len() > MAX_RANGE_COUNT {
+            self.join_ranges(|min_txid, txid| is_old(min_txid, txid, range.txid));
+        }
+        if self.ranges.len() > MAX_RANGE_COUNT {
+            self.join_ranges(|_, _| true);
+        }
         while self.ranges.len() > MAX_RANGE_COUNT {
             let oldest = self
                 .ranges
@@ -150,13 +165,18 @@ impl DeadRanges {
         }
     }
 
-    fn join_ranges(&mut self, joined_txid: Txid) {
+    /// Joins the neighbors for whose common `min_txid` and `txid` `should_join` holds.
+    fn join_ranges(&mut self, should_join: impl Fn(Txid, Txid) -> bool) {
         let mut previous: Option<&mut DeadRange> = None;
         for (start, range) in &mut self.ranges {
             match &mut previous {
                 Some(previous)
-                    if previous.end == *start && previous.txid.max(range.txid) <= joined_txid =>
+                    if should_join(
+                        previous.min_txid.min(range.min_txid),
+                        previous.txid.max(range.txid),
+                    ) && previous.end == *start =>
                 {
+                    previous.min_txid = previous.min_txid.min(range.min_txid);
                     previous.is_unfinished = range.is_unfinished;
                     (previous.end, previous.txid) =
                         (std::mem::take(&mut range.end), previous.txid.max(range.txid));
@@ -178,11 +198,38 @@ impl DeadRanges {
         successor.replace_suffix(position.len(), &[0]);
         self.ranges.remove(&start);
         if start < position {
-            self.ranges
-                .insert(start, DeadRange { end: position, txid: range.txid, is_unfinished: false });
+            self.ranges.insert(start, DeadRange { end: position, is_unfinished: false, ..range });
         }
         if successor < range.end && self.ranges.len() < MAX_RANGE_COUNT {
             self.ranges.insert(successor, range);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use logkv_protocol::TenantHash;
+
+    use super::*;
+
+    #[test]
+    fn scan_of_a_queue_in_the_past_crosses_deletes_in_proportion_to_its_age() {
+        let (tenant, mut ranges) =
+            (Tenant { hash: TenantHash(1), name: "acme" }, DeadRanges::default());
+        let create_key = |index: u64| SortKey::new(tenant, &index.to_be_bytes());
+        // Transaction N deletes key N - 1.
+        for txid in (1..=10_000).map(Txid) {
+            let range =
+                DeadRange { end: create_key(txid.0), txid, min_txid: txid, is_unfinished: false };
+            ranges.insert_range(create_key(txid.0 - 1), range, txid);
+        }
+        assert!(ranges.ranges.len() < 100, "{} ranges", ranges.ranges.len());
+        for age in [0, 10, 100, 1000, 5000] {
+            let span =
+                ranges.find_live_span(tenant, &[0; 8], Direction::Forward, Txid(10_000 - age));
+            let expected =
+                create_key(10_000 - age - age / MIN_AGE_PER_SPAN)..=create_key(10_000 - age);
+            assert!(span.start.is_some_and(|start| expected.contains(&start)), "age {age}");
         }
     }
 }
