@@ -147,23 +147,28 @@ impl Subscribers {
             update_count += 1;
         }
         flush_batches(sink, &mut batches);
+        let mut copied_index = None;
         for (index, watch_id) in queued {
+            let Some(Subscriber { queue, .. }) = self.by_id.get(&watch_id) else { continue };
             let v1::WatchUpdate { outcome, other_watch_ids, .. } = &mut updates[index];
+            if let Some(Outcome::Batch(batch)) = outcome
+                && !queue.is_empty()
+                && copied_index.replace(index) != Some(index)
+            {
+                copy_out_of_message(batch);
+            }
             let outcome = if other_watch_ids.is_empty() { outcome.take() } else { outcome.clone() };
-            self.queue_outcome(watch_id, outcome);
+            queue.unbounded_send(convert_outcome(outcome)).ok();
         }
         update_count
     }
+}
 
-    fn queue_outcome(&self, watch_id: u64, outcome: Option<Outcome>) {
-        let Some(Subscriber { queue, .. }) = self.by_id.get(&watch_id) else { return };
-        let result = match outcome {
-            Some(Outcome::Batch(batch)) if queue.is_empty() => Ok(batch),
-            Some(Outcome::Batch(batch)) => Ok(copy_out_of_message(batch)),
-            Some(Outcome::Error(error)) => Err(error.into()),
-            None => Err(Error::unavailable("the watch update has no outcome")),
-        };
-        queue.unbounded_send(result).ok();
+fn convert_outcome(outcome: Option<Outcome>) -> Result<v1::ChangeBatch> {
+    match outcome {
+        Some(Outcome::Batch(batch)) => Ok(batch),
+        Some(Outcome::Error(error)) => Err(error.into()),
+        None => Err(Error::unavailable("the watch update has no outcome")),
     }
 }
 
@@ -172,14 +177,42 @@ fn flush_batches(sink: Option<Arc<dyn WatchSink>>, batches: &mut Vec<(u64, &v1::
     batches.clear();
 }
 
-/// Values are slices of their message, which holds the updates of other watches too. A watch that
-/// is behind gets copies, so that its queue retains no more memory than its credit.
-fn copy_out_of_message(mut batch: v1::ChangeBatch) -> v1::ChangeBatch {
+/// Values are slices of their message, which holds the updates of other watches too. The watches that
+/// are behind share one copy, so that a queue retains no more memory than its credit.
+fn copy_out_of_message(batch: &mut v1::ChangeBatch) {
     for transaction in &mut batch.transactions {
         let values = transaction.changes.iter_mut().filter_map(|change| change.value.as_mut());
         for bytes in values.chain([&mut transaction.request_id]) {
             *bytes = Bytes::copy_from_slice(bytes);
         }
     }
-    batch
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::StreamExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn watches_that_are_behind_share_one_copy_of_a_value() {
+        let (mut subscribers, value) = (Subscribers::default(), Bytes::from(vec![1; 1000]));
+        let queues = [0, 1].map(|watch_id| {
+            let (sender, receiver) = futures::channel::mpsc::unbounded();
+            subscribers.add_watch(watch_id, sender).unwrap();
+            receiver
+        });
+        let changes = vec![v1::Mutation { value: Some(value.clone()), ..Default::default() }];
+        let transactions = vec![v1::Transaction { changes, ..Default::default() }];
+        let outcome = Some(Outcome::Batch(v1::ChangeBatch { transactions, ..Default::default() }));
+        let update = v1::WatchUpdate { watch_id: 0, outcome, other_watch_ids: vec![1] };
+        subscribers.deliver_updates(&mut [update.clone(), update], |_, _| {});
+        let mut copies = Vec::new();
+        for queue in queues {
+            let batch = queue.skip(1).next().await.unwrap().unwrap();
+            copies.extend(batch.transactions[0].changes[0].value.clone());
+        }
+        assert_eq!((&copies[0], copies[0].as_ptr()), (&value, copies[1].as_ptr()));
+        assert_ne!(copies[0].as_ptr(), value.as_ptr());
+    }
 }
