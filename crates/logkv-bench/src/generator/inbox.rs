@@ -10,6 +10,11 @@ use parking_lot::MutexGuard;
 use super::state::{ThreadHandle, ThreadState};
 use crate::verifier::Observation;
 
+pub enum Message {
+    Observations(Vec<Observation>),
+    Update(Box<dyn FnOnce(&mut ThreadState) + Send>),
+}
+
 /// Builds one message, which is sent when it is dropped.
 pub struct StreamOutput<'a> {
     thread: &'a ThreadHandle,
@@ -26,21 +31,31 @@ impl<'a> StreamOutput<'a> {
 
     /// Locks the state for a rare change, after the observations so far.
     pub fn lock_state(&mut self) -> MutexGuard<'a, ThreadState> {
-        self.send_message();
+        self.send_observations();
         self.thread.lock_state()
     }
 
-    fn send_message(&mut self) {
+    /// Makes the generator thread call `update`, after the observations so far.
+    pub fn queue_update(&mut self, update: impl FnOnce(&mut ThreadState) + Send + 'static) {
+        self.send_observations();
+        self.send_message(Message::Update(Box::new(update)));
+    }
+
+    fn send_observations(&mut self) {
         self.thread.visible_txid.fetch_max(self.visible_txid, Ordering::AcqRel);
-        self.thread
-            .inbox
-            .send(std::mem::take(&mut self.observations))
-            .expect("the handle owns the receiver");
+        let observations = std::mem::take(&mut self.observations);
+        if !observations.is_empty() {
+            self.send_message(Message::Observations(observations));
+        }
+    }
+
+    fn send_message(&self, message: Message) {
+        self.thread.inbox.send(message).expect("the handle owns the receiver");
     }
 }
 
 impl Drop for StreamOutput<'_> {
     fn drop(&mut self) {
-        self.send_message();
+        self.send_observations();
     }
 }

@@ -17,6 +17,7 @@ use rand::rngs::SmallRng;
 use smallvec::SmallVec;
 
 use super::frontier::Frontier;
+use super::inbox::Message;
 use super::scans::ScanProgress;
 use super::{Recorder, Settings, Shared};
 use crate::clock::Clock;
@@ -24,7 +25,7 @@ use crate::dataset::{Tenant, ValueEncoder, ValueId, ValueSizes};
 use crate::history::HistorySender;
 use crate::measurement::Metric;
 use crate::plan::{Step, Write};
-use crate::verifier::{Observation, Peers, Verifier, Version};
+use crate::verifier::{Peers, Verifier, Version};
 
 /// An operation, which may take several requests.
 #[derive(Clone, Copy)]
@@ -108,13 +109,13 @@ pub struct ThreadState {
     published_violation_count: u64,
 }
 
-/// Besides its own thread, only a stream that starts or ends locks the state.
+/// Besides its own thread, only a stream that is created or ends locks the state.
 pub struct ThreadHandle {
     state: Mutex<ThreadState>,
     /// See [`Shared::visible_txid`].
     pub visible_txid: Arc<AtomicU64>,
-    pub inbox: Sender<Vec<Observation>>,
-    messages: Mutex<Receiver<Vec<Observation>>>,
+    pub inbox: Sender<Message>,
+    messages: Mutex<Receiver<Message>>,
 }
 
 impl ThreadHandle {
@@ -132,8 +133,13 @@ impl ThreadHandle {
     pub fn lock_state(&self) -> MutexGuard<'_, ThreadState> {
         let mut state = self.state.lock();
         state.apply_responses();
-        for observations in self.messages.lock().try_iter() {
-            state.verifier.add_observations(observations);
+        for message in self.messages.lock().try_iter() {
+            match message {
+                Message::Observations(observations) => {
+                    state.verifier.add_observations(observations)
+                }
+                Message::Update(update) => update(&mut state),
+            }
         }
         state
     }

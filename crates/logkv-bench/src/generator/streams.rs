@@ -46,11 +46,15 @@ impl StreamRunner {
 
     /// Runs a watch or a replay from `scheduled_us` until it ends. Returns whether it succeeded.
     pub async fn run_stream(&self, plan: StreamPlan, scheduled_us: u64) -> bool {
-        if scheduled_us > self.clock.get_time_us() {
-            self.clock.sleep_until(scheduled_us).await;
+        // A subscription is created under the thread's lock, and tens of thousands of watches may be
+        // scheduled together. Only one that starts in the past depends on the state at that time.
+        if plan.age_us.is_some() || plan.replay_metric.is_some() {
+            self.wait_until(scheduled_us).await;
         }
         let resume_us = plan.resume_us;
         let mut subscription = Box::new(Subscription::new(self.thread.clone(), plan, scheduled_us));
+        self.wait_until(scheduled_us).await;
+        subscription.record_invocation();
         let mut result = None;
         for close_us in [resume_us, None] {
             (subscription, result) = self.receive_batches(subscription, close_us).await;
@@ -64,6 +68,12 @@ impl StreamRunner {
         let error = result.and_then(Result::err);
         subscription.finish_stream(error.as_ref());
         error.is_none()
+    }
+
+    async fn wait_until(&self, time_us: u64) {
+        if time_us > self.clock.get_time_us() {
+            self.clock.sleep_until(time_us).await;
+        }
     }
 
     /// Opens the stream, and returns how it ended, or `None` after closing it at the offset `close_us`.

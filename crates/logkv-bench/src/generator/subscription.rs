@@ -1,6 +1,7 @@
 //! Checks what one watch or replay delivers.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -55,11 +56,6 @@ impl Subscription {
         // A replay without an age starts where the model does.
         let after_txid = (plan.age_us.map(|age_us| state.frontier.find_txid(scheduled_us, age_us)))
             .or((!is_watch).then_some(state.frontier.initial_txid));
-        let tenant = &state.tenants[plan.tenant as usize];
-        let record = tenant.is_sampled.then(|| {
-            let name = format!("{cursor}-{now_us}");
-            Box::new(history::begin_stream(tenant, &plan, name, after_txid, now_us))
-        });
         let catch_up_txid = is_watch.then(|| find_catch_up_txid(&state, &plan, after_txid));
         let visible_txid = state.frontier.visible_txid;
         let is_awaited = plan.consume_per_s.is_none();
@@ -80,8 +76,18 @@ impl Subscription {
             catch_up_txid,
             is_awaited,
             size_bytes: 0,
-            record,
+            record: None,
         }
+    }
+
+    /// Must precede the first request.
+    pub fn record_invocation(&mut self) {
+        let (tenant, now_us) = (&self.tenants[self.plan.tenant as usize], self.clock.get_time_us());
+        self.visible_txid = self.visible_txid.max(self.thread.visible_txid.load(Ordering::Acquire));
+        self.record = tenant.is_sampled.then(|| {
+            let name = format!("{}-{now_us}", self.cursor);
+            Box::new(history::begin_stream(tenant, &self.plan, name, self.after_txid, now_us))
+        });
     }
 
     /// Makes the next connection continue where this one is, and catch up again.
@@ -202,7 +208,7 @@ impl Subscription {
         let mut events = events.iter();
         let mut position_txid = match self.position_txid {
             Some(txid) => txid,
-            None => self.start_stream(&mut output.lock_state(), batch, now_us),
+            None => self.start_stream(output, batch, now_us),
         };
         for transaction in &batch.transactions {
             if transaction.txid <= position_txid {
@@ -243,40 +249,44 @@ impl Subscription {
             output.visible_txid = output.visible_txid.max(txid);
         }
         if self.catch_up_txid.take_if(|catch_up_txid| *catch_up_txid <= txid).is_some() {
-            self.finish_catch_up(&mut output.lock_state(), now_us);
+            self.finish_catch_up(output, now_us);
         }
     }
 
     /// Handles the first batch, and returns the txid after which the stream starts.
     fn start_stream(
-        &mut self,
-        state: &mut ThreadState,
+        &self,
+        output: &mut StreamOutput<'_>,
         batch: &v1::ChangeBatch,
         now_us: u64,
     ) -> u64 {
         let txid = self.after_txid.unwrap_or(batch.resume_txid);
-        state.verifier.add_observation(Observation::Start { cursor: self.cursor, txid });
+        output.observations.push(Observation::Start { cursor: self.cursor, txid });
         // A replay ends at the latest txid, and a watch without `after_txid` starts there.
         let latest_txid = batch.through_txid.or(self.after_txid.is_none().then_some(txid));
         if let Some(latest_txid) = latest_txid {
-            let snapshot = Snapshot::Latest { min_txid: self.visible_txid };
-            state.check_snapshot(self.plan.tenant, snapshot, latest_txid);
+            let (tenant, snapshot) =
+                (self.plan.tenant, Snapshot::Latest { min_txid: self.visible_txid });
+            output.queue_update(move |state| state.check_snapshot(tenant, snapshot, latest_txid));
         }
         if self.plan.replay_metric.is_none() {
-            self.record_success(state, Metric::WATCH_OPEN, now_us);
+            output.queue_update(self.create_success_update(Metric::WATCH_OPEN, now_us));
         }
         txid
     }
 
-    fn finish_catch_up(&mut self, state: &mut ThreadState, now_us: u64) {
-        self.stop_awaiting(state);
+    fn finish_catch_up(&mut self, output: &mut StreamOutput<'_>, now_us: u64) {
         if self.plan.consume_per_s.is_some() {
             return;
         }
-        let cursor = &mut state.verifier.cursors[self.cursor as usize];
-        cursor.live_since_us = cursor.live_since_us.min(now_us);
+        let (cursor, was_awaited) = (self.cursor as usize, std::mem::take(&mut self.is_awaited));
+        output.queue_update(move |state| {
+            state.awaited_stream_count -= usize::from(was_awaited);
+            let cursor = &mut state.verifier.cursors[cursor];
+            cursor.live_since_us = cursor.live_since_us.min(now_us);
+        });
         if self.after_txid.is_some() {
-            self.record_success(state, Metric::WATCH_CATCH_UP, now_us);
+            output.queue_update(self.create_success_update(Metric::WATCH_CATCH_UP, now_us));
         }
     }
 
@@ -285,7 +295,7 @@ impl Subscription {
         let state = &mut *thread.lock_state();
         let metric = self.plan.replay_metric.unwrap_or(Metric::WATCH_OPEN);
         match error {
-            None => self.record_success(state, metric, state.clock.get_time_us()),
+            None => self.create_success_update(metric, state.clock.get_time_us())(state),
             Some(error) => {
                 let origin =
                     state.recorder.create_origin(metric, self.plan.tenant, self.scheduled_us);
@@ -298,10 +308,17 @@ impl Subscription {
         }
     }
 
-    fn record_success(&self, state: &mut ThreadState, metric: Metric, now_us: u64) {
-        let origin = state.recorder.create_origin(metric, self.plan.tenant, self.scheduled_us);
-        let latency_us = now_us.saturating_sub(self.scheduled_us);
-        state.recorder.timeline.record_success(origin, latency_us, self.size_bytes);
+    fn create_success_update(
+        &self,
+        metric: Metric,
+        now_us: u64,
+    ) -> impl FnOnce(&mut ThreadState) + use<> {
+        let (tenant, &Self { scheduled_us, size_bytes, .. }) = (self.plan.tenant, self);
+        move |state| {
+            let origin = state.recorder.create_origin(metric, tenant, scheduled_us);
+            let latency_us = now_us.saturating_sub(scheduled_us);
+            state.recorder.timeline.record_success(origin, latency_us, size_bytes);
+        }
     }
 
     fn stop_awaiting(&mut self, state: &mut ThreadState) {
@@ -313,7 +330,7 @@ impl Drop for Subscription {
     fn drop(&mut self) {
         let thread = self.thread.clone();
         let state = &mut *thread.lock_state();
-        if self.is_awaited {
+        if self.is_awaited && self.scheduled_us <= state.clock.get_time_us() {
             let metric = self.plan.replay_metric.unwrap_or(Metric::WATCH_CATCH_UP);
             let origin = state.recorder.create_origin(metric, self.plan.tenant, self.scheduled_us);
             state.recorder.timeline.record_failure(origin, "timeout");
