@@ -27,7 +27,7 @@ use super::streams::{BatchSenders, StreamEvent, TrafficMeter, split_stream};
 use super::throttle::Throttle;
 use super::{PendingRequest, RECONNECT_TICK_COUNT, TICK_INTERVAL};
 use crate::retry;
-use crate::routing::{Node, Router};
+use crate::routing::{Node, Router, UnansweredBatches, is_latest_read};
 use crate::transport::Channel;
 
 /// The silence after which a request moves to another node. It doubles with each move, so that a
@@ -48,6 +48,7 @@ pub(super) struct Driver {
     /// Since when the connection has not taken all of `unsent`.
     blocked_instant: Option<Instant>,
     in_flight: InFlightRequests,
+    unanswered_batches: UnansweredBatches,
     throttle: Throttle,
     unary_calls: FuturesUnordered<BoxFuture<'static, v1::Response>>,
     /// The ticks since the last response, counted only while one is expected.
@@ -74,6 +75,7 @@ impl Driver {
             unsent: VecDeque::new(),
             blocked_instant: None,
             in_flight: InFlightRequests::default(),
+            unanswered_batches: UnansweredBatches::default(),
             throttle: Throttle::new(&router.environment),
             unary_calls: FuturesUnordered::new(),
             silent_tick_count: 0,
@@ -110,6 +112,8 @@ impl Driver {
     /// Returns `Ok` when the driver has been released.
     async fn run_connection(&mut self) -> Result<()> {
         self.silent_tick_count = 0;
+        let now = self.router.environment.get_instant();
+        self.unanswered_batches.record_connection(&self.node.read_delay, now);
         let mut open = pin!(PipelineStream::open(self.router.connector.clone(), self.node.clone()));
         let stream = loop {
             match self.router.environment.timeout(self.router.get_tick_interval(), &mut open).await
@@ -235,7 +239,8 @@ impl Driver {
     fn fill_batch(&mut self, batch: &mut Vec<u8>, channel: &Channel) -> v1::RequestBatch {
         let now = self.router.environment.get_instant();
         let is_backlog = self.unsent.front().is_some_and(|request| request.is_backlog);
-        let mut timeout = Duration::ZERO;
+        let (mut timeout, mut has_latest_read) = (Duration::ZERO, false);
+        let first_sequence = self.in_flight.get_next_sequence();
         if self.throttle.is_active() {
             self.throttle.advance_time(now);
         }
@@ -255,6 +260,7 @@ impl Driver {
                 continue;
             }
             timeout = timeout.max(request.deadline - now);
+            has_latest_read |= is_latest_read(&request.operation);
             request.assign_request_id(|| self.router.connector.clock.create_request_id());
             self.in_flight.insert_request(request, |id, operation| {
                 if self.router.config.use_unary {
@@ -264,6 +270,9 @@ impl Driver {
                     append_request(batch, id, operation);
                 }
             });
+        }
+        if has_latest_read && !self.router.config.use_unary {
+            self.unanswered_batches.record_batch(&self.node.read_delay, first_sequence, now);
         }
         let timeout_ms = u32::try_from(timeout.as_millis() + 1).unwrap_or(u32::MAX);
         v1::RequestBatch { timeout_ms, is_backlog, ..Default::default() }
@@ -294,6 +303,11 @@ impl Driver {
             self.router.topology.request_refresh(Some(self.node.clone()));
         }
         batch.responses.iter().for_each(|response| self.in_flight.prefetch_request(response.id));
+        self.unanswered_batches.record_responses(
+            &self.node.read_delay,
+            batch.responses.iter().map(|response| InFlightRequests::get_sequence(response.id)),
+            self.router.environment.get_instant(),
+        );
         batch.responses.into_iter().for_each(|response| self.handle_response(response));
     }
 
@@ -380,6 +394,9 @@ impl Driver {
                 .dispatch_backlog(requests.chain(self.unsent.drain(..)), Some(self.node.clone()));
         } else if self.has_requests() && self.router.should_fail_over(&self.node) {
             self.move_requests();
+        }
+        if self.in_flight.is_empty() {
+            self.unanswered_batches.abandon_batches(&self.node.read_delay);
         }
     }
 

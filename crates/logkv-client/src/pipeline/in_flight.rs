@@ -54,9 +54,17 @@ impl InFlightRequests {
         self.abandon_in_chunks(chunks, |request| request.deadline <= now)
     }
 
+    pub fn get_next_sequence(&self) -> u32 {
+        self.sequence.wrapping_add(1)
+    }
+
+    pub fn get_sequence(id: u64) -> u32 {
+        (id >> 32) as u32
+    }
+
     /// Calls `send` with the request's ID.
     pub fn insert_request(&mut self, request: PendingRequest, send: impl FnOnce(u64, &Operation)) {
-        self.sequence = self.sequence.wrapping_add(1);
+        self.sequence = self.get_next_sequence();
         let index = self.slots.get_next_index();
         match self.min_deadlines.get_mut(index / CHUNK_SLOT_COUNT) {
             Some(min_deadline) => *min_deadline = request.deadline.min(*min_deadline),

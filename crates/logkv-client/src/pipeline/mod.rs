@@ -97,8 +97,12 @@ impl Router {
         let requests = requests.into_iter();
         let request_count = requests.size_hint().1.unwrap_or(0).min(MAX_PRESIZED_REQUESTS);
         let capacity = request_count * 3 / 2 / table.nodes.len();
+        let mut balancer = self.create_balancer(&table).filter(|_| avoided.is_none());
         for request in requests {
-            let index = self.select_index(&table, Some(request.tenant_hash), avoided);
+            let mut index = self.select_index(&table, Some(request.tenant_hash), avoided);
+            if let Some(balancer) = &mut balancer {
+                index = balancer.select_index(&request.operation, request.tenant_hash, index);
+            }
             batches.entry(index).or_insert_with(|| Vec::with_capacity(capacity)).push(request);
         }
         for (index, batch) in batches {

@@ -1,6 +1,9 @@
 //! Selects the node for each request. Any node answers any request, so routing affects only speed.
 
+mod balancer;
+mod hot_tenants;
 mod node;
+mod read_delay;
 mod table;
 mod topology;
 
@@ -9,10 +12,14 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
+use balancer::ReadBalancer;
+pub(crate) use balancer::is_latest_read;
+use hot_tenants::HotTenants;
 use logkv_protocol::{Error, Result, TenantHash};
 use logkv_runtime::{BacklogPacer, Environment};
 pub(crate) use node::Node;
 use parking_lot::Mutex;
+pub(crate) use read_delay::UnansweredBatches;
 use table::RoutingTable;
 use tokio::sync::Semaphore;
 use topology::TopologySignal;
@@ -38,6 +45,7 @@ pub(crate) struct Router {
     pub unbudgeted_retries: Arc<Semaphore>,
     pub retry_budget: Mutex<RetryBudget>,
     pub pacer: BacklogPacer,
+    hot_tenants: HotTenants,
     /// See [`crate::Client::restrict_to_replicas`]. 0 means no restriction.
     pub replica_offset: AtomicUsize,
     /// Set once every handle is dropped. Each task then ends when its requests are complete.
@@ -58,6 +66,7 @@ impl Router {
             unbudgeted_retries: Arc::new(Semaphore::new(MAX_UNBUDGETED_RETRIES)),
             retry_budget: Mutex::default(),
             pacer: BacklogPacer::new(environment.clone()),
+            hot_tenants: HotTenants::new(environment.get_instant()),
             replica_offset: AtomicUsize::new(0),
             is_closed: AtomicBool::new(false),
             environment,
@@ -84,6 +93,12 @@ impl Router {
             .and_then(|hash| table.select_replica(hash, offset, avoided));
         let replica = replica.or_else(|| self.find_failed_replica(table, hash?));
         replica.unwrap_or_else(|| table.select_index(hash, avoided))
+    }
+
+    /// Returns `None` if the client is restricted to one replica of each shard.
+    pub fn create_balancer<'a>(&'a self, table: &'a RoutingTable) -> Option<ReadBalancer<'a>> {
+        (self.replica_offset.load(Ordering::Relaxed) == 0)
+            .then(|| ReadBalancer::new(table, &self.hot_tenants, self.environment.get_instant()))
     }
 
     /// Returns a replica that queues the request, if all have failed and may be replaced soon.

@@ -9,6 +9,7 @@ use logkv_runtime::Instant;
 use parking_lot::Mutex;
 use tonic::{Code, Status};
 
+use super::read_delay::ReadDelay;
 use crate::changes::Multiplexer;
 use crate::pipeline::RequestQueue;
 use crate::transport::{Channel, Connector, Endpoint};
@@ -22,6 +23,7 @@ pub(crate) struct Node {
     /// Whether the configuration names the node, as opposed to only the topology.
     pub is_seed: bool,
     pub queue: RequestQueue,
+    pub read_delay: ReadDelay,
     pub multiplexer: Mutex<Weak<Multiplexer>>,
     /// True until the node fails. Invariant: while it is false and the node is in use, the
     /// pipeline driver probes the node, and sets it at the first response.
@@ -44,6 +46,7 @@ impl Node {
             endpoint,
             is_seed,
             queue: RequestQueue::default(),
+            read_delay: ReadDelay::default(),
             multiplexer: Mutex::default(),
             is_available: AtomicBool::new(true),
             outage_instant: Mutex::default(),

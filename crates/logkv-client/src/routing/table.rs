@@ -85,6 +85,11 @@ impl RoutingTable {
             .min_by_key(get_rank)
     }
 
+    /// Yields the indexes of the available replicas of `hash`.
+    pub fn list_available_replicas(&self, hash: TenantHash) -> impl Iterator<Item = usize> {
+        self.get_replicas(hash).0.iter().copied().filter(|index| self.nodes[*index].is_available())
+    }
+
     /// Returns the first available seed that the topology lists.
     pub fn find_listed_seed(&self) -> Option<&Arc<Node>> {
         let mut seeds =
