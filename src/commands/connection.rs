@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Args;
 use logkv_client::{Client, ClientConfig, Environment, Error};
 use logkv_protocol::Tenant;
@@ -92,6 +92,8 @@ impl ConnectionArguments {
         let mut config = ClientConfig::new(endpoints, token);
         (config.timeout, config.is_direct) = (self.timeout, self.direct);
         if let Some(path) = &self.ca_certificate {
+            let context = || format!("cannot read --ca-certificate {}", path.display());
+            rustix::fs::access(path, rustix::fs::Access::READ_OK).with_context(context)?;
             require_tls_endpoint(&config.endpoints, path)?;
         }
         config.ca_certificate_path = self.ca_certificate;
