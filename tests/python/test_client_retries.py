@@ -9,14 +9,15 @@ def count_retries(budget, start_s, second_count, failure_count):
     """Returns the retries in the last of `second_count` seconds with 1,000 requests each."""
     for now in range(start_s, start_s + second_count):
         budget.record_requests(1000, now)
-        retry_count = sum(budget.try_take_retries(1) for _ in range(failure_count))
+        retry_count = sum(budget.try_take_retries("call", 1, False) for _ in range(failure_count))
     return retry_count
 
 
 def test_long_fault_is_retried_for_a_fifth_of_the_requests_once_many_calls_wait():
     budget = RetryBudget()
     assert count_retries(budget, 0, 600, 1000) == 1000
-    budget.waiting_call_count = 1024
+    budget.unbudgeted_calls = set(range(1024))
+    assert [budget.try_take_retries(call, 1, is_late=True) for call in (0, 1024)] == [True, False]
     assert count_retries(budget, 600, 5, 1000) == 1000
     assert count_retries(budget, 605, 5, 1000) == 200
 

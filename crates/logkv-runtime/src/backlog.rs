@@ -1,8 +1,9 @@
-//! Releases the requests that an outage has held, oldest first, at half of the rate at which they began.
+//! Releases the requests that an outage has held, newest first, at half of the rate at which they began.
 //!
 //! All at once, they would queue ahead of every new request, in the node, in the sockets and in the
 //! client. The rate needs no setting and no coordination: however many processes hold a backlog, together
-//! they add half of the load from before the outage (journal/backlog.md).
+//! they add half of the load from before the outage. Oldest first, a long backlog would be served at
+//! its deadlines, when the answers are too late (journal/backlog.md).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -54,7 +55,7 @@ impl BacklogPacer {
         Self { environment, queue: Arc::default() }
     }
 
-    /// Waits until `requests` may run, or until they are the oldest and have expired.
+    /// Waits until `requests` may run, or until they and all older ones have expired.
     pub async fn wait_for_release(&self, requests: HeldRequests) {
         let (sender, release) = oneshot::channel();
         if self.queue.lock().add_waiter(requests, sender) {
@@ -82,19 +83,21 @@ impl Queue {
 
     /// Returns when the next waiter is due, if one remains.
     fn release_due(&mut self, now: Instant) -> Option<Instant> {
+        while self.waiters.first_entry()?.get().0.deadline <= now {
+            self.waiters.pop_first();
+        }
+        let expiry_instant = self.waiters.first_entry()?.get().0.deadline;
         loop {
-            let (waiter, last) = (self.waiters.first_entry()?, self.last_requests);
+            let (waiter, last) = (self.waiters.last_entry()?, self.last_requests);
             let (requests, _) = *waiter.get();
-            if now < requests.deadline {
-                let gap = (requests.start - last.start).max(last.start - requests.start);
-                let delay = (gap * SLOWDOWN_FACTOR).min(MAX_REQUEST_INTERVAL * last.count as u32);
-                let due_instant = self.last_instant + delay;
-                if now < due_instant {
-                    return Some(due_instant.min(requests.deadline));
-                }
-                let lost_time = (now - due_instant).saturating_sub(MAX_TIMER_LATENESS);
-                (self.last_requests, self.last_instant) = (requests, due_instant + lost_time);
+            let gap = (requests.start - last.start).max(last.start - requests.start);
+            let delay = (gap * SLOWDOWN_FACTOR).min(MAX_REQUEST_INTERVAL * last.count as u32);
+            let due_instant = self.last_instant + delay;
+            if now < due_instant {
+                return Some(due_instant.min(expiry_instant));
             }
+            let lost_time = (now - due_instant).saturating_sub(MAX_TIMER_LATENESS);
+            (self.last_requests, self.last_instant) = (requests, due_instant + lost_time);
             waiter.remove();
         }
     }
@@ -108,7 +111,7 @@ mod tests {
     /// the time from the outage's end until none is left.
     fn measure_drain_ms(count: usize, timeout_s: u64) -> u128 {
         let (mut queue, end) = (Queue::default(), Instant::from_origin(Duration::from_secs(4)));
-        for start_ms in (0..4000).rev() {
+        for start_ms in 0..4000 {
             let start = Instant::from_origin(Duration::from_millis(start_ms));
             let deadline = start + Duration::from_secs(timeout_s);
             queue.add_waiter(HeldRequests { start, deadline, count }, oneshot::channel().0);
@@ -128,6 +131,6 @@ mod tests {
     #[test]
     fn sparse_backlog_drains_faster_and_expired_requests_delay_nothing() {
         assert!(measure_drain_ms(1, 60).abs_diff(1200) < 10);
-        assert!(measure_drain_ms(100, 3).abs_diff(3000) < 10);
+        assert!(measure_drain_ms(100, 3).abs_diff(2000) < 10);
     }
 }

@@ -139,6 +139,16 @@ def _split_into_groups(requests: Sequence[PendingRequest]) -> Iterator[list[Pend
 
 async def _execute_group(router: Router, tenant: str, requests: list[PendingRequest]) -> None:
     """Sets the outcome of each request, after retrying until the timeout."""
+    call = object()
+    try:
+        await _repeat_attempts(router, tenant, requests, call)
+    finally:
+        router.retry_budget.unbudgeted_calls.discard(call)
+
+
+async def _repeat_attempts(
+    router: Router, tenant: str, requests: list[PendingRequest], call: object
+) -> None:
     start, budget = time.monotonic(), router.retry_budget
     budget.record_requests(len(requests), start)
     deadline = start + router.config.timeout
@@ -157,14 +167,12 @@ async def _execute_group(router: Router, tenant: str, requests: list[PendingRequ
         if not errors:
             return
         delay = max(get_retry_delay(retry_count, error) for error in errors)
-        if time.monotonic() + delay >= deadline or not budget.try_take_retries(len(requests)):
+        retry_time = time.monotonic() + delay
+        is_late = retry_time >= (start + deadline) / 2
+        if retry_time >= deadline or not budget.try_take_retries(call, len(requests), is_late):
             return
         avoided_url = url if any(isinstance(error, NODE_FAILURES) for error in errors) else None
-        budget.waiting_call_count += 1
-        try:
-            await asyncio.sleep(delay)
-        finally:
-            budget.waiting_call_count -= 1
+        await asyncio.sleep(delay)
 
 
 async def _send_attempt(

@@ -9,10 +9,11 @@ _MAX_UNBUDGETED_CALLS = 1024
 
 
 class RetryBudget:
-    """A fixed number of calls may wait for a retry. Further retries are earned by new requests."""
+    """A fixed number of incomplete calls may be retried. New requests earn further retries."""
 
     def __init__(self) -> None:
-        self.waiting_call_count = 0
+        self.unbudgeted_calls: set[object] = set()
+        """A call leaves it when it completes, or short delays would allow any rate of retries."""
         self._retry_count = 0.0
         self._update_time = -math.inf
 
@@ -21,11 +22,15 @@ class RetryBudget:
         self._retry_count += _RETRIES_PER_REQUEST * request_count
         self._update_time = now
 
-    def try_take_retries(self, request_count: int) -> bool:
-        """Returns whether one call may retry `request_count` requests."""
-        if self.waiting_call_count < _MAX_UNBUDGETED_CALLS:
+    def try_take_retries(self, call: object, request_count: int, is_late: bool) -> bool:
+        """Returns whether `call` may retry `request_count` requests.
+
+        Many calls that have used half of their timeout would queue behind a backlog and fail again.
+        """
+        if call in self.unbudgeted_calls or len(self.unbudgeted_calls) < _MAX_UNBUDGETED_CALLS:
+            self.unbudgeted_calls.add(call)
             return True
-        if self._retry_count < request_count:
+        if is_late or self._retry_count < request_count:
             return False
         self._retry_count -= request_count
         return True

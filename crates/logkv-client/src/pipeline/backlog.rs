@@ -41,27 +41,37 @@ impl Router {
         }
         new_requests.sort_by_key(|request| request.deadline);
         self.dispatch_requests(new_requests, avoided.as_deref());
-        for requests in groups.into_values().rev() {
+        for requests in groups.into_values() {
             self.environment.spawn(self.clone().dispatch_paced(requests, avoided.clone()));
         }
     }
 
     /// Dispatches `requests`, which began together, when the pacer releases them.
-    pub(super) async fn dispatch_paced(
+    async fn dispatch_paced(
         self: Arc<Self>,
         mut requests: Vec<PendingRequest>,
         avoided: Option<Arc<Node>>,
     ) {
-        let (start, deadline) = (self.get_start(&requests[0]), requests[0].deadline);
-        self.pacer.wait_for_release(HeldRequests { start, deadline, count: requests.len() }).await;
-        if self.environment.get_instant() < deadline {
-            requests.iter_mut().for_each(|request| request.is_backlog = true);
+        if self.wait_for_release(&mut requests, self.config.timeout).await {
             return self.dispatch_requests(requests, avoided.as_deref());
         }
         let message = format!("no node answered within timeout {:?}", self.config.timeout);
         for request in requests {
             request.fail_after_timeout(Error::unavailable(&message), &self.budget);
         }
+    }
+
+    /// Adds `requests`, which began together, to the backlog. Returns false if they reach `max_age` in it.
+    pub(super) async fn wait_for_release(
+        &self,
+        requests: &mut [PendingRequest],
+        max_age: Duration,
+    ) -> bool {
+        requests.iter_mut().for_each(|request| request.is_backlog = true);
+        let start = self.get_start(&requests[0]);
+        let held = HeldRequests { start, deadline: start + max_age, count: requests.len() };
+        self.pacer.wait_for_release(held).await;
+        self.environment.get_instant() < held.deadline
     }
 }
 

@@ -18,6 +18,7 @@ mod streams;
 mod throttle;
 
 use std::collections::BTreeMap;
+use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,7 +43,7 @@ pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// The silence after which a connection is replaced, because a partition may have stalled it.
 pub(crate) const RECONNECT_TICK_COUNT: u32 = 100;
 
-/// The requests that may wait for a retry without a share of the [`RetryBudget`].
+/// The incomplete requests that may be retried without a share of the [`RetryBudget`].
 pub(crate) const MAX_UNBUDGETED_RETRIES: usize = 1024;
 
 /// Bounds the trust in an iterator's size hint.
@@ -131,23 +132,27 @@ impl Router {
             true => (2 * MAX_BACKPRESSURE_DELAY).min(self.config.timeout / 2),
             false => Duration::ZERO,
         };
-        let permit = self.unbudgeted_retries.clone().try_acquire_owned();
-        // When many requests are this late, they queue behind a backlog and mostly time out again.
-        let is_late = retry_time + self.config.timeout / 2 >= request.deadline;
         if !request.record_error(&error, self.connector.clock.get_time())
             || retry_time + margin >= request.deadline
-            || permit.is_err() && (is_late || !self.retry_budget.lock().try_take_retry())
         {
+            return request.report_failure(error, &self.budget);
+        }
+        let has_permit = request.try_hold_permit(&self.unbudgeted_retries);
+        // When many requests are this late, they queue behind a backlog and mostly time out again.
+        let max_age = self.config.timeout / 2;
+        let is_late = retry_time - self.get_start(&request) >= max_age;
+        if !has_permit && (is_late || !self.retry_budget.lock().try_take_retry()) {
             return request.report_failure(error, &self.budget);
         }
         let avoided = retry::is_node_failure(&error).then(|| node.clone());
         let router = self.clone();
         self.environment.spawn(async move {
             router.environment.sleep_until(retry_time).await;
-            match permit {
-                Ok(_permit) => router.dispatch_requests([request], avoided.as_deref()),
-                // The budget holds seconds of requests, so it limits their number but not their rate.
-                Err(_) => router.dispatch_paced(vec![request], avoided).await,
+            // The budget holds seconds of requests, so it limits their number but not their rate.
+            if has_permit || router.wait_for_release(slice::from_mut(&mut request), max_age).await {
+                router.dispatch_requests([request], avoided.as_deref());
+            } else {
+                request.report_failure(error, &router.budget);
             }
         });
     }

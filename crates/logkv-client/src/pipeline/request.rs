@@ -8,6 +8,7 @@ use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{Error, ErrorCode, RequestId, Result, TenantHash, Timestamp};
 use logkv_runtime::Instant;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::throttle::RequestClass;
 use super::{MemoryBudget, ResponseSink};
@@ -34,11 +35,17 @@ pub(super) struct PendingRequest {
     is_id_generated: bool,
     /// Whether an attempt had an unknown outcome. Invariant: the request ID is fixed once it is set.
     may_be_applied: bool,
-    /// The last error that a node answered.
-    last_error: Option<Box<Error>>,
+    failure: Option<Box<Failure>>,
     reserved_bytes: u32,
     tag: u64,
     sink: Arc<dyn ResponseSink>,
+}
+
+/// The state of a request that a node has answered with an error.
+struct Failure {
+    last_error: Error,
+    /// It is held until the request completes. Otherwise short delays would allow any rate of retries.
+    retry_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl PendingRequest {
@@ -70,7 +77,7 @@ impl PendingRequest {
             is_backlog: false,
             is_id_generated: false,
             may_be_applied: false,
-            last_error: None,
+            failure: None,
             reserved_bytes: reserved_bytes as u32,
             tag,
             sink: sink.clone(),
@@ -104,7 +111,8 @@ impl PendingRequest {
     /// Records an attempt that failed with `error`, and returns whether another can succeed.
     pub fn record_error(&mut self, error: &Error, now: Timestamp) -> bool {
         self.retry_count = self.retry_count.saturating_add(1);
-        self.last_error = Some(Box::new(error.clone()));
+        let retry_permit = self.failure.take().and_then(|failure| failure.retry_permit);
+        self.failure = Some(Box::new(Failure { last_error: error.clone(), retry_permit }));
         self.may_be_applied |= error.get_code() == ErrorCode::OutcomeUnknown;
         let is_id_replaceable = self.is_id_generated && !self.may_be_applied;
         let id =
@@ -124,13 +132,20 @@ impl PendingRequest {
         retry::is_transient(error)
     }
 
+    /// Returns whether the request, which has had an error, holds one of `permits` or can take one.
+    pub fn try_hold_permit(&mut self, permits: &Arc<Semaphore>) -> bool {
+        let permit = &mut self.failure.as_mut().expect("an error was recorded").retry_permit;
+        *permit = permit.take().or_else(|| permits.clone().try_acquire_owned().ok());
+        permit.is_some()
+    }
+
     pub fn report_success(self, outcome: Outcome, budget: &MemoryBudget) {
         self.report_result(Ok(outcome), budget);
     }
 
     /// Like [`Self::report_failure`], and adds the last error that a node answered to the message.
     pub fn fail_after_timeout(self, mut error: Error, budget: &MemoryBudget) {
-        if let Some(last_error) = &self.last_error {
+        if let Some(Failure { last_error, .. }) = self.failure.as_deref() {
             error.message =
                 format!("{}; an earlier attempt failed with {last_error}", error.message);
         }
@@ -192,7 +207,7 @@ mod tests {
     }
 
     #[test]
-    fn timeout_includes_the_last_error_of_a_node() {
+    fn timeout_includes_the_last_error_of_a_node_and_releases_the_retry_permit() {
         let (error, budget) = (Arc::new(Mutex::new(None)), MemoryBudget::new(1 << 20));
         let (sink, operation): (Arc<dyn ResponseSink>, _) =
             (error.clone(), Operation::Get(<_>::default()));
@@ -200,7 +215,11 @@ mod tests {
             PendingRequest::admit_operation(0, operation, &sink, Instant::default(), &budget)
                 .unwrap();
         assert!(request.record_error(&Error::unavailable("no sequencer"), Timestamp(0)));
+        let permits = Arc::new(Semaphore::new(1));
+        assert!(request.try_hold_permit(&permits) && request.try_hold_permit(&permits));
+        assert_eq!(permits.available_permits(), 0);
         request.fail_after_timeout(Error::unavailable("timeout 5s"), &budget);
+        assert_eq!(permits.available_permits(), 1);
         let message = error.lock().take().unwrap().message.clone();
         assert!(message.contains("timeout 5s") && message.contains("no sequencer"), "{message}");
     }

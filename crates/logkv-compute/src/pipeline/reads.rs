@@ -299,10 +299,10 @@ impl Pipeline {
             let wait = async { state.acquire_replica(hash).await.wait_for_txid(txid).await };
             let outcome = state.limit_wait(wait).await;
             let ready_instant = state.environment.get_instant();
-            let mut schedule = Schedule { ready_instant, ..schedule };
-            if outcome.is_ok() && ready_instant - schedule.start >= MIN_BACKLOG_AGE {
-                pipeline.join_backlog(&mut schedule, reads.len()).await;
-            }
+            // They are not paced, because a replica that lags releases them at the rate of their arrival.
+            let is_backlog =
+                schedule.is_backlog || ready_instant - schedule.start >= MIN_BACKLOG_AGE;
+            let schedule = Schedule { ready_instant, is_backlog, ..schedule };
             let permit = pipeline.wait_for_permit(schedule).await;
             let mut executor = ReadExecutor::start(&pipeline, &reads, schedule).await;
             match permit.as_ref().and(outcome.as_ref()) {

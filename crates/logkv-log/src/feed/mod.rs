@@ -189,7 +189,7 @@ impl LogClient {
         }
     }
 
-    /// Sends writes. Each is completed once, within the availability timeout.
+    /// Sends writes. Each is completed once, by its deadline or else within the availability timeout.
     pub fn submit_writes(&self, batch: WriteBatch, sink: Arc<dyn WriteSink>) {
         if batch.is_empty() {
             return;

@@ -61,7 +61,7 @@ struct PendingWrite {
 /// Writes that are encoded into one buffer and sent in one message.
 #[derive(Default)]
 pub struct WriteBatch {
-    /// When the client stops waiting, if that may be before the availability timeout.
+    /// When the client stops waiting, if that is known.
     pub deadline: Option<Instant>,
     buffer: Vec<u8>,
     writes: Vec<Option<PendingWrite>>,
@@ -118,6 +118,9 @@ struct PendingBatch {
     sink: Arc<dyn WriteSink>,
     start: Instant,
     deadline: Instant,
+    /// Replaces `deadline` when the batch is sent as backlog. The oldest would otherwise expire while they
+    /// commit, with an unknown outcome.
+    backlog_deadline: Instant,
     send_count: u32,
 }
 
@@ -209,6 +212,7 @@ impl LaneState {
             size_bytes += batch.buffer.len();
             if self.backlog_ids.contains(&first_id) {
                 batch.send(first_id, sender, &shared.peers);
+                batch.deadline = batch.backlog_deadline;
                 self.backlog_ids.start = first_id + 1;
             }
         }
@@ -250,6 +254,9 @@ impl WriteLane {
             sink,
             start: now,
             deadline: deadline.unwrap_or(max_deadline).min(max_deadline),
+            backlog_deadline: deadline
+                .unwrap_or(max_deadline)
+                .min(max_deadline + AVAILABILITY_TIMEOUT),
             send_count: 0,
         };
         let mut state = self.state.lock();
