@@ -168,6 +168,7 @@ pub fn run_sequencer(arguments: SequencerArguments) -> Result<ExitCode> {
             1,
         )?);
         arguments.storage.check_access(&bucket).await?;
+        let (bucket, _reserve) = logkv_log::reserve::start_reserve(&bucket);
         announce_readiness("sequencer", &config.address);
         let sequencer = logkv_log::sequencer::run_sequencer(bucket, listener, config, shutdown);
         tokio::spawn(sequencer).await?.context("cannot open the store")

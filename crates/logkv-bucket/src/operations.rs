@@ -131,11 +131,12 @@ impl S3 for Operations {
         }
         // Staging overlaps the injected latency.
         let staged = if schedule.has_effect() {
-            Some(receive_body(&self.store, &mut input).await?)
+            Some(receive_body(&self.store, &mut input).await)
         } else {
             None
         };
         discard_body(&mut input).await;
+        let staged = staged.transpose()?;
         let (store, PutObjectInput { key, if_match, if_none_match, .. }) =
             (self.store.clone(), input);
         let commit = run_blocking(move || {

@@ -10,6 +10,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use http::StatusCode;
 use rustix::buffer::spare_capacity;
 use s3s::checksum::ChecksumHasher;
 use s3s::crypto::{Checksum, Md5};
@@ -32,7 +33,11 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
     let result = tokio::task::spawn_blocking(work).await.map_err(S3Error::internal_error)?;
     result.map_err(|error| {
         tracing::error!(%error, "a file operation failed");
-        s3_error!(InternalError, "a file operation failed: {error}")
+        let mut failure = s3_error!(InternalError, "a file operation failed: {error}");
+        if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
+            failure.set_status_code(StatusCode::INSUFFICIENT_STORAGE);
+        }
+        failure
     })
 }
 

@@ -16,6 +16,7 @@ pub mod feed;
 pub mod format;
 pub mod reader;
 pub mod record;
+pub mod reserve;
 mod segment_cache;
 pub mod sequencer;
 pub mod shard;

@@ -51,6 +51,9 @@ pub enum BucketError {
     /// The configuration or the credentials are wrong; a retry will not help.
     #[error("the bucket refused the request: {0}")]
     Refused(String),
+    /// The bucket has reached its quota, or its disks are full.
+    #[error("the bucket is full: {0}")]
+    Full(String),
     /// A timeout or a server error. A write may have been applied, or may still be.
     #[error("bucket request failed: {0}")]
     Transient(String),
@@ -75,6 +78,7 @@ impl BucketError {
             Self::Refused(_) => {
                 "the bucket refused the request; the server's log has the cause".into()
             }
+            Self::Full(_) => "the bucket is full".into(),
             Self::Transient(_) | Self::SlowDown(_) => {
                 "a bucket request failed; the server's log has the cause".into()
             }
@@ -97,6 +101,11 @@ pub trait Bucket: Send + Sync {
 
     /// Returns whether no other store can have the URL. Two servers may use the same bucket name.
     fn is_url_unique(&self) -> bool {
+        false
+    }
+
+    /// Returns whether the bucket is known to have no space for new data.
+    fn is_full(&self) -> bool {
         false
     }
 

@@ -103,6 +103,12 @@ impl BucketClient {
         Self { probe_bucket, ..self.clone() }
     }
 
+    /// Returns a handle whose requests, and those of its lease probes, go through the results of `wrap`.
+    pub fn wrap_buckets(&self, wrap: impl Fn(Arc<dyn Bucket>) -> Arc<dyn Bucket>) -> Self {
+        let [bucket, probe_bucket] = [self.bucket.clone(), self.probe_bucket.clone()].map(wrap);
+        Self { bucket, probe_bucket, ..self.clone() }
+    }
+
     /// Returns the bucket for lease probes.
     pub fn get_probe_bucket(&self) -> &Arc<dyn Bucket> {
         &self.probe_bucket

@@ -12,21 +12,32 @@ use parking_lot::Mutex;
 
 use crate::{Bucket, BucketError, ObjectInfo};
 
-/// A [`Bucket`] that answers at once and never fails.
+/// A [`Bucket`] that answers at once.
 pub struct MemoryBucket {
     environment: Environment,
     objects: Mutex<BTreeMap<String, (Bytes, SystemTime)>>,
+    capacity_bytes: Mutex<Option<usize>>,
 }
 
 impl MemoryBucket {
     /// Creates an empty bucket whose clock is the wall clock of `environment`.
     pub fn new(environment: Environment) -> Self {
-        Self { environment, objects: Mutex::default() }
+        Self { environment, objects: Mutex::default(), capacity_bytes: Mutex::default() }
+    }
+
+    /// Makes each later create fail that would store more bytes than the bucket holds now.
+    pub fn limit_to_current_size(&self) {
+        let size_bytes = sum_sizes(&self.objects.lock());
+        *self.capacity_bytes.lock() = Some(size_bytes);
     }
 
     fn find_object(&self, name: &str) -> Result<(Bytes, SystemTime), BucketError> {
         self.objects.lock().get(name).cloned().ok_or_else(|| BucketError::NotFound(name.into()))
     }
+}
+
+fn sum_sizes(objects: &BTreeMap<String, (Bytes, SystemTime)>) -> usize {
+    objects.values().map(|(bytes, _)| bytes.len()).sum()
 }
 
 fn describe_object(name: &str, (bytes, last_modified): &(Bytes, SystemTime)) -> ObjectInfo {
@@ -37,6 +48,11 @@ fn describe_object(name: &str, (bytes, last_modified): &(Bytes, SystemTime)) -> 
 impl Bucket for MemoryBucket {
     async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError> {
         let mut objects = self.objects.lock();
+        if let Some(capacity_bytes) = *self.capacity_bytes.lock()
+            && sum_sizes(&objects) + payload.len() > capacity_bytes
+        {
+            return Err(BucketError::Full(format!("the capacity is {capacity_bytes} bytes")));
+        }
         let Entry::Vacant(entry) = objects.entry(name.into()) else {
             return Err(BucketError::Conflict(name.into()));
         };

@@ -8,6 +8,7 @@ mod clock_steps;
 mod failover;
 mod feed;
 mod formats;
+mod full_bucket;
 mod latency;
 mod placement;
 mod quotas;

@@ -10,6 +10,8 @@ use crate::BucketError;
 /// The causes of a 400 or a 404 that a retry cannot change.
 const REFUSAL_CODES: [&str; 3] =
     ["NoSuchBucket", "InvalidBucketName", "AuthorizationHeaderMalformed"];
+/// The codes of Ceph and MinIO. Full disks have the status 507.
+const QUOTA_CODES: [&str; 2] = ["QuotaExceeded", "XMinioAdminBucketQuotaExceeded"];
 /// Failures that `object_store` reports without a status: one key of `DeleteObjects`, and the
 /// redirect that answers a request to the wrong region.
 const REFUSAL_MESSAGES: [&str; 2] = ["(code: AccessDenied)", "without LOCATION"];
@@ -71,6 +73,9 @@ pub(super) fn classify_error(name: &str, error: &object_store::Error) -> BucketE
     match response.map(|response| (response.status, response.get_element("Code"))) {
         Some((404, "NoSuchKey")) => BucketError::NotFound(name.into()),
         Some((409 | 412, _)) => BucketError::Conflict(name.into()),
+        Some((status, code)) if status == 507 || QUOTA_CODES.contains(&code) => {
+            BucketError::Full(message)
+        }
         Some((401 | 403 | 501, _)) => BucketError::Refused(message),
         Some((429 | 503, _)) => BucketError::SlowDown(message),
         Some((_, code)) if REFUSAL_CODES.contains(&code) => BucketError::Refused(message),

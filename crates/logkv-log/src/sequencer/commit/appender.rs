@@ -97,6 +97,8 @@ pub struct Appender<R> {
     pub replies: Vec<(R, WriteOutcome)>,
     /// Set when a request ID is refused as being from the future.
     pub is_clock_suspect: bool,
+    /// While it is set, new writes are refused.
+    pub is_bucket_full: bool,
     /// The oldest creation time of the IDs that were not loaded at their lookup, until the driver takes it.
     pub required_request_time: Option<Timestamp>,
     config: SequencerConfig,
@@ -146,6 +148,7 @@ impl<R> Appender<R> {
             proposed_control: state.committed.control.clone(),
             replies: Vec::new(),
             is_clock_suspect: false,
+            is_bucket_full: false,
             required_request_time: None,
             store_id,
             next_position: epoch.get_position(0),
@@ -281,6 +284,10 @@ impl<R> Appender<R> {
                 return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
             }
             Err(error) => return self.replies.push((write.waiter, WriteOutcome::Failed(error))),
+        }
+        if self.is_bucket_full {
+            let error = Error::throttled("the bucket is full", RETRY_DELAY);
+            return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
         }
         if let Err(error) = self.check_tenant(&write.transaction) {
             return self.replies.push((write.waiter, WriteOutcome::Failed(error)));

@@ -112,6 +112,7 @@ impl AppenderDriver {
                 let mut appender = log.appender.lock();
                 let now = log.get_now();
                 let commit_deadline = self.commit_segments(&mut appender, now);
+                appender.is_bucket_full = log.process.bucket.get_bucket().is_full();
                 self.accept_writes(&mut appender, messages, now);
                 let feed_deadline = self.notify_feed(now.instant);
                 log.min_commit_time_us.store(appender.min_commit_time.0, Ordering::Relaxed);

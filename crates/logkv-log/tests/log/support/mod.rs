@@ -52,6 +52,8 @@ pub struct Store {
     pub environment: Environment,
     /// For the sequencers that start later.
     pub config: SequencerConfig,
+    /// Whether they keep a reserve in the bucket.
+    pub has_reserve: bool,
 }
 
 impl Store {
@@ -61,7 +63,7 @@ impl Store {
         let environment = host.get_environment();
         let objects = Arc::new(MemoryBucket::new(environment.clone()));
         let config = SequencerConfig { shard_count: 1, ..SequencerConfig::new(String::new()) };
-        Self { network, objects, host, environment, config }
+        Self { network, objects, host, environment, config, has_reserve: false }
     }
 
     /// Starts the active sequencer `a`, the standby `b` and the node `node`.
@@ -87,8 +89,10 @@ impl Store {
         let config = SequencerConfig { address: name.into(), ..self.config.clone() };
         let shutdown = CancellationToken::new();
         let (process, token) = (host.clone(), shutdown.clone());
+        let reserve = self.has_reserve.then(|| logkv_log::reserve::start_reserve(&client));
         host.get_environment().spawn(async move {
             let listener = client.get_environment().get_network().listen("").await.unwrap();
+            let client = reserve.as_ref().map_or(client, |(client, _)| client.clone());
             run_sequencer(client, listener, config, token).await.unwrap();
             process.kill_process();
         });

@@ -1,0 +1,41 @@
+//! A bucket that has reached its capacity.
+
+use std::time::Duration;
+
+use logkv_log::state::SettingsChange;
+use logkv_protocol::ErrorCode;
+
+use crate::support::{Store, Write, get_error_code, get_txid, sleep_ms, start_indexer};
+
+#[tokio::test(start_paused = true)]
+async fn full_bucket_serves_latest_reads_and_accepts_writes_again_once_history_expires() {
+    let mut store = Store::new(1);
+    store.has_reserve = true;
+    let (active, standby, node) = store.start_cluster().await;
+    let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+    let write_large_value =
+        || node.submit_write(&Write { value: vec![1; 1 << 20], ..node.create_write("acme", "k") });
+    for _ in 0..12 {
+        get_txid(write_large_value().await);
+    }
+    sleep_ms(90_000).await;
+    let txid = node.client.request_barrier().await;
+    store.objects.limit_to_current_size();
+    assert_eq!(get_error_code(&write_large_value().await), Some(ErrorCode::OutcomeUnknown));
+
+    [active.host, standby.host].iter().for_each(|host| host.kill_process());
+    let _restarted = store.start_sequencer("a");
+    // Its claim may fit, so that only an upload shows that the bucket is full.
+    assert!(get_error_code(&write_large_value().await).is_some());
+    sleep_ms(60_000).await;
+    let barrier = tokio::time::timeout(Duration::from_secs(1), node.client.request_barrier());
+    assert_eq!(barrier.await, Ok(txid));
+    assert_eq!(get_error_code(&write_large_value().await), Some(ErrorCode::Throttled));
+    assert!(node.has_problem("the bucket is full").await);
+
+    let change = SettingsChange::SetRetention(Duration::from_secs(60));
+    node.client.change_settings(change).await.unwrap();
+    sleep_ms(60_000).await;
+    assert!(get_txid(write_large_value().await) > txid);
+    assert!(!node.has_problem("the bucket is full").await);
+}
