@@ -49,7 +49,15 @@ impl Session {
         let session =
             Self { node, principal, may_be_proxied: false, countdowns: Default::default() };
         session.check_token()?;
+        session.record_contact();
         Ok(session)
+    }
+
+    /// Counts the caller for this node's side of a partition, unless it is another node.
+    pub(crate) fn record_contact(&self) {
+        if !self.is_node() {
+            self.get_state().log.record_client_contact();
+        }
     }
 
     pub(crate) fn get_state(&self) -> &Arc<NodeState> {

@@ -129,6 +129,7 @@ impl Pipeline {
                 batch = input_timer.wait_for(requests.next()) => batch,
             };
             let Some(batch) = batch.transpose()? else { return Ok(()) };
+            self.session.record_contact();
             match decode_requests(&batch)? {
                 batch if batch.requests.is_empty() => self.outbox.answer_probe(),
                 batch => self.start_requests(batch, input_timer.get_wake_instant()),

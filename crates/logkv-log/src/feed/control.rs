@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use logkv_runtime::Backoff;
+use logkv_runtime::{Backoff, Task};
 
 use super::fallback::follow_bucket;
 use super::lineage::KnownLog;
@@ -54,6 +54,7 @@ pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
             current.replace(link.clone()).is_none_or(|previous| previous.epoch != link.epoch)
         });
         shared.link.send_replace(Some(link));
+        let _client_reports = start_client_reports(&shared, sender.clone());
         let _heartbeats = shared.environment.spawn_task(send_heartbeats(shared.clone(), sender));
         let earlier_txid = known_log.map(|log| log.committed_txid);
         let get_known_log = || {
@@ -194,6 +195,7 @@ async fn wait_for_sequencer(
             let (sender, mut receiver) =
                 open_connection(&shared.environment, &shared.credentials, &address, purpose)
                     .await?;
+            let _client_reports = start_client_reports(shared, sender.clone());
             let _contact = shared.fallback.contact.clone();
             let origin = loop {
                 match receiver.receive().await?.0 {
@@ -235,6 +237,19 @@ fn advance_write_link(shared: &LogClientState, link: Link) {
         }
         is_later
     });
+}
+
+/// Tells the process behind `sender`, which need not be active, whenever this node has had a client.
+fn start_client_reports(shared: &LogClientState, sender: Sender<NodeMessage>) -> Task {
+    let mut had_client = shared.had_client.subscribe();
+    had_client.mark_changed();
+    shared.environment.spawn_task(async move {
+        while had_client.changed().await.is_ok() {
+            if *had_client.borrow() {
+                sender.send(&NodeMessage::ClientContact);
+            }
+        }
+    })
 }
 
 async fn send_heartbeats(shared: Arc<LogClientState>, sender: Sender<NodeMessage>) {

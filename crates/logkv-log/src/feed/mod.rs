@@ -223,8 +223,17 @@ impl LogClient {
             .spawn_task(subscription::run_subscription(self.shared.clone(), shard_id, sink))
     }
 
+    /// Records that a client, and not another node, has reached this node.
+    pub fn record_client_contact(&self) {
+        // Every request thread loads this, so it is written only when it changes.
+        if !self.shared.has_client.load(Ordering::Relaxed) {
+            self.shared.has_client.store(true, Ordering::Relaxed);
+        }
+    }
+
     /// Tells the sequencer what this node holds.
     pub fn report_status(&self, report: NodeReport) {
+        self.shared.had_client.send_replace(self.shared.has_client.swap(false, Ordering::Relaxed));
         let mut channel = self.shared.channel.lock();
         channel.sender.iter().for_each(|sender| sender.send(&NodeMessage::Report(report.clone())));
         channel.report = report;

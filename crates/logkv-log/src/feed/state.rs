@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -82,6 +82,9 @@ pub(super) struct LogClientState {
     /// The sequencer's time at the origin of this node's monotonic clock, or 0 before it is known.
     pub store_time_origin_us: AtomicU64,
     pub fallback: Fallback,
+    /// Whether a client has reached this node since the last report, and in the interval before it.
+    pub has_client: AtomicBool,
+    pub had_client: watch::Sender<bool>,
 }
 
 impl LogClientState {
@@ -111,6 +114,8 @@ impl LogClientState {
             activity: Arc::new(ActivitySampler::new(environment.clone())),
             store_time_origin_us: 0.into(),
             fallback: Fallback::default(),
+            has_client: false.into(),
+            had_client: watch::Sender::default(),
         }
     }
 

@@ -2,9 +2,11 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use logkv_runtime::{Connection, Listener};
 use tokio::sync::oneshot;
 
@@ -15,7 +17,7 @@ use super::node_connection::serve_node;
 use super::process::Process;
 use super::retention::record_standby_clock;
 use crate::format::Epoch;
-use crate::wire::{Purpose, Receiver, Sender, SequencerMessage, accept_connection};
+use crate::wire::{NodeMessage, Purpose, Receiver, Sender, SequencerMessage, accept_connection};
 
 const WAITING_NODE_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -174,12 +176,16 @@ async fn wait_for_term(
             causes.changed().await.expect("the process holds the sender");
         }
     };
-    tokio::select! {
-        biased;
-        term = terms.wait_for(is_open) => term.ok()?.clone(),
-        _ = receiver.wait_until_closed() => None,
-        () = record_waiting_node => None,
-        () = report_damage => None,
+    let mut reports = pin!(join(record_waiting_node, report_damage));
+    loop {
+        tokio::select! {
+            biased;
+            term = terms.wait_for(is_open) => return term.ok()?.clone(),
+            outcome = receiver.wait_for_message() => outcome.ok()?,
+            _ = &mut reports => return None,
+        }
+        let NodeMessage::ClientContact = receiver.receive().await.ok()?.0 else { return None };
+        process.record_client_contact();
     }
 }
 

@@ -77,7 +77,7 @@ async fn run_term(
         process.request_environment.spawn_task(probes::run_probes(process.clone(), term.clone()));
     let _answers = process
         .request_environment
-        .spawn_task(challenges::answer_challenges(process.clone(), claim.epoch));
+        .spawn_task(challenges::answer_challenges(process.clone(), term.clone()));
     let mut pause_instant = None;
     tokio::select! {
         biased;

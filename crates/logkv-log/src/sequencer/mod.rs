@@ -35,6 +35,7 @@ mod process;
 mod replication;
 mod retention;
 mod roster;
+mod side;
 
 use std::sync::Arc;
 

@@ -49,6 +49,7 @@ pub(super) async fn serve_node(
                     NODE_SILENCE_TIMEOUT + cluster.get_view().get_silence_allowance(),
                 );
             }
+            NodeMessage::ClientContact => active.log.process.record_client_contact(),
             NodeMessage::Drain => active.cluster.lock().drain_node(node_id),
             NodeMessage::Call(id, call) => {
                 let (reply, sender) = (answer_call(active.clone(), call), sender.clone());

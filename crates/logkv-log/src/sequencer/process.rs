@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::config::SequencerConfig;
 use super::roster::Roster;
+use super::side::{ClientContacts, Side};
 use crate::format::{Epoch, SegmentLink, StoreDescriptor};
 use crate::reader::LogReader;
 use crate::wire::Credentials;
@@ -45,6 +46,7 @@ pub struct Process {
     waiting_node_instant: Mutex<Option<Instant>>,
     /// Cloned by each node's control connection, whether it waits or is served.
     node_connections: Arc<()>,
+    client_contacts: Mutex<ClientContacts>,
     /// Updated while this process is active, and copied from the active one otherwise.
     pub roster: watch::Sender<Roster>,
     pub shutdown: CancellationToken,
@@ -75,6 +77,7 @@ impl Process {
             clock_origin_time: Mutex::default(),
             waiting_node_instant: Mutex::default(),
             node_connections: Arc::default(),
+            client_contacts: Mutex::default(),
             roster: watch::Sender::default(),
             shutdown,
         })
@@ -116,13 +119,23 @@ impl Process {
         self.node_connections.clone()
     }
 
-    pub fn count_nodes(&self) -> u64 {
+    fn count_nodes(&self) -> u64 {
         Arc::strong_count(&self.node_connections) as u64 - 1
     }
 
-    /// Returns whether this process serves at least as many nodes as wait at a standby. Without any node
-    /// it does not: the nodes may know only its address, and reach only the standby.
-    pub fn should_keep_epoch(&self, standby_node_count: u64) -> bool {
-        self.count_nodes() >= standby_node_count.max(1)
+    pub fn record_client_contact(&self) {
+        self.client_contacts.lock().record_contact(self.environment.get_instant());
+    }
+
+    pub fn describe_side(&self) -> Side {
+        self.client_contacts
+            .lock()
+            .describe_side(self.count_nodes(), self.environment.get_instant())
+    }
+
+    /// See [`ClientContacts::should_keep_epoch`].
+    pub fn should_keep_epoch(&self, standby: Side) -> bool {
+        let now = self.environment.get_instant();
+        self.client_contacts.lock().should_keep_epoch(self.count_nodes(), standby, now)
     }
 }

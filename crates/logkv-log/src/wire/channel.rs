@@ -125,7 +125,8 @@ impl Receiver {
     /// Returns the next message and its payload, which has its own allocation. After the call is
     /// cancelled, the receiver can only be dropped.
     pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<(T, Bytes)> {
-        let (message_length, payload_length) = self.read_lengths().await?;
+        self.wait_for_message().await?;
+        let [message_length, payload_length] = [(); 2].map(|()| self.buffer.get_u32_le() as usize);
         if message_length + payload_length > self.max_frame_bytes {
             return Err(io::Error::other(format!("frame is over {} bytes", self.max_frame_bytes)));
         }
@@ -143,17 +144,20 @@ impl Receiver {
 
     /// Waits for the connection to end, for a peer that sends only heartbeats. It may be cancelled.
     pub async fn wait_until_closed(&mut self) -> io::Error {
-        self.read_lengths().await.err().unwrap_or_else(|| io::Error::other("unexpected message"))
+        self.wait_for_message()
+            .await
+            .err()
+            .unwrap_or_else(|| io::Error::other("unexpected message"))
     }
 
-    /// Skips heartbeats, and returns the lengths of the next message and its payload.
-    async fn read_lengths(&mut self) -> io::Result<(usize, usize)> {
+    /// Skips heartbeats until a message starts. It may be cancelled.
+    pub async fn wait_for_message(&mut self) -> io::Result<()> {
         loop {
             self.fill_buffer(LENGTHS_BYTES).await?;
-            let lengths = (self.buffer.get_u32_le() as usize, self.buffer.get_u32_le() as usize);
-            if lengths != (0, 0) {
-                return Ok(lengths);
+            if self.buffer[..LENGTHS_BYTES] != [0; LENGTHS_BYTES] {
+                return Ok(());
             }
+            self.buffer.advance(LENGTHS_BYTES);
         }
     }
 

@@ -66,6 +66,8 @@ pub enum NodeMessage {
     Call(u64, Call),
     /// The node is about to exit.
     Drain,
+    /// A client has reached the node in the last second. It may precede the welcome.
+    ClientContact,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -68,6 +68,32 @@ fn standby_with_fewer_nodes_does_not_claim() {
     });
 }
 
+#[test]
+fn side_with_more_nodes_yields_once_if_no_client_reaches_it() {
+    run_scenario(use_five_nodes, |scenario| async move {
+        let duration = PARTITION_DURATION + Duration::from_secs(10);
+        let epoch = scenario.get_epoch().await?;
+        scenario.split_servers(2, duration).await?;
+        for node in &scenario.cluster.get_nodes()[2..] {
+            scenario.block_links(
+                node.host,
+                Peers::Hosts(vec![scenario.cluster.client_host]),
+                Direction::Both,
+                duration,
+            );
+        }
+        let start_time = scenario.cluster.world.get_time();
+        scenario
+            .workload
+            .put_value(&scenario.workload.clients[0], &scenario.workload.tenants[0], "a/0")
+            .await?;
+        let outage = scenario.cluster.world.get_time() - start_time;
+        ensure!(outage < Duration::from_secs(9), "a write took {outage:?}");
+        ensure!(scenario.get_epoch().await? == epoch + 1, "expected one claim");
+        require_progress(&scenario, 0, 4000).await
+    });
+}
+
 /// The client learns the smaller side's topology, in which both nodes then lose their sequencer.
 #[test]
 fn requests_leave_a_topology_whose_nodes_are_all_cut_off() {

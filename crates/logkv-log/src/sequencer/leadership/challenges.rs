@@ -1,8 +1,8 @@
 //! How a standby that cannot reach the holder of an epoch learns through the bucket whether it is alive.
 //!
-//! The standby creates the epoch's *challenge*, an object with the number of nodes that are connected to
-//! it. The holder answers by deleting it, unless it has fewer nodes or none. So across a partition the
-//! side with more nodes keeps the epoch, however long its recovery takes (journal/fencing.md).
+//! The standby creates the epoch's *challenge*, an object with its [`Side`]. The holder answers by
+//! deleting it, unless that side should hold the epoch. So across a partition one side keeps the
+//! epoch, however long its recovery takes (journal/fencing.md).
 //!
 //! A challenge decides only when a standby claims. No safety rule depends on it.
 
@@ -14,8 +14,10 @@ use logkv_runtime::Task;
 use logkv_storage::{BucketClient, BucketError, CreateOutcome};
 use tokio::sync::watch;
 
+use super::term::Term;
 use crate::format::Epoch;
 use crate::sequencer::process::Process;
+use crate::sequencer::side::Side;
 
 /// The pause between two requests of either side.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -57,9 +59,10 @@ async fn create_challenges(
     loop {
         // A holder that is reachable is reached during the first pause.
         environment.sleep(POLL_INTERVAL).await;
-        let mut challenge = Vec::new();
-        challenge.put_u64_le(process.count_nodes());
+        let (side, mut challenge) = (process.describe_side(), Vec::new());
+        challenge.put_u64_le(side.node_count);
         challenge.put_u64_le(environment.get_random_u64());
+        challenge.put_u8(side.has_clients.into());
         let (challenge, start) = (Bytes::from(challenge), environment.get_instant());
         let stored = match bucket.create(&get_object_name(epoch), challenge.clone()).await {
             Ok(CreateOutcome::Created) => challenge,
@@ -76,13 +79,19 @@ async fn create_challenges(
     }
 }
 
-/// Answers the challenges of `epoch`, which this process holds.
-pub async fn answer_challenges(process: Arc<Process>, epoch: Epoch) {
+/// Answers the challenges of the epoch of `term`.
+pub async fn answer_challenges(process: Arc<Process>, term: Arc<Term>) {
+    let epoch = term.epoch;
     let (bucket, names) = (create_client(&process), [get_object_name(epoch)]);
     let answer_challenge = async || {
         // A malformed challenge counts as one of a standby without nodes.
-        let node_count = bucket.get(&names[0], 0).await?.try_get_u64_le().unwrap_or(0);
-        if process.should_keep_epoch(node_count) {
+        let challenge = bucket.get(&names[0], 0).await?;
+        let side = Side {
+            node_count: (&challenge[..]).try_get_u64_le().unwrap_or(0),
+            // During its recovery, the holder reads no message of its nodes.
+            has_clients: term.is_active() && challenge.get(2 * size_of::<u64>()) == Some(&1),
+        };
+        if process.should_keep_epoch(side) {
             bucket.delete(&names).await?;
         }
         Ok::<_, BucketError>(())
@@ -96,7 +105,7 @@ pub async fn answer_challenges(process: Arc<Process>, epoch: Epoch) {
             }
         }
     };
-    // The predecessor may have left one unanswered. After an error, its 16 bytes remain.
+    // The predecessor may have left one unanswered. After an error, its few bytes remain.
     let previous_names = [get_object_name(Epoch(epoch.0 - 1))];
     drop(futures::join!(bucket.delete(&previous_names), answer_repeatedly));
 }

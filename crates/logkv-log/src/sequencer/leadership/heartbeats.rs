@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::term::Term;
 use crate::sequencer::process::Process;
+use crate::sequencer::side::Side;
 use crate::wire::{Receiver, Sender};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
@@ -36,8 +37,8 @@ pub type Heartbeat = Option<Timestamp>;
 /// What a standby sends.
 #[derive(Serialize, Deserialize)]
 pub enum StandbyReport {
-    /// This many nodes are waiting at the standby.
-    WaitingNodes(u64),
+    /// The nodes that are waiting at the standby.
+    WaitingNodes(Side),
     /// A reading of the standby's monotonic clock, once the holder is active.
     Clock { boot_id: String, uptime: Duration },
 }
@@ -69,7 +70,7 @@ pub async fn send_heartbeats(
     }
 }
 
-/// Hands over if more nodes wait at the standby than are connected to this process.
+/// Hands over if the side of the standby should hold the epoch.
 async fn receive_reports(
     process: &Process,
     term: &Term,
@@ -77,15 +78,15 @@ async fn receive_reports(
     record_clock: impl Fn(String, Duration),
 ) -> io::Result<()> {
     loop {
-        let node_count = match receiver.receive().await?.0 {
-            StandbyReport::WaitingNodes(node_count) => node_count,
+        let side = match receiver.receive().await?.0 {
+            StandbyReport::WaitingNodes(side) => side,
             StandbyReport::Clock { boot_id, uptime } => {
                 record_clock(boot_id, uptime);
                 continue;
             }
         };
-        if term.is_active() && !process.should_keep_epoch(node_count) {
-            tracing::warn!(%term.epoch, node_count, "more nodes reach only the standby");
+        if term.is_active() && !process.should_keep_epoch(side) {
+            tracing::warn!(%term.epoch, ?side, "more nodes, or all clients, reach only the standby");
             term.handoff.request.cancel();
         }
     }
@@ -143,7 +144,7 @@ pub async fn receive_heartbeats(
         if !process.has_waiting_nodes() {
             wait_start = now;
         } else if now - wait_start >= NODE_WAIT_THRESHOLD {
-            sender.send(&StandbyReport::WaitingNodes(process.count_nodes()));
+            sender.send(&StandbyReport::WaitingNodes(process.describe_side()));
         }
     }
 }
