@@ -226,6 +226,8 @@ impl Node {
             // Past this timeout, the other nodes take over the remaining shards cold.
             release_shards(WITHDRAWAL_TIMEOUT).await.ok();
         }
+        // A pipeline that has stopped reading ends only after its writes commit, and holds later requests.
+        state.environment.sleep(DRAIN_DELAY).await;
         state.shutdown.cancel();
         state.environment.sleep(DRAIN_DELAY).await;
     }
