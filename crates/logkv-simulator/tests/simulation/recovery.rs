@@ -131,6 +131,8 @@ fn split_does_not_stall_its_shard() {
         use_six_nodes(settings);
         (settings.node_count, settings.sequencer.shard_count) = (2, 1);
         (settings.sequencer.split_size_bytes, settings.index.key_file_entry_count) = (300, 16);
+        // A shard is split only between the files of its image.
+        settings.index.file_size_bytes = 16 << 10;
         use_short_retention(settings);
     };
     run_scenario(configure, |scenario| async move {
