@@ -63,8 +63,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::RebuildIndex(arguments) => Ok(maintenance::run_rebuild_index(&arguments)),
         Command::Backup(arguments) => Ok(maintenance::run_backup(&arguments)),
         Command::Bench(arguments) => {
-            #[cfg(target_os = "linux")]
-            allocator::start_prefaulting()?;
+            allocator::start_heap_threads()?;
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             runtime.block_on(logkv_bench::run_bench(arguments))
         }

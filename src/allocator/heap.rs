@@ -44,6 +44,21 @@ mod tests {
     use super::*;
 
     #[test]
+    #[cfg(target_os = "linux")]
+    fn adjacent_freed_blocks_serve_a_larger_one() {
+        const PART_BYTES: usize = 64 << 20;
+        let _guard = HEAP_TEST_LOCK.lock();
+        let allocate_block =
+            |size_bytes| std::hint::black_box(Vec::<u8>::with_capacity(size_bytes));
+        purge_dirty_pages();
+        drop(allocate_block(32 * PART_BYTES));
+        drop([PART_BYTES; 32].map(allocate_block));
+        let _blocks = [2 * PART_BYTES; 8].map(allocate_block);
+        assert!(get_heap_size().unwrap().dirty_bytes < 28 * PART_BYTES as u64);
+        purge_dirty_pages();
+    }
+
+    #[test]
     fn freed_block_is_dirty_until_it_is_purged() {
         const SIZE_BYTES: u64 = 1 << 30;
         let _guard = HEAP_TEST_LOCK.lock();

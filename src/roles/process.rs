@@ -79,8 +79,7 @@ impl ProcessArguments {
         if let Some(interval_us) = self.wake_interval_us {
             logkv_runtime::share_cores(std::time::Duration::from_micros(interval_us))?;
         }
-        #[cfg(target_os = "linux")]
-        crate::allocator::start_prefaulting()?;
+        crate::allocator::start_heap_threads()?;
         let thread_count = self.get_thread_count();
         ThreadPool::set_process_thread_count(thread_count);
         if !self.request_cores.is_empty() || !self.reserved_cores.is_empty() {
