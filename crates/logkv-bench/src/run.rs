@@ -75,7 +75,7 @@ impl<'a> Run<'a> {
         target.directories.extend(self.arguments.history.clone());
         let guard = ResourceGuard::new(std::mem::take(&mut target.directories))?;
         let (history, sender) = HistoryThread::start(self.arguments.history.as_deref())?;
-        let replay_runtime = StreamRuntime::start(self.plan.threads.len())?;
+        let replay_runtime = StreamRuntime::start_for_replays(self.plan.threads.len())?;
         let settings = self.create_settings(&target, &replay_runtime);
         let threads = self.spawn_threads(&settings, &sender);
         let threads = threads.inspect_err(|_| self.shared.stop_run("a thread did not start"))?;

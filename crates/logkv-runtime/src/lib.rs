@@ -18,6 +18,7 @@ mod network;
 mod prefetch;
 mod problems;
 mod rate_limit;
+mod scheduling;
 mod shared_cores;
 mod slots;
 mod system;
@@ -49,7 +50,7 @@ pub use shared_cores::{get_wake_interval, share_cores};
 pub use slots::SlotTable;
 pub use system::{LISTEN_BACKLOG, SystemPlatform, TcpNetwork, bind_socket};
 pub use task::Task;
-pub use threads::{ThreadPool, WORKER_THREAD_NAME};
+pub use threads::{STREAM_THREAD_NAME, ThreadPool, WORKER_THREAD_NAME};
 pub use time::Instant;
 pub use tls::{
     TlsError, TlsIdentity, TlsNetwork, create_tls_connector, is_tls_mismatch, start_tls,

@@ -4,15 +4,26 @@
 //! queued. So work that comes in large pieces has pools of its own, which a request's thread preempts
 //! (journal/thread-pools.md).
 
+use std::cell::Cell;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
 
-use crate::cores::{claim_request_core, leave_request_core, remove_current_thread};
+use crate::cores::{
+    are_cores_reserved, claim_request_core, leave_request_core, remove_current_thread,
+};
+use crate::scheduling::{Policy, set_thread_policy};
 use crate::shared_cores::{are_cores_shared, coalesce_wakes};
 
 /// The name of the threads of a process's main runtime, which take its request cores.
 pub const WORKER_THREAD_NAME: &str = "worker";
+/// The name of the threads that carry a commit to its watches.
+pub const STREAM_THREAD_NAME: &str = "stream";
+
+/// From Linux 6.12, a thread that wakes preempts one with a longer time slice. The default is 2.8 ms.
+const REQUEST_SLICE: Duration = Duration::from_micros(500);
+const STREAM_SLICE: Duration = Duration::from_micros(700);
 
 static PROCESS_THREAD_COUNT: OnceLock<usize> = OnceLock::new();
 
@@ -48,7 +59,7 @@ impl ThreadPool {
         let (runtime, name) = match self {
             Self::Request => return None,
             Self::Stream if are_cores_shared() => return None,
-            Self::Stream => (&STREAM, "stream"),
+            Self::Stream => (&STREAM, STREAM_THREAD_NAME),
             Self::Background => (&BACKGROUND, "background"),
         };
         // Each commit wakes all stream threads at once, and they must leave cores for requests.
@@ -70,6 +81,8 @@ impl ThreadPool {
             // Threads for blocking calls never park.
             builder.on_thread_park(claim_request_core);
             coalesce_wakes(&mut builder);
+        } else if name == STREAM_THREAD_NAME {
+            builder.on_thread_park(prioritize_stream_thread);
         }
         builder.build()
     }
@@ -90,42 +103,22 @@ impl ThreadPool {
     }
 
     /// Makes the kernel schedule the calling thread as one of this pool. It needs no privilege.
-    #[cfg(target_os = "linux")]
     pub fn schedule_current_thread(self) {
-        /// From Linux 6.12, a thread that wakes preempts one with a longer time slice.
-        const REQUEST_SLICE_NS: u64 = 500_000;
-
-        // A batch thread that wakes preempts no other.
-        let (policy, sched_runtime, nice_increment) = match self {
-            Self::Request if are_cores_shared() => (libc::SCHED_BATCH, 0, 0),
-            Self::Request => (libc::SCHED_OTHER, REQUEST_SLICE_NS, 0),
-            Self::Stream => (libc::SCHED_BATCH, 0, 5),
-            // Every other thread preempts an idle one at once.
-            Self::Background if crate::cores::are_cores_reserved() => (libc::SCHED_IDLE, 0, 15),
-            Self::Background => (libc::SCHED_BATCH, 0, 15),
+        let (policy, nice_increment) = match self {
+            Self::Request if are_cores_shared() => (Policy::Batch, 0),
+            Self::Request => (Policy::Preempting(REQUEST_SLICE), 0),
+            Self::Stream => (Policy::Batch, 5),
+            Self::Background if are_cores_reserved() => (Policy::Idle, 15),
+            Self::Background => (Policy::Batch, 15),
         };
-        let process_id = Some(rustix::process::getpid());
-        let process_nice = rustix::process::getpriority_process(process_id).unwrap_or_default();
-        let attributes = libc::sched_attr {
-            size: size_of::<libc::sched_attr>() as u32,
-            sched_policy: policy as u32,
-            sched_flags: 0,
-            sched_nice: process_nice + nice_increment,
-            sched_priority: 0,
-            sched_runtime,
-            sched_deadline: 0,
-            sched_period: 0,
-        };
-        #[allow(unsafe_code, reason = "sched_setattr has no safe form")]
-        // SAFETY: the kernel only reads `attributes`, whose `size` is its length.
-        let status = unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
-        if status != 0 {
-            let error = std::io::Error::last_os_error();
-            tracing::debug!(%error, pool = ?self, "cannot set a thread's scheduling attributes");
-        }
+        set_thread_policy(policy, nice_increment);
     }
+}
 
-    /// Does nothing, since only Linux schedules the threads of a process differently.
-    #[cfg(not(target_os = "linux"))]
-    pub fn schedule_current_thread(self) {}
+/// Where requests have their own cores, lets the calling thread preempt transfers and blocking calls.
+fn prioritize_stream_thread() {
+    thread_local!(static HAS_RUN: Cell<bool> = const { Cell::new(false) });
+    if !HAS_RUN.replace(true) && are_cores_reserved() {
+        set_thread_policy(Policy::Preempting(STREAM_SLICE), 1);
+    }
 }

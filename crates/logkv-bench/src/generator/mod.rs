@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use futures::FutureExt;
-use logkv_runtime::{ThreadPool, claim_request_core};
+use logkv_runtime::{STREAM_THREAD_NAME, ThreadPool, claim_request_core};
 use parking_lot::Mutex;
 pub use recorder::Recorder;
 
@@ -102,9 +102,13 @@ pub struct ThreadResult {
 pub struct StreamRuntime(Option<tokio::runtime::Runtime>);
 
 impl StreamRuntime {
-    pub fn start(generator_thread_count: usize) -> Result<Self> {
+    pub fn start_for_replays(generator_thread_count: usize) -> Result<Self> {
         let thread_count = generator_thread_count.div_ceil(4).max(1);
-        Ok(Self(Some(ThreadPool::Stream.build_runtime("stream", thread_count)?)))
+        Ok(Self(Some(ThreadPool::Stream.build_runtime("replay", thread_count)?)))
+    }
+
+    pub fn start_for_watches() -> Result<Self> {
+        Ok(Self(Some(ThreadPool::Stream.build_runtime(STREAM_THREAD_NAME, 1)?)))
     }
 
     pub fn get_handle(&self) -> tokio::runtime::Handle {

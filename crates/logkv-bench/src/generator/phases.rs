@@ -231,7 +231,7 @@ impl Driver {
         let index = *watch_count / WATCHES_PER_TENANT_AND_CLIENT;
         *watch_count += 1;
         if index == self.watch_runners.len() {
-            let runtime = StreamRuntime::start(1)?;
+            let runtime = StreamRuntime::start_for_watches()?;
             let handle = runtime.get_handle();
             let _context = handle.enter();
             let store = (self.settings.connector)()?;

@@ -90,7 +90,6 @@ pub(crate) fn leave_request_core() {
 }
 
 /// Returns whether [`start_core_placement`] was called.
-#[cfg(target_os = "linux")]
 pub(crate) fn are_cores_reserved() -> bool {
     PLACEMENT.get().is_some()
 }
