@@ -94,7 +94,7 @@ impl Operations {
                 .map(|_| format!("bytes {}-{}/{size_bytes}", range.start, range.end - 1));
             Ok(Ok(GetObjectOutput {
                 body: Some(
-                    Download::start_reading(file, range)?
+                    Download::start_reading(&store, file, range)?
                         .into_body(profile, schedule.response_time),
                 ),
                 content_length: Some(length as i64),

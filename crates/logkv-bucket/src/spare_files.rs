@@ -39,6 +39,10 @@ impl SpareFiles {
         Ok(Self { is_enabled: is_tmpfs(directory)?, files: Mutex::default() })
     }
 
+    pub(crate) fn is_enabled(&self) -> bool {
+        self.is_enabled
+    }
+
     /// Keeps `file`, which is open for a download, from being overwritten until it is closed.
     pub(crate) fn protect_file(&self, file: &File) -> io::Result<()> {
         if self.is_enabled { file.lock_shared() } else { Ok(()) }

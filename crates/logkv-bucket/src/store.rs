@@ -129,6 +129,11 @@ impl Store {
         sync_directory(&directory)
     }
 
+    /// Returns whether the files are on tmpfs, where a read or a write only copies memory.
+    pub(crate) fn is_in_memory(&self) -> bool {
+        self.spare_files.is_enabled()
+    }
+
     pub(crate) fn get_metadata(&self, key: &str) -> Option<ObjectMetadata> {
         self.objects.read().get(key).copied()
     }

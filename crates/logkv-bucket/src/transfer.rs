@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use http::StatusCode;
 use rustix::buffer::spare_capacity;
 use s3s::checksum::ChecksumHasher;
@@ -30,15 +30,24 @@ const CHUNK_SIZE_BYTES: u64 = 1 << 20;
 pub(crate) async fn run_blocking<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> S3Result<T> {
-    let result = tokio::task::spawn_blocking(work).await.map_err(S3Error::internal_error)?;
-    result.map_err(|error| {
-        tracing::error!(%error, "a file operation failed");
-        let mut failure = s3_error!(InternalError, "a file operation failed: {error}");
-        if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
-            failure.set_status_code(StatusCode::INSUFFICIENT_STORAGE);
-        }
-        failure
-    })
+    run_file_operation(false, work).await.map_err(convert_error)
+}
+
+fn convert_error(error: io::Error) -> S3Error {
+    tracing::error!(%error, "a file operation failed");
+    let mut failure = s3_error!(InternalError, "a file operation failed: {error}");
+    if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
+        failure.set_status_code(StatusCode::INSUFFICIENT_STORAGE);
+    }
+    failure
+}
+
+/// Runs `work` on a thread that may block, or on this one if its file `is_in_memory`.
+async fn run_file_operation<T: Send + 'static>(
+    is_in_memory: bool,
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    if is_in_memory { work() } else { tokio::task::spawn_blocking(work).await? }
 }
 
 /// Reads the body of a refused PUT, so that the client receives the refusal instead of a reset.
@@ -56,9 +65,12 @@ pub(crate) async fn receive_body(
     let mut body = stream::iter(input.body.take()).flatten().fuse();
     let mut digests = Digests::new(input);
     let (mut file, expected_bytes) = (None, input.content_length.unwrap_or_default() as u64);
+    // In memory, each part is copied while it is in the processor's cache.
+    let is_in_memory = store.is_in_memory();
+    let min_write_bytes = if is_in_memory { 1 } else { CHUNK_SIZE_BYTES };
     while !body.is_done() {
         let (mut chunks, mut size_bytes) = (Vec::new(), 0);
-        while size_bytes < CHUNK_SIZE_BYTES
+        while size_bytes < min_write_bytes
             && let Some(chunk) = body.next().await
         {
             let chunk = chunk.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
@@ -71,7 +83,7 @@ pub(crate) async fn receive_body(
             let file = file.map_or_else(|| store.open_staging_file(expected_bytes), Ok)?;
             append_chunks(file, &chunks, is_last)
         };
-        file = Some(run_blocking(append).await?);
+        file = Some(run_file_operation(is_in_memory, append).await.map_err(convert_error)?);
     }
     digests.verify_headers(input)?;
     let file = file.expect("the loop must run at least once");
@@ -149,34 +161,33 @@ impl Digests {
 pub(crate) struct Download {
     file: Arc<File>,
     range: Range<u64>,
-    /// Read together with opening the file, so that a small GET needs one blocking call.
-    first_chunk: Bytes,
+    /// Read together with opening the file, so that a small GET needs one blocking call. `None` if the
+    /// file is in memory.
+    first_chunk: Option<Bytes>,
 }
 
 impl Download {
-    /// Reads the first chunk, and so blocks the calling thread.
-    pub(crate) fn start_reading(file: File, range: Range<u64>) -> io::Result<Self> {
-        let first_chunk = read_chunk(&file, range.clone())?;
-        Ok(Self { file: Arc::new(file), range, first_chunk })
+    /// May read the first chunk, and so blocks the calling thread.
+    pub(crate) fn start_reading(store: &Store, file: File, range: Range<u64>) -> io::Result<Self> {
+        let first_chunk = (!store.is_in_memory()).then(|| read_chunk(&file, range.clone()));
+        Ok(Self { file: Arc::new(file), range, first_chunk: first_chunk.transpose()? })
     }
 
-    /// Returns a body that delivers each chunk when the transfer rate of `profile` allows it.
+    /// Returns a body that reads each chunk when the transfer rate of `profile` allows it.
     pub(crate) fn into_body(self, profile: Profile, start_time: Instant) -> StreamingBlob {
-        let Self { file, range, first_chunk } = self;
-        let offsets = range.clone().step_by(CHUNK_SIZE_BYTES as usize).skip(1);
-        let later_chunks = stream::iter(offsets).then(move |offset| {
-            let file = file.clone();
+        let Self { file, range, mut first_chunk } = self;
+        let is_in_memory = first_chunk.is_none();
+        let offsets = range.clone().step_by(CHUNK_SIZE_BYTES as usize);
+        let chunks = stream::iter(offsets).then(move |offset| {
+            let (file, chunk) = (file.clone(), first_chunk.take());
+            let sent_bytes = range.end.min(offset + CHUNK_SIZE_BYTES) - range.start;
             async move {
-                tokio::task::spawn_blocking(move || read_chunk(&file, offset..range.end)).await?
-            }
-        });
-        let mut sent_bytes = 0;
-        let chunks = stream::iter([Ok(first_chunk)]).chain(later_chunks).and_then(move |chunk| {
-            sent_bytes += chunk.len() as u64;
-            let deadline = start_time + profile.get_transfer_time(sent_bytes);
-            async move {
-                wait_until(deadline).await;
-                Ok(chunk)
+                wait_until(start_time + profile.get_transfer_time(sent_bytes)).await;
+                let read = move || read_chunk(&file, offset..range.end);
+                match chunk {
+                    Some(chunk) => Ok(chunk),
+                    None => run_file_operation(is_in_memory, read).await,
+                }
             }
         });
         StreamingBlob::wrap(chunks)
