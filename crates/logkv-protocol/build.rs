@@ -27,6 +27,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut builder = tonic_prost_build::configure()
         .bytes(".")
         .boxed(".logkv.v1.Mutation.add")
+        .boxed(".logkv.v1.Response.outcome.error")
         .codec_path("crate::codec::BoundedCodec");
     for message in SERDE_MESSAGES {
         builder = builder.type_attribute(

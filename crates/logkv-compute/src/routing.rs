@@ -60,12 +60,19 @@ pub(crate) struct ShardEntry {
 pub(crate) struct RoutingTable {
     /// Invariant: in hash order, and either empty or covering every hash.
     pub shards: Vec<ShardEntry>,
+    /// The last hash of each shard, for a search in few cache lines.
+    last_hashes: Vec<TenantHash>,
     pub topology: v1::Topology,
 }
 
 impl RoutingTable {
+    pub fn new(shards: Vec<ShardEntry>, topology: v1::Topology) -> Self {
+        let last_hashes = shards.iter().map(|shard| shard.range.last).collect();
+        Self { shards, last_hashes, topology }
+    }
+
     pub fn find_shard(&self, hash: TenantHash) -> Option<&ShardEntry> {
-        self.shards.get(self.shards.partition_point(|shard| shard.range.last < hash))
+        self.shards.get(self.last_hashes.partition_point(|last| *last < hash))
     }
 }
 

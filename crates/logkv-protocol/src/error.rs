@@ -159,6 +159,18 @@ impl DerefMut for Error {
     }
 }
 
+impl From<Box<v1::Error>> for Error {
+    fn from(error: Box<v1::Error>) -> Self {
+        Self(error)
+    }
+}
+
+impl From<Error> for Box<v1::Error> {
+    fn from(error: Error) -> Self {
+        error.0
+    }
+}
+
 impl From<v1::Error> for Error {
     fn from(error: v1::Error) -> Self {
         Self(Box::new(error))

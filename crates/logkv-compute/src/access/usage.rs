@@ -63,7 +63,7 @@ impl TenantUsages {
 
     /// Adds `cost`, in gets, to the usage of the tenant with `hash`.
     pub fn add_usage(&self, hash: TenantHash, cost: usize) {
-        if self.tracked_interval_count.load(Relaxed) > 0 {
+        if cost > 0 && self.tracked_interval_count.load(Relaxed) > 0 {
             for counter in self.get_counters(hash) {
                 counter.fetch_add(cost as u32 * DECAY_DIVISOR, Relaxed);
             }

@@ -20,6 +20,8 @@ use crate::statistics::OperationKind;
 const MAX_INTERLEAVED_READS: usize = 8;
 /// Sizes a response buffer, which then rarely grows.
 const TYPICAL_ROW_BYTES: usize = 1536;
+/// One read stands for this many in its tenant's usage, whose counters all threads update.
+const READS_PER_USAGE_SAMPLE: usize = 8;
 
 pub(super) struct ReadExecutor<'a> {
     pipeline: &'a Arc<Pipeline>,
@@ -30,6 +32,8 @@ pub(super) struct ReadExecutor<'a> {
     waiting_reads: Vec<WaitingRead>,
     get_count: usize,
     scan_count: usize,
+    /// Starts at a random value, so that each read is equally likely to be a sample.
+    sample_phase: usize,
     schedule: Schedule,
     /// `None` once responses were queued, until the outbox has capacity again.
     admission: Option<LaneAdmission<'a>>,
@@ -46,6 +50,7 @@ impl<'a> ReadExecutor<'a> {
         let row_count: usize = reads.iter().map(|read| read.read.get_max_row_count()).sum();
         responses.reserve_bytes(row_count * TYPICAL_ROW_BYTES);
         let (group, waiting_reads, get_count, scan_count) = Default::default();
+        let random_bits = pipeline.session.get_state().environment.get_random_u64();
         Self {
             pipeline,
             responses,
@@ -53,6 +58,7 @@ impl<'a> ReadExecutor<'a> {
             waiting_reads,
             get_count,
             scan_count,
+            sample_phase: random_bits as usize % READS_PER_USAGE_SAMPLE,
             schedule,
             admission,
         }
@@ -64,8 +70,10 @@ impl<'a> ReadExecutor<'a> {
             self.responses.reserve_bytes(usize::MAX);
         }
         let (LocalRead { id, read, txid }, state) = (&local, self.pipeline.session.get_state());
+        self.sample_phase = (self.sample_phase + 1) % READS_PER_USAGE_SAMPLE;
+        let cost = if self.sample_phase == 0 { READS_PER_USAGE_SAMPLE } else { 0 };
         if let Some(Err(error)) =
-            self.admission.as_ref().map(|lane| lane.admit_request(read.tenant_hash, 1))
+            self.admission.as_ref().map(|lane| lane.admit_request(read.tenant_hash, cost))
         {
             return self.responses.push(*id, Err(error));
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
-use logkv_runtime::Instant;
+use logkv_runtime::{Instant, prefetch_value};
 
 use crate::format::WriteSource;
 use crate::record::{RecordError, iterate_transactions};
@@ -22,6 +22,8 @@ const MAX_SIZE_BYTES: usize = 256 << 20;
 
 /// Writes of one node.
 pub(super) struct SharedBatch {
+    /// The first of `write_ids`, for a search that stays in the queue.
+    first_write_id: u64,
     /// Increasing.
     write_ids: Vec<u64>,
     /// Where each write starts in `records`, and then the length of those.
@@ -44,7 +46,8 @@ impl SharedBatch {
         if write_ids.is_empty() || offsets.len() != write_ids.len() + 1 {
             return Err(RecordError::Malformed);
         }
-        Ok(Self { write_ids, offsets, records, arrival: now, used_count: 0.into() })
+        let first_write_id = write_ids[0];
+        Ok(Self { first_write_id, write_ids, offsets, records, arrival: now, used_count: 0.into() })
     }
 }
 
@@ -95,10 +98,11 @@ impl SharedWrites {
 
     fn find_write(&self, source: WriteSource) -> Option<(&SharedBatch, &[u8])> {
         let batches = self.batches.get(&source.node_id)?;
-        let end = batches.partition_point(|batch| batch.write_ids[0] <= source.write_id);
+        let end = batches.partition_point(|batch| batch.first_write_id <= source.write_id);
         let batch = &batches[end.checked_sub(1)?];
         let index = batch.write_ids.binary_search(&source.write_id).ok()?;
         let [start, end] = [index, index + 1].map(|index| batch.offsets[index] as usize);
+        prefetch_value(&batch.records[start..end]);
         Some((batch, &batch.records[start..end]))
     }
 }
