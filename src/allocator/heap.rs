@@ -1,6 +1,10 @@
 //! The size of the heap, and returning its free pages to the kernel.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use tikv_jemalloc_ctl::{epoch, raw};
+
+static PURGE_COUNT: AtomicU64 = AtomicU64::new(0);
 
 /// The heap's pages, in bytes.
 pub struct HeapSize {
@@ -33,6 +37,13 @@ pub fn purge_dirty_pages() {
         let name = c"arena.4096.purge".as_ptr();
         tikv_jemalloc_sys::mallctl(name, null_mut(), null_mut(), null_mut(), 0);
     }
+    PURGE_COUNT.fetch_add(1, Relaxed);
+}
+
+/// Returns the number of completed calls of [`purge_dirty_pages`].
+#[cfg(target_os = "linux")]
+pub(super) fn get_purge_count() -> u64 {
+    PURGE_COUNT.load(Relaxed)
 }
 
 /// Held by each test that purges the process's heap.

@@ -4,7 +4,9 @@
 //! would stop a worker thread and every request behind it. Cached layers can outrun that prefaulting, so
 //! large blocks have their own arena and thread. Each pinned request thread has an arena too, for its locks.
 
+use std::collections::BTreeMap;
 use std::ffi::c_uint;
+use std::ops::Range;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -12,6 +14,7 @@ use rustix::mm::{Advice, madvise};
 use tikv_jemalloc_ctl::raw;
 use tikv_jemalloc_sys::{MALLOCX_ARENA, MALLOCX_TCACHE_NONE, dallocx, mallocx};
 
+use super::heap::get_purge_count;
 use super::huge_pages::{HUGE_PAGE_BYTES, install_purge_hook};
 
 const RESERVE_BYTES: std::ops::RangeInclusive<usize> = 32 << 20..=256 << 20;
@@ -40,8 +43,10 @@ pub(super) fn start_prefaulting() -> std::io::Result<()> {
 
 fn spawn_prefaulting(list_arenas: fn() -> Vec<c_uint>) -> std::io::Result<()> {
     // After a failure, pages are faulted in when they are used.
+    let mut reserves = Reserves::default();
     let run = move || loop {
-        std::thread::sleep(prefault_arenas(&list_arenas()).map_or(IDLE_INTERVAL, |()| INTERVAL));
+        let outcome = reserves.prefault_arenas(&list_arenas());
+        std::thread::sleep(outcome.map_or(IDLE_INTERVAL, |()| INTERVAL));
     };
     std::thread::Builder::new().name("prefault".into()).spawn(run).map(drop)
 }
@@ -57,33 +62,50 @@ fn create_request_arena() {
     SMALL_BLOCK_ARENAS.lock().push(arena);
 }
 
-/// Touches the next pages of `arenas`, which share one reserve.
-fn prefault_arenas(arenas: &[c_uint]) -> Option<()> {
-    let statistics = std::fs::read_to_string("/proc/self/statm").ok()?;
-    let page_count: usize = statistics.split_whitespace().nth(1)?.parse().ok()?;
-    let size_bytes = page_count * rustix::param::page_size() / RESIDENT_BYTES_PER_RESERVED_BYTE;
-    let size_bytes = Some(size_bytes.min(*RESERVE_BYTES.end()))
-        .filter(|size_bytes| RESERVE_BYTES.contains(size_bytes))?;
-    rustix::thread::disable_transparent_huge_pages(false).ok();
-    arenas.iter().for_each(|arena| prefault_reserve(*arena, size_bytes / arenas.len()));
-    Some(())
+#[derive(Default)]
+struct Reserves {
+    /// The addresses that were last touched in each arena.
+    touched: BTreeMap<c_uint, Range<usize>>,
+    /// A later purge has returned those to the kernel.
+    purge_count: u64,
 }
 
-#[allow(unsafe_code, reason = "mallocx and madvise have no safe form")]
-fn prefault_reserve(arena: c_uint, size_bytes: usize) {
+impl Reserves {
+    /// Touches the next pages of `arenas`, which share one reserve.
+    fn prefault_arenas(&mut self, arenas: &[c_uint]) -> Option<()> {
+        let statistics = std::fs::read_to_string("/proc/self/statm").ok()?;
+        let page_count: usize = statistics.split_whitespace().nth(1)?.parse().ok()?;
+        let size_bytes = page_count * rustix::param::page_size() / RESIDENT_BYTES_PER_RESERVED_BYTE;
+        let size_bytes = Some(size_bytes.min(*RESERVE_BYTES.end()))
+            .filter(|size_bytes| RESERVE_BYTES.contains(size_bytes))?;
+        rustix::thread::disable_transparent_huge_pages(false).ok();
+        if std::mem::replace(&mut self.purge_count, get_purge_count()) != self.purge_count {
+            self.touched.clear();
+        }
+        for arena in arenas {
+            let reserve = find_free_pages(*arena, size_bytes / arenas.len())?;
+            let touched = self.touched.insert(*arena, reserve.clone()).unwrap_or_default();
+            let pages = reserve.step_by(HUGE_PAGE_BYTES);
+            pages.filter(|page| !touched.contains(page)).for_each(touch_huge_page);
+        }
+        Some(())
+    }
+}
+
+/// Returns the addresses of the huge pages from which `arena` would allocate `size_bytes`.
+#[allow(unsafe_code, reason = "mallocx has no safe form")]
+fn find_free_pages(arena: c_uint, size_bytes: usize) -> Option<Range<usize>> {
     let flags = MALLOCX_ARENA(arena as usize) | MALLOCX_TCACHE_NONE;
-    // Allocating finds or creates a free extent. It is freed at once, to stay available.
     // SAFETY: `size_bytes` is not 0, and the arena exists.
-    let reserve = unsafe { mallocx(size_bytes, flags) };
-    if reserve.is_null() {
-        return;
-    }
+    let block = std::ptr::NonNull::new(unsafe { mallocx(size_bytes, flags) })?.as_ptr();
     // SAFETY: `mallocx` returned it.
-    unsafe { dallocx(reserve, flags) };
-    let start = reserve.addr();
-    for page in (start - start % HUGE_PAGE_BYTES..start + size_bytes).step_by(HUGE_PAGE_BYTES) {
-        let page = std::ptr::without_provenance_mut(page);
-        // SAFETY: this advice changes no byte, and fails on a range that is not mapped.
-        unsafe { madvise(page, HUGE_PAGE_BYTES, Advice::LinuxPopulateWrite) }.ok();
-    }
+    unsafe { dallocx(block, flags) };
+    Some(block.addr() - block.addr() % HUGE_PAGE_BYTES..block.addr() + size_bytes)
+}
+
+#[allow(unsafe_code, reason = "madvise has no safe form")]
+fn touch_huge_page(address: usize) {
+    let page = std::ptr::without_provenance_mut(address);
+    // SAFETY: this advice changes no byte, and fails on a range that is not mapped.
+    unsafe { madvise(page, HUGE_PAGE_BYTES, Advice::LinuxPopulateWrite) }.ok();
 }
