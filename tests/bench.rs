@@ -4,7 +4,6 @@ mod support;
 
 use std::path::Path;
 use std::process::Output;
-use std::time::{Duration, SystemTime};
 
 use logkv_protocol::cluster_file::ClusterFile;
 use rustix::process::Signal;
@@ -106,8 +105,6 @@ async fn generators_share_a_cluster_without_process_ids() {
     )
     .unwrap();
     let workload = write_workload(&cluster.get_path(""), "");
-    let start_time =
-        humantime::format_rfc3339(SystemTime::now() + Duration::from_secs(15)).to_string();
     let run_generator = async |index: &str| {
         let measurement = get_path(&format!("{index}.json"));
         let arguments = [
@@ -116,7 +113,7 @@ async fn generators_share_a_cluster_without_process_ids() {
             ["--cluster", &file],
             ["--generator-count", "2"],
             ["--generator-index", index],
-            ["--start-time", &start_time],
+            ["--rendezvous", "generators"],
             ["--measurement", &measurement],
         ];
         parse_passed_report(&run_logkv(arguments.as_flattened()).await)
@@ -135,6 +132,10 @@ async fn generators_share_a_cluster_without_process_ids() {
     for files in [&[first.as_str()][..], &[&first, &first]] {
         assert!(!run_logkv(&[&["bench", "--merge"], files].concat()).await.status.success());
     }
+
+    let repeated =
+        ["bench", "--workload", &workload, "--cluster", &file, "--rendezvous=generators"];
+    assert!(String::from_utf8_lossy(&run_logkv(&repeated).await.stderr).contains("an earlier run"));
 
     write_workload(
         &cluster.get_path(""),

@@ -114,6 +114,10 @@ pub struct LoadArguments {
     #[arg(long, value_name = "TIME", value_parser = parse_rfc3339_weak)]
     #[arg(help_heading = "Several machines")]
     pub start_time: Option<SystemTime>,
+    /// Start the settle time after the last generator's load phase, which they record in this new tenant
+    #[arg(long, value_name = "TENANT", conflicts_with = "start_time")]
+    #[arg(help_heading = "Several machines")]
+    pub rendezvous: Option<String>,
 }
 
 fn parse_multiple(text: &str) -> Result<f64, String> {

@@ -14,6 +14,7 @@ use crate::cluster::{Cluster, LocalCluster};
 use crate::dataset::Tenant;
 use crate::measurement::Measurement;
 use crate::plan::Plan;
+use crate::rendezvous::Rendezvous;
 use crate::run::{Run, Target, wait_for_signal};
 use crate::store::{ClientStore, ExternalStore};
 use crate::{BenchArguments, LoadArguments, Report};
@@ -39,6 +40,7 @@ pub async fn run_bench(arguments: BenchArguments) -> Result<ExitCode> {
 
 /// Runs a workload against any store, without samples or faults.
 pub async fn measure_store(arguments: &LoadArguments, store: ExternalStore) -> Result<Report> {
+    ensure!(arguments.rendezvous.is_none(), "--rendezvous needs a logkv cluster; use --start-time");
     let ExternalStore { connector, initial_txid, process_ids } = store;
     let run = Run::from_arguments(arguments)?;
     let target = Target {
@@ -46,6 +48,7 @@ pub async fn measure_store(arguments: &LoadArguments, store: ExternalStore) -> R
         initial_txid,
         replay_period: MAX_REPLAY_PERIOD,
         cluster: None,
+        rendezvous: None,
         process_ids,
         directories: Vec::new(),
     };
@@ -102,6 +105,12 @@ async fn measure_cluster(arguments: &BenchArguments) -> Result<Measurement> {
     {
         require_unused_tenants(&cluster, &run.plan).await?;
     }
+    let rendezvous = (arguments.load.rendezvous.clone())
+        .map(|tenant| Rendezvous { client: cluster.admin.clone(), tenant });
+    if let Some(rendezvous @ Rendezvous { tenant, .. }) = &rendezvous {
+        let time = rendezvous.read_time(arguments.load.generator_index).await?;
+        ensure!(time.is_none(), "--rendezvous {tenant} was used by an earlier run");
+    }
     let config = ClientConfig {
         use_unary: arguments.unary,
         max_pending_bytes: cluster
@@ -115,6 +124,7 @@ async fn measure_cluster(arguments: &BenchArguments) -> Result<Measurement> {
         initial_txid: status.committed_txid,
         replay_period: MAX_REPLAY_PERIOD.min(Duration::from_millis(status.retention_ms / 4)),
         cluster: Some(cluster).filter(|_| arguments.load.generator_index == 0),
+        rendezvous,
         process_ids: Vec::new(),
         directories: vec![file_path],
     };

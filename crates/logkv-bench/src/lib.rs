@@ -21,6 +21,7 @@ mod history;
 mod measurement;
 mod plan;
 mod progress;
+mod rendezvous;
 mod report;
 mod run;
 mod store;

@@ -18,6 +18,7 @@ use crate::history::{DeletedTenant, HistorySender, HistoryThread};
 use crate::measurement::{Findings, GeneratorUsage, HistoryCoverage, Measurement};
 use crate::plan::Plan;
 use crate::progress::Progress;
+use crate::rendezvous::Rendezvous;
 use crate::store::Connector;
 use crate::verifier::Peers;
 use crate::workload::{OperationKind, Workload};
@@ -25,6 +26,8 @@ use crate::workload::{OperationKind, Workload};
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// The least time between the decision to start and the start, in which every thread learns of it.
 const START_DELAY: Duration = Duration::from_millis(100);
+/// The same for every generator of a rendezvous.
+const RENDEZVOUS_DELAY: Duration = Duration::from_secs(10);
 
 pub async fn wait_for_signal() -> Result<&'static str> {
     let (mut interrupt, mut terminate) =
@@ -42,6 +45,7 @@ pub struct Target {
     pub replay_period: Duration,
     /// `Some` if this generator samples it and injects the faults.
     pub cluster: Option<Cluster>,
+    pub rendezvous: Option<Rendezvous>,
     /// The processes of a store that is not a logkv cluster.
     pub process_ids: Vec<u32>,
     /// Paths on the file systems that must not fill up.
@@ -86,8 +90,7 @@ impl<'a> Run<'a> {
             thread_count: threads.len(),
             ..Default::default()
         };
-        let control =
-            self.control_run(&mut usage, monitor.as_mut(), injector.as_ref(), &target.process_ids);
+        let control = self.control_run(&mut usage, monitor.as_mut(), injector.as_ref(), &target);
         let control = async { tokio::try_join!(control, deletions).map(drop) };
         self.supervise_threads(&threads, guard, control).await;
         let mut measurement = match self.collect_results(threads, usage) {
@@ -172,15 +175,21 @@ impl<'a> Run<'a> {
         usage: &mut GeneratorUsage,
         monitor: Option<&mut Monitor>,
         injector: Option<&FaultInjector>,
-        process_ids: &[u32],
+        Target { process_ids, rendezvous, .. }: &Target,
     ) -> Result<()> {
         let load_start_us = self.clock.get_time_us();
         while self.shared.ready_thread_count.load(Ordering::Acquire) < usage.thread_count {
             tokio::time::sleep(POLL_PERIOD).await;
         }
+        usage.load_duration_s = (self.clock.get_time_us() - load_start_us) as f64 / 1e6;
+        let LoadArguments { generator_index, generator_count, mut start_time, .. } =
+            *self.arguments;
+        if let Some(rendezvous) = rendezvous {
+            let time = rendezvous.wait_for_generators(generator_index, generator_count).await?;
+            start_time = Some(time + self.workload.settle_time.max(RENDEZVOUS_DELAY));
+        }
         let now_us = self.clock.get_time_us();
-        usage.load_duration_s = (now_us - load_start_us) as f64 / 1e6;
-        let delay = match self.arguments.start_time {
+        let delay = match start_time {
             Some(time) => (time.duration_since(SystemTime::now())).map_err(|late| {
                 anyhow!("the load phase ended {:.1?} after --start-time", late.duration())
             })?,

@@ -188,8 +188,10 @@ impl Plan {
             "--generator-index {generator_index} must be below --generator-count {generator_count}"
         );
         ensure!(
-            generator_count == 1 || arguments.start_time.is_some(),
-            "--generator-count {generator_count} needs --start-time"
+            generator_count == 1
+                || arguments.start_time.is_some()
+                || arguments.rendezvous.is_some(),
+            "--generator-count {generator_count} needs --start-time or --rendezvous"
         );
         let plan = match &arguments.trace {
             Some(path) => trace::plan_trace(path, workload, arguments, seed)?,

@@ -117,7 +117,9 @@ impl<'a> Planner<'a> {
             multiple: arguments.multiple,
             seed,
             run_id: rand::random(),
-            common_run_id: FixedState::default().hash_one(arguments.start_time) as u32,
+            common_run_id: FixedState::default()
+                .hash_one((arguments.start_time, &arguments.rendezvous))
+                as u32,
             generator_index: arguments.generator_index,
             generator_count: arguments.generator_count,
             divided_ranks: BTreeSet::new(),
