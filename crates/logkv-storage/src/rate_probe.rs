@@ -1,7 +1,7 @@
 //! Finds how far a bucket's request limit is above the budget that any bucket allows. It does no I/O.
 //!
-//! S3's limit is per prefix and grows with use, so no constant is right. The factor on the budget grows
-//! while misses exhaust the rate, and falls when the bucket throttles. Throttling also hits the log's
+//! S3's limit is per prefix and grows with use, so no constant is right. The factor on the budget doubles
+//! every 0.7 s while misses exhaust the rate, and falls when the bucket throttles. Throttling also hits the log's
 //! uploads and the lease probes, so as in CUBIC the growth restarts slowly: the rate that was throttled is
 //! reached again after about 20 s, at 4% a second.
 
@@ -9,11 +9,13 @@ use std::time::Duration;
 
 use logkv_runtime::Instant;
 
-const MAX_GROWTH_PER_S: f64 = 0.25;
+/// Of the factor's natural logarithm. Faster growth exceeds a bucket's limit so far that queued misses stall.
+const MAX_GROWTH_PER_S: f64 = 1.0;
 /// How fast the growth returns after throttling.
 const GROWTH_PER_S_SQUARED: f64 = 0.002;
 /// A rate that is not used is forgotten, since other nodes may have taken it.
 const DECAY_PER_S: f64 = 0.02;
+/// Of the factor's recent mean, which is what the bucket has counted.
 const DECREASE_FACTOR: f64 = 0.7;
 /// Throttling within this time of a decrease belongs to the same congestion event.
 const DECREASE_INTERVAL: Duration = Duration::from_secs(1);
@@ -24,6 +26,8 @@ const MAX_DEMAND_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) struct RateProbe {
     /// The natural logarithm of the factor. Invariant: at least 0.
     exponent: f64,
+    /// The moving average, over [`DECREASE_INTERVAL`], of the factor less 1.
+    mean_excess: f64,
     update_time: Instant,
     decrease_time: Option<Instant>,
 }
@@ -43,13 +47,22 @@ impl RateProbe {
             MAX_GROWTH_PER_S.min(DECAY_PER_S + (now - time).as_secs_f64() * GROWTH_PER_S_SQUARED)
         });
         let growth = (now - self.update_time).min(MAX_DEMAND_INTERVAL).as_secs_f64() * growth_per_s;
-        (self.exponent, self.update_time) = (self.get_exponent(now) + growth, now);
+        self.advance_time(now);
+        self.exponent += growth;
+    }
+
+    fn advance_time(&mut self, now: Instant) {
+        let weight = 1.0 - (-(now - self.update_time).div_duration_f64(DECREASE_INTERVAL)).exp();
+        (self.exponent, self.update_time) = (self.get_exponent(now), now);
+        self.mean_excess += (self.exponent.exp_m1() - self.mean_excess) * weight;
     }
 
     pub fn record_throttling(&mut self, now: Instant) {
         if self.decrease_time.is_none_or(|time| now - time > DECREASE_INTERVAL) {
-            self.exponent = (self.get_exponent(now) + DECREASE_FACTOR.ln()).max(0.0);
-            (self.update_time, self.decrease_time) = (now, Some(now));
+            self.advance_time(now);
+            let exponent = self.exponent.min(self.mean_excess.ln_1p());
+            (self.exponent, self.decrease_time) =
+                ((exponent + DECREASE_FACTOR.ln()).max(0.0), Some(now));
         }
     }
 }

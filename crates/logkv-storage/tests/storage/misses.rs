@@ -53,6 +53,16 @@ impl Fixture {
         Self { client, bucket, cache, next_offset: 0.into(), throttled_count, _directory }
     }
 
+    /// The bucket has just throttled a request, so the rate stays near `budget_per_s` for several seconds.
+    async fn create_throttled(budget_per_s: f64) -> Self {
+        let (fixture, mut fault) = (Self::new(budget_per_s, u64::MAX).await, Some(Fault::SlowDown));
+        fixture.bucket.set_faults(move |_| fault.take());
+        for _ in 0..100 {
+            fixture.client.head("Current").await.unwrap();
+        }
+        fixture
+    }
+
     /// Returns the read's latency, or `None` if it is refused.
     fn read_block(
         &self,
@@ -92,7 +102,7 @@ impl Fixture {
 
 #[tokio::test(start_paused = true)]
 async fn excess_misses_are_refused_at_once_and_only_from_their_tenant() {
-    let fixture = Fixture::new(400.0, u64::MAX).await;
+    let fixture = Fixture::create_throttled(400.0).await;
     let (heavy, light) = futures::join!(
         fixture.offer_reads((5000, 3), Residency::Current, |_| 0),
         fixture.offer_reads((100, 3), Residency::Current, |index| 1 + index % 10),
@@ -103,7 +113,7 @@ async fn excess_misses_are_refused_at_once_and_only_from_their_tenant() {
 
 #[tokio::test(start_paused = true)]
 async fn misses_in_the_history_of_many_tenants_leave_their_current_state_readable() {
-    let fixture = Fixture::new(400.0, u64::MAX).await;
+    let fixture = Fixture::create_throttled(400.0).await;
     let (history, current) = futures::join!(
         fixture.offer_reads((5000, 3), Residency::History, |index| index),
         fixture.offer_reads((100, 3), Residency::Current, |index| index),
@@ -162,6 +172,14 @@ async fn request_rate_rises_to_the_limit_of_the_bucket_and_seldom_exceeds_it() {
         println!("limit {limit_per_s}: used {utilization:.3}, throttled {throttled_share:.4}");
         assert!(utilization > 0.7 && throttled_share < 0.02);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn misses_at_ten_times_the_budget_are_all_served_after_two_seconds() {
+    let fixture = Fixture::new(400.0, u64::MAX).await;
+    fixture.offer_reads((4000, 2), Residency::History, |index| index).await;
+    let (served_share, _) = fixture.offer_reads((4000, 3), Residency::History, |index| index).await;
+    assert_eq!(served_share, 1.0);
 }
 
 #[tokio::test(start_paused = true)]
