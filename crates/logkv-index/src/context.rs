@@ -1,10 +1,12 @@
 //! The settings and the caches that all shards of a node share.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use logkv_runtime::{Environment, ThreadPool};
 use logkv_storage::{BucketClient, CachedObject, ObjectCache};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::layer::KEY_FILE_KIND;
@@ -12,6 +14,10 @@ use crate::memory::{PartCache, RowCache};
 use crate::read::ReadAheadTable;
 
 const MAX_CONCURRENT_IMAGES: usize = 4;
+/// The shares of the memory, in tenths. The current rows get the rest.
+const PAST_ROW_TENTHS: u64 = 1;
+const MIN_PART_TENTHS: u64 = 3;
+const MAX_PART_TENTHS: u64 = 7;
 
 /// The settings of the index. The defaults suit S3; tests shrink the sizes.
 #[derive(Clone, Debug)]
@@ -74,6 +80,48 @@ impl Default for IndexConfig {
     }
 }
 
+impl IndexConfig {
+    /// Returns the capacities of the parts and of the current rows. A get checks a footer of each run, and
+    /// a missing one costs as much as a hundred missing rows, so the parts grow to hold the footers.
+    fn divide_memory(&self, footer_size_bytes: u64) -> (u64, u64) {
+        let tenth_bytes = self.memory_size_bytes / 10;
+        let decoded_size_bytes = footer_size_bytes / 2 * 3;
+        let part_tenths =
+            decoded_size_bytes.div_ceil(tenth_bytes.max(1)).clamp(MIN_PART_TENTHS, MAX_PART_TENTHS);
+        (tenth_bytes * part_tenths, tenth_bytes * (10 - PAST_ROW_TENTHS - part_tenths))
+    }
+}
+
+/// The stored size of the footers in one replica's current state, which counts until it is dropped.
+pub(crate) struct FooterDemand {
+    context: Arc<IndexContext>,
+    size_bytes: AtomicU64,
+}
+
+impl FooterDemand {
+    pub fn new(context: &Arc<IndexContext>) -> Self {
+        Self { context: context.clone(), size_bytes: 0.into() }
+    }
+
+    pub fn set_size(&self, size_bytes: u64) {
+        let IndexContext { config, parts, rows, footer_size_bytes, .. } = &*self.context;
+        let mut total_bytes = footer_size_bytes.lock();
+        let (previous_part_bytes, _) = config.divide_memory(*total_bytes);
+        *total_bytes = *total_bytes + size_bytes - self.size_bytes.swap(size_bytes, Relaxed);
+        let (part_bytes, row_bytes) = config.divide_memory(*total_bytes);
+        if part_bytes != previous_part_bytes {
+            rows.set_capacity(row_bytes);
+            parts.set_capacity(part_bytes);
+        }
+    }
+}
+
+impl Drop for FooterDemand {
+    fn drop(&mut self) {
+        self.set_size(0);
+    }
+}
+
 /// What the shards of one node share.
 pub struct IndexContext {
     pub(crate) environment: Environment,
@@ -85,6 +133,8 @@ pub struct IndexContext {
     pub(crate) rows: RowCache,
     /// What as-of gets and scans have read, so that neither evicts a current row.
     pub(crate) past_rows: RowCache,
+    /// The sum of the sizes of every [`FooterDemand`].
+    footer_size_bytes: Mutex<u64>,
     pub(crate) read_aheads: ReadAheadTable,
     /// Limits the images that are built at once, each of which buffers several files.
     pub(crate) image_permits: Semaphore,
@@ -93,15 +143,13 @@ pub struct IndexContext {
 impl IndexContext {
     /// Creates the memory caches.
     pub fn new(bucket: BucketClient, cache: Arc<ObjectCache>, config: IndexConfig) -> Arc<Self> {
-        let past_capacity_bytes = config.memory_size_bytes / 10;
-        let part_capacity_bytes = config.memory_size_bytes / 10 * 3;
-        let row_capacity_bytes =
-            config.memory_size_bytes - part_capacity_bytes - past_capacity_bytes;
+        let (part_capacity_bytes, row_capacity_bytes) = config.divide_memory(0);
         Arc::new(Self {
             environment: bucket.get_environment().with_pool(ThreadPool::Stream),
             parts: PartCache::new(part_capacity_bytes),
             rows: RowCache::new(row_capacity_bytes),
-            past_rows: RowCache::new(past_capacity_bytes),
+            past_rows: RowCache::new(config.memory_size_bytes / 10 * PAST_ROW_TENTHS),
+            footer_size_bytes: Mutex::default(),
             read_aheads: ReadAheadTable::new(config.memory_size_bytes),
             image_permits: Semaphore::new(MAX_CONCURRENT_IMAGES),
             bucket,

@@ -21,6 +21,7 @@ use crate::envelope::Stored;
 use crate::hedging::LatencyWindow;
 use crate::limiter::Limiter;
 use crate::pacer::TransferPacer;
+use crate::transfer_window::TransferWindow;
 use crate::{Bucket, BucketError, ObjectInfo, Priority};
 
 /// The rate of one connection, which extends the hedge delay and the timeout of large transfers.
@@ -31,6 +32,8 @@ const MAX_CONCURRENT_ATTEMPTS: usize = 4;
 /// attempt outlasts the later ones, of which fewer run beside it.
 const FIRST_LIST_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_CONCURRENT_LIST_ATTEMPTS: usize = 2;
+/// A slow server gets more time for the bytes of each repetition, or it would never complete one.
+const MAX_TIMEOUT_DOUBLINGS: usize = 5;
 const MAX_FAILED_ATTEMPTS: usize = 8;
 const LIST_PAGE_OBJECTS: usize = 1000;
 
@@ -60,6 +63,8 @@ pub struct BucketClient {
     priority: Priority,
     is_eager: bool,
     uploads: Arc<Direction>,
+    /// Of compactions.
+    upload_window: Arc<TransferWindow>,
     /// Every request other than a PUT.
     downloads: Arc<Direction>,
 }
@@ -69,6 +74,7 @@ impl BucketClient {
     pub fn new(environment: Environment, bucket: Arc<dyn Bucket>) -> Self {
         let limiter = Arc::new(Limiter::new(environment.get_instant(), usize::MAX));
         Self {
+            upload_window: Arc::new(TransferWindow::new(&environment)),
             environment,
             probe_bucket: bucket.clone(),
             bucket,
@@ -174,7 +180,7 @@ impl BucketClient {
             }
         };
         let attempt_count = AtomicUsize::new(0);
-        self.run_attempts("put", payload.len() as u64, || async {
+        let attempts = self.run_attempts("put", payload.len() as u64, || async {
             // A slow attempt may have taken effect, which a read shows sooner than an upload and its conflict.
             let is_repeated = attempt_count.fetch_add(1, Relaxed) > usize::from(self.is_eager);
             tokio::select! {
@@ -182,8 +188,9 @@ impl BucketClient {
                 outcome = upload() => outcome,
                 Ok(outcome) = read_back(), if is_repeated && self.priority == Priority::Control => Ok(outcome),
             }
-        })
-        .await
+        });
+        let bulk_bytes = if self.priority == Priority::Background { payload.len() } else { 0 };
+        self.upload_window.run_transfer(bulk_bytes, attempts).await
     }
 
     /// Like [`Self::create`], but repeats until the outcome is definite.
@@ -354,7 +361,7 @@ impl BucketClient {
         let mut attempts = FuturesUnordered::new();
         let start = environment.get_instant();
         let mut next_start = start;
-        let (mut failure_count, mut hedge_permit) = (0, None);
+        let (mut failure_count, mut hedge_permit) = (0usize, None);
         loop {
             let now = environment.get_instant();
             let has_capacity = attempts.len() < max_attempt_count;
@@ -368,9 +375,10 @@ impl BucketClient {
                 }
                 let is_first = failure_count + attempts.len() == 0;
                 let timeout = if is_first { first_timeout } else { ATTEMPT_TIMEOUT };
+                let timeout =
+                    timeout + transfer_time * (10 << failure_count.min(MAX_TIMEOUT_DOUBLINGS));
                 for _ in 0..self.plan_attempts(method, is_first) {
-                    attempts
-                        .push(environment.timeout(timeout + transfer_time * 10, start_attempt()));
+                    attempts.push(environment.timeout(timeout, start_attempt()));
                 }
                 next_start = now + hedge_delay;
                 continue;

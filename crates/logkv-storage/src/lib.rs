@@ -16,6 +16,7 @@ mod s3;
 mod striped;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod transfer_window;
 
 pub use bucket::{Bucket, BucketError, ObjectInfo};
 pub use cache::{

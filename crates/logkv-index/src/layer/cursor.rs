@@ -9,7 +9,6 @@ use logkv_runtime::{interleave, prefetch_value};
 use logkv_storage::{BucketError, Priority};
 
 use super::entry::{Entry, compare_positions};
-use super::key_file::BlockBatch;
 use super::{Block, Run};
 use crate::Direction;
 
@@ -31,14 +30,12 @@ pub(crate) struct RunCursor<'a> {
     /// Whether it has moved from one block to the next. A short scan may do that once, so it reads ahead
     /// only from the second time.
     is_sequential: bool,
-    /// The next blocks of a background cursor.
-    batch: Option<Box<BlockBatch>>,
 }
 
 impl<'a> RunCursor<'a> {
     /// Has no entry until a position is loaded.
     pub fn new(run: &'a Run, priority: Priority) -> Self {
-        let (file_index, block_index, entry_index, block_rank, block, is_sequential, batch) =
+        let (file_index, block_index, entry_index, block_rank, block, is_sequential) =
             Default::default();
         Self {
             run,
@@ -49,7 +46,6 @@ impl<'a> RunCursor<'a> {
             block_rank,
             block,
             is_sequential,
-            batch,
         }
     }
 
@@ -232,15 +228,10 @@ impl<'a> RunCursor<'a> {
         while let Some(file) = self.run.key_files.get(self.file_index) {
             let index = file.load_index(self.priority).await?;
             if self.block_index < index.blocks.len() {
-                self.block = Some(if self.priority == Priority::Background {
-                    file.load_batched_block(&index.blocks[self.block_index..], &mut self.batch)
-                        .await?
-                } else {
-                    if std::mem::replace(&mut self.is_sequential, true) {
-                        file.start_read_ahead(&index, self.block_index, Direction::Forward);
-                    }
-                    file.load_block(&index, self.block_index, self.priority).await?
-                });
+                if std::mem::replace(&mut self.is_sequential, true) {
+                    file.start_read_ahead(&index, self.block_index, Direction::Forward);
+                }
+                self.block = Some(file.load_block(&index, self.block_index, self.priority).await?);
                 self.block_rank = index.get_start_rank(self.block_index);
                 break;
             }

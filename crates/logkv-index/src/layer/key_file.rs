@@ -20,9 +20,6 @@ use crate::manifest::KeyFileMeta;
 use crate::memory::{FileId, Part, Shortcut};
 use crate::{Direction, IndexContext};
 
-/// The compressed blocks that a compaction reads at once from each of its inputs.
-const BLOCK_BATCH_BYTES: u64 = 1 << 20;
-
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct BlockMeta {
     /// Within `last_keys`.
@@ -137,20 +134,6 @@ impl KeyFileIndex {
     }
 }
 
-/// Consecutive verified blocks of one key file.
-pub(super) struct BlockBatch {
-    file: FileId,
-    offset: u64,
-    bytes: Bytes,
-}
-
-impl BlockBatch {
-    fn find_block(&self, file: FileId, meta: &BlockMeta) -> Option<&[u8]> {
-        let start = u64::from(meta.extent.offset).checked_sub(self.offset)? as usize;
-        self.bytes.get(start..start + meta.extent.length as usize).filter(|_| file == self.file)
-    }
-}
-
 pub(super) struct KeyFile {
     pub id: FileId,
     pub object: Arc<CachedObject>,
@@ -158,7 +141,7 @@ pub(super) struct KeyFile {
     pub last_tenant_hash: TenantHash,
     footer_offset: u64,
     index: Shortcut<KeyFileIndex>,
-    context: Arc<IndexContext>,
+    pub context: Arc<IndexContext>,
 }
 
 impl KeyFile {
@@ -174,6 +157,10 @@ impl KeyFile {
             index: Shortcut::default(),
             context: context.clone(),
         }
+    }
+
+    pub fn get_footer_size(&self) -> u64 {
+        self.object.get_size().saturating_sub(self.footer_offset)
     }
 
     pub async fn load_index(&self, priority: Priority) -> Result<Arc<KeyFileIndex>, BucketError> {
@@ -226,35 +213,6 @@ impl KeyFile {
             return Ok(block);
         }
         Box::pin(self.read_block(index, block_index, priority)).await
-    }
-
-    /// Loads the first of `blocks` for a reader of all of them, which keeps `batch` between calls. It
-    /// takes few requests and does not depend on any cache's size.
-    pub async fn load_batched_block(
-        &self,
-        blocks: &[BlockMeta],
-        batch: &mut Option<Box<BlockBatch>>,
-    ) -> Result<Arc<Block>, BucketError> {
-        let decode_first =
-            |batch: &BlockBatch| Block::decode(batch.find_block(self.id, &blocks[0])?);
-        if let Some(block) = batch.as_deref().and_then(decode_first) {
-            return Ok(Arc::new(block));
-        }
-        let offset = blocks[0].extent.get_range().start;
-        let is_included =
-            |meta: &BlockMeta| meta.extent.get_range().start < offset + BLOCK_BATCH_BYTES;
-        let blocks = &blocks[..blocks.partition_point(is_included).max(1)];
-        let decode = |bytes| {
-            let batch = BlockBatch { file: self.id, offset, bytes };
-            let is_valid =
-                |meta| batch.find_block(self.id, meta).map(xxh3_64) == Some(meta.checksum);
-            Some((blocks.iter().all(is_valid).then(|| decode_first(&batch))??, batch))
-        };
-        let range = offset..blocks[blocks.len() - 1].extent.get_range().end;
-        let (block, next_batch) =
-            self.object.read_once(range, Priority::Background, decode).await?;
-        *batch = Some(Box::new(next_batch));
-        Ok(Arc::new(block))
     }
 
     /// Starts fetching the blocks from `block_index` on in `direction`, unless that one is cached.

@@ -2,19 +2,22 @@
 
 use logkv_log::record::TENANT_DELETION_KEY;
 use logkv_log::timer::TimerTenant;
-use logkv_protocol::{HashRange, Txid};
-use logkv_storage::{BucketError, Priority};
+use logkv_protocol::HashRange;
+use logkv_storage::BucketError;
 
-use super::{Entry, Run, RunCursor, SortKey, compare_positions, parse_sort_key, parse_tenant_hash};
+use super::run_reader::RunReader;
+use super::{Entry, Run, SortKey, compare_positions, parse_sort_key, parse_tenant_hash};
 
 /// Lets other compactions share the thread, and lets this one be cancelled.
 const ENTRIES_PER_YIELD: u64 = 4096;
+/// The runs divide these requests by their sizes, and each has one more.
+const READ_AHEAD_REQUEST_COUNT: usize = 16;
 
 pub(crate) struct EntryMerger<'a> {
-    cursors: Vec<RunCursor<'a>>,
+    readers: Vec<RunReader<'a>>,
     /// Entries of other tenants, which a split left behind, are skipped.
     range: HashRange,
-    /// The indexes of the unfinished cursors, by position descending.
+    /// The indexes of the unfinished readers, by position descending.
     order: Vec<usize>,
     /// What the digests of each run's remaining entries must add up to.
     remaining_digests: Vec<u64>,
@@ -29,12 +32,16 @@ pub(crate) struct EntryMerger<'a> {
 
 impl<'a> EntryMerger<'a> {
     pub async fn open(runs: &'a [Run], range: HashRange) -> Result<Self, BucketError> {
-        let open = |run| RunCursor::open(run, (&[], Txid::MAX), Priority::Background);
-        let cursors = futures::future::try_join_all(runs.iter().map(open)).await?;
+        let file_count = runs.iter().map(|run| run.key_files.len()).sum::<usize>().max(1);
+        let create_reader = |run: &'a Run| {
+            RunReader::new(run, 1 + READ_AHEAD_REQUEST_COUNT * run.key_files.len() / file_count)
+        };
+        let mut readers: Vec<_> = runs.iter().map(create_reader).collect();
+        futures::future::try_join_all(readers.iter_mut().map(RunReader::advance_position)).await?;
         let remaining_digests = runs.iter().map(|run| run.meta.digest).collect();
         let (order, entry_count, is_started, previous_key) = Default::default();
         let mut merger = Self {
-            cursors,
+            readers,
             range,
             order,
             remaining_digests,
@@ -43,7 +50,7 @@ impl<'a> EntryMerger<'a> {
             previous_key,
             deleted_prefixes: Vec::new(),
         };
-        (0..runs.len()).try_for_each(|index| merger.enqueue_cursor(index))?;
+        (0..runs.len()).try_for_each(|index| merger.enqueue_reader(index))?;
         Ok(merger)
     }
 
@@ -58,7 +65,7 @@ impl<'a> EntryMerger<'a> {
     pub async fn next_live_entry(&mut self) -> Result<Option<(usize, Entry<'_>)>, BucketError> {
         loop {
             self.advance_position().await?;
-            let lowest = self.order.last().and_then(|index| self.cursors[*index].get_entry());
+            let lowest = self.order.last().and_then(|index| self.readers[*index].get_entry());
             let Some(entry) = lowest else { return Ok(None) };
             if *self.previous_key != *entry.sort_key {
                 self.previous_key.assign_bytes(entry.sort_key);
@@ -77,7 +84,7 @@ impl<'a> EntryMerger<'a> {
 
     fn get_entry(&self) -> Option<(usize, Entry<'_>)> {
         let index = *self.order.last()?;
-        Some((index, self.cursors[index].get_entry()?))
+        Some((index, self.readers[index].get_entry()?))
     }
 
     /// Moves to the next entry in the range.
@@ -86,30 +93,30 @@ impl<'a> EntryMerger<'a> {
             if std::mem::replace(&mut self.is_started, true)
                 && let Some(index) = self.order.pop()
             {
-                self.cursors[index].advance_position().await?;
-                self.enqueue_cursor(index)?;
+                self.readers[index].advance_position().await?;
+                self.enqueue_reader(index)?;
             }
             self.entry_count += 1;
             if self.entry_count.is_multiple_of(ENTRIES_PER_YIELD) {
                 tokio::task::yield_now().await;
             }
-            let lowest = self.order.last().and_then(|index| self.cursors[*index].get_position());
+            let lowest = self.order.last().and_then(|index| self.readers[*index].get_position());
             if lowest.is_none_or(|(key, _)| self.range.contains(parse_tenant_hash(key))) {
                 return Ok(());
             }
         }
     }
 
-    fn enqueue_cursor(&mut self, index: usize) -> Result<(), BucketError> {
-        let (cursor, remaining_digest) = (&self.cursors[index], &mut self.remaining_digests[index]);
-        let Some(entry) = cursor.get_entry() else {
+    fn enqueue_reader(&mut self, index: usize) -> Result<(), BucketError> {
+        let (reader, remaining_digest) = (&self.readers[index], &mut self.remaining_digests[index]);
+        let Some(entry) = reader.get_entry() else {
             let create_error =
-                || cursor.run.meta.describe_corruption("its run does not match its digest");
+                || reader.run.meta.describe_corruption("its run does not match its digest");
             return (*remaining_digest == 0).then_some(()).ok_or_else(create_error);
         };
         *remaining_digest = remaining_digest.wrapping_sub(entry.compute_digest());
         let is_later = |other: &usize| {
-            let position = self.cursors[*other].get_position();
+            let position = self.readers[*other].get_position();
             position
                 .is_some_and(|other| compare_positions(other, (entry.sort_key, entry.txid)).is_gt())
         };

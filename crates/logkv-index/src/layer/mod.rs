@@ -11,6 +11,7 @@ mod key_file;
 mod merger;
 mod prefetch;
 mod run;
+mod run_reader;
 mod source;
 #[cfg(test)]
 mod tests;

@@ -61,6 +61,10 @@ impl PartCache {
         Self(Cache::with_options(options, PartWeighter, FixedState::default(), <_>::default()))
     }
 
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        self.0.set_capacity(capacity_bytes);
+    }
+
     pub fn get_size(&self) -> u64 {
         self.0.weight()
     }

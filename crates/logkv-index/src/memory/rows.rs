@@ -151,7 +151,7 @@ pub(crate) struct RowCache {
     groups: Box<[OnceLock<Box<[Set]>>]>,
     set_count: usize,
     /// Without the table.
-    capacity_bytes: u64,
+    capacity_bytes: AtomicU64,
     counters: Counters,
 }
 
@@ -167,12 +167,21 @@ struct Counters {
 impl RowCache {
     pub fn new(capacity_bytes: u64) -> Self {
         let set_count = (capacity_bytes / SMALL_ROW_BYTES) as usize / WAY_COUNT + 1;
-        Self {
+        let cache = Self {
             groups: (0..set_count.div_ceil(SETS_PER_GROUP)).map(|_| OnceLock::new()).collect(),
-            capacity_bytes: capacity_bytes.saturating_sub((set_count * size_of::<Set>()) as u64),
+            capacity_bytes: 0.into(),
             counters: Counters::default(),
             set_count,
-        }
+        };
+        cache.set_capacity(capacity_bytes);
+        cache
+    }
+
+    /// The table keeps its size.
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        let table_bytes = (self.set_count * size_of::<Set>()) as u64;
+        self.capacity_bytes.store(capacity_bytes.saturating_sub(table_bytes), Relaxed);
+        self.evict_rows();
     }
 
     pub fn get_size(&self) -> u64 {
@@ -288,7 +297,8 @@ impl RowCache {
             None => {
                 let (way, evicted) = ways.record_miss(key.hash);
                 self.release_row(evicted);
-                let limit_bytes = self.capacity_bytes - self.capacity_bytes / FREE_SHARE_DIVISOR;
+                let capacity_bytes = self.capacity_bytes.load(Relaxed);
+                let limit_bytes = capacity_bytes - capacity_bytes / FREE_SHARE_DIVISOR;
                 if self.get_size() + weight > limit_bytes
                     && ways.credits[way] < compute_cost(weight)
                 {
@@ -332,7 +342,7 @@ impl RowCache {
 
     /// Removes the rows that cannot pay for a pass, until the rest are within the capacity.
     fn evict_rows(&self) {
-        while self.get_size() > self.capacity_bytes {
+        while self.get_size() > self.capacity_bytes.load(Relaxed) {
             let index = self.counters.clock_index.fetch_add(1, Relaxed) % self.set_count;
             let Some(set) = self.get_set(index) else { continue };
             let Ways { rows, credits, .. } = &mut *set.lock();

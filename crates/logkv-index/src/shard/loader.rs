@@ -2,6 +2,9 @@
 //!
 //! A warm replica stays warm. It downloads a new flush before it trims the tail, and it keeps reading
 //! a compaction's inputs until it has downloaded the output.
+//!
+//! The reads of a cold replica wait for its downloads, but only for the first [`AVAILABILITY_TIMEOUT`].
+//! A state that takes longer can take hours, so they then fetch their own bytes.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
@@ -9,14 +12,17 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::shard::ShardState;
+use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::{HashRange, Txid};
-use logkv_runtime::Backoff;
+use logkv_runtime::{Backoff, Instant};
 use logkv_storage::{BucketError, CacheQuota, CachedObject, Priority, Residency};
 use tokio::sync::watch;
 
 use super::partitions::{Contents, Partition};
 use super::{ShardIndex, View, Window};
 use crate::IndexContext;
+use crate::context::FooterDemand;
+use crate::layer::Run;
 use crate::memory::FileId;
 
 const CONCURRENT_PREFETCHES: usize = 8;
@@ -30,17 +36,28 @@ const MAX_TRACKED_WINDOWS: usize = 8;
 /// The files that left the current state because their window closed, by the window's end.
 type ClosedFiles = VecDeque<(Txid, Vec<Arc<CachedObject>>)>;
 
+/// How a replica pins its files.
+struct Pinning {
+    quota: CacheQuota,
+    footers: FooterDemand,
+    /// See [`CachedObject::set_prefetch_deadline`]. It applies until the replica is warm.
+    prefetch_deadline: Instant,
+}
+
 pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Receiver<ShardState>) {
     let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
     let (mut closed_files, mut allows_substitutes) = (ClosedFiles::new(), true);
-    let Some(quota) = index.upgrade().map(|shard| shard.context.cache.create_quota()) else {
-        return;
+    let create_pinning = |shard: Arc<ShardIndex>| Pinning {
+        quota: shard.context.cache.create_quota(),
+        footers: FooterDemand::new(&shard.context),
+        prefetch_deadline: shard.context.environment.get_instant() + AVAILABILITY_TIMEOUT,
     };
+    let Some(pinning) = index.upgrade().map(create_pinning) else { return };
     while let Some(shard) = index.upgrade() {
         let (context, range) = (shard.context.clone(), shard.range);
         let name = states.borrow_and_update().manifest_name.clone();
         let outcome = shard
-            .switch_manifest(name.clone(), allows_substitutes, &quota, &mut closed_files)
+            .switch_manifest(name.clone(), allows_substitutes, &pinning, &mut closed_files)
             .await;
         *shard.last_load.lock() = (name, outcome.as_ref().err().cloned());
         let (id, missing_object_signal) = (shard.id, shard.missing_object_signal.clone());
@@ -55,7 +72,9 @@ pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Recei
         backoff.reset();
         // Fetches that are in flight continue, so restarting it with each manifest loses nothing.
         let warm_up = async {
-            if let Err(error) = prefetch_files(&context, &view.target_window, range).await {
+            if let Err(error) =
+                prefetch_files(&context, &view.target_window, range, Priority::Background).await
+            {
                 tracing::warn!(%id, %error, "cannot prefetch the current state");
             }
             if let Some(shard) = index.upgrade() {
@@ -79,6 +98,7 @@ async fn prefetch_files(
     context: &Arc<IndexContext>,
     window: &Window,
     range: HashRange,
+    priority: Priority,
 ) -> Result<(), BucketError> {
     if !context.config.prefetches_current_state {
         return Ok(());
@@ -87,8 +107,8 @@ async fn prefetch_files(
         .filter(|object| !object.is_complete() && object.get_residency() == Residency::Pinned)
         .cloned()
         .collect();
-    let prefetches = stream::iter(missing)
-        .map(|object| async move { object.prefetch_object(Priority::Background).await });
+    let prefetches =
+        stream::iter(missing).map(|object| async move { object.prefetch_object(priority).await });
     prefetches.buffer_unordered(CONCURRENT_PREFETCHES).boxed().try_collect::<()>().await?;
     for run in &window.runs {
         if context.parts.has_capacity() {
@@ -114,23 +134,31 @@ impl ShardIndex {
         self: &Arc<Self>,
         name: Option<String>,
         allows_substitutes: bool,
-        quota: &CacheQuota,
+        pinning: &Pinning,
         closed_files: &mut ClosedFiles,
     ) -> Result<Arc<View>, BucketError> {
         let previous = self.partitions.get_view();
         if let Some(view) =
             previous.as_ref().filter(|view| view.name == name && !view.has_substitutes())
         {
-            self.pin_files(&view.target_window, quota);
+            self.pin_files(&view.target_window, pinning);
             return Ok(view.clone());
         }
         let manifest = self.read_manifest(name.as_deref()).await?;
         let mut view = View::open(&self.context, name, manifest, previous.as_deref());
-        self.pin_files(&view.target_window, quota);
+        self.pin_files(&view.target_window, pinning);
         if let Some(previous) = previous.as_ref().filter(|_| allows_substitutes && self.is_warm()) {
             view.open_window =
                 Arc::new(view.target_window.substitute_runs(&previous.open_window, self.range));
-            let prefetch = prefetch_files(&self.context, &view.open_window, self.range);
+            let is_flush =
+                |run: &&Arc<Run>| run.meta.through_txid > previous.manifest.get_watermark();
+            let runs = view.open_window.runs.iter().filter(is_flush).cloned().collect();
+            let prefetch = async {
+                prefetch_files(&self.context, &Window { runs }, self.range, Priority::Flush)
+                    .await?;
+                prefetch_files(&self.context, &view.open_window, self.range, Priority::Background)
+                    .await
+            };
             // A failure is left to the reads that need the file, which report it.
             drop(self.context.environment.timeout(PREFETCH_TIMEOUT, prefetch).await);
         }
@@ -162,14 +190,20 @@ impl ShardIndex {
     }
 
     /// Pins the first files of `window`, up to the replica's share of the cache.
-    fn pin_files(&self, window: &Window, quota: &CacheQuota) {
+    fn pin_files(&self, window: &Window, pinning: &Pinning) {
+        pinning
+            .footers
+            .set_size(window.runs.iter().map(|run| run.get_footer_size(self.range)).sum());
         let objects = || iterate_objects_by_priority(window, self.range);
-        let quota_bytes = quota.request_bytes(objects().map(|object| object.get_size()).sum());
-        let mut size_bytes = 0;
+        let quota_bytes =
+            pinning.quota.request_bytes(objects().map(|object| object.get_size()).sum());
+        let (deadline, mut size_bytes) =
+            ((!self.is_warm()).then_some(pinning.prefetch_deadline), 0);
         for object in objects() {
             size_bytes += object.get_size();
             let is_pinned =
                 size_bytes <= quota_bytes && self.context.config.prefetches_current_state;
+            object.set_prefetch_deadline(deadline);
             object.set_residency(if is_pinned { Residency::Pinned } else { Residency::Current });
         }
     }

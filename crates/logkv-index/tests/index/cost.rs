@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use logkv_index::IndexConfig;
+use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::v1::Mutation;
 use logkv_protocol::{KeySelector, TenantHash, Txid};
 
@@ -179,6 +181,68 @@ fn replay_and_old_reads_do_not_evict_the_current_state() {
         assert!(replica.bucket.take_counts().read_bytes > 5 * (14 << 20));
         read_current_keys(&replica, 7).await;
         assert_eq!(replica.bucket.take_counts().get_count, 0);
+    });
+}
+
+#[test]
+fn image_without_any_cache_reads_its_key_files_concurrently() {
+    run_on_virtual_time(7, async |environment| {
+        let config = IndexConfig { key_file_entry_count: 50, ..create_small_config() };
+        let mut fixture =
+            Fixture::start_with_retention(&environment, config.clone(), Duration::from_secs(30))
+                .await;
+        fixture.write_range(0..20_000, |serial| create_put(TENANT, format_key(serial), "1")).await;
+        fixture.advance_time(120).await;
+        fixture.indexer.indexers.clear();
+        let mut node = fixture.start_node(0, IndexConfig { memory_size_bytes: 0, ..config });
+        *node.bucket.latency.lock() = Duration::from_millis(500)..Duration::from_millis(501);
+        node.start_indexers();
+        fixture.store.commit_writes(&[create_put(TENANT, "key", "2")]);
+        // The image is due within 40 s. Its 400 footers and 400 blocks would take 400 s in sequence.
+        fixture.advance_time(120).await;
+        let coverage = fixture.store.get_control().shards[0].snapshots.last().cloned().unwrap();
+        assert_eq!(coverage.snapshot.unwrap().txid, fixture.store.get_head_txid());
+    });
+}
+
+#[test]
+fn replica_whose_prefetch_takes_minutes_serves_reads_meanwhile() {
+    run_on_virtual_time(8, async |environment| {
+        let fixture = Fixture::start(&environment, create_small_config()).await;
+        fixture.write_range(0..4000, overwrite_key).await;
+        fixture.wait_until_indexed().await;
+        let replica = fixture.start_node(1 << 30, create_small_config());
+        *replica.bucket.latency.lock() = Duration::from_millis(50)..Duration::from_millis(51);
+        *replica.bucket.large_read_delay.lock() = Duration::from_secs(600);
+        environment.sleep(AVAILABILITY_TIMEOUT + Duration::from_secs(1)).await;
+        let reads = (0..4000).step_by(10).map(async |serial| {
+            let key = format_key(serial);
+            replica.get_value(TENANT, &key, Txid(4000)).await.unwrap().unwrap()
+        });
+        environment.timeout(Duration::from_secs(3), join_all(reads)).await.unwrap();
+        assert!(!replica.get_index(TENANT).is_warm());
+    });
+}
+
+#[test]
+fn footers_that_need_half_of_the_memory_stay_cached() {
+    run_on_virtual_time(9, async |environment| {
+        let fixture = Fixture::start(&environment, create_small_config()).await;
+        fixture.write_range(0..100_000, |serial| create_put(TENANT, format_key(serial), "1")).await;
+        fixture.wait_until_indexed().await;
+        let config = IndexConfig { memory_size_bytes: 450_000, ..create_small_config() };
+        let replica = fixture.start_node(0, config);
+        for _ in 0..2 {
+            replica.bucket.take_counts();
+            for serial in 0..1000 {
+                let absent_key = format_key(serial * 7919 % 100_000) + "x";
+                let value = replica.get_value(TENANT, &absent_key, Txid(100_000)).await;
+                assert_eq!(value.unwrap(), None);
+            }
+        }
+        // The filters' false positives.
+        let get_count = replica.bucket.take_counts().get_count;
+        assert!(get_count < 100, "get_count is {get_count}");
     });
 }
 

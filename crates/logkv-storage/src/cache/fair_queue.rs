@@ -47,11 +47,27 @@ pub(super) fn get_requester() -> Requester {
     TENANT_HASH.try_with(|hash| *hash).ok()
 }
 
+/// The side of a waiting read that the queue holds. Dropping it refuses the read.
+trait Grantee: Send {
+    fn is_cancelled(&self) -> bool;
+    fn grant_permit(self: Box<Self>, permit: Permit);
+}
+
+impl<T: Send, F: FnOnce(Permit) -> T + Send> Grantee for (oneshot::Sender<T>, F) {
+    fn is_cancelled(&self) -> bool {
+        self.0.is_closed()
+    }
+
+    fn grant_permit(self: Box<Self>, permit: Permit) {
+        let (sender, start_read) = *self;
+        drop(sender.send(start_read(permit)));
+    }
+}
+
 struct Waiter {
     arrival: Instant,
     is_refusable: bool,
-    /// Dropping it refuses the read.
-    sender: oneshot::Sender<Permit>,
+    grantee: Box<dyn Grantee>,
 }
 
 struct State {
@@ -111,10 +127,10 @@ pub(super) struct Permit {
 }
 
 /// A position in a [`FairQueue`].
-pub(super) enum Ticket {
-    Granted(Permit),
+pub(super) enum Ticket<T = Permit> {
+    Granted(T),
     /// With the name of the tier.
-    Waiting(oneshot::Receiver<Permit>, &'static str),
+    Waiting(oneshot::Receiver<T>, &'static str),
 }
 
 fn record_refusal(tier: &'static str) -> BucketError {
@@ -122,8 +138,8 @@ fn record_refusal(tier: &'static str) -> BucketError {
     BucketError::QueueFull(tier)
 }
 
-impl Ticket {
-    pub async fn wait_for_permit(self) -> Result<Permit, BucketError> {
+impl<T> Ticket<T> {
+    pub async fn wait_for_permit(self) -> Result<T, BucketError> {
         match self {
             Self::Granted(permit) => Ok(permit),
             Self::Waiting(permit, tier) => permit.await.map_err(|_| record_refusal(tier)),
@@ -156,16 +172,22 @@ impl FairQueue {
     }
 
     /// Enqueues a read of `requester`, unless it `is_refusable` and cannot start in time.
-    pub fn take_ticket(
+    ///
+    /// The thread that frees a permit calls `start_read`. If the reader's task had to run first, a
+    /// node with busy threads would leave its tier idle, and refuse the reads that it could serve.
+    pub fn take_ticket<T: Send + 'static>(
         self: &Arc<Self>,
         requester: Requester,
         is_refusable: bool,
-    ) -> Result<Ticket, BucketError> {
-        let (now, state) = (self.environment.get_instant(), &mut *self.state.lock());
-        if state.held_count < state.permit_count {
-            state.held_count += 1;
-            return Ok(Ticket::Granted(Permit { queue: self.clone(), start: now }));
+        start_read: impl FnOnce(Permit) -> T + Send + 'static,
+    ) -> Result<Ticket<T>, BucketError> {
+        let (now, mut guard) = (self.environment.get_instant(), self.state.lock());
+        if guard.held_count < guard.permit_count {
+            guard.held_count += 1;
+            drop(guard);
+            return Ok(Ticket::Granted(start_read(Permit { queue: self.clone(), start: now })));
         }
+        let state = &mut *guard;
         state.refuse_overdue_reads(now);
         let is_refusable = is_refusable && requester.is_some();
         if is_refusable && !state.can_start_in_time(requester, now) {
@@ -174,20 +196,24 @@ impl FairQueue {
         let (own, (sender, receiver)) =
             (state.waiters.entry(requester).or_default(), oneshot::channel());
         state.turns.extend(own.is_empty().then_some((requester, now)));
-        own.push_back(Waiter { arrival: now, is_refusable, sender });
+        own.push_back(Waiter {
+            arrival: now,
+            is_refusable,
+            grantee: Box::new((sender, start_read)),
+        });
         Ok(Ticket::Waiting(receiver, self.tier))
     }
 
     fn grant_permits(self: &Arc<Self>, mut state: MutexGuard<'_, State>, start: Instant) {
         state.refuse_overdue_reads(start);
         while state.held_count < state.permit_count
-            && let Some(Some(Waiter { sender, .. })) = state.take_turn(start, VecDeque::pop_front)
+            && let Some(Some(Waiter { grantee, .. })) = state.take_turn(start, VecDeque::pop_front)
         {
-            if !sender.is_closed() {
+            if !grantee.is_cancelled() {
                 state.held_count += 1;
-                // If the waiter is cancelled meanwhile, this drops the permit, which takes the lock.
+                // This may drop the permit, which takes the lock.
                 let permit = Permit { queue: self.clone(), start };
-                MutexGuard::unlocked(&mut state, || drop(sender.send(permit)));
+                MutexGuard::unlocked(&mut state, || grantee.grant_permit(permit));
             }
         }
     }

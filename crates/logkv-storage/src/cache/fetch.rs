@@ -21,6 +21,7 @@ use super::blocks::Owner;
 use super::disk::extract_range;
 use super::fair_queue::{FairQueue, Ticket, get_requester};
 use super::{CachedObject, ObjectCache, Residency};
+use crate::transfer_window::{self, TransferWindow};
 use crate::{BucketError, Priority};
 
 /// The size of a sequential reader's requests. It adds 3 ms to a request that takes 20 to 200 ms.
@@ -29,7 +30,6 @@ pub const READ_AHEAD_BYTES: u64 = 256 << 10;
 const MISS_TIME: Duration = Duration::from_millis(150);
 /// Lets a cold read fetch from all its layers at once, however small the budget.
 const MIN_CONCURRENT_MISSES: usize = 32;
-const MAX_PREFETCH_BYTES: u64 = 512 << 20;
 /// A prefetch up to this size is as cheap as a miss, so it does not wait behind the large ones.
 const MAX_SMALL_PREFETCH_BYTES: u64 = 1 << 20;
 /// More misses than one reader causes in one object.
@@ -87,7 +87,10 @@ async fn wait_for_outcome(outcome: Outcome) -> FetchResult {
 pub(super) struct DownloadLimits {
     current_misses: Arc<FairQueue>,
     history_misses: Arc<FairQueue>,
+    /// Counts every download of a whole object until it is stored.
     prefetch_bytes: Semaphore,
+    /// Omits the files of a flush, for which the tail waits.
+    bulk_window: TransferWindow,
     unwritten_block_bytes: Semaphore,
     /// One permit for each thread that stores an object.
     object_stores: Semaphore,
@@ -104,7 +107,8 @@ impl DownloadLimits {
         Self {
             current_misses: create_queue("bucket"),
             history_misses: create_queue("history"),
-            prefetch_bytes: Semaphore::new(MAX_PREFETCH_BYTES as usize),
+            prefetch_bytes: Semaphore::new(transfer_window::MAX_BYTES),
+            bulk_window: TransferWindow::new(environment),
             unwritten_block_bytes: Semaphore::new(MAX_UNWRITTEN_BLOCK_BYTES),
             object_stores: Semaphore::new(MAX_CONCURRENT_STORES),
             block_stores: Semaphore::new(MAX_CONCURRENT_STORES),
@@ -123,16 +127,15 @@ impl ObjectCache {
         range.start / self.block_size_bytes..range.end.div_ceil(self.block_size_bytes)
     }
 
-    /// A miss of a pinned object is never refused: its prefetch soon ends all such misses.
-    fn enqueue_miss(&self, owner: Owner, is_pinned: bool) -> Result<Ticket, BucketError> {
+    fn enqueue_miss(&self, owner: Owner, is_refusable: bool) -> Result<Ticket, BucketError> {
         let DownloadLimits { current_misses, history_misses, .. } = &self.downloads;
         let queue = if owner.is_history { history_misses } else { current_misses };
-        if !is_pinned {
+        if is_refusable {
             self.bucket.record_demand();
         }
         let permit_count = self.bucket.get_request_concurrency(MISS_TIME);
         queue.set_permit_count(permit_count.max(MIN_CONCURRENT_MISSES));
-        queue.take_ticket(owner.requester, !is_pinned)
+        queue.take_ticket(owner.requester, is_refusable, |permit| permit)
     }
 }
 
@@ -192,7 +195,8 @@ impl CachedObject {
         }
         let cheap_size_bytes = cache.bucket.get_cheap_size();
         let is_cheap = cheap_size_bytes > MAX_SMALL_PREFETCH_BYTES.max(self.get_size());
-        let is_congested = cache.downloads.current_misses.get_held_count() >= MIN_CONCURRENT_MISSES;
+        let is_congested = self.is_prefetch_imminent(cache)
+            && cache.downloads.current_misses.get_held_count() >= MIN_CONCURRENT_MISSES;
         let mut fetches = self.state.fetches.lock();
         fetches.miss_count += 1;
         is_cheap || if stores_blocks { is_congested } else { fetches.miss_count > MAX_RANGE_MISSES }
@@ -209,7 +213,11 @@ impl CachedObject {
                 let (download, outcome) = fetches.add_fetch(WHOLE_OBJECT, priority);
                 let (object, task_cache) = (self.clone(), cache.clone());
                 cache.environment.spawn(async move {
-                    let result = object.download_object(&task_cache, download.priorities).await;
+                    let bulk_bytes =
+                        if priority == Priority::Flush { 0 } else { object.get_counted_size() };
+                    let transfer = object.download_object(&task_cache, download.priorities);
+                    let window = &task_cache.downloads.bulk_window;
+                    let result = window.run_transfer(bulk_bytes, transfer).await;
                     object.state.fetches.lock().in_flight.remove(&download.key);
                     drop(download.sender.send(result));
                 });
@@ -219,15 +227,21 @@ impl CachedObject {
         wait_for_outcome(outcome).await
     }
 
+    /// Returns what the download of the whole object takes of the limits on bytes in flight.
+    fn get_counted_size(&self) -> usize {
+        match self.get_size() {
+            ..=MAX_SMALL_PREFETCH_BYTES => 0,
+            size_bytes => transfer_window::MAX_BYTES.min(size_bytes as usize),
+        }
+    }
+
     async fn download_object(
         self: &Arc<Self>,
         cache: &Arc<ObjectCache>,
         priorities: watch::Receiver<Priority>,
     ) -> FetchResult {
         let (size_bytes, limits) = (self.get_size(), &cache.downloads);
-        let counted_bytes = if size_bytes > MAX_SMALL_PREFETCH_BYTES { size_bytes } else { 0 };
-        let _permit =
-            limits.prefetch_bytes.acquire_many(counted_bytes.min(MAX_PREFETCH_BYTES) as u32).await;
+        let _permit = limits.prefetch_bytes.acquire_many(self.get_counted_size() as u32).await;
         if self.is_complete() {
             return Ok(None);
         }
@@ -273,13 +287,17 @@ impl CachedObject {
         let residency = self.get_residency();
         let owner =
             Owner { is_history: residency < Residency::Current, requester: get_requester() };
-        let enqueue = || cache.enqueue_miss(owner, residency == Residency::Pinned);
+        let is_imminent = self.is_prefetch_imminent(cache);
+        let enqueue = || cache.enqueue_miss(owner, !is_imminent);
         let ticket = (priority == Priority::Foreground).then(enqueue).transpose()?;
         let fetch_end = range.end.max(range.start + read_ahead_bytes.unwrap_or(0));
         let indexes = cache.get_block_indexes(&(range.start..fetch_end.min(self.get_size())));
-        let is_expected = read_ahead_bytes.is_some() || residency == Residency::Pinned;
-        let is_admitted =
-            is_expected || cache.blocks.lock().admit_blocks(self.id, indexes.clone(), owner);
+        // Whole blocks would take the bandwidth of an overdue prefetch.
+        let is_admitted = read_ahead_bytes.is_some()
+            || match residency {
+                Residency::Pinned => is_imminent,
+                _ => cache.blocks.lock().admit_blocks(self.id, indexes.clone(), owner),
+            };
         let get_offset = |index| self.get_size().min(index * cache.block_size_bytes);
         let [start, end] = match is_admitted {
             true => [indexes.start, indexes.end].map(get_offset),

@@ -59,6 +59,7 @@ pub(super) struct ObjectState {
     residency: Mutex<Residency>,
     is_index: AtomicBool,
     last_use: Mutex<Instant>,
+    prefetch_deadline: Mutex<Option<Instant>>,
     disk_read_count: AtomicU64,
     pub fetches: Mutex<Fetches>,
     /// Cancels the fetches of blocks when the whole object has arrived.
@@ -80,6 +81,7 @@ impl CachedObject {
                 residency: Residency::History.into(),
                 is_index: false.into(),
                 last_use: Mutex::default(),
+                prefetch_deadline: Mutex::default(),
                 disk_read_count: 0.into(),
                 fetches: Mutex::default(),
                 completion: Notify::new(),
@@ -123,6 +125,19 @@ impl CachedObject {
                 cache.obsolete_names.lock().push(self.state.name.clone());
             }
         }
+    }
+
+    /// Sets the time from which misses no longer rely on the prefetch of this pinned object. They then
+    /// fetch only their own bytes, and may be refused.
+    pub fn set_prefetch_deadline(&self, deadline: Option<Instant>) {
+        *self.state.prefetch_deadline.lock() = deadline;
+    }
+
+    /// Returns whether a prefetch is expected to end the object's misses soon.
+    pub(super) fn is_prefetch_imminent(&self, cache: &ObjectCache) -> bool {
+        let deadline = *self.state.prefetch_deadline.lock();
+        self.get_residency() == Residency::Pinned
+            && deadline.is_none_or(|deadline| cache.get_instant() < deadline)
     }
 
     /// Marks the object as one that locates the data in others, so that it leaves memory last.
@@ -228,7 +243,7 @@ impl CachedObject {
                 cache.discard_memory_copy(self);
             }
             if let Some(location) = self.locate_on_disk(&cache, &range) {
-                let bytes = self.read_disk(&cache, &location, priority).await?;
+                let bytes = self.read_disk(&cache, location, priority).await?;
                 if let Some(value) = bytes.and_then(&decode) {
                     return Ok(value);
                 }
@@ -263,21 +278,24 @@ impl CachedObject {
     async fn read_disk(
         self: &Arc<Self>,
         cache: &Arc<ObjectCache>,
-        location: &DiskRange,
+        location: DiskRange,
         priority: Priority,
     ) -> Result<Option<Bytes>, BucketError> {
-        let (is_bulk, mut _permit) = (priority > Priority::Foreground, None);
-        if !is_bulk && !self.disk.is_in_memory() {
-            let ticket = cache.disk_queue.take_ticket(get_requester(), true)?;
-            _permit = Some(ticket.wait_for_permit().await?);
+        let is_bulk = priority > Priority::Foreground;
+        let outcome = if is_bulk || self.disk.is_in_memory() {
+            self.disk.read_range(&location, is_bulk, None).await
+        } else {
+            let disk = self.disk.clone();
+            let start_read = move |permit| disk.start_read(location, permit);
+            let ticket = cache.disk_queue.take_ticket(get_requester(), true, start_read)?;
             let read_count = self.state.disk_read_count.fetch_add(1, Relaxed) + 1;
             if read_count.is_multiple_of(self.size_bytes.div_ceil(DISK_READ_COST_BYTES))
                 && cache.fits_in_memory(self)
             {
                 cache.environment.spawn(self.clone().promote_to_memory(cache.clone()));
             }
-        }
-        let outcome = self.disk.read_range(location, is_bulk).await;
+            ticket.wait_for_permit().await?.await
+        };
         Ok(outcome.inspect_err(|error| tracing::warn!(%error, "cannot read the cache")).ok())
     }
 
@@ -288,7 +306,7 @@ impl CachedObject {
             && cache.can_promote(&self)
             && let location =
                 (DiskRange { allocations: vec![allocation], range: 0..self.size_bytes })
-            && let Ok(bytes) = self.disk.read_range(&location, true).await
+            && let Ok(bytes) = self.disk.read_range(&location, true, None).await
         {
             let target = cache.clone();
             let store = move || {

@@ -401,7 +401,7 @@ async fn queued_misses_are_cancelled_when_a_prefetch_completes_their_object() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn prefetches_in_flight_are_limited_in_bytes_and_delay_no_miss() {
+async fn prefetches_in_flight_are_limited_in_bytes_and_delay_no_miss_or_flush() {
     let (fixture, objects) = create_large_objects(21, 32 << 20).await;
     fixture.bucket.set_faults(|request| {
         (request.name != "index/20").then_some(Fault::Delay(Duration::from_secs(1)))
@@ -410,7 +410,9 @@ async fn prefetches_in_flight_are_limited_in_bytes_and_delay_no_miss() {
         object.prefetch_object(Priority::Background).now_or_never();
     }
     objects[20].read(0..1, Priority::Foreground, Some).await.unwrap();
-    assert_eq!(fixture.bucket.count_requests("GET", ""), 16 + 1);
+    assert_eq!(fixture.bucket.count_requests("GET", ""), 4 + 1);
+    objects[20].prefetch_object(Priority::Flush).await.unwrap();
+    assert_eq!(fixture.bucket.count_requests("GET", ""), 4 + 2);
 }
 
 #[tokio::test(start_paused = true)]

@@ -64,6 +64,14 @@ async fn failing_or_silent_bucket_gives_a_transient_error_after_bounded_attempts
 }
 
 #[tokio::test(start_paused = true)]
+async fn large_transfer_succeeds_although_each_attempt_is_slower_than_the_first_timeout() {
+    let (client, bucket) = create_client(true);
+    client.create("name", vec![0; 6_000_000].into()).await.unwrap();
+    bucket.set_faults(|_| Some(Fault::Delay(Duration::from_secs(15))));
+    assert_eq!(client.get_range("name", 0..6_000_000).await.unwrap().len(), 6_000_000);
+}
+
+#[tokio::test(start_paused = true)]
 async fn listing_and_deleting_span_pages() {
     let (client, bucket) = create_client(false);
     let names: Vec<_> = (0..2500).map(|index| format!("p/{index:04}")).collect();

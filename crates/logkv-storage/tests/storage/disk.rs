@@ -3,6 +3,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -70,4 +71,17 @@ async fn caches_that_share_a_directory_on_tmpfs_read_their_own_bytes_without_wai
         let outcome = object.read(0..5000, Priority::Foreground, Some).now_or_never();
         assert_eq!(outcome, Some(Ok(create_payload(*seed, 5000))));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn disk_serves_its_queue_while_the_tasks_of_earlier_reads_do_not_run() {
+    let directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let cache = open_cache(directory.path());
+    let object = cache.get_object("name", 5000);
+    object.insert(&create_payload(0, 5000));
+    let start_read = || object.read(0..10, Priority::Foreground, Some).boxed();
+    let mut reads: Vec<_> = (0..1000).map(|_| start_read()).collect();
+    reads.iter_mut().for_each(|read| drop(read.now_or_never()));
+    let outcome = tokio::time::timeout(Duration::from_secs(120), start_read()).await;
+    assert_eq!(outcome, Ok(Ok(create_payload(0, 10))));
 }

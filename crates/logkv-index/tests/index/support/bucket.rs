@@ -34,6 +34,8 @@ pub struct CountingBucket {
     pub latency: Mutex<Range<Duration>>,
     /// Added to each read of a snapshot.
     pub snapshot_delay: Mutex<Duration>,
+    /// Added to each read of over 64 KiB.
+    pub large_read_delay: Mutex<Duration>,
     /// If set, the outcome of every GET.
     pub read_error: Mutex<Option<BucketError>>,
     counts: Mutex<RequestCounts>,
@@ -41,12 +43,13 @@ pub struct CountingBucket {
 
 impl CountingBucket {
     pub fn new(environment: &Environment, objects: Arc<dyn Bucket>) -> Arc<Self> {
-        let (latency, snapshot_delay, read_error, counts) = Default::default();
+        let (latency, snapshot_delay, large_read_delay, read_error, counts) = Default::default();
         Arc::new(Self {
             environment: environment.clone(),
             objects,
             latency,
             snapshot_delay,
+            large_read_delay,
             read_error,
             counts,
         })
@@ -86,6 +89,10 @@ impl Bucket for CountingBucket {
             self.environment.sleep(delay).await;
         }
         let bytes = self.objects.get(name, range).await?;
+        let delay = *self.large_read_delay.lock();
+        if bytes.len() > 64 << 10 && !delay.is_zero() {
+            self.environment.sleep(delay).await;
+        }
         self.counts.lock().read_bytes += bytes.len() as u64;
         if !self.latency.lock().end.is_zero() {
             let transfer_time = Duration::from_secs_f64(bytes.len() as f64 / TRANSFER_BYTES_PER_S);

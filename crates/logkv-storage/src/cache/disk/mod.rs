@@ -18,7 +18,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready, try_join_all};
 use logkv_runtime::Environment;
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
@@ -30,6 +31,7 @@ use self::file::{AlignedBuffer, PAGE_BYTES};
 use self::reader::Reader;
 pub(super) use self::space::Extents;
 use self::space::{Space, locate_range};
+use super::fair_queue::Permit;
 
 /// A small read waits in the device for at most a few transfers of this size.
 const MAX_TRANSFER_BYTES: u64 = 256 << 10;
@@ -298,24 +300,48 @@ impl Disk {
         Some(buffer.into())
     }
 
-    /// Reads `location`. If it is large or `is_bulk`, it takes turns with the other such reads.
-    pub async fn read_range(&self, location: &DiskRange, is_bulk: bool) -> io::Result<Bytes> {
+    /// Submits a client's read before the returned future is polled.
+    pub fn start_read(
+        self: Arc<Self>,
+        location: DiskRange,
+        permit: Permit,
+    ) -> BoxFuture<'static, io::Result<Bytes>> {
+        let mut read =
+            async move { self.read_range(&location, false, Some(Arc::new(permit))).await }.boxed();
+        (&mut read).now_or_never().map_or(read, |outcome| ready(outcome).boxed())
+    }
+
+    /// Reads `location`, and drops `permit` as soon as the device has answered. If it is large or
+    /// `is_bulk`, it takes turns with the other such reads.
+    pub async fn read_range(
+        &self,
+        location: &DiskRange,
+        is_bulk: bool,
+        permit: Option<Arc<Permit>>,
+    ) -> io::Result<Bytes> {
         let Range { start, end } = location.range;
         let offset = self.align_down(start);
         let is_bulk = is_bulk || end - start > MAX_TRANSFER_BYTES;
         let bytes = match &location.locate_pieces(offset..self.align_up(end))[..] {
-            [piece] => self.read_piece(piece.clone(), is_bulk).await?,
+            [piece] => self.read_piece(piece.clone(), is_bulk, permit).await?,
             pieces => {
-                let reads = pieces.iter().map(|piece| self.read_piece(piece.clone(), is_bulk));
+                let reads = pieces
+                    .iter()
+                    .map(move |piece| self.read_piece(piece.clone(), is_bulk, permit.clone()));
                 try_join_all(reads.collect::<Vec<_>>()).await?.concat().into()
             }
         };
         Ok(extract_range(&bytes, start - offset..end - offset))
     }
 
-    async fn read_piece(&self, range: Range<u64>, is_bulk: bool) -> io::Result<Bytes> {
+    async fn read_piece(
+        &self,
+        range: Range<u64>,
+        is_bulk: bool,
+        permit: Option<Arc<Permit>>,
+    ) -> io::Result<Bytes> {
         let (data, length) = (self.get_file()?, range.end - range.start);
-        let _permit = match is_bulk {
+        let _bulk_permit = match is_bulk {
             true => self.bulk_bytes.acquire_many(length.max(MIN_BULK_READ_BYTES) as u32).await.ok(),
             false => None,
         };
@@ -330,7 +356,7 @@ impl Disk {
             return self.environment.run_blocking(read).await;
         }
         match data.reader.get_or_init(|| Reader::start(&data.file)) {
-            Ok(reader) => reader.read_range(range).await,
+            Ok(reader) => reader.read_range(range, permit).await,
             Err(error) => Err(io::Error::other(format!("cannot start a disk thread: {error}"))),
         }
     }

@@ -11,12 +11,24 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::file::read_aligned_range;
+use crate::cache::fair_queue::Permit;
 
 /// Without io_uring, this is the device's queue depth: 160,000 reads a second at 100 µs each.
 pub(super) const THREAD_COUNT: usize = 16;
 
 /// An aligned range of the file, and the receiver of its bytes.
-pub(super) type ReadRequest = (Range<u64>, oneshot::Sender<io::Result<Bytes>>);
+pub(super) type ReadRequest = (Range<u64>, ReadResponse);
+
+pub(super) struct ReadResponse {
+    sender: oneshot::Sender<io::Result<Bytes>>,
+    _permit: Option<Arc<Permit>>,
+}
+
+impl ReadResponse {
+    pub fn send_outcome(self, outcome: io::Result<Bytes>) {
+        drop(self.sender.send(outcome));
+    }
+}
 
 /// Its threads end when it is dropped.
 pub(super) enum Reader {
@@ -45,19 +57,24 @@ impl Reader {
             let (file, requests) = (file.clone(), requests.clone());
             ThreadPool::Request.start_thread("disk", move || {
                 for (range, response) in std::iter::from_fn(|| requests.lock().recv().ok()) {
-                    drop(response.send(read_aligned_range(&file, range)));
+                    response.send_outcome(read_aligned_range(&file, range));
                 }
             })?;
         }
         Ok(Self::Threads(sender))
     }
 
-    pub async fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
+    pub async fn read_range(
+        &self,
+        range: Range<u64>,
+        permit: Option<Arc<Permit>>,
+    ) -> io::Result<Bytes> {
         let (sender, response) = oneshot::channel();
+        let request = (range, ReadResponse { sender, _permit: permit });
         match self {
             #[cfg(target_os = "linux")]
-            Self::Ring(ring) => ring.submit_request((range, sender)),
-            Self::Threads(requests) => drop(requests.send((range, sender))),
+            Self::Ring(ring) => ring.submit_request(request),
+            Self::Threads(requests) => drop(requests.send(request)),
         }
         response.await.unwrap_or_else(|_| Err(io::Error::other("the disk thread has ended")))
     }
@@ -80,7 +97,8 @@ mod tests {
         enable_direct_io(&file).unwrap();
         let (file, page_bytes) = (Arc::new(file), PAGE_BYTES as u64);
         for reader in [Reader::start(&file).unwrap(), Reader::start_threads(&file).unwrap()] {
-            let read_page = |index| reader.read_range(index * page_bytes..(index + 1) * page_bytes);
+            let read_page =
+                |index| reader.read_range(index * page_bytes..(index + 1) * page_bytes, None);
             // A cancelled read disturbs no other.
             (0..256).for_each(|index| drop(read_page(index).now_or_never()));
             let pages = join_all((0..2000).map(|index| read_page(index % 256))).await;

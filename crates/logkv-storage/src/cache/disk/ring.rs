@@ -8,17 +8,15 @@ use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use io_uring::{IoUring, opcode, types};
 use logkv_runtime::ThreadPool;
 use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::io::Errno;
 use slab::Slab;
-use tokio::sync::oneshot;
 
 use super::file::AlignedBuffer;
-use super::reader::{ReadRequest, THREAD_COUNT};
+use super::reader::{ReadRequest, ReadResponse, THREAD_COUNT};
 
 const RING_ENTRY_COUNT: usize = 256;
 /// Submitting a read takes several microseconds. With larger batches the device, this thread and the
@@ -79,7 +77,7 @@ impl Drop for Ring {
 }
 
 /// `None` for the read of the eventfd.
-type Response = Option<oneshot::Sender<io::Result<Bytes>>>;
+type Response = Option<ReadResponse>;
 
 struct Driver {
     ring: IoUring,
@@ -147,7 +145,7 @@ impl Driver {
                 Err(_) => Err(io::Error::from_raw_os_error(-entry.result())),
             };
             match response {
-                Some(response) => drop(response.send(outcome)),
+                Some(response) => response.send_outcome(outcome),
                 None => has_event = true,
             }
         }

@@ -1,0 +1,112 @@
+//! Reads every entry of a run once, with concurrent requests and whatever the size of any cache.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use logkv_protocol::Txid;
+use logkv_storage::{BucketError, Priority};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::key_file::{BlockMeta, KeyFile};
+use super::{Block, Entry, KeyFileIndex, Run};
+
+/// One request reads the compressed blocks that start in an aligned range of this size.
+const BATCH_BYTES: u32 = 1 << 20;
+
+/// Consecutive blocks of one key file.
+struct Batch {
+    file: Arc<KeyFile>,
+    index: Arc<KeyFileIndex>,
+    /// Invariant: not empty.
+    block_indexes: Range<usize>,
+}
+
+impl Batch {
+    async fn list_batches(file: KeyFile) -> Result<Vec<Self>, BucketError> {
+        let index = file.load_index(Priority::Background).await?;
+        let (file, mut end) = (Arc::new(file), 0);
+        let get_batch_index = |block: &BlockMeta| block.extent.offset / BATCH_BYTES;
+        let create_batch = |blocks: &[BlockMeta]| {
+            end += blocks.len();
+            Self {
+                file: file.clone(),
+                index: index.clone(),
+                block_indexes: end - blocks.len()..end,
+            }
+        };
+        let batches = index.blocks.chunk_by(|a, b| get_batch_index(a) == get_batch_index(b));
+        Ok(batches.map(create_batch).collect())
+    }
+
+    /// Returns an iterator that decodes each verified block.
+    async fn read_blocks(
+        self,
+    ) -> Result<impl Iterator<Item = Result<Block, BucketError>>, BucketError> {
+        let (blocks, object) = (&self.index.blocks[self.block_indexes], self.file.object.clone());
+        let offset = blocks[0].extent.get_range().start;
+        let verify = |bytes: Bytes| {
+            let verify_block = |block: &BlockMeta| {
+                let start = u64::from(block.extent.offset).checked_sub(offset)? as usize;
+                let part = bytes.get(start..start + block.extent.length as usize)?;
+                (xxh3_64(part) == block.checksum).then(|| bytes.slice_ref(part))
+            };
+            blocks.iter().map(verify_block).collect::<Option<Vec<_>>>()
+        };
+        let range = offset..blocks[blocks.len() - 1].extent.get_range().end;
+        let parts = object.read_once(range, Priority::Background, verify).await?;
+        Ok(parts.into_iter().map(move |bytes| {
+            Block::decode(&bytes)
+                .ok_or_else(|| BucketError::corrupt(object.get_name(), "a block does not decode"))
+        }))
+    }
+}
+
+pub(super) struct RunReader<'a> {
+    pub run: &'a Run,
+    next_blocks: BoxStream<'a, Result<Block, BucketError>>,
+    /// `None` before the first [`Self::advance_position`], and at the end.
+    block: Option<Block>,
+    entry_index: usize,
+}
+
+impl<'a> RunReader<'a> {
+    /// Creates a reader with up to `request_count` footers, and as many batches, in flight.
+    pub fn new(run: &'a Run, request_count: usize) -> Self {
+        let footers = run.key_files.iter().zip(&run.meta.key_files).map(|(file, meta)| {
+            let list = Batch::list_batches(KeyFile::open(&file.context, meta));
+            file.context.environment.spawn_background_task(list)
+        });
+        let start_read = |batch: Batch| {
+            let context = batch.file.context.clone();
+            Ok(context.environment.spawn_background_task(batch.read_blocks()))
+        };
+        let next_blocks = stream::iter(footers)
+            .buffered(request_count)
+            .map_ok(move |batches| stream::iter(batches).map(start_read))
+            .try_flatten()
+            .try_buffered(request_count)
+            .map_ok(stream::iter)
+            .try_flatten()
+            .boxed();
+        Self { run, next_blocks, block: None, entry_index: 0 }
+    }
+
+    pub fn get_entry(&self) -> Option<Entry<'_>> {
+        Some(self.block.as_ref()?.get_entry(self.entry_index))
+    }
+
+    pub fn get_position(&self) -> Option<(&[u8], Txid)> {
+        Some(self.block.as_ref()?.get_position(self.entry_index))
+    }
+
+    pub async fn advance_position(&mut self) -> Result<(), BucketError> {
+        self.entry_index += 1;
+        if self.block.as_ref().is_none_or(|block| self.entry_index == block.get_entry_count()) {
+            (self.block, self.entry_index) = (self.next_blocks.try_next().await?, 0);
+        }
+        Ok(())
+    }
+}
