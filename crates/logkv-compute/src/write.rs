@@ -23,6 +23,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Session;
 use crate::node::NodeState;
+use crate::read::Progress;
 use crate::statistics::OperationKind;
 
 /// Between the attempts of a write whose snapshot was stale, which a handoff causes.
@@ -274,7 +275,7 @@ impl Session {
                 Ok(state.reserve_read_memory(write.tenant_hash, PAGE_SIZE_BYTES).await)
             })
             .await?;
-        match self.route_read(read).await {
+        match self.serve_read(read, Progress::New).await {
             Ok(v1::response::Outcome::Get(response)) => {
                 Ok(KeyState::new(Txid(response.txid), response.value.as_deref()))
             }

@@ -13,6 +13,7 @@ use super::lane::LaneAdmission;
 use super::outbox::Responses;
 use super::reads::{LocalRead, Schedule};
 use super::waiting_reads::WaitingRead;
+use crate::read::Progress;
 use crate::statistics::OperationKind;
 
 /// More would exceed the misses that a processor can have in flight. A group's responses are queued
@@ -97,7 +98,7 @@ impl<'a> ReadExecutor<'a> {
 
     /// Repeats a read that is not cached after the next flush. Its fetches continue meanwhile.
     pub fn repeat_read(&mut self, LocalRead { id, read, txid }: LocalRead) {
-        self.waiting_reads.push(WaitingRead { id, read, txid: Some(txid) });
+        self.waiting_reads.push(WaitingRead { id, read, progress: Progress::Admitted(txid) });
     }
 
     pub async fn finish_reads(mut self) {

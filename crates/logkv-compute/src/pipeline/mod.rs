@@ -40,7 +40,7 @@ use self::reads::{LocalReads, Schedule};
 use self::waiting_reads::WaitingRead;
 use self::wake_timer::WakeTimer;
 use crate::Session;
-use crate::read::Read;
+use crate::read::{Progress, Read};
 use crate::routing::{Location, RoutingTable};
 use crate::statistics::OperationKind;
 use crate::write::{Write, convert_outcome};
@@ -223,7 +223,7 @@ impl Pipeline {
                 Ok(())
             }
             _ => {
-                sorted.unrouted_reads.push(WaitingRead { id, read, txid: None });
+                sorted.unrouted_reads.push(WaitingRead { id, read, progress: Progress::New });
                 Ok(())
             }
         }
@@ -250,7 +250,11 @@ impl Pipeline {
 
     fn start_routed_read(self: &Arc<Self>, id: u64, read: Read) -> Result<()> {
         let (session, kind) = (self.session.clone(), read.get_kind());
-        self.start_single_request(id, kind, async move { session.route_read(read).await })
+        self.start_single_request(
+            id,
+            kind,
+            async move { session.serve_read(read, Progress::New).await },
+        )
     }
 
     /// Runs `request` as a task of its own.

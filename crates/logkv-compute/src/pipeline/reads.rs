@@ -10,7 +10,7 @@ use arrayvec::ArrayVec;
 use logkv_log::feed::LatestTxid;
 use logkv_log::shard::ShardId;
 use logkv_protocol::limits::{AVAILABILITY_TIMEOUT, MIN_BACKLOG_AGE};
-use logkv_protocol::v1::{ClockSample, point};
+use logkv_protocol::v1::ClockSample;
 use logkv_protocol::{Error, Result, Txid};
 use logkv_runtime::{HeldRequests, Instant, prefetch_value};
 use tokio::sync::SemaphorePermit;
@@ -21,9 +21,8 @@ use super::lane::LaneAdmission;
 use super::outbox::Responses;
 use super::wake_timer::WakeTimer;
 use crate::node::NodeState;
-use crate::read::Read;
+use crate::read::{Read, SnapshotSource};
 use crate::routing::RoutingTable;
-use crate::statistics::OperationKind;
 
 /// A batch that has waited this long for its barrier waits at most as long for all its replicas.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(300);
@@ -79,15 +78,10 @@ impl LocalReads {
         let state = pipeline.session.get_state();
         let is_large = read.get_max_row_count() > MAX_SMALL_READ_ROWS;
         let group = if is_large { &mut self.large } else { &mut self.small };
-        let (reads, txid) = match read.get_point() {
-            _ if read.get_kind() == OperationKind::Diff => {
-                return pipeline.start_routed_read(id, read);
-            }
-            None => (&mut group.latest, Txid::ZERO),
-            Some(&point::Kind::Txid(txid)) if txid <= state.log.get_settings_txid().0 => {
-                (&mut group.committed, Txid(txid))
-            }
-            Some(_) => return pipeline.start_routed_read(id, read),
+        let (reads, txid) = match read.find_snapshot(state) {
+            SnapshotSource::Latest => (&mut group.latest, Txid::ZERO),
+            SnapshotSource::Committed(txid) => (&mut group.committed, txid),
+            SnapshotSource::Points => return pipeline.start_routed_read(id, read),
         };
         state.check_read_rate(read.get_tenant())?;
         reads.push(LocalRead { id, read, txid });
@@ -296,8 +290,7 @@ impl Pipeline {
         let pipeline = self.clone();
         self.session.get_state().environment.spawn(async move {
             let (state, hash) = (pipeline.session.get_state(), reads[0].read.tenant_hash);
-            let wait = async { state.acquire_replica(hash).await.wait_for_txid(txid).await };
-            let outcome = state.limit_wait(wait).await;
+            let outcome = state.limit_wait(state.acquire_index(hash, txid)).await;
             let ready_instant = state.environment.get_instant();
             // They are not paced, because a replica that lags releases them at the rate of their arrival.
             let is_backlog =
@@ -306,7 +299,7 @@ impl Pipeline {
             let permit = pipeline.wait_for_permit(schedule).await;
             let mut executor = ReadExecutor::start(&pipeline, &reads, schedule).await;
             match permit.as_ref().and(outcome.as_ref()) {
-                Ok(Some(index))
+                Ok(index)
                     if reads
                         .iter()
                         .all(|read| index.get_range().contains(read.read.tenant_hash)) =>
@@ -315,7 +308,7 @@ impl Pipeline {
                         executor.add_read(index, read).await;
                     }
                 }
-                // The shard was split or has moved.
+                // The shard was split.
                 Ok(_) => reads.into_iter().for_each(|read| executor.repeat_read(read)),
                 Err(error) => pipeline.fail_reads(reads.iter().map(|read| read.id), error),
             }

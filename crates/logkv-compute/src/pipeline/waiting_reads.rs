@@ -5,11 +5,10 @@
 
 use std::sync::Arc;
 
-use logkv_protocol::Txid;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::Pipeline;
-use crate::read::Read;
+use crate::read::{Progress, Read};
 
 const ROWS_PER_PERMIT: usize = 4;
 /// A permit then stands for 16 KiB of a full page.
@@ -18,8 +17,7 @@ const MAX_PERMITS_PER_READ: usize = 64;
 pub(super) struct WaitingRead {
     pub id: u64,
     pub read: Read,
-    /// The snapshot, or `None` if the read has not been routed yet.
-    pub txid: Option<Txid>,
+    pub progress: Progress,
 }
 
 impl WaitingRead {
@@ -63,14 +61,13 @@ impl Pipeline {
         reads: &mut Vec<WaitingRead>,
         permit: OwnedSemaphorePermit,
     ) {
-        let WaitingRead { id, read, txid } = reads.pop().expect("reads is not empty");
+        let WaitingRead { id, read, progress } = reads.pop().expect("reads is not empty");
         let (session, kind) = (self.session.clone(), read.get_kind());
-        self.spawn_request(id, kind, permit, async move {
-            let state = session.get_state();
-            match txid {
-                Some(txid) => state.limit_wait(read.execute_when_applied(state, [txid; 2])).await,
-                None => session.route_read(read).await,
-            }
-        });
+        self.spawn_request(
+            id,
+            kind,
+            permit,
+            async move { session.serve_read(read, progress).await },
+        );
     }
 }

@@ -1,18 +1,16 @@
 //! Gets, batch gets, scans and diffs.
 //!
-//! A request becomes a [`Read`] once it is validated and authorized. The node that serves it resolves
-//! its points to txids, waits until its replica has applied them, and calls [`Read::execute`].
+//! A request becomes a [`Read`] once it is validated and authorized. [`orchestration`] serves it.
 
 mod bounds;
 mod cursor;
 mod get_query;
+mod orchestration;
 mod points;
 
 use std::pin::pin;
-use std::sync::atomic::Ordering::Relaxed;
 
 use logkv_index::{RangeQuery, ShardIndex};
-use logkv_protocol::limits::{MAX_BATCH_GET_BYTES, PAGE_SIZE_BYTES};
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::v1::{self, Scope, point};
@@ -20,11 +18,11 @@ use logkv_protocol::validation::{
     parse_page_limit, validate_batch_keys, validate_key, validate_key_part,
 };
 use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash, Txid};
-use logkv_storage::charge_tenant;
 
 use self::cursor::Continuation;
 pub use self::cursor::expand_scan_cursor;
 use self::get_query::GetQuery;
+pub(crate) use self::orchestration::{Progress, SnapshotSource};
 pub(crate) use self::points::get_point_kind;
 use crate::Session;
 use crate::node::NodeState;
@@ -138,32 +136,9 @@ impl Session {
     async fn run_read(&self, kind: OperationKind, read: Result<Read>) -> Result<Outcome> {
         let run = async {
             self.check_token()?;
-            self.route_read(read?).await
+            self.serve_read(read?, Progress::New).await
         };
         self.get_state().measure_request(kind, pin!(run)).await
-    }
-
-    /// Serves `read` on this node or on one of its shard's replicas.
-    pub(crate) async fn route_read(&self, read: Read) -> Result<Outcome> {
-        let state = self.get_state();
-        let route = async {
-            state.prepare_routes(read.get_point()).await?;
-            if self.should_forward(read.tenant_hash).await {
-                return self.select_read_client(1).execute(read.into_operation()).await;
-            }
-            state.admit_read(read.get_tenant())?;
-            let snapshots = read.resolve_snapshots(state).await?;
-            let _memory = match read.query {
-                Query::Get(_) => None,
-                Query::BatchGet(_) => {
-                    Some(state.reserve_read_memory(read.tenant_hash, MAX_BATCH_GET_BYTES).await)
-                }
-                _ => Some(state.reserve_read_memory(read.tenant_hash, PAGE_SIZE_BYTES).await),
-            };
-            read.execute_when_applied(state, snapshots).await
-        };
-        // Each async function that took the future by value would hold another copy of it.
-        state.limit_wait(pin!(route)).await
     }
 }
 
@@ -225,25 +200,6 @@ impl Read {
             Query::Scan(scan) => Operation::Scan(scan.0),
             Query::Diff(diff) => Operation::Diff(diff.0),
         }
-    }
-
-    async fn resolve_snapshots(&self, state: &NodeState) -> Result<Snapshots> {
-        let Query::Diff(diff) = &self.query else {
-            return Ok([state.resolve_point("as_of", self.get_point()).await?; 2]);
-        };
-        let from_txid = state.resolve_point("from", get_point_kind(&diff.0.from)).await?;
-        Ok([from_txid, state.resolve_point("to", self.get_point()).await?])
-    }
-
-    /// Waits until the replica has applied `snapshots`. The caller applies the timeout.
-    pub async fn execute_when_applied(
-        &self,
-        state: &NodeState,
-        snapshots: Snapshots,
-    ) -> Result<Outcome> {
-        state.acquire_replica(self.tenant_hash).await.read_count.fetch_add(1, Relaxed);
-        let index = state.acquire_index(self.tenant_hash, snapshots[0].max(snapshots[1])).await?;
-        charge_tenant(self.tenant_hash.0, pin!(self.execute(state, &index, snapshots))).await
     }
 
     /// Reads `index`, which has applied `snapshots`. It is ready at once if the data is cached.

@@ -149,7 +149,7 @@ impl LogClient {
     /// it reads the bucket, which also fills the view and feeds the subscriptions. The caller applies
     /// the timeout.
     pub async fn confirm_txid(&self, txid: Txid) -> Result<()> {
-        if txid <= self.get_settings_txid() && !self.get_view().shards.is_empty() {
+        if self.is_committed(txid) {
             return Ok(());
         }
         let ask_sequencer = async {
@@ -164,6 +164,11 @@ impl LogClient {
             () = self.shared.fallback.wait_for_txid(&self.shared.environment, txid) => return Ok(()),
         };
         if txid > committed_txid { Err(Error::future_txid(txid, committed_txid)) } else { Ok(()) }
+    }
+
+    /// Returns whether [`Self::confirm_txid`] would succeed without a message.
+    pub fn is_committed(&self, txid: Txid) -> bool {
+        txid <= self.get_settings_txid() && !self.get_view().shards.is_empty()
     }
 
     /// Returns the time on the sequencer's clock, against which the age of request IDs is checked.
