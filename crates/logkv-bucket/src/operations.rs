@@ -15,7 +15,9 @@ use crate::Method;
 use crate::delete_markers::MARKER_SCAN_TIME;
 use crate::injector::{Injector, Schedule};
 use crate::store::{Listing, ObjectMetadata, Store};
-use crate::transfer::{Download, discard_body, receive_body, run_blocking};
+use crate::transfer::{
+    Download, convert_error, discard_body, receive_body, run_blocking, run_file_operation,
+};
 
 const MAX_KEYS_PER_REQUEST: usize = 1000;
 const MAX_OBJECT_SIZE_BYTES: u64 = 5 << 30;
@@ -74,7 +76,7 @@ impl Operations {
         // Most misses are answered without a blocking thread.
         self.store.get_metadata(&key).ok_or_else(|| create_missing_key_error(&key))?;
         let (store, profile) = (self.store.clone(), self.injector.profile);
-        run_blocking(move || {
+        run_file_operation(store.is_in_memory(), move || {
             let Some((file, metadata)) = store.open_object(&key)? else {
                 return Ok(Err(create_missing_key_error(&key)));
             };
@@ -104,7 +106,8 @@ impl Operations {
                 ..<_>::default()
             }))
         })
-        .await?
+        .await
+        .map_err(convert_error)?
     }
 
     async fn delete_keys(

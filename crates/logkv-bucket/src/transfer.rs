@@ -33,7 +33,7 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
     run_file_operation(false, work).await.map_err(convert_error)
 }
 
-fn convert_error(error: io::Error) -> S3Error {
+pub(crate) fn convert_error(error: io::Error) -> S3Error {
     tracing::error!(%error, "a file operation failed");
     let mut failure = s3_error!(InternalError, "a file operation failed: {error}");
     if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
@@ -43,7 +43,7 @@ fn convert_error(error: io::Error) -> S3Error {
 }
 
 /// Runs `work` on a thread that may block, or on this one if its file `is_in_memory`.
-async fn run_file_operation<T: Send + 'static>(
+pub(crate) async fn run_file_operation<T: Send + 'static>(
     is_in_memory: bool,
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
