@@ -242,6 +242,21 @@ impl ObjectCache {
             }
             self.discard_memory_copy(object);
         }
+        if self.disk.is_in_memory() {
+            self.discard_idle_history(now);
+        }
+    }
+
+    /// A disk cache on tmpfs takes the memory that eviction has freed, so it keeps only the history in use.
+    fn discard_idle_history(&self, now: Instant) {
+        for object in self.list_objects() {
+            if object.get_residency() == Residency::History
+                && !object.is_index()
+                && now - object.get_last_use(now) >= IDLE_TIME
+            {
+                self.discard_disk_copy(&object);
+            }
+        }
     }
 
     /// Allocates `size_bytes` for an object with `residency`.
