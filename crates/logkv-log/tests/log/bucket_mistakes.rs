@@ -158,7 +158,7 @@ async fn deposed_sequencer_does_not_report_the_deletions_of_its_successor() {
     active.host.resume_process(Duration::ZERO);
     for _ in 0..1000 {
         sleep_ms(10).await;
-        let problems = active.host.get_environment().list_problems().concat();
+        let problems = active.environment.list_problems().concat();
         assert!(!problems.contains("logkv has not deleted it"), "{problems}");
     }
     assert!(count_checks() > check_count);

@@ -42,6 +42,8 @@ pub struct Sequencer {
     pub host: TestHost,
     pub bucket: Arc<TestBucket>,
     pub shutdown: CancellationToken,
+    /// Holds the process's problems.
+    pub environment: Environment,
 }
 
 pub struct Store {
@@ -87,7 +89,7 @@ impl Store {
     pub fn start_sequencer(&self, name: &str) -> Sequencer {
         let (host, bucket, client) = self.start_host(name);
         let config = SequencerConfig { address: name.into(), ..self.config.clone() };
-        let shutdown = CancellationToken::new();
+        let (shutdown, environment) = (CancellationToken::new(), client.get_environment().clone());
         let (process, token) = (host.clone(), shutdown.clone());
         let reserve = self.has_reserve.then(|| logkv_log::reserve::start_reserve(&client));
         host.get_environment().spawn(async move {
@@ -96,7 +98,7 @@ impl Store {
             run_sequencer(client, listener, config, token).await.unwrap();
             process.kill_process();
         });
-        Sequencer { host, bucket, shutdown }
+        Sequencer { host, bucket, shutdown, environment }
     }
 
     pub async fn start_node(&self, name: &str) -> Node {
