@@ -19,6 +19,7 @@ use crate::write::convert_outcome;
 /// Most passes find few timers that are due, so their pages start small and grow by this factor.
 const PAGE_GROWTH_FACTOR: usize = 4;
 
+#[derive(Clone)]
 pub(super) struct Pass {
     pub state: Arc<NodeState>,
     pub index: Arc<ShardIndex>,
@@ -64,8 +65,7 @@ impl Pass {
             }
             if !due_timers.is_empty() {
                 let permits = permits.ok().and_then(|mut permits| permits.split(due_timers.len()));
-                let commit = self.prepare_expiry(owner, &due_timers, at).await?;
-                let commit = commit.inspect(|_| drop(permits));
+                let commit = self.clone().commit_expiry(due_timers, at).inspect(|_| drop(permits));
                 commits.push_back(self.state.environment.spawn_task(commit));
             }
             while let Some(outcome) = commits.front_mut().and_then(FutureExt::now_or_never) {
@@ -81,22 +81,15 @@ impl Pass {
         try_join_all(commits).await.map(|_| next_time)
     }
 
-    /// Returns the commit of a transaction that removes `fired_timers`, and deletes those of their
-    /// versions that are current.
-    async fn prepare_expiry(
-        &self,
-        tenant: Tenant<'_>,
-        fired_timers: &[String],
-        snapshot_txid: Txid,
-    ) -> Result<impl Future<Output = Result<()>> + use<>> {
+    /// Removes `fired_timers`, and deletes those of their versions that are current.
+    async fn commit_expiry(self, fired_timers: Vec<String>, snapshot_txid: Txid) -> Result<()> {
+        let (tenant, fired_timers) = (Tenant::from_stored_name(&self.tenant), &fired_timers[..]);
         let timers: Vec<_> =
             fired_timers.iter().map(|key| decode_timer(key)).collect::<Result<_>>()?;
-        let lookups: Vec<_> = (timers.iter())
-            .map(|timer| self.index.find_last_write(tenant, timer.key.as_bytes(), snapshot_txid))
-            .collect();
+        let keys: Vec<_> = timers.iter().map(|timer| timer.key.as_bytes()).collect();
         let due_time = timers.last().map(|timer| timer.time);
         let (mut reads, mut mutations) = (Vec::new(), Vec::new());
-        let last_txids = try_join_all(lookups).await?;
+        let last_txids = self.index.find_last_writes(tenant, &keys, snapshot_txid).await?;
         for (Timer { txid, key, .. }, last_txid) in timers.into_iter().zip(last_txids) {
             if last_txid == Some(txid) {
                 let state = KeyState { txid, number: None };
@@ -104,12 +97,12 @@ impl Pass {
                 mutations.push(Mutation::delete(key));
             }
         }
-        let (state, mut batch) = (self.state.clone(), WriteBatch::default());
+        let (state, mut batch) = (&self.state, WriteBatch::default());
         let request_id = RequestId::new(state.get_time(), state.environment.get_random_u128());
         let clock_offset = state.log.get_view().settings.clock_offset;
         let contents = Contents { mutations: &mutations, fired_timers, clock_offset };
         let read_set = ReadSet { snapshot_txid, reads, due_time };
         batch.add_write(0, tenant, (request_id, 0), EXPIRY_WRITER, contents, Some(read_set));
-        Ok(async move { convert_outcome(state.submit_write(batch, request_id).await).map(drop) })
+        convert_outcome(state.submit_write(batch, request_id).await).map(drop)
     }
 }

@@ -97,16 +97,42 @@ impl ShardIndex {
         Ok(owners)
     }
 
-    /// Returns the txid of the last put or delete of `key` up to `at`, if the index still has it. Unlike
-    /// [`Self::get`], it neither reads nor caches the value.
-    pub async fn find_last_write(
+    /// Returns the txid of the last put or delete of each of `keys` up to `at`, if the index still has it.
+    /// Unlike [`Self::batch_get`], it neither reads nor caches the values.
+    pub async fn find_last_writes(
         &self,
         tenant: Tenant<'_>,
-        key: &[u8],
+        keys: &[&[u8]],
         at: Txid,
-    ) -> Result<Option<Txid>> {
-        let version = self.retry_read(|| self.find_uncached(tenant, key, at, false)).await?;
-        Ok(version.map(|(txid, _)| txid))
+    ) -> Result<Vec<Option<Txid>>> {
+        self.retry_read(|| self.collect_last_writes(tenant, keys, at)).await
+    }
+
+    async fn collect_last_writes(
+        &self,
+        tenant: Tenant<'_>,
+        keys: &[&[u8]],
+        at: Txid,
+    ) -> Result<Vec<Option<Txid>>, ReadError> {
+        // The writes of a busy tenant hold this lock most of the time, so it is taken once.
+        let (mut txids, view) = {
+            let contents = self.read_partition(tenant).await;
+            let find_txid = |key: &&[u8]| {
+                Some(contents.tail.find_version(&self.create_row_key(tenant, key), at)?.0)
+            };
+            (Vec::from_iter(keys.iter().map(find_txid)), contents.get_view()?)
+        };
+        let window = view.load_window(&self.context, at).await?;
+        let mut lookups = Vec::new();
+        for (key, txid) in keys.iter().zip(&mut txids).filter(|(_, txid)| txid.is_none()) {
+            let (window, sort_key) = (&window, SortKey::new(tenant, key));
+            lookups.push(async move {
+                *txid = find_in_window(window, &sort_key, at).await?.map(|(txid, _)| txid);
+                Ok::<_, BucketError>(())
+            });
+        }
+        try_join_all(lookups).await?;
+        Ok(txids)
     }
 
     async fn find_uncached(
@@ -114,7 +140,6 @@ impl ShardIndex {
         tenant: Tenant<'_>,
         key: &[u8],
         at: Txid,
-        needs_value: bool,
     ) -> Result<Option<VisibleVersion>, ReadError> {
         let view = {
             let contents = self.read_partition(tenant).await;
@@ -126,7 +151,7 @@ impl ShardIndex {
         let window = view.load_window(&self.context, at).await?;
         let version = find_in_window(&window, &SortKey::new(tenant, key), at).await?;
         let Some((txid, value)) = version else { return Ok(None) };
-        let Some(value) = value.filter(|_| needs_value) else { return Ok(Some((txid, None))) };
+        let Some(value) = value else { return Ok(Some((txid, None))) };
         Ok(Some((txid, read_values(vec![value]).await?.pop())))
     }
 
@@ -147,9 +172,7 @@ impl ShardIndex {
             let keys: Vec<_> =
                 chunk.iter().map(|(key, txid, _)| encode_ttl_key(key, *txid)).collect();
             let lookups: Vec<_> = (keys.iter())
-                .map(|key| {
-                    self.retry_read(move || self.find_uncached(tenant, key.as_bytes(), at, true))
-                })
+                .map(|key| self.retry_read(move || self.find_uncached(tenant, key.as_bytes(), at)))
                 .collect();
             let entries = try_join_all(lookups).await?;
             for ((.., ttl_ms), entry) in chunk.iter_mut().zip(entries) {
