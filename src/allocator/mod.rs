@@ -6,6 +6,8 @@ mod huge_pages;
 #[cfg(target_os = "linux")]
 mod prefault;
 mod purge;
+#[cfg(all(target_os = "linux", target_env = "gnu", not(test)))]
+mod startup;
 
 pub use self::heap::{get_heap_size, purge_dirty_pages};
 
