@@ -49,7 +49,12 @@ def check_continuous_writes(cluster, tenant):
 
 
 def wait_for_topology(client):
-    wait_until(lambda: len(get_router(client)._table.urls) > 1, "the topology is loaded")
+    def has_other_nodes():
+        # A new cluster's first topology may list one node. Only a response announces the next.
+        client.get("key")
+        return len(get_router(client)._table.urls) > 1
+
+    wait_until(has_other_nodes, "the topology is loaded")
 
 
 def test_killing_each_node_loses_and_repeats_nothing(own_cluster, tenant):

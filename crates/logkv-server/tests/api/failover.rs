@@ -179,13 +179,10 @@ async fn node_without_a_sequencer_serves_only_reads_at_a_txid() {
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
         let (read, write) = tokio::join!(api.get("key", None), api.put("key", "later"));
         expect_error(read, ErrorCode::Unavailable, api);
-        // The Rust client's own timeout ends its second attempt, whose outcome it cannot know.
-        let is_retrying = api.interface == Interface::Client;
-        expect_error(
-            write,
-            if is_retrying { ErrorCode::OutcomeUnknown } else { ErrorCode::Unavailable },
-            api,
-        );
+        // The Rust client's timeout races the node's refusal of its second attempt.
+        let code = write.unwrap_err().get_code();
+        let is_unanswered = api.interface == Interface::Client && code == ErrorCode::OutcomeUnknown;
+        assert!(code == ErrorCode::Unavailable || is_unanswered, "{api:?}: {code:?}");
         assert_eq!(api.get("key", create_point(txid)).await.unwrap().txid, txid, "{api:?}");
         wait_until(async || api.http.get("/readyz").await.status == 200).await;
     };
