@@ -43,16 +43,22 @@ always the same bytes.
 
 ## Figures
 
-No quiet machine was available. All runs had a load average of 80 to 145 on 32 cores, three nodes and the reference bucket.
+Single runs on a shared 32-core machine with little other load, with three nodes of `--memory-size 2GiB` and the reference bucket. The workload is
+`logkv bench --workload workloads/shapes/expiry.toml`: 50,000 expiring puts a second for 20 s. A delay is from a key's due time to its delete's commit time, in the history.
 
-| Case | Result |
-|---|---|
-| `workloads/shapes/expiry.toml`, 50,000 keys a second | 2.9 to 3.1 cores on the nodes. All writes succeeded in one run, and 99.7% in another, where the tail reached 1.1 million records. In a third, just after the next case on one cluster, 95.6% did |
-| The delay in the second run | Median 0.6 to 0.8 s and at most 5.3 s for two smaller tenants. Median 7.8 s and at most 12.3 s for the largest, which backpressure slows first. None was early, and none remained |
-| A million keys of one tenant at once, twice | 37,000 a second, so an estimated 27 s for all. The nodes' memory stayed within 0.5 GB of its level before |
+| Case | Code | Delay: median, maximum | Write p99 |
+|---|---|---|---|
+| 40,000 tenants; the delays are of the three busiest | 7770cb8 | 0.14 s, 0.53 s | 214 ms |
+| `--tenants 1` | 7770cb8 | 7.9 s and 8.9 s, at 32,000 keys a second. A third of the keys remained | 408 ms |
+| `--tenants 1` | With concurrent lookups | 1.2 s, 2.7 s. None remained | 778 ms |
+| A million keys of one tenant, imported to be due together | 7770cb8 | 7.2 s and 13.3 s, at 66,000 keys a second | |
 
-So the 2 s target is not shown at these rates. One tenant's timers are read by one task, with one lookup for each, and that probably bounds the last case. The
-next step is to run the lookups of several pages in parallel, if that does not delay the feed on the same threads.
+No key was early, and no node exceeded 2.8 GiB. At a load average of 80 to 145, the first case had been up to 12 s late, and I had taken that for a limit of the code.
+
+One tenant is limited by the lock of its partition of the tail, which indexes six records for each key. Its one pass took that lock once for each key that it looked up, and
+slept whenever a write held it. Now a page takes the lock once, and looks up its keys in a task of its own while the pass reads the next page. The two changes were measured only
+together, and that binary also had other changes, among them one to the allocator. The generator lagged in both runs with one tenant (p99 145 and 226 ms), which is part of their write latency. The rest is probably
+that lock: the tenant's writes miss their limit, and miss it by more now that expiry keeps up. Not tried: leaving the keys that hold a time to live out of the tail's sorted set.
 
 `workloads/faults/counters.toml` passed both checkers with 280,000 records, through a handoff and the death of a sequencer and of a node.
 

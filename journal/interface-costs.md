@@ -91,6 +91,24 @@ Half of the samples of `logkv get` were the kernel zeroing huge pages, and with 
 commands now turn huge pages off. I expected half of the time back. On a calm machine it was 13.3, 13.2, 11.0 ms against 11.7, 11.2,
 11.4 ms, with the cost of starting the process, because small pages fault more often. These figures are with mimalloc.
 
+With jemalloc the stall came back: a command took 13 to 41 ms. I suspected a regression, but in 60 alternating runs `logkv get` had a median of 8.3 ms on 7770cb8 and 10.1 ms on release 0.1.0.
+Both touch three huge pages before `main`, which now and then takes 25 ms. With huge pages disabled by the parent, the slowest of 40 runs of `logkv --version` fell from 35 ms of CPU time to 7.4 ms. A constructor
+now disables them before jemalloc starts, except in the servers and the load generator.
+
+## Batch gets, reverse scans, adds and expiry
+
+`logkv-interface-bench --max-keys 30000 --callers 1 --duration 700ms`, one run on a busy machine, before that constructor. The stall was the largest gap. A write includes a commit of 8 ms.
+
+| p50 in ms | Rust client | Unary gRPC | HTTP | Python | Command line |
+|---|---|---|---|---|---|
+| Get, 100 B | 0.19 | 0.28 | 0.13 | 0.62 | 37 |
+| Batch get, 20 of 100 B | 0.23 | 0.29 | 0.18 | 0.88 | 25 |
+| Batch get, 1,000 of 1 KiB | 2.1 | 3.0 | 3.9 | 8.7 | 22 |
+| Scan of 20 rows, forward and in reverse | 0.22, 0.19 | 0.36, 0.32 | 0.18, 0.20 | 1.0, 1.1 | 11, 12 |
+| Scan of 30,000 rows of 1 KiB, both ways | 52, 64 | 78, 84 | 97, 103 | 223, 161 | 223, 193 |
+| Put of 1 MiB, without and with a time to live | 7.5, 8.4 | 9.0, 8.2 | 7.1, 6.5 | 14, 14 | 47, 39 |
+| Add to 1 key, and to 100 | 8.2, 8.3 | 8.1, 8.2 | 8.1, 8.0 | 8.0, 8.1 | 22, 33 |
+
 ## Python
 
 | One blocking caller, ms | Before | After |

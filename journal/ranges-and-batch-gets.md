@@ -91,5 +91,5 @@ they are too noisy to show a difference of less than about 30%.
 
 The two binaries ran alternately, but differ in other changes too.
 
-Two gaps remain unexplained. A command takes 13-41 ms however small its request. A batch of 1,000 keys was slower through gRPC than
-through HTTP, though HTTP ran later, with more of the rows cached.
+A command took 13-41 ms because of [huge pages](interface-costs.md#the-command-line). A batch of 1,000 keys was slower through gRPC than
+through HTTP, which ran later, with more of the rows cached; a second measurement had gRPC ahead.
