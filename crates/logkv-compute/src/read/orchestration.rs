@@ -1,0 +1,97 @@
+//! The steps of a read: its route, its admission, its snapshot, the wait for a replica, and its execution.
+//!
+//! [`Session::serve_read`] takes all of them for every interface. A pipeline answers the reads whose steps
+//! a whole batch can share, which [`Read::find_snapshot`] tells it, and passes each other read here with
+//! its [`Progress`].
+
+use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
+
+use logkv_protocol::limits::{MAX_BATCH_GET_BYTES, PAGE_SIZE_BYTES};
+use logkv_protocol::v1::point;
+use logkv_protocol::v1::response::Outcome;
+use logkv_protocol::{Result, Txid};
+use logkv_storage::charge_tenant;
+
+use super::{Query, Read, Snapshots, get_point_kind};
+use crate::Session;
+use crate::node::NodeState;
+
+/// The steps that a read has taken.
+#[derive(Clone, Copy)]
+pub(crate) enum Progress {
+    New,
+    /// This node has admitted it, and serves it at this snapshot.
+    Admitted(Txid),
+}
+
+/// Where the snapshot of a read comes from.
+pub(crate) enum SnapshotSource {
+    /// A barrier or a read horizon, which may serve many reads.
+    Latest,
+    /// It needs no sequencer.
+    Committed(Txid),
+    /// A time, a txid that may be in the future, or the two sides of a diff.
+    Points,
+}
+
+impl Session {
+    /// Takes the remaining steps of `read`, on this node or on one of its shard's replicas.
+    pub(crate) async fn serve_read(&self, read: Read, progress: Progress) -> Result<Outcome> {
+        let (state, hash) = (self.get_state(), read.tenant_hash);
+        let steps = async {
+            let (snapshots, _memory) = match progress {
+                Progress::Admitted(txid) => ([txid; 2], None),
+                Progress::New => {
+                    state.prepare_routes(read.get_point()).await?;
+                    if self.should_forward(hash).await {
+                        return self.select_read_client(1).execute(read.into_operation()).await;
+                    }
+                    state.admit_read(read.get_tenant())?;
+                    let snapshots = read.resolve_snapshots(state).await?;
+                    match read.get_reserved_size() {
+                        Some(size) => {
+                            (snapshots, Some(state.reserve_read_memory(hash, size).await))
+                        }
+                        None => (snapshots, None),
+                    }
+                }
+            };
+            state.acquire_replica(hash).await.read_count.fetch_add(1, Relaxed);
+            let index = state.acquire_index(hash, snapshots[0].max(snapshots[1])).await?;
+            charge_tenant(hash.0, pin!(read.execute(state, &index, snapshots))).await
+        };
+        // Each async function that took the future by value would hold another copy of it.
+        state.limit_wait(pin!(steps)).await
+    }
+}
+
+impl Read {
+    pub fn find_snapshot(&self, state: &NodeState) -> SnapshotSource {
+        match self.get_point() {
+            _ if matches!(self.query, Query::Diff(_)) => SnapshotSource::Points,
+            None => SnapshotSource::Latest,
+            Some(&point::Kind::Txid(txid)) if state.log.is_committed(Txid(txid)) => {
+                SnapshotSource::Committed(Txid(txid))
+            }
+            Some(_) => SnapshotSource::Points,
+        }
+    }
+
+    async fn resolve_snapshots(&self, state: &NodeState) -> Result<Snapshots> {
+        let Query::Diff(diff) = &self.query else {
+            return Ok([state.resolve_point("as_of", self.get_point()).await?; 2]);
+        };
+        let from_txid = state.resolve_point("from", get_point_kind(&diff.0.from)).await?;
+        Ok([from_txid, state.resolve_point("to", self.get_point()).await?])
+    }
+
+    /// Returns the bytes that it takes from its tenant's memory while it runs.
+    fn get_reserved_size(&self) -> Option<usize> {
+        match self.query {
+            Query::Get(_) => None,
+            Query::BatchGet(_) => Some(MAX_BATCH_GET_BYTES),
+            Query::Scan(_) | Query::Diff(_) => Some(PAGE_SIZE_BYTES),
+        }
+    }
+}
