@@ -109,7 +109,7 @@ impl Node {
         };
         match idle_channel {
             Some((channel, _)) => Ok(channel),
-            None => connector.open_channel(&self.endpoint).await,
+            None => connector.open_replay_channel(&self.endpoint).await,
         }
     }
 

@@ -10,9 +10,7 @@ use hyper::body::Incoming;
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper::rt::Executor;
 use hyper_util::rt::TokioIo;
-use logkv_protocol::limits::{
-    CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, MAX_MESSAGE_BYTES, STREAM_WINDOW_BYTES,
-};
+use logkv_protocol::limits::{CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, MAX_MESSAGE_BYTES};
 use logkv_protocol::v1::admin_client::AdminClient;
 use logkv_protocol::v1::key_value_client::KeyValueClient;
 use logkv_runtime::{Connection, Environment};
@@ -57,6 +55,7 @@ impl Channel {
         connector: Arc<Connector>,
         endpoint: Endpoint,
         connection: Connection,
+        stream_window_bytes: u32,
     ) -> hyper::Result<Self> {
         let cancellation = CancellationToken::new();
         let _task_guard = cancellation.clone().drop_guard();
@@ -67,7 +66,7 @@ impl Channel {
             move |bytes| _ = requires_tls.set(bytes.starts_with(&TLS_ALERT_PREFIX))
         });
         let (sender, dispatcher) = Builder::new(executor.clone())
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_stream_window_size(stream_window_bytes)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_frame_size(MAX_FRAME_BYTES)
             .handshake(TokioIo::new(connection))

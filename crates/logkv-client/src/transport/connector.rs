@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use http::{HeaderMap, HeaderValue};
+use logkv_protocol::limits::{BATCH_SIZE_BYTES, STREAM_WINDOW_BYTES};
 use logkv_protocol::{Error, Result};
 use logkv_runtime::{Connection, Environment, is_tls_mismatch, start_tls};
 use parking_lot::Mutex;
@@ -17,6 +18,8 @@ use super::{Channel, Endpoint};
 use crate::ClientConfig;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The least rate that the window of a replay allows.
+const REPLAY_BYTES_PER_S: f64 = 256e6;
 
 /// What all connections of one client share.
 pub(crate) struct Connector {
@@ -53,9 +56,31 @@ impl Connector {
     /// Connects to `endpoint`. A failure is `unavailable`, unless the client has never had a response
     /// and has had a TLS mismatch with every configured endpoint.
     pub async fn open_channel(self: &Arc<Self>, endpoint: &Endpoint) -> Result<Channel> {
+        self.open_channel_with_window(endpoint, |_| STREAM_WINDOW_BYTES).await
+    }
+
+    /// Like [`Self::open_channel`], for replays. A replay fills its window, and whatever exceeds one round
+    /// trip's bytes queues in the network ahead of other clients' responses (journal/read-balancing.md).
+    pub async fn open_replay_channel(self: &Arc<Self>, endpoint: &Endpoint) -> Result<Channel> {
+        let compute_window = |round_trip: Duration| {
+            let size_bytes =
+                2 * BATCH_SIZE_BYTES + (REPLAY_BYTES_PER_S * round_trip.as_secs_f64()) as usize;
+            size_bytes.min(STREAM_WINDOW_BYTES as usize) as u32
+        };
+        self.open_channel_with_window(endpoint, compute_window).await
+    }
+
+    /// `compute_window` gets the time that connecting took.
+    async fn open_channel_with_window(
+        self: &Arc<Self>,
+        endpoint: &Endpoint,
+        compute_window: fn(Duration) -> u32,
+    ) -> Result<Channel> {
         let connect = async {
+            let start = self.environment.get_instant();
             let connection = self.open_connection(endpoint).await?;
-            Channel::start(self.clone(), endpoint.clone(), connection)
+            let window_bytes = compute_window(self.environment.get_instant() - start);
+            Channel::start(self.clone(), endpoint.clone(), connection, window_bytes)
                 .await
                 .map_err(io::Error::other)
         };
