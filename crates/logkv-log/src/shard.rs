@@ -3,6 +3,7 @@
 use std::fmt;
 
 use logkv_protocol::{HashRange, TenantHash, Txid};
+use logkv_runtime::Instant;
 use serde::{Deserialize, Serialize};
 
 /// Identifies a shard. A split ends one ID and creates two, so an ID's range never changes.
@@ -128,6 +129,9 @@ pub trait ShardSink: Send + Sync {
     /// since without a sequencer a later barrier can still be lower. Unlike the other calls, it may
     /// overlap [`Self::append_slice`] and a lower [`Self::commit_through`].
     fn mark_durable(&self, _txid: Txid) {}
+
+    /// Assembling and appending the last slice, of `size_bytes`, took from `start` to `end`.
+    fn record_work(&self, _start: Instant, _end: Instant, _size_bytes: usize) {}
 
     /// No later slice can follow, because a committed segment is missing or corrupt. This holds until
     /// the next [`Self::commit_through`] or [`Self::reset`].

@@ -11,6 +11,7 @@
 mod executor;
 mod lane;
 mod outbox;
+mod paced_writes;
 mod reads;
 mod waiting_reads;
 mod wake_timer;
@@ -36,6 +37,7 @@ use self::lane::{Lane, LaneAdmission};
 use self::outbox::{
     MAX_QUEUED_BYTES, MAX_QUEUED_BYTES_FOR_LARGE_READS, Outbox, OutboxReceiver, Responses,
 };
+use self::paced_writes::PacedWrites;
 use self::reads::{LocalReads, Schedule};
 use self::waiting_reads::WaitingRead;
 use self::wake_timer::WakeTimer;
@@ -69,6 +71,7 @@ struct Pipeline {
 struct SortedRequests {
     refusals: Responses,
     writes: Vec<(u64, Write)>,
+    paced_writes: PacedWrites,
     local_reads: LocalReads,
     forwarded_reads: Vec<(u64, Operation)>,
     /// Their shard is unassigned, or was forwarded to a node that is not its replica.
@@ -183,6 +186,7 @@ impl Pipeline {
         }
         self.start_waiting_reads(sorted.unrouted_reads);
         self.submit_writes(&sorted.writes, schedule);
+        self.start_paced_writes(sorted.paced_writes, schedule);
         self.outbox.send_responses(sorted.refusals);
     }
 
@@ -239,7 +243,10 @@ impl Pipeline {
         let write = self.session.prepare_write(request)?;
         arrivals.admit_request(write.tenant_hash, write.get_cost())?;
         if !write.has_reads() {
-            sorted.writes.push((id, write));
+            match self.session.find_pacing_replica(&write) {
+                None => sorted.writes.push((id, write)),
+                Some(replica) => sorted.paced_writes.add_write(replica, id, write),
+            }
             return Ok(());
         }
         let session = self.session.clone();

@@ -294,6 +294,8 @@ impl Manager {
             if elapsed >= REPORT_INTERVAL {
                 let read_count = replica.read_count.swap(0, Relaxed);
                 self.state.statistics.read_count.fetch_add(read_count, Relaxed);
+                let has_readers = read_count > 0 || self.state.admission.get_watch_count() > 0;
+                replica.write_pacer.has_readers.store(has_readers, Relaxed);
                 // An outage of the sequencer must not cost a hot shard its replicas.
                 if self.state.log.is_connected() {
                     report.requests_per_s = (read_count as f64 / elapsed.as_secs_f64()) as u64;

@@ -4,6 +4,7 @@ mod catch_up;
 mod loading;
 mod manager;
 mod waiters;
+mod write_pacer;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -12,11 +13,13 @@ use bytes::Bytes;
 use logkv_index::{IndexContext, ShardIndex};
 use logkv_log::shard::{ShardSink, ShardState};
 use logkv_protocol::{Error, ErrorCode, Result, Txid};
+use logkv_runtime::Instant;
 use parking_lot::RwLock;
 use tokio::sync::Notify;
 
 pub(crate) use self::manager::run_replica_manager;
 use self::waiters::TxidWaiters;
+use self::write_pacer::WritePacer;
 use crate::changes::{Dispatcher, SubscriptionEnd};
 
 #[derive(Default)]
@@ -37,6 +40,7 @@ pub(crate) struct Replica {
     pub dispatcher: Arc<Dispatcher>,
     /// The reads since the last report.
     pub read_count: AtomicU64,
+    pub write_pacer: WritePacer,
 }
 
 impl Replica {
@@ -45,7 +49,7 @@ impl Replica {
         manager_signal: Arc<Notify>,
         dispatcher: Dispatcher,
     ) -> Self {
-        let (state, waiters, read_count) = Default::default();
+        let (state, waiters, read_count, write_pacer) = Default::default();
         Self {
             context,
             state,
@@ -53,6 +57,7 @@ impl Replica {
             manager_signal,
             dispatcher: Arc::new(dispatcher),
             read_count,
+            write_pacer,
         }
     }
 
@@ -127,6 +132,10 @@ impl ShardSink for Replica {
     fn mark_durable(&self, txid: Txid) {
         self.get_loaded_index().mark_durable(txid);
         self.waiters.wake_through(txid);
+    }
+
+    fn record_work(&self, start: Instant, end: Instant, size_bytes: usize) {
+        self.write_pacer.record_work(start, end, size_bytes);
     }
 
     fn report_unreadable_segment(&self, cause: &str) {

@@ -9,7 +9,6 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_protocol::Txid;
 use logkv_runtime::ThreadPool;
@@ -101,15 +100,20 @@ impl Subscription {
         let (mut assembler, peers) = (SliceAssembler::default(), &shared.peers);
         loop {
             let write_arrival = peers.write_arrivals.notified();
+            let mut start = environment.get_instant();
             let actions = assembler.take_actions(&peers.writes.read());
             for action in actions {
                 match action {
                     ShardAction::Restart(txid) => sender.send(&ShardRequest::Restart(txid)),
                     ShardAction::Apply(ShardMessage::Ping, _) => sender.send(&ShardRequest::Pong),
                     ShardAction::Apply(ShardMessage::End, _) => return Ok(()),
-                    ShardAction::Apply(message, payload) => {
-                        self.apply_message(&registration, message, payload)
+                    ShardAction::Apply(ShardMessage::Slice, slice) => {
+                        let size_bytes = slice.len();
+                        sink.append_slice(slice);
+                        let end = environment.get_instant();
+                        sink.record_work(std::mem::replace(&mut start, end), end, size_bytes);
                     }
+                    ShardAction::Apply(message, _) => self.apply_message(&registration, message),
                 }
             }
             tokio::select! {
@@ -124,12 +128,7 @@ impl Subscription {
         }
     }
 
-    fn apply_message(
-        &self,
-        registration: &Registration<'_>,
-        message: ShardMessage,
-        payload: Bytes,
-    ) {
+    fn apply_message(&self, registration: &Registration<'_>, message: ShardMessage) {
         let Self { shared, sink, progress, .. } = self;
         match message {
             ShardMessage::Reset(state, floor_txid) => {
@@ -138,7 +137,6 @@ impl Subscription {
                 sink.reset(&state);
                 *progress.lock() = Progress::Committed(state.watermark);
             }
-            ShardMessage::Slice => sink.append_slice(payload),
             ShardMessage::Commit { txid, sent_txid } => {
                 registration.set_received_txid(sent_txid);
                 if self.get_complete_txid() < Some(txid) {

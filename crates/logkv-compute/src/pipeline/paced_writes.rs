@@ -1,0 +1,41 @@
+//! The writes of one batch that wait for their shards' pacers.
+
+use std::sync::Arc;
+
+use super::Pipeline;
+use super::reads::Schedule;
+use crate::replica::Replica;
+use crate::write::Write;
+
+/// Writes with their request IDs.
+type WriteGroup = Vec<(u64, Write)>;
+
+#[derive(Default)]
+pub(super) struct PacedWrites(Vec<(Arc<Replica>, WriteGroup)>);
+
+impl PacedWrites {
+    pub fn add_write(&mut self, replica: Arc<Replica>, id: u64, write: Write) {
+        match self.0.iter_mut().find(|(other, _)| Arc::ptr_eq(other, &replica)) {
+            Some((_, writes)) => writes.push((id, write)),
+            None => self.0.push((replica, vec![(id, write)])),
+        }
+    }
+}
+
+impl Pipeline {
+    pub(super) fn start_paced_writes(self: &Arc<Self>, writes: PacedWrites, schedule: Schedule) {
+        for (replica, writes) in writes.0 {
+            let pipeline = self.clone();
+            self.session.get_state().environment.spawn(async move {
+                match pipeline
+                    .session
+                    .wait_for_pacer(&replica, writes.iter().map(|(_, write)| write).collect())
+                    .await
+                {
+                    Ok(()) => pipeline.submit_writes(&writes, schedule),
+                    Err(error) => pipeline.fail_reads(writes.iter().map(|(id, _)| *id), &error),
+                }
+            });
+        }
+    }
+}
