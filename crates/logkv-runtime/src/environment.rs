@@ -46,6 +46,11 @@ pub trait Platform: Send + Sync {
     /// Runs `work` on a thread where it may block.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
 
+    /// Returns the mean time for which a request thread has run tasks. It is 0 if time is virtual.
+    fn get_busy_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Returns whether time is virtual, so that nothing may run on a thread of its own.
     fn is_simulated(&self) -> bool {
         true
@@ -129,6 +134,11 @@ impl Environment {
     /// See [`Platform::get_boot_id`].
     pub fn get_boot_id(&self) -> Option<String> {
         self.platform.get_boot_id()
+    }
+
+    /// See [`Platform::get_busy_time`].
+    pub fn get_busy_time(&self) -> Duration {
+        self.platform.get_busy_time()
     }
 
     /// See [`Platform::is_simulated`].

@@ -88,6 +88,13 @@ impl Platform for SystemPlatform {
         runtime.map_or(&self.runtime, Runtime::handle).spawn(task);
     }
 
+    fn get_busy_time(&self) -> Duration {
+        let metrics = self.runtime.metrics();
+        let times =
+            (0..metrics.num_workers()).map(|index| metrics.worker_total_busy_duration(index));
+        times.sum::<Duration>() / metrics.num_workers() as u32
+    }
+
     fn is_simulated(&self) -> bool {
         false
     }

@@ -91,6 +91,9 @@ struct Manager {
     loads: LoadSchedule,
     collector: Option<Task>,
     report_instant: Instant,
+    /// The busy time of the request threads at `report_instant`, and their utilization before it.
+    busy_time: Duration,
+    busy_percent: u8,
     tick_count: u64,
 }
 
@@ -104,6 +107,8 @@ pub(crate) async fn run_replica_manager(state: Arc<NodeState>) {
         loads: LoadSchedule::default(),
         collector: None,
         report_instant: environment.get_instant(),
+        busy_time: environment.get_busy_time(),
+        busy_percent: 0,
         tick_count: 0,
     };
     let mut tick = environment.sleep(TICK_INTERVAL);
@@ -281,6 +286,10 @@ impl Manager {
         let mut is_due = elapsed >= REPORT_INTERVAL;
         if is_due {
             self.report_instant = now;
+            let previous =
+                std::mem::replace(&mut self.busy_time, self.state.environment.get_busy_time());
+            self.busy_percent =
+                (100.0 * self.busy_time.saturating_sub(previous).div_duration_f64(elapsed)) as u8;
         }
         let node_id = self.state.log.get_node_id();
         let is_serving = self.view.shards.iter().any(|route| route.serving.contains(&node_id));
@@ -308,7 +317,13 @@ impl Manager {
             let watch_count = self.state.admission.get_watch_count();
             let problems = self.state.environment.list_problems();
             let tenants = self.state.log.get_activity().collect_rates();
-            self.state.log.report_status(NodeReport { shards, watch_count, problems, tenants });
+            self.state.log.report_status(NodeReport {
+                shards,
+                busy_percent: self.busy_percent,
+                watch_count,
+                problems,
+                tenants,
+            });
         }
     }
 

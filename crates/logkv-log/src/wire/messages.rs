@@ -161,6 +161,8 @@ impl LeaseProof {
 pub struct NodeReport {
     /// The shards that the node holds.
     pub shards: BTreeMap<ShardId, ShardReport>,
+    /// The utilization of the request threads.
+    pub busy_percent: u8,
     /// Open watches.
     pub watch_count: u64,
     /// See [`logkv_runtime::Environment::list_problems`].

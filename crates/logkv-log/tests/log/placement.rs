@@ -18,7 +18,8 @@ async fn start_nodes(store: &Store, node_count: usize, hot_rate: &Arc<AtomicU64>
     nodes
 }
 
-/// Starts a node that reports its assigned shards as warm. The first shard has `hot_rate` in total.
+/// Starts a node that reports its assigned shards as warm. The first shard has `hot_rate` in total,
+/// and a node's capacity is 100,000 reads/s.
 async fn start_node(store: &Store, index: usize, hot_rate: Arc<AtomicU64>) -> Node {
     let node = store.start_node(&format!("node{index}")).await;
     let client = node.client.clone();
@@ -32,7 +33,10 @@ async fn start_node(store: &Store, index: usize, hot_rate: Arc<AtomicU64>) -> No
                 let requests_per_s = rate / route.assigned.len() as u64;
                 (route.id, ShardReport { is_warm: true, requests_per_s })
             });
-            client.report_status(NodeReport { shards: shards.collect(), ..NodeReport::default() });
+            let shards: BTreeMap<_, _> = shards.collect();
+            let requests_per_s: u64 = shards.values().map(|shard| shard.requests_per_s).sum();
+            let busy_percent = (requests_per_s / 1000).min(100) as u8;
+            client.report_status(NodeReport { shards, busy_percent, ..NodeReport::default() });
             sleep_ms(1000).await;
         }
     });
@@ -99,10 +103,13 @@ async fn hot_shard_gains_and_loses_replicas() {
     let nodes = start_nodes(&store, 8, &hot_rate).await;
     let get_view = || nodes[0].client.get_view();
     wait_until(20, || is_balanced(&get_view(), 8)).await;
-    hot_rate.store(1_200_000, Relaxed);
-    wait_until(5, || get_view().shards[0].serving.len() >= 5).await;
-    hot_rate.store(0, Relaxed);
-    wait_until(30, || is_balanced(&get_view(), 8)).await;
+    // The second rate is below `replica_requests_per_s`, so only the nodes' utilization adds replicas.
+    for (rate, timeout_s, expected_count) in [(1_200_000, 5, 5), (240_000, 15, 4)] {
+        hot_rate.store(rate, Relaxed);
+        wait_until(timeout_s, || get_view().shards[0].serving.len() >= expected_count).await;
+        hot_rate.store(0, Relaxed);
+        wait_until(30, || is_balanced(&get_view(), 8)).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,6 +7,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use logkv_runtime::Instant;
+
+use super::extra_replicas::{ExtraReplicas, ShardLoad};
 use crate::sequencer::config::SequencerConfig;
 use crate::shard::{NodeId, ShardId};
 use crate::wire::{NodeReport, ShardReport};
@@ -27,12 +30,15 @@ struct Replicas {
     lost: Vec<NodeId>,
     /// The load of each replica: 1, or more if it serves a multiple of the mean rate.
     weight: u64,
+    /// Of all replicas together.
+    requests_per_s: u64,
 }
 
 #[derive(Debug, Default)]
 pub struct Placement {
     shards: BTreeMap<ShardId, Replicas>,
     parent_replicas: ParentReplicas,
+    extra_replicas: ExtraReplicas,
 }
 
 fn find_report(reports: &Reports, node: NodeId, shard: ShardId) -> Option<&ShardReport> {
@@ -56,6 +62,10 @@ impl ParentReplicas {
 }
 
 impl Replicas {
+    fn list_nodes(&self) -> Vec<NodeId> {
+        [&self.staying[..], &self.leaving].concat()
+    }
+
     fn find_least_loaded_other(&self, loads: &Loads) -> Option<NodeId> {
         let others = loads.iter().filter(|(node, _)| !self.staying.contains(node));
         // On a tie, a replica that was leaving is taken back.
@@ -97,7 +107,26 @@ impl Placement {
     /// Returns the nodes that must hold `shard`.
     pub fn get_assigned(&self, shard: ShardId) -> Vec<NodeId> {
         let replicas = self.shards.get(&shard);
-        replicas.map_or(Vec::new(), |replicas| [&replicas.staying[..], &replicas.leaving].concat())
+        let nodes = replicas.map_or(Vec::new(), Replicas::list_nodes);
+        let extra = self.extra_replicas.iterate_nodes(shard).filter(|node| !nodes.contains(node));
+        nodes.iter().copied().chain(extra).collect()
+    }
+
+    /// Follows each call of [`Self::rebalance_shards`].
+    pub fn update_extra_replicas(
+        &mut self,
+        reports: &Reports,
+        draining: &BTreeSet<NodeId>,
+        now: Instant,
+    ) {
+        let shards = self.shards.iter().map(|(id, replicas)| ShardLoad {
+            id: *id,
+            requests_per_s: replicas.requests_per_s,
+            nodes: replicas.list_nodes(),
+        });
+        let reports = reports.iter().filter(|(node, _)| !draining.contains(node));
+        let reports = reports.map(|(node, report)| (*node, report)).collect();
+        self.extra_replicas.update_replicas(shards.collect(), &reports, now);
     }
 
     /// Returns the warm replicas of `shard`, or all of them if none is warm.
@@ -229,6 +258,7 @@ impl Placement {
             let departed: Vec<_> = departed.collect();
             replicas.lost.extend(departed.iter().filter(|node| !draining.contains(node)));
             replicas.leaving.extend(departed);
+            replicas.requests_per_s = *rate;
             let replica_rate = rate / replicas.staying.len().max(1) as u64;
             replicas.weight = (replica_rate / mean_rate.max(MIN_MEAN_REQUESTS_PER_S)).max(1);
             for node in &replicas.staying {

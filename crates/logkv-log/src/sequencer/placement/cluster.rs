@@ -263,6 +263,7 @@ impl Cluster {
             self.absent_node_count,
             &self.config,
         );
+        self.placement.update_extra_replicas(&self.reports, &self.draining, now);
         let holders: BTreeSet<_> =
             shard_ids.iter().flat_map(|id| self.placement.get_assigned(*id)).collect();
         let nodes = self.reports.keys();

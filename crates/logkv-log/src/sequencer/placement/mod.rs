@@ -4,6 +4,7 @@ mod assignment;
 mod churn;
 mod cluster;
 mod coordinator;
+mod extra_replicas;
 mod node_loss;
 mod roster_updates;
 
