@@ -32,4 +32,4 @@ The last row is a separate change. The largest tenant's connection had a window 
 ## Left
 
 A replay's responses are not paced. With links of 1.2 Gbit/s, a replay took 55 MB/s, and as-of gets, which need no sequencer, had a p99 of 50-230 ms. The pacer's least rate of 80 MB/s would not have helped there, and
-on a fast network it would cap replays below their target.
+on a fast network it would cap replays below their target. [read-balancing.md](read-balancing.md#replays) later bounded their window.

@@ -1,0 +1,73 @@
+# Spreading a tenant's reads
+
+## Problem
+
+A client sent all reads of a tenant to one replica. With 330,000 gets, 20,000 scans and 70,000 writes a second on one tenant, its gets had a
+median of 23 ms and the other tenants' a p99 of 124 ms, while two of the three nodes were a third busy. On separate machines, the largest tenant's
+reads and the audit replay crossed one pair of machines ([send-once.md](send-once.md)).
+
+A node already ran each pipeline's batches on any request thread, so the limit was the node, not a thread.
+
+All runs below are single runs of 10 to 16 s on one shared 32-core machine, with at most 1 million keys and builds without link-time optimization.
+The workloads are those of `workloads/uneven/`, with the event moved to 4 s.
+
+## Which replica
+
+| Option | Verdict |
+|---|---|
+| A random or the least loaded replica for each read | Not built. Every replica would cache every row |
+| Every tenant divided by key | Not built. Every replica would cache all key blocks and index every partition of the tail |
+| The sequencer lists hot tenants in the topology | Not built. It would serve the Python client too, but reports take a second, and each change makes every client fetch the topology |
+| **The client divides a tenant by key from 5,000 reads/s** | Chosen. It reacts in 100 to 200 ms, and each row stays on one replica |
+| Weights that follow the mean latency | Not built. A control loop is slower than a host's stall of 50 to 110 ms |
+| **A latest read leaves a replica whose oldest unanswered batch is twice another's delay, plus 2 ms** | Chosen. It also covers many small clients of one tenant, a slow machine and a full link |
+
+Writes stay on one replica, so that a caller's writes of one key keep their order when the tenant becomes hot.
+
+| Hot tenant as above, beside 250,000 gets and 50,000 writes a second | Its get p50 / p99, ms | Others' get p99 in the seconds with it, ms |
+|---|---|---|
+| Before (7770cb8) | 22.9 / 385 | 13-238 |
+| Both rules | 1.0 / 6.0 | 1.8-3.6 |
+| Also the allocator that merges free extents | 1.0 / 3.2; every limit met | 1.6-3.2 |
+
+The first row overstates the gain, since its generator lagged in three seconds. In its first two hot seconds, the hot p99 was 35 and 23 ms. The two rules were not timed separately.
+
+`moving_hot_tenant` and `hot_keys` were not used for tuning. The first met every limit on the last build (hot get p99 4.4 ms, others 3.5 ms). Before the allocator's
+change, and beside other programs, it had 352 and 110 ms, and `hot_keys` had 7.6 and 5.8 ms.
+
+## Replays
+
+A replay is a closed loop, so it fills its HTTP/2 window of 8 MiB, which is 33 ms of a 2 Gbit/s link.
+
+| Option | Verdict |
+|---|---|
+| The node paces replays by its barriers' delay | Not built. A queue between the node and one client does not delay barriers |
+| The client pauses a replay while its reads are slow | Not built. An audit runs in another process than the reads that it delays |
+| **A window of two batches plus 256 MB/s times the time that connecting took** | Chosen |
+
+`benchmarks/limited-links`, with 6 nodes at `2gbit`, ran the peak mix at multiple 0.4:
+
+| | Get p99, ms | As-of get p99, ms | Replay, MB/s |
+|---|---|---|---|
+| Before | 30.0 | 17.9 | 102 |
+| The window, and the two rules | 8.0 | 7.7 | 151 |
+
+As-of gets never leave a slow replica, so their gain is mostly the window's. On loopback, the peak mix's replay made 452 MB/s, and 670 MB/s before.
+The Python client and HTTP keep their own windows.
+
+## Nodes of different speeds
+
+| Option | Verdict |
+|---|---|
+| Weigh each node's share by its reads per busy second | Not built. That ratio depends on the batch size, and each move downloads a shard |
+| **Add a replica while all of a shard's nodes are 75% busy** | Chosen. Clients already level the load within a shard, and nothing moves |
+
+`workloads/read_scaling.toml` measures it on separate machines.
+
+## The generator
+
+| Option | Verdict |
+|---|---|
+| Other generators only read, and check the bytes | Not built. It would miss stale and skipped versions |
+| They send their observations to the owner | Not built. It needs a protocol between generators, and one clock |
+| **Each generator takes a key prefix of the tenant** | Chosen. Every check stays exact, but no key is written by two generators, and the tenant's watch becomes one for each |
