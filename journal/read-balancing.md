@@ -62,7 +62,9 @@ The Python client and HTTP keep their own windows.
 | Weigh each node's share by its reads per busy second | Not built. That ratio depends on the batch size, and each move downloads a shard |
 | **Add a replica while all of a shard's nodes are 75% busy** | Chosen. Clients already level the load within a shard, and nothing moves |
 
-`workloads/read_scaling.toml` measures it on separate machines.
+With 10 single-threaded nodes, one tenant offered 200,000 scans/s, over three times what its two replicas served. Its shard had four replicas 12 s later, each with
+27,000 to 34,000 reads/s. **That is far slower than the goal of eight nodes within a second or two**: 56% of its scans and 5% of all gets failed in the run. A shard gains one replica at a time, after two busy reports of
+nodes that load nothing. `workloads/read_scaling.toml` is the test for separate machines.
 
 ## The generator
 
