@@ -33,7 +33,8 @@ Writes stay on one replica, so that a caller's writes of one key keep their orde
 The first row overstates the gain, since its generator lagged in three seconds. In its first two hot seconds, the hot p99 was 35 and 23 ms. The two rules were not timed separately.
 
 `moving_hot_tenant` and `hot_keys` were not used for tuning. The first met every limit on the last build (hot get p99 4.4 ms, others 3.5 ms). Before the allocator's
-change, and beside other programs, it had 352 and 110 ms, and `hot_keys` had 7.6 and 5.8 ms.
+change, and beside other programs, it had 352 and 110 ms, and `hot_keys` had 7.6 and 5.8 ms. On the last build it had 3.2 and 5.2 ms, and missed the others' limits
+only in the three seconds before the tenant was hot. The generator's lag p99 was 10 to 35 ms in the first seconds of about half of all runs, for a reason that was not found.
 
 ## Replays
 
