@@ -3,8 +3,8 @@
 //! A warm replica stays warm. It downloads a new flush before it trims the tail, and it keeps reading
 //! a compaction's inputs until it has downloaded the output.
 //!
-//! The reads of a cold replica wait for its downloads, but only for the first [`AVAILABILITY_TIMEOUT`].
-//! A state that takes longer can take hours, so they then fetch their own bytes.
+//! The reads of a cold replica wait for its downloads, but only for the first [`AVAILABILITY_TIMEOUT`],
+//! and only if the node's state fits in memory. A larger one can take hours, so they fetch their own bytes.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
@@ -197,8 +197,11 @@ impl ShardIndex {
         let objects = || iterate_objects_by_priority(window, self.range);
         let quota_bytes =
             pinning.quota.request_bytes(objects().map(|object| object.get_size()).sum());
-        let (deadline, mut size_bytes) =
-            ((!self.is_warm()).then_some(pinning.prefetch_deadline), 0);
+        let deadline = match pinning.quota.fits_in_memory() {
+            true => pinning.prefetch_deadline,
+            false => Instant::default(),
+        };
+        let (deadline, mut size_bytes) = ((!self.is_warm()).then_some(deadline), 0);
         for object in objects() {
             size_bytes += object.get_size();
             let is_pinned =

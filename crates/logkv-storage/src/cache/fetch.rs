@@ -130,9 +130,6 @@ impl ObjectCache {
     fn enqueue_miss(&self, owner: Owner, is_refusable: bool) -> Result<Ticket, BucketError> {
         let DownloadLimits { current_misses, history_misses, .. } = &self.downloads;
         let queue = if owner.is_history { history_misses } else { current_misses };
-        if is_refusable {
-            self.bucket.record_demand();
-        }
         let permit_count = self.bucket.get_request_concurrency(MISS_TIME);
         queue.set_permit_count(permit_count.max(MIN_CONCURRENT_MISSES));
         queue.take_ticket(owner.requester, is_refusable, |permit| permit)
@@ -288,7 +285,13 @@ impl CachedObject {
         let owner =
             Owner { is_history: residency < Residency::Current, requester: get_requester() };
         let is_imminent = self.is_prefetch_imminent(cache);
-        let enqueue = || cache.enqueue_miss(owner, !is_imminent);
+        let enqueue = || {
+            // More requests for a cold replica would take the processors from its prefetch.
+            if residency != Residency::Pinned {
+                cache.bucket.record_demand();
+            }
+            cache.enqueue_miss(owner, !is_imminent)
+        };
         let ticket = (priority == Priority::Foreground).then(enqueue).transpose()?;
         let fetch_end = range.end.max(range.start + read_ahead_bytes.unwrap_or(0));
         let indexes = cache.get_block_indexes(&(range.start..fetch_end.min(self.get_size())));

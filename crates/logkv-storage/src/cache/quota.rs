@@ -26,6 +26,11 @@ impl ObjectCache {
 }
 
 impl CacheQuota {
+    /// Returns whether the memory tier can hold the demands of all replicas.
+    pub fn fits_in_memory(&self) -> bool {
+        self.cache.demands.lock().0.values().sum::<u64>() <= self.cache.config.memory_capacity_bytes
+    }
+
     /// Sets the replica's demand, and returns the bytes of it that it may pin. The division is max-min
     /// fair, so a shard that exceeds the cache takes nothing from the small ones.
     pub fn request_bytes(&self, demand_bytes: u64) -> u64 {
