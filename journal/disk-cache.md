@@ -69,6 +69,30 @@ On virtual time, the adaptive rate uses 80-83% of a bucket's limit over a minute
 - A tenant's queue accepted any burst in its first 10 ms, so that a scan is not refused because of its own requests. Some reads of that run then timed out after 10 s, which is how long such a burst
   takes among thousands of waiting tenants. It now applies only while few tenants wait.
 
+## Second round
+
+One run each, built without link-time optimization, on the code of 7a9c670 before its last rebase. No answer was wrong. A p99 includes the client's retries of refused reads.
+
+`state_on_disk` on three machines, each with its own disk, showed why gets were refused. A disk that makes 120,000 reads/s made 1,600 to 13,000, with at most 5 in flight, while its node refused 20,000 to 47,000
+a second. A permit was granted to a task that still had to be scheduled, and was released only when that task ran again. So on busy threads the 128 permits measured the run queue. The thread that frees a permit
+now submits the next read, and the I/O thread releases it. The earlier conclusion, that the disk was the limit, was premature.
+
+| Run | Result |
+|---|---|
+| `state_on_disk` at 0.25 on one disk, 60 s from cold rows. One replica, for lack of space | **Fails.** 96.6% of the gets and 93% of the scans succeed, against 68% and 39% with two replicas before. None fails after 38 s. The disk makes about 84,000 reads/s beside its writes, and get p99 is 9 ms in the best seconds and 7.1 s in all. Write p99 428 ms |
+| The same for 10 minutes with two replicas, on three machines with 8 cores and a disk each | **Fails.** 92.3% of the gets, 68% of the scans and 99.76% of the writes succeed; p99 5.9 s for gets and 1.7 s for writes. The disks make 109,000 reads/s and the nodes use 15 cores. The echo's p99 was 459 ms over two hops, and the generator lost 0.5 cores to steal |
+| `small_cache` at 0.1, 45 s | **Fails**, but does not collapse. Every write and watch succeeds, at a p99 of 324 and 328 ms. 96.5% of the gets succeed, at 7.1 s, from 31,000 GETs/s. None fails after 34 s, and the p99 is then 200 ms from 42 s |
+| One tenant's 15,000 uncached gets/s, on a node with 100 MiB | The others' get p99 rises from 2.7 to 3.7 ms (the median of the seconds), and their writes stay at 210 ms. The tenant gets 80%, at a p99 of 1.6 s |
+
+| Disk bytes written per log byte and replica | |
+|---|---|
+| `state_on_disk`, 10 minutes | 2.4 |
+| `small_cache` | About 10, from one node's last 20 s |
+| 2 billion small keys: loading; the mix | 3.0; 6.1 |
+
+At 0.8 disk reads for each read, multiple 0.25 asks one disk for 120,000 a second, which is above `fio`'s figure. Meeting that target needs fewer reads, such as a layout
+in which an image's values follow their keys. That was not built.
+
 ## Open
 
 - `state_on_disk` asks for more reads than this disk makes. A refused scan wastes the reads that it has made, so admission for a whole read should help.

@@ -47,6 +47,31 @@ One later run on a quiet machine had the rates of `uncached_history.toml`, with 
 | As-of gets; scans | 94% succeed, at a p99 of 1.5 s; 85%, at 2.1 s. Refusals end after about 12 s |
 | The bucket | The nodes' limit grows from 4,000 to 15,800 requests/s, and about 12,000 misses/s remain. It throttled none, so the refusals came before its limit |
 
+## A faster request rate
+
+The rate grew by 25% a second, so refusals came 12 s before any throttling. On virtual time, with one run each:
+
+| Growth of the rate's logarithm, each second | Share of 10 times the budget that is served after 2 s | Share of a bucket's limit that is used; of the requests that are throttled |
+|---|---|---|
+| 0.25 | 29% | 77-83%; 0.3-0.5% |
+| 0.7 | 99% | 78-80%; 0.4% |
+| **1.0** | 100% | 77-81%; 0.3-0.6% |
+| 1.4, 1.8 and 2.3 | | Queued misses stall for over 600 ms after the first throttling |
+
+In every row, throttling lowers the rate from its mean over a second, which is what the bucket has counted.
+
+On one machine, with 30,000 as-of gets/s and 1,000 scans/s, one run each:
+
+| Run | As-of gets: success, p99 | Get p99 | Write p99 | Notes |
+|---|---|---|---|---|
+| `uncached_history`, 80 s | 99.8%, 5.4 s | 6.4 ms | 494 ms | From 11 s after the first as-of read: 190 ms, 4-9 ms and 225-233 ms |
+| Ages of 30 to 95 s, from 100 s of 140 | 81%, 10.7 s | 205 ms | 2.4 s | The stand-in ran each GET on a blocking thread. A node made only 2,500 GETs/s of a limit of 6,000 |
+| The same, after the stand-in stopped using blocking threads on tmpfs, among other changes | 98.5%, 7.1 s | 7.6 ms | 791 ms | No failure after 7 s. From 13 s: 200-264 ms, 4-20 ms and 225-315 ms |
+| `shared_snapshots`, with 32 replays | 100%, 285 ms | 13.8 ms | 242 ms | Get p99 was 6-10 ms in the 5 s before the as-of reads |
+
+Every latest read, write and watch succeeded. **Each run misses a latency limit.** In the first ten seconds of random points, commits slow down by 300 to 700 ms while the nodes open
+thousands of connections, and the slow requests hold the rate back. The cause of that slowdown was not found.
+
 ## Failures
 
 - The first version hung. `try_without_waiting` took the flag that an inner `interleave` had left set for the end of a turn, and returned `Pending` to a caller that never polled again.
