@@ -111,3 +111,23 @@ The rest is in the guest kernel, which initializes its memory map on first use (
 ## Not tried
 
 Spinning instead of sleeping on the reserved cores. Wakeups are a quarter of the request threads' time at multiple 1, but only a seventh at 1.5, and the cores may be hyperthreads of one another.
+
+## Priorities on the shared cores
+
+Delivery after the acknowledgement had a p99 of 21.6 ms at multiple 1.5. A commit's events pass three stream threads, and as batch threads they waited behind flushes, downloads and the stand-in.
+Policies were switched every 3 s within one run. The figures are the quartiles of the seconds' p99, in ms.
+
+| Multiple 1.5 | Get | Delivery after the acknowledgement |
+|---|---|---|
+| Stream threads are batch threads | 2.7 / 3.2 / 4.2 | 14.4 / 17.4 / 26.6 |
+| **They preempt the other threads**, here without lending | 2.6 / 3.0 / 3.5 | 10.7 / 12.4 / 15.5 |
+| The same on all cores, under `SCHED_FIFO` request threads | 2.9 / 3.2 / 4.0 | 14.5 / 17.2 / 27.8 |
+
+| Multiple 2 | Get | Write | Delivery after the acknowledgement |
+|---|---|---|---|
+| **With lending** | 8.1 / 10.6 / 14.6 | 230 / 234 / 245 | 14.9 / 17.7 / 23.8 |
+| Without | 5.1 / 7.0 / 10.0 | 243 / 249 / 260 | 19.7 / 23.6 / 32.4 |
+
+So at multiple 2 the eight shared cores are the bottleneck: they are 96% busy without lending, and the request cores 64%.
+
+A wrong guess: stalls of 200 ms looked like an idle-priority thread that holds a lock. With nice 15 instead, the get p99 at multiple 1.75 was 15.9 and 10.5 ms, against 12.0 and 6.6 in alternating runs.

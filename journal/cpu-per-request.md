@@ -76,3 +76,21 @@ a failover pays a few milliseconds (estimated).
 | `SlotTable` instead of `slab` for pending requests | 0.25 in the generator's prefetch, and 0.2 in the client's insertion, under overload | Indexing a slab reads the slot, so the "prefetch" was the miss. The generator's insertion still costs 0.09 at multiple 1.5 |
 | A reader does not spin again for a tail lock whose holder lost its core | 0.36 under overload | Nothing at a sustainable load |
 | The client splits responses without Tonic | 0.22 | [pipeline-encoding.md](pipeline-encoding.md) |
+
+## Fourth round
+
+The cost at multiple 2 of what each change addresses, from one profile. Only the stand-in's was measured again by itself.
+
+| Change | Cores before | Notes |
+|---|---|---|
+| The stand-in copies bodies on tmpfs without a second thread | 1.67 in all | 1.39 and 1.44 afterwards |
+| One read in eight counts for its tenant's usage | 0.19 | Only while the node is congested |
+| A response boxes its error | 0.13 | Each was moved with the size of an error |
+| Shards and shared writes are found in compact arrays | 0.16 | |
+
+What remains is flat. The largest single items are wakeups between a node's request threads and in the stand-in (1.2 cores), and stalls on prefetches (2.1).
+
+## One orchestration of reads
+
+A single read and a pipeline's read had separate code for what follows a miss, and for the wait for a replica. `Session::serve_read` now takes every step, from wherever a batch stopped.
+The batch keeps its own barrier and its interleaving. Running a single read as a batch of one was rejected without a measurement: it would add a task and a wakeup to every unary call.

@@ -71,3 +71,33 @@ So the kernel should reclaim that memory, which was not tested. It also costs sp
 | The same, with a decay of 10 minutes or more | 13-27 | Purging took 1.4 cores. The purging thread returns whatever exceeds the limit of the last epoch, a 200th of the decay, so a longer decay purges more |
 | **A purge hook that calls `MADV_FREE` first** | 0 | Purging takes 0.3 cores, and a third of the heap still loses its huge pages |
 | The same, with a decay of 10 s | | 2.8 cores more in the nodes, and a get p99 of 64 ms instead of 4.2 |
+
+## The cause: free extents never merged
+
+The options above treated a symptom. At multiple 2, purging still took 0.85 cores and prefaulting 0.7, and each purge interrupts every thread of its process.
+
+With the decay off, the quiet seconds' get p99 fell from 12-35 ms to 5-9 ms. But the nodes then grew to their hard limit of 58 GiB with 37 GiB cached, and each purge there
+stopped gets for seconds. The first guess was the backlog of an overload. They grew as much at multiple 1.2, which ruled that out.
+
+The cause was `lg_extent_max_active_fit:64`. jemalloc documents 64 as "no limit", and its search handles that value. Its merging of large dirty extents shifts a size by it, and on x86 a shift
+by 64 is a shift by 0. So an extent could merge only up to its own size, and only purging ever merged any. That also explains why never returning pages had failed before.
+
+| One run each at multiple 2 | Nodes' memory | Heap in huge pages | Get p99 |
+|---|---|---|---|
+| 64, decay of 60 s | 50 GiB | 68% | 124 ms |
+| 64, no decay | 58 GiB, and out of memory | | 1,376 ms |
+| 32, no decay, on another machine | 50 GiB | | 37 ms |
+| **32; a purge after 20 s in which the dirty pages exceed half of the allocated ones**, on a third | 51 GiB | 93% | 40 ms |
+
+A node then holds about 2 GiB of dirty pages beside 10 GiB of large blocks. One arena for all sizes held as much. Large blocks have their own so that each kind has a prefaulting thread.
+That thread walked the same 256 MiB ten times a second, which took 0.5 cores where they were not huge pages. It now touches each page once.
+
+## A disk cache on tmpfs
+
+As-of gets keep the closed windows of the last 20 s in use, so eviction from memory wrote them to the disk cache, where they stayed until they expired. On tmpfs that frees nothing.
+
+| Multiple 2 | Disk cache | Result |
+|---|---|---|
+| `--memory-size 11GiB` instead of 13 | 19.7 GiB | Out of memory after 50 s |
+| The default | 15.3 GiB | Out of memory after 53 s |
+| **Idle history is discarded from tmpfs** | 4.1 GiB | 15 GiB available after 130 s |

@@ -76,4 +76,4 @@ new machine, in this order:
 | 0.1.0 | 100% | 15, 259, 27 | |
 | 7d08471 | 100% | 67, 354, 76 | |
 
-The host counted 1,004 s of CPU time for the second row, against 964 and 938 for 0.1.0. Near saturation, 4-7% more could explain the p99. No profile compares the two yet.
+The host counted 1,004 s of CPU time for the second row, against 964 and 938 for 0.1.0. Near saturation, 4-7% more could explain the p99. A profile then found the allocator's purging ([memory-tier.md](memory-tier.md#the-cause-free-extents-never-merged)).
