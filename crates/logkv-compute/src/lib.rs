@@ -13,7 +13,6 @@ mod access;
 mod admin;
 mod changes;
 mod expiry;
-mod gateway;
 mod memory;
 mod node;
 mod pipeline;

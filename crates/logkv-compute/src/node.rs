@@ -60,8 +60,7 @@ pub struct NodeConfig {
     /// The pipelined requests that may have a task of their own, to wait for the bucket or the sequencer.
     /// A scan counts as up to 64, which is therefore the minimum.
     pub max_waiting_requests: usize,
-    /// With more nodes, a node forwards through a gateway, and waits for a shard's replicas instead of
-    /// loading the shard itself.
+    /// With more nodes, a node waits for a shard's replicas instead of loading the shard itself.
     pub max_small_cluster_nodes: usize,
 }
 

@@ -28,7 +28,6 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use crate::access::TokenAuthority;
-use crate::gateway::Gateway;
 use crate::node::NodeState;
 use crate::replica::Replica;
 use crate::{NodeConfig, Session};
@@ -81,7 +80,6 @@ pub(crate) struct Routing {
     table_changes: watch::Sender<()>,
     pub peer_config: ClientConfig,
     pub peers: Client,
-    pub gateway: Gateway,
     max_small_cluster_nodes: usize,
     /// The version of the topology that `peers` has.
     peer_topology_version: Mutex<Option<u64>>,
@@ -107,13 +105,12 @@ impl Routing {
             // Between busy nodes a round trip can take 200 ms, in which a large tenant writes megabytes.
             extra_watch_credit_bytes: 4 << 20,
             replica_replacement_timeout: REPLICA_REPLACEMENT_TIMEOUT,
-            ..ClientConfig::new(vec![config.url.clone()], tokens.create_node_token(false))
+            ..ClientConfig::new(vec![config.url.clone()], tokens.create_node_token())
         };
         Ok(Self {
             table: ArcSwap::default(),
             table_changes: watch::Sender::default(),
             peers: Client::connect(environment.clone(), peer_config.clone())?,
-            gateway: Gateway::new(environment, &peer_config, &tokens.create_node_token(true))?,
             peer_config,
             max_small_cluster_nodes: config.max_small_cluster_nodes,
             peer_topology_version: Mutex::default(),
@@ -133,7 +130,6 @@ impl Routing {
         // One replica of each shard halves the connections between the nodes.
         let offset = NonZeroUsize::MIN.saturating_add(node_id.0 as u16 as usize);
         self.peers.restrict_to_replicas((is_large && has_sequencer).then_some(offset));
-        self.gateway.client.restrict_to_replicas(has_sequencer.then_some(NonZeroUsize::MIN));
     }
 
     pub fn publish_table(&self, table: RoutingTable) {
@@ -148,7 +144,6 @@ impl Routing {
             && version.replace(topology.version) != Some(topology.version)
         {
             self.peers.set_topology(topology.clone());
-            self.gateway.update_topology(topology, is_large);
         }
         self.table.store(Arc::new(table));
         self.table_changes.send_replace(());
@@ -256,6 +251,11 @@ impl NodeState {
 }
 
 impl Session {
+    /// Returns the client that forwards reads.
+    pub(crate) fn select_read_client(&self, _read_count: usize) -> &Client {
+        &self.get_state().routing.peers
+    }
+
     /// Returns the nodes that serve each shard.
     pub fn get_topology(&self) -> Result<v1::Topology> {
         self.check_token()?;

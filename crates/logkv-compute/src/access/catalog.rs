@@ -122,7 +122,7 @@ impl Session {
     }
 
     fn open_catalog(&self) -> Self {
-        Self { principal: Principal::GatewayClient, may_be_proxied: false, ..self.clone() }
+        Self { principal: Principal::Internal, may_be_proxied: false, ..self.clone() }
     }
 
     /// Reads one page of the tokens' descriptions.

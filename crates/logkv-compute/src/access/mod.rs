@@ -66,7 +66,7 @@ impl Session {
 
     /// Returns whether the caller is another node.
     pub(crate) fn is_node(&self) -> bool {
-        matches!(self.principal, Principal::Node | Principal::GatewayClient)
+        matches!(self.principal, Principal::Node | Principal::Internal)
     }
 
     /// Returns whether the caller is a node that chose this one as a replica. Its requests are never
@@ -84,7 +84,7 @@ impl Session {
     pub(crate) fn get_writer(&self) -> &str {
         match &self.principal {
             Principal::Tenant(claims) => &claims.token_id,
-            Principal::Admin | Principal::Node | Principal::GatewayClient => ADMIN_WRITER,
+            Principal::Admin | Principal::Node | Principal::Internal => ADMIN_WRITER,
         }
     }
 
@@ -203,7 +203,7 @@ impl Session {
             Principal::Tenant(claims) => {
                 Err(create_denial(format!("token {} is not the admin token", claims.token_id)))
             }
-            Principal::Admin | Principal::Node | Principal::GatewayClient => Ok(()),
+            Principal::Admin | Principal::Node | Principal::Internal => Ok(()),
         }
     }
 }

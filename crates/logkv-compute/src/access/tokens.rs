@@ -57,8 +57,8 @@ pub(crate) enum Principal {
     Admin,
     /// A node that forwards requests, which it has authorized.
     Node,
-    /// Like [`Self::Node`], but this node is its gateway and forwards the requests once more.
-    GatewayClient,
+    /// This node itself. Unlike those of [`Self::Node`], its requests may be forwarded.
+    Internal,
     Tenant(Arc<Claims>),
 }
 
@@ -78,7 +78,6 @@ pub fn validate_secret(name: &str, token: &str) -> Result<()> {
 #[derive(Serialize, Deserialize)]
 struct NodeClaims {
     protocol_version: ProtocolVersion,
-    is_gateway_client: bool,
 }
 
 #[derive(Deserialize)]
@@ -136,10 +135,10 @@ impl TokenAuthority {
         }
     }
 
-    /// Returns the token of a [`Principal::GatewayClient`], or else of a [`Principal::Node`].
-    pub fn create_node_token(&self, is_gateway_client: bool) -> String {
+    /// Returns the token of a [`Principal::Node`].
+    pub fn create_node_token(&self) -> String {
         let protocol_version = ProtocolVersion::CURRENT;
-        self.sign_claims(&NodeClaims { protocol_version, is_gateway_client })
+        self.sign_claims(&NodeClaims { protocol_version })
     }
 
     pub fn sign_claims(&self, claims: &impl Serialize) -> String {
@@ -180,9 +179,9 @@ impl TokenAuthority {
             (AnyClaims::Node(_), _) if !is_own => {
                 Err(Error::unavailable("the forwarding node belongs to a copy of this store"))
             }
-            (AnyClaims::Node(NodeClaims { protocol_version, is_gateway_client }), _) => {
+            (AnyClaims::Node(NodeClaims { protocol_version }), _) => {
                 require_current_protocol(protocol_version)?;
-                Ok(if is_gateway_client { Principal::GatewayClient } else { Principal::Node })
+                Ok(Principal::Node)
             }
             (AnyClaims::Tenant(_), Some(issuer))
                 if !is_own && !is_issued_by(&self.accepted_issuer_ids) =>

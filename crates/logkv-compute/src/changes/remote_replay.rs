@@ -20,7 +20,7 @@ pub(super) fn replay_remotely(
     topic: &Topic,
     (after, through): TxidRange,
 ) -> BatchStream {
-    let batches = session.select_watch_client().watch(v1::WatchRequest {
+    let batches = session.get_state().routing.peers.watch(v1::WatchRequest {
         tenant: topic.get_tenant().get_public_name().into(),
         selector: Some(topic.selector.clone().into()),
         after: Some(after.into()),

@@ -3,39 +3,29 @@
 use std::sync::Arc;
 
 use futures::StreamExt;
-use logkv_client::Client;
 use logkv_protocol::{Error, ErrorCode, v1};
 
 use super::mailbox::SubscriptionEnd;
 use super::relay::{Fanout, Relay};
 use super::topics::Topic;
-use crate::Session;
 use crate::node::NodeState;
 use crate::routing::Location;
 
 /// Returns the relay of `topic`, once its upstream watch has started.
-pub(super) async fn acquire_relay(session: &Session, topic: &Arc<Topic>) -> Arc<Relay> {
-    let state = session.get_state();
-    let start_upstream = |fanout| {
-        let client = session.select_watch_client().clone();
-        state.environment.spawn_task(run_upstream(state.clone(), client, topic.clone(), fanout))
-    };
+pub(super) async fn acquire_relay(state: &Arc<NodeState>, topic: &Arc<Topic>) -> Arc<Relay> {
+    let start_upstream =
+        |fanout| state.environment.spawn_task(run_upstream(state.clone(), topic.clone(), fanout));
     state.changes.relays.acquire_relay(topic, start_upstream).await
 }
 
-async fn run_upstream(
-    state: Arc<NodeState>,
-    client: Client,
-    topic: Arc<Topic>,
-    fanout: Arc<Fanout>,
-) {
+async fn run_upstream(state: Arc<NodeState>, topic: Arc<Topic>, fanout: Arc<Fanout>) {
     let selector = Some(topic.selector.clone().into());
     let request = v1::WatchRequest {
         tenant: topic.get_tenant().get_public_name().into(),
         selector,
         after: None,
     };
-    let mut batches = client.watch_once(request);
+    let mut batches = state.routing.peers.watch_once(request);
     let mut has_started = false;
     let end = loop {
         let next = state.shutdown.run_until_cancelled(batches.next()).await.flatten();

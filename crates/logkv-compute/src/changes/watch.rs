@@ -206,7 +206,7 @@ async fn open_subscription(
         }
         mailbox.clear_subscription();
         let (start_txid, source) = if session.should_forward(topic.tenant_hash).await {
-            let relay = acquire_relay(session, topic).await;
+            let relay = acquire_relay(state, topic).await;
             (relay.add_subscriber(mailbox.clone()), Source::Remote(relay))
         } else {
             // A replica that is loading would send the mailbox its whole tail.

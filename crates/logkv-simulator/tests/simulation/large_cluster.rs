@@ -16,7 +16,7 @@ use logkv_simulator::faults::{Direction, Fault, Peers};
 use crate::support::{Scenario, run_scenario};
 
 const LARGE_CLUSTER_SIZE: usize = 52;
-const GATEWAY_COUNT: usize = LARGE_CLUSTER_SIZE.isqrt();
+const KILLED_NODE_COUNT: usize = 7;
 const FAULT_DURATION: Duration = Duration::from_secs(4);
 
 fn use_large_cluster(settings: &mut Settings) {
@@ -32,7 +32,6 @@ fn find_node(scenario: &Scenario, url: &str) -> Result<Arc<Server>> {
     node.cloned().with_context(|| format!("no node has the URL {url}"))
 }
 
-/// Returns the gateways, then the other nodes.
 async fn list_nodes(scenario: &Scenario) -> Result<Vec<Arc<Server>>> {
     let nodes = scenario.workload.clients[0].get_status().await?.nodes;
     ensure!(nodes.len() == LARGE_CLUSTER_SIZE, "{} nodes have reported", nodes.len());
@@ -71,16 +70,14 @@ fn every_node_serves_soon_after_a_cold_restart_of_all_processes() {
 }
 
 #[test]
-fn node_forwards_through_a_gateway_and_replaces_a_killed_one() {
+fn every_node_forwards_while_several_others_are_killed() {
     run_scenario(use_large_cluster, |scenario| async move {
         let nodes = list_nodes(&scenario).await?;
-        let (gateways, others) = nodes.split_at(GATEWAY_COUNT);
-        block_peers(&scenario, &others[0], others);
+        let (killed_nodes, others) = nodes.split_at(KILLED_NODE_COUNT);
         require_gets(&scenario, &others[..1], Duration::from_secs(1)).await?;
-        scenario.cluster.world.sleep(FAULT_DURATION).await;
         let kill =
             |node| scenario.inject_fault(node, Fault::Kill(DiskState::Empty), FAULT_DURATION);
-        let kills: Vec<_> = gateways.iter().map(kill).collect();
+        let kills: Vec<_> = killed_nodes.iter().map(kill).collect();
         futures::join!(join_all(kills), require_gets(&scenario, others, FAULT_DURATION)).1
     });
 }
