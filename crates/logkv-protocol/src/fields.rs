@@ -2,6 +2,12 @@
 
 use prost::encoding::{WireType, decode_varint, encode_varint, encoded_len_varint};
 
+/// A module for each message of the `.proto` files, with its field numbers below 16.
+#[allow(missing_docs, reason = "generated")]
+pub mod numbers {
+    include!(concat!(env!("OUT_DIR"), "/field_numbers.rs"));
+}
+
 /// The start of a gRPC message: a compression flag, then the message's length in big-endian order.
 pub const GRPC_HEADER_BYTES: usize = 5;
 

@@ -8,6 +8,9 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use logkv_log::record::{ChangeView, TransactionView};
+use logkv_protocol::fields::numbers::{
+    change_batch, mutation, transaction, watch_update, watch_update_batch,
+};
 use logkv_protocol::fields::{Field, Fields, Repeated};
 use logkv_protocol::{Txid, v1};
 use prost::Message;
@@ -17,25 +20,6 @@ use crate::MemoryAccount;
 
 /// Below this size, a copy costs less than a second HTTP/2 frame.
 const MAX_COPIED_BYTES: usize = 16 << 10;
-
-/// The field numbers of `logkv.proto`. Each is below 16, so its key takes one byte.
-mod field {
-    pub const BATCH_TRANSACTIONS: u8 = 1;
-    pub const RESUME_TXID: u8 = 2;
-    pub const THROUGH_TXID: u8 = 3;
-    pub const TXID: u8 = 1;
-    pub const COMMIT_TIME_US: u8 = 2;
-    pub const REQUEST_ID: u8 = 3;
-    pub const WRITER: u8 = 4;
-    pub const CHANGES: u8 = 5;
-    pub const KEY: u8 = 1;
-    pub const VALUE: u8 = 2;
-    pub const TTL_MS: u8 = 4;
-    pub const UPDATES: u8 = 1;
-    pub const WATCH_ID: u8 = 1;
-    pub const UPDATE_BATCH: u8 = 2;
-    pub const OTHER_WATCH_IDS: u8 = 4;
-}
 
 /// A [`v1::ChangeBatch`] whose transactions are encoded.
 #[derive(Clone, Debug, Default)]
@@ -105,12 +89,17 @@ impl<B: AsRef<[u8]>> EncodedBatch<B> {
     pub(super) fn encode_update(&self, watch_ids: &[u64], output: &mut Vec<u8>) {
         let (watch_id, other_ids) = watch_ids.split_first().expect("watch_ids must not be empty");
         let mut other_ids_field = Vec::new();
-        uint64::encode_packed(field::OTHER_WATCH_IDS.into(), other_ids, &mut other_ids_field);
-        let through_txid = self.through_txid.map(|txid| Field(field::THROUGH_TXID, txid.0));
-        let resume_txid = create_number_field(field::RESUME_TXID, self.resume_txid.0);
+        uint64::encode_packed(
+            watch_update::OTHER_WATCH_IDS.into(),
+            other_ids,
+            &mut other_ids_field,
+        );
+        let through_txid = self.through_txid.map(|txid| Field(change_batch::THROUGH_TXID, txid.0));
+        let resume_txid = create_number_field(change_batch::RESUME_TXID, self.resume_txid.0);
         let batch = (self.transactions.as_ref(), resume_txid, Repeated(through_txid));
-        let ids = (Field(field::WATCH_ID, *watch_id), &other_ids_field[..]);
-        Field(field::UPDATES, (ids, Field(field::UPDATE_BATCH, batch))).append_to(output);
+        let ids = (Field(watch_update::WATCH_ID, *watch_id), &other_ids_field[..]);
+        Field(watch_update_batch::UPDATES, (ids, Field(watch_update::BATCH, batch)))
+            .append_to(output);
     }
 }
 
@@ -185,20 +174,21 @@ impl BatchBuilder {
             return;
         }
         let changes = changes.map(|ChangeView { key, value, ttl_ms }| {
-            let value = Repeated(value.map(|value| Field(field::VALUE, value)));
-            let ttl = Repeated(ttl_ms.map(|ttl_ms| Field(field::TTL_MS, ttl_ms)));
-            Field(field::CHANGES, (Field(field::KEY, key), value, ttl))
+            let value = Repeated(value.map(|value| Field(mutation::VALUE, value)));
+            let ttl = Repeated(ttl_ms.map(|ttl_ms| Field(mutation::TTL_MS, ttl_ms)));
+            Field(transaction::CHANGES, (Field(mutation::KEY, key), value, ttl))
         });
         let (txid, request_id) = (transaction.get_txid(), transaction.get_request_id().0);
-        let time = create_number_field(field::COMMIT_TIME_US, transaction.get_commit_time().0);
+        let time =
+            create_number_field(transaction::COMMIT_TIME_US, transaction.get_commit_time().0);
         let writer = Some(transaction.get_writer()).filter(|writer| !writer.is_empty());
         let head = (
-            Field(field::TXID, txid.0),
+            Field(transaction::TXID, txid.0),
             time,
-            Field(field::REQUEST_ID, &request_id[..]),
-            Repeated(writer.map(|writer| Field(field::WRITER, writer))),
+            Field(transaction::REQUEST_ID, &request_id[..]),
+            Repeated(writer.map(|writer| Field(transaction::WRITER, writer))),
         );
-        Field(field::BATCH_TRANSACTIONS, (head, Repeated(changes)))
+        Field(change_batch::TRANSACTIONS, (head, Repeated(changes)))
             .append_to(&mut self.transactions);
         self.transaction_count += 1;
         self.first_txid.get_or_insert(txid);
@@ -225,7 +215,7 @@ impl From<&v1::ChangeBatch> for BatchBuilder {
     fn from(batch: &v1::ChangeBatch) -> Self {
         let mut transactions = Vec::with_capacity(batch.encoded_len());
         message::encode_repeated(
-            field::BATCH_TRANSACTIONS.into(),
+            change_batch::TRANSACTIONS.into(),
             &batch.transactions,
             &mut transactions,
         );
@@ -256,7 +246,7 @@ impl From<v1::ChangeBatch> for EncodedBatch {
 
 /// Appends `update` to `output`, a `WatchUpdateBatch`.
 pub(super) fn encode_update(update: &v1::WatchUpdate, output: &mut Vec<u8>) {
-    message::encode(field::UPDATES.into(), update, output);
+    message::encode(watch_update_batch::UPDATES.into(), update, output);
 }
 
 /// Protobuf omits a field with its default value, and clients compute credit from that length.

@@ -17,8 +17,3 @@ pub use clock_sample::compute_clock_id;
 pub use frame::{FrameDecoder, ResponseFrame};
 pub use requests::{RequestBatchView, RequestView, append_request, decode_requests};
 pub use responses::decode_responses;
-
-/// The field number of a batch's requests or responses.
-const ITEMS_FIELD: u8 = 1;
-/// The field number of a request's or a response's ID.
-const ID_FIELD: u8 = 1;

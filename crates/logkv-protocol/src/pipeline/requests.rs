@@ -6,19 +6,12 @@ use bytes::Bytes;
 use prost::encoding::{WireType, encode_key, encode_varint};
 use prost::{DecodeError, Message};
 
-use super::{ID_FIELD, ITEMS_FIELD};
 use crate::codec::check_field_count;
+use crate::fields::numbers::{get_request, put_request, request, request_batch};
 use crate::fields::{Field, FieldReader, Fields};
 use crate::v1::request::Operation;
 use crate::v1::{ClockSample, GetRequest, Point, PutRequest, Request, RequestBatch};
 use crate::{Error, Result, contain_panic};
-
-/// The field numbers of a `Request`'s operations.
-const GET_FIELD: u8 = 2;
-const PUT_FIELD: u8 = 3;
-/// The only list in a list that a node receives.
-const TRANSACT_FIELD: u8 = 5;
-const BATCH_GET_FIELD: u8 = 8;
 
 /// A decoded `RequestBatch`.
 #[derive(Debug)]
@@ -53,19 +46,30 @@ pub enum RequestView<'a> {
 
 /// Appends a `Request` to an encoded `RequestBatch`.
 pub fn append_request(batch: &mut Vec<u8>, id: u64, operation: &Operation) {
-    let id = Field(ID_FIELD, id);
+    let id = Field(request::ID, id);
     match operation {
         Operation::Get(GetRequest { tenant, key, as_of: None }) => {
-            let get = (Field(1, tenant.as_bytes()), Field(2, key.as_bytes()));
-            Field(ITEMS_FIELD, (id, Field(GET_FIELD, get))).append_to(batch);
+            let get = (
+                Field(get_request::TENANT, tenant.as_bytes()),
+                Field(get_request::KEY, key.as_bytes()),
+            );
+            Field(request_batch::REQUESTS, (id, Field(request::GET, get))).append_to(batch);
         }
         Operation::Put(PutRequest { tenant, key, value, request_id }) => {
-            let (tenant, key) = (Field(1, tenant.as_bytes()), Field(2, key.as_bytes()));
-            let put = (tenant, key, Field(3, &value[..]), Field(4, &request_id[..]));
-            Field(ITEMS_FIELD, (id, Field(PUT_FIELD, put))).append_to(batch);
+            let (tenant, key) = (
+                Field(put_request::TENANT, tenant.as_bytes()),
+                Field(put_request::KEY, key.as_bytes()),
+            );
+            let put = (
+                tenant,
+                key,
+                Field(put_request::VALUE, &value[..]),
+                Field(put_request::REQUEST_ID, &request_id[..]),
+            );
+            Field(request_batch::REQUESTS, (id, Field(request::PUT, put))).append_to(batch);
         }
         _ => {
-            encode_key(ITEMS_FIELD.into(), WireType::LengthDelimited, batch);
+            encode_key(request_batch::REQUESTS.into(), WireType::LengthDelimited, batch);
             encode_varint((id.get_size() + operation.encoded_len()) as u64, batch);
             id.append_to(batch);
             operation.encode(batch);
@@ -80,15 +84,19 @@ pub fn decode_requests(batch: &Bytes) -> Result<RequestBatchView<'_>> {
 
 fn read_batch(batch: &Bytes) -> Result<RequestBatchView<'_>> {
     let convert_error = |error: DecodeError| Error::invalid_argument(error.to_string());
+    // These are the only lists in a list that a node receives.
     check_field_count(
         batch,
-        &[&[ITEMS_FIELD.into()], &[TRANSACT_FIELD.into(), BATCH_GET_FIELD.into()]],
+        &[
+            &[request_batch::REQUESTS.into()],
+            &[request::TRANSACT.into(), request::BATCH_GET.into()],
+        ],
     )
     .map_err(convert_error)??;
     let convert_request = |Request { id, operation }| (id, RequestView::Owned(operation));
     let mut reader = FieldReader(batch);
-    let mut requests = Vec::with_capacity({ reader }.take_list(ITEMS_FIELD).count());
-    for item in reader.take_list(ITEMS_FIELD) {
+    let mut requests = Vec::with_capacity({ reader }.take_list(request_batch::REQUESTS).count());
+    for item in reader.take_list(request_batch::REQUESTS) {
         requests.push(match read_request(batch, FieldReader(item)) {
             Some(request) => request,
             None => convert_request(Request::decode(batch.slice_ref(item)).map_err(convert_error)?),
@@ -102,16 +110,20 @@ fn read_batch(batch: &Bytes) -> Result<RequestBatchView<'_>> {
 }
 
 fn read_request<'a>(batch: &Bytes, mut request: FieldReader<'a>) -> Option<(u64, RequestView<'a>)> {
-    let id = request.take_integer(ID_FIELD);
-    let view = if let Some(mut get) = request.take_bytes(GET_FIELD).map(FieldReader) {
-        let (tenant, key) = (get.take_string(1)?, get.take_string(2)?);
-        let as_of = get.take_bytes(3).map(Point::decode).transpose().ok()?;
+    let id = request.take_integer(request::ID);
+    let view = if let Some(mut get) = request.take_bytes(request::GET).map(FieldReader) {
+        let (tenant, key) =
+            (get.take_string(get_request::TENANT)?, get.take_string(get_request::KEY)?);
+        let as_of = get.take_bytes(get_request::AS_OF).map(Point::decode).transpose().ok()?;
         get.finish_with(RequestView::Get { tenant, key, as_of })?
     } else {
-        let mut put = FieldReader(request.take_bytes(PUT_FIELD)?);
-        let (tenant, key) = (put.take_string(1)?.into(), put.take_string(2)?.into());
-        let [value, request_id] =
-            [3, 4].map(|number| batch.slice_ref(put.take_bytes(number).unwrap_or_default()));
+        let mut put = FieldReader(request.take_bytes(request::PUT)?);
+        let (tenant, key) = (
+            put.take_string(put_request::TENANT)?.into(),
+            put.take_string(put_request::KEY)?.into(),
+        );
+        let [value, request_id] = [put_request::VALUE, put_request::REQUEST_ID]
+            .map(|number| batch.slice_ref(put.take_bytes(number).unwrap_or_default()));
         let operation = Operation::Put(PutRequest { tenant, key, value, request_id });
         put.finish_with(RequestView::Owned(Some(operation)))?
     };
