@@ -27,6 +27,7 @@ mod pages;
 mod pipeline;
 mod retry;
 mod routing;
+mod ticks;
 mod transport;
 mod unary;
 

@@ -1,6 +1,7 @@
 //! Watches and replays, which resume on any node after the last txid that the caller received.
 
 mod multiplexer;
+mod multiplexer_state;
 mod replay;
 mod resume;
 mod subscribers;
@@ -9,7 +10,7 @@ use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use logkv_protocol::{Error, Result, v1};
-pub(crate) use multiplexer::Multiplexer;
+pub(crate) use multiplexer_state::Multiplexer;
 use resume::{ChangeRequest, ChangeStream};
 pub use subscribers::WatchSink;
 

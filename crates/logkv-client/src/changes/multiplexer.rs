@@ -10,15 +10,16 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use futures::StreamExt;
-use futures::channel::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use futures::channel::mpsc::{self, UnboundedReceiver};
 use logkv_protocol::v1::watch_command::Action;
 use logkv_protocol::{Error, Result, v1};
 use parking_lot::Mutex;
 use prost::Message;
 
-use super::subscribers::{ConsumedBytes, Subscribers, WatchSink};
-use crate::pipeline::RECONNECT_TICK_COUNT;
+use super::multiplexer_state::Multiplexer;
+use super::subscribers::{ConsumedBytes, WatchSink};
 use crate::routing::{Node, Router};
+use crate::ticks::RECONNECT_TICK_COUNT;
 
 /// The product of these two is below the message limit, so that no request ends the call.
 const MAX_BATCH_COMMANDS: usize = 256;
@@ -32,18 +33,6 @@ const PROBE_TICK_COUNT: u32 = 2;
 const STALL_TICK_COUNT: u32 = 25;
 /// The time without watches after which the connection closes.
 const IDLE_TICK_COUNT: u32 = 20;
-
-pub(crate) struct Multiplexer {
-    /// Bounded by the watches: each queues an open, a close, and the credit that it consumed.
-    commands: UnboundedSender<v1::WatchCommand>,
-    subscribers: Mutex<Subscribers>,
-    /// Why the call ended. Invariant: set before any subscriber's queue is closed without an error.
-    error: OnceLock<Error>,
-    next_watch_id: AtomicU64,
-    silent_tick_count: AtomicU32,
-    /// The ticks since the last message that was not a heartbeat.
-    stalled_tick_count: AtomicU32,
-}
 
 /// One watch on one node. Dropping it closes the watch.
 pub(super) struct Subscription {

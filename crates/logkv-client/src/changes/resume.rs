@@ -11,7 +11,8 @@ use futures::stream::{self, BoxStream};
 use logkv_protocol::{Error, Result, TenantHash, Txid, v1};
 use logkv_runtime::Instant;
 
-use super::multiplexer::{Multiplexer, Subscription};
+use super::multiplexer::Subscription;
+use super::multiplexer_state::Multiplexer;
 use super::replay::{Replay, is_last_batch};
 use super::subscribers::WatchSink;
 use crate::routing::Node;

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use logkv_protocol::{Error, Result};
 
-use super::TICK_INTERVAL;
+use crate::ticks::TICK_INTERVAL;
 
 /// Counts the memory of the requests that are queued, in flight or waiting for a retry.
 pub(crate) struct MemoryBudget {

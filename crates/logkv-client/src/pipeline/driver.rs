@@ -21,13 +21,14 @@ use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{Error, ErrorCode, Result, Timestamp, v1};
 use logkv_runtime::{Backoff, Instant};
 
+use super::PendingRequest;
 use super::in_flight::InFlightRequests;
 use super::stream::{PipelineStream, start_unary_call};
 use super::streams::{BatchSenders, StreamEvent, TrafficMeter, split_stream};
 use super::throttle::Throttle;
-use super::{PendingRequest, RECONNECT_TICK_COUNT, TICK_INTERVAL};
 use crate::retry;
 use crate::routing::{Node, Router, UnansweredBatches, is_latest_read};
+use crate::ticks::{RECONNECT_TICK_COUNT, TICK_INTERVAL};
 use crate::transport::Channel;
 
 /// The silence after which a request moves to another node. It doubles with each move, so that a

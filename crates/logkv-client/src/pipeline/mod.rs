@@ -2,7 +2,7 @@
 //!
 //! [`Router::submit_requests`] appends requests to the queues of their nodes, with one lock per node. Each
 //! node has a driver task that sends whatever is queued as one message, matches the responses by
-//! ID, and sweeps its requests every [`TICK_INTERVAL`] for timeouts and failover. A request has no
+//! ID, and sweeps its requests every tick for timeouts and failover. A request has no
 //! task, timer or channel of its own unless it is retried.
 
 mod backlog;
@@ -26,25 +26,15 @@ pub(crate) use budget::MemoryBudget;
 use driver::Driver;
 use logkv_protocol::limits::MAX_BACKPRESSURE_DELAY;
 use logkv_protocol::v1::request::Operation;
-use logkv_protocol::v1::response::Outcome;
-use logkv_protocol::{Error, ErrorCode, Result};
+use logkv_protocol::{Error, ErrorCode};
 use logkv_runtime::Instant;
 pub(crate) use queue::RequestQueue;
 use request::PendingRequest;
-pub(crate) use retry_budget::RetryBudget;
+pub use request::ResponseSink;
+pub(crate) use retry_budget::{MAX_UNBUDGETED_RETRIES, RetryBudget};
 
 use crate::retry;
 use crate::routing::{Node, Router};
-
-/// The period of timeout checks and liveness probes. Silence is counted in ticks, not in elapsed
-/// time, so that a client that was itself paused does not fail every node.
-pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(100);
-
-/// The silence after which a connection is replaced, because a partition may have stalled it.
-pub(crate) const RECONNECT_TICK_COUNT: u32 = 100;
-
-/// The incomplete requests that may be retried without a share of the [`RetryBudget`].
-pub(crate) const MAX_UNBUDGETED_RETRIES: usize = 1024;
 
 /// Bounds the trust in an iterator's size hint.
 const MAX_PRESIZED_REQUESTS: usize = 4096;
@@ -54,13 +44,6 @@ fn round_up_instant(instant: Instant) -> Instant {
     const RESOLUTION_US: u64 = 5000;
     let time_us = (instant.since_origin().as_micros() as u64).next_multiple_of(RESOLUTION_US);
     Instant::from_origin(Duration::from_micros(time_us))
-}
-
-/// Receives the results of [`Client::submit_requests`](crate::Client::submit_requests).
-pub trait ResponseSink: Send + Sync {
-    /// Receives the final result of the request with `tag`, which is never [`Outcome::Error`].
-    /// It runs on the task of a connection, so it must not block. It may submit more requests.
-    fn complete_request(&self, tag: u64, result: Result<Outcome>);
 }
 
 impl Router {

@@ -10,8 +10,8 @@ use logkv_protocol::{Error, ErrorCode, RequestId, Result, TenantHash, Timestamp}
 use logkv_runtime::Instant;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::MemoryBudget;
 use super::throttle::RequestClass;
-use super::{MemoryBudget, ResponseSink};
 use crate::retry;
 
 /// A larger request could take its batch past the message limit, which would end the stream for
@@ -20,6 +20,13 @@ const MAX_REQUEST_BYTES: usize = MAX_MESSAGE_BYTES - 2 * BATCH_SIZE_BYTES;
 
 /// What a batch adds to an operation: its ID, its length and a generated request ID.
 const MAX_ENVELOPE_BYTES: usize = 40;
+
+/// Receives the results of [`Client::submit_requests`](crate::Client::submit_requests).
+pub trait ResponseSink: Send + Sync {
+    /// Receives the final result of the request with `tag`, which is never [`Outcome::Error`].
+    /// It runs on the task of a connection, so it must not block. It may submit more requests.
+    fn complete_request(&self, tag: u64, result: Result<Outcome>);
+}
 
 pub(super) struct PendingRequest {
     pub operation: Operation,

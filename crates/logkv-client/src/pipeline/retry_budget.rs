@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use logkv_runtime::Instant;
 
+/// The incomplete requests that may be retried without a share of the [`RetryBudget`].
+pub(crate) const MAX_UNBUDGETED_RETRIES: usize = 1024;
 /// The retries that each new request earns.
 const RETRIES_PER_REQUEST: f64 = 0.2;
 /// The mean time after which an unused retry expires.

@@ -10,6 +10,8 @@ use std::time::Duration;
 use logkv_protocol::TenantHash;
 use logkv_runtime::{Environment, HashMap, Instant};
 
+use crate::ticks::TICK_INTERVAL;
+
 const CREDITS_PER_REQUEST: u32 = 8;
 const CREDITS_PER_ANSWER: u32 = 9;
 /// A class is no longer limited after this time without a refusal by the node.
@@ -67,7 +69,7 @@ impl Throttle {
 
     /// Allows each class one more request per tick, so that it learns when the node has capacity.
     pub fn advance_time(&mut self, now: Instant) {
-        let tick_count = (now - self.tick_instant).div_duration_f64(super::TICK_INTERVAL) as u32;
+        let tick_count = (now - self.tick_instant).div_duration_f64(TICK_INTERVAL) as u32;
         if tick_count == 0 {
             return;
         }
@@ -75,7 +77,7 @@ impl Throttle {
         self.allowances.retain(|_, allowance| {
             allowance.credit_count = allowance.credit_count.max(CREDITS_PER_REQUEST);
             allowance.idle_tick_count = allowance.idle_tick_count.saturating_add(tick_count);
-            super::TICK_INTERVAL * allowance.idle_tick_count < LIMIT_DURATION
+            TICK_INTERVAL * allowance.idle_tick_count < LIMIT_DURATION
         });
     }
 }

@@ -6,6 +6,7 @@ mod node;
 mod read_delay;
 mod table;
 mod topology;
+mod topology_signal;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -22,11 +23,12 @@ use parking_lot::Mutex;
 pub(crate) use read_delay::UnansweredBatches;
 use table::RoutingTable;
 use tokio::sync::Semaphore;
-use topology::TopologySignal;
 pub(crate) use topology::refresh_topology;
+use topology_signal::TopologySignal;
 
 use crate::ClientConfig;
-use crate::pipeline::{MAX_UNBUDGETED_RETRIES, MemoryBudget, RetryBudget, TICK_INTERVAL};
+use crate::pipeline::{MAX_UNBUDGETED_RETRIES, MemoryBudget, RetryBudget};
+use crate::ticks::TICK_INTERVAL;
 use crate::transport::{Connector, Endpoint};
 
 /// A client has a connection to each node, so its ticks lengthen by one interval for each multiple of

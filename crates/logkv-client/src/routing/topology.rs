@@ -4,10 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_protocol::{TenantHash, v1};
-use parking_lot::Mutex;
-use tokio::sync::Notify;
-use tokio_util::sync::CancellationToken;
 
+use super::topology_signal::TopologySignal;
 use super::{Node, Router};
 use crate::transport::Channel;
 use crate::unary::Effect;
@@ -18,22 +16,6 @@ const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 /// How many other nodes are asked, one at each refresh, after a node that has no sequencer.
 const MAX_STALE_RETRY_COUNT: usize = 8;
 const FIRST_TOPOLOGY_TIMEOUT: Duration = Duration::from_secs(1);
-
-#[derive(Default)]
-pub(crate) struct TopologySignal {
-    refresh_requested: Notify,
-    /// The node that reported a new version. Other nodes may not have that version yet.
-    source: Mutex<Option<Arc<Node>>>,
-    /// Cancelled when the first fetch has ended, with or without success.
-    first_fetch: CancellationToken,
-}
-
-impl TopologySignal {
-    pub fn request_refresh(&self, source: Option<Arc<Node>>) {
-        *self.source.lock() = source;
-        self.refresh_requested.notify_one();
-    }
-}
 
 impl Router {
     pub fn set_topology(&self, topology: v1::Topology) {
