@@ -12,20 +12,26 @@
 mod access;
 mod admin;
 mod changes;
+mod config;
 mod expiry;
+mod gauges;
+mod lifecycle;
 mod memory;
 mod node;
 mod pipeline;
 mod read;
 mod replica;
 mod routing;
+mod session;
 mod statistics;
 mod tenants;
 mod write;
 
-pub use access::{NO_TOKEN_SECRET, Session, validate_secret};
+pub use access::{NO_TOKEN_SECRET, validate_secret};
 pub use changes::EncodedBatch;
+pub use config::{MAX_SMALL_CLUSTER_NODES, NodeConfig};
+pub use lifecycle::Node;
 pub use logkv_log::feed::PEER_PREFACE;
 pub use memory::{MemoryAccount, MemoryLimits, MemoryPurpose, Reservation};
-pub use node::{MAX_SMALL_CLUSTER_NODES, Node, NodeConfig};
 pub use read::expand_scan_cursor;
+pub use session::Session;

@@ -16,21 +16,19 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
-use futures::TryFutureExt;
 use logkv_client::{Client, ClientConfig};
 use logkv_index::ShardIndex;
 use logkv_log::feed::ClusterView;
 use logkv_log::shard::{NodeId, ShardId};
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
-use logkv_protocol::{Error, ErrorCode, HashRange, Result, TenantHash, Txid, v1};
+use logkv_protocol::{HashRange, Result, TenantHash, v1};
 use logkv_runtime::{Environment, Instant};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
+use crate::NodeConfig;
 use crate::access::TokenAuthority;
-use crate::node::NodeState;
 use crate::replica::Replica;
-use crate::{NodeConfig, Session};
 
 /// The sequencer replaces silent replicas about 1.4 s after a peer has noticed the silence. Until then,
 /// every node would otherwise start to load their shard.
@@ -163,7 +161,7 @@ impl Routing {
     }
 
     /// Returns the first result of `find` that is present, trying each new table.
-    async fn wait_for_shard<T>(
+    pub async fn wait_for_shard<T>(
         &self,
         hash: TenantHash,
         find: impl Fn(&ShardEntry) -> Option<T>,
@@ -193,84 +191,4 @@ pub(crate) fn create_topology(view: &ClusterView) -> v1::Topology {
     let topology = v1::Topology { node_urls, routes: routes.collect(), ..Default::default() };
     let version = xxhash_rust::xxh3::xxh3_64(&prost::Message::encode_to_vec(&topology));
     v1::Topology { version, ..topology }
-}
-
-impl NodeState {
-    /// Returns this node's replica of the shard that holds `hash`, and loads one if there is none.
-    /// The caller applies the timeout.
-    pub async fn acquire_replica(&self, hash: TenantHash) -> Arc<Replica> {
-        let find_replica = |shard: &ShardEntry| {
-            if shard.location != Location::Local {
-                let now = self.environment.get_instant();
-                if self.routing.demands.lock().insert(shard.id, now).is_none() {
-                    self.routing.manager_signal.notify_one();
-                }
-            }
-            shard.replica.clone().filter(|replica| !replica.is_closed())
-        };
-        self.routing.wait_for_shard(hash, find_replica).await
-    }
-
-    /// Returns an index of the shard that holds `hash` which has applied `txid`.
-    /// The caller applies the timeout.
-    pub async fn acquire_index(&self, hash: TenantHash, txid: Txid) -> Result<Arc<ShardIndex>> {
-        loop {
-            if let Some(index) = self.acquire_replica(hash).await.wait_for_txid(txid).await? {
-                return Ok(index);
-            }
-        }
-    }
-
-    /// Fails with `error` from a read of `index`, but `data_corrupt` only if the index's manifest is
-    /// current. A node that lags finds the objects of its manifest deleted, and another node can answer.
-    pub async fn confirm_corruption<T>(&self, index: &ShardIndex, error: Error) -> Result<T> {
-        if error.get_code() != ErrorCode::DataCorrupt {
-            return Err(error);
-        }
-        let (manifest_name, range) = (index.get_manifest_name(), index.get_range());
-        // The barrier rules out the control state of a sequencer that has been replaced.
-        let state = self.request_barrier().and_then(|_| self.log.get_control_state()).await;
-        let mut shards = state.iter().flat_map(|state| &state.shards);
-        if shards.any(|shard| shard.range == range && shard.manifest_name == manifest_name) {
-            return Err(error);
-        }
-        Err(Error::unavailable(format!(
-            "the node's manifest may be out of date: {}",
-            error.message
-        )))
-    }
-
-    /// Runs `operation` for at most the availability timeout.
-    pub async fn limit_wait<T>(&self, operation: impl Future<Output = Result<T>>) -> Result<T> {
-        self.environment.timeout(AVAILABILITY_TIMEOUT, operation).await.unwrap_or_else(|_| {
-            Err(Error::unavailable(self.log.get_log_damage().unwrap_or_else(|| {
-                format!("the sequencer or the shard did not answer within {AVAILABILITY_TIMEOUT:?}")
-            })))
-        })
-    }
-}
-
-impl Session {
-    /// Returns the client that forwards reads.
-    pub(crate) fn select_read_client(&self, _read_count: usize) -> &Client {
-        &self.get_state().routing.peers
-    }
-
-    /// Returns the nodes that serve each shard.
-    pub fn get_topology(&self) -> Result<v1::Topology> {
-        self.check_token()?;
-        let state = self.get_state();
-        let is_stale = !state.log.is_connected();
-        Ok(v1::Topology { is_stale, ..state.routing.get_table().topology.clone() })
-    }
-
-    /// Returns whether another node serves the tenant with `hash`. The caller applies the timeout.
-    pub(crate) async fn should_forward(&self, hash: TenantHash) -> bool {
-        let is_remote = |shard: &ShardEntry| match shard.location {
-            Location::Local => Some(false),
-            Location::Remote => Some(true),
-            Location::Unassigned => (!self.get_state().log.is_connected()).then_some(false),
-        };
-        !self.is_forwarded() && self.get_state().routing.wait_for_shard(hash, is_remote).await
-    }
 }

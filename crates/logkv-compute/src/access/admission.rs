@@ -10,21 +10,19 @@ use std::time::Duration;
 
 use logkv_log::activity::ActivitySampler;
 use logkv_protocol::{Error, Result, Tenant, TenantHash};
-use logkv_runtime::{Instant, RateLimiter, get_wake_interval};
+use logkv_runtime::{Environment, Instant, RateLimiter, get_wake_interval};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::overload::{OverloadDetector, TARGET_DELAY};
 use super::usage::{DECAY_INTERVAL, TenantUsages, UsageLimit};
 use crate::memory::{MemoryLimits, MemoryPools};
-use crate::node::NodeState;
 
 /// A replay loses nothing by waiting, so it yields at a shorter delay than other requests.
 const REPLAY_TARGET_DELAY: Duration = Duration::from_millis(5);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// `logkv_node_overloaded` is 1 for this many intervals after a refusal.
 const REPORTED_INTERVAL_COUNT: u64 = 20;
-const MAX_WATCHES_PER_NODE: u64 = 1_000_000;
 
 pub(crate) struct Admission {
     usages: TenantUsages,
@@ -36,24 +34,24 @@ pub(crate) struct Admission {
     has_refused: AtomicBool,
     intervals_since_refusal: AtomicU64,
     /// For the tenants with a `reads_per_s`.
-    read_limiters: Mutex<BTreeMap<TenantHash, RateLimiter>>,
-    watch_counts: Arc<Mutex<WatchCounts>>,
+    pub(super) read_limiters: Mutex<BTreeMap<TenantHash, RateLimiter>>,
+    pub(super) watch_counts: Arc<Mutex<WatchCounts>>,
     /// One permit for each pipelined request that has a task of its own, and more for a scan.
     pub waiting_requests: Arc<Semaphore>,
     /// Whether the process has allocated more than its hard limit.
     pub is_memory_exhausted: AtomicBool,
     pub memory: MemoryPools,
-    activity: Arc<ActivitySampler>,
+    pub(super) activity: Arc<ActivitySampler>,
 }
 
 #[derive(Default)]
-struct WatchCounts {
-    total: u64,
-    by_tenant: BTreeMap<TenantHash, u64>,
+pub(super) struct WatchCounts {
+    pub total: u64,
+    pub by_tenant: BTreeMap<TenantHash, u64>,
 }
 
 /// Counts as one open watch until it is dropped.
-pub(crate) struct WatchPermit(Arc<Mutex<WatchCounts>>, TenantHash);
+pub(crate) struct WatchPermit(pub(super) Arc<Mutex<WatchCounts>>, pub(super) TenantHash);
 
 impl Drop for WatchPermit {
     fn drop(&mut self) {
@@ -152,76 +150,14 @@ impl Admission {
     }
 }
 
-pub(crate) async fn run_admission_controller(state: Arc<NodeState>) {
-    let (environment, mut detector) = (&state.environment, OverloadDetector::default());
+pub(crate) async fn run_admission_controller(environment: &Environment, admission: &Admission) {
+    let mut detector = OverloadDetector::default();
     loop {
         let deadline = environment.get_instant() + DECAY_INTERVAL;
         environment.sleep_until(deadline).await;
         let now = environment.get_instant();
         let delay = (now - deadline).saturating_sub(get_wake_interval());
-        state.admission.update_limits(&mut detector, now, delay);
-    }
-}
-
-impl NodeState {
-    /// Admits one read that this node serves in a task of its own.
-    pub fn admit_read(&self, tenant: Tenant<'_>) -> Result<()> {
-        self.admission.admit_task(tenant.hash, 1)?;
-        self.check_read_rate(tenant)
-    }
-
-    /// Counts one read against the `reads_per_s` of `tenant`, if it has one.
-    pub fn check_read_rate(&self, tenant: Tenant<'_>) -> Result<()> {
-        let view = self.log.get_view();
-        if view.settings.tenant_limits.is_empty() {
-            return Ok(());
-        }
-        match view
-            .settings
-            .tenant_limits
-            .get(tenant.get_public_name())
-            .and_then(|limits| limits.reads_per_s)
-        {
-            Some(reads_per_s) => self.apply_rate_limit(tenant, reads_per_s),
-            None => Ok(()),
-        }
-    }
-
-    fn apply_rate_limit(&self, tenant: Tenant<'_>, reads_per_s: u64) -> Result<()> {
-        let now = self.environment.get_instant();
-        let mut limiters = self.admission.read_limiters.lock();
-        limiters.entry(tenant.hash).or_default().admit_request(1, reads_per_s, now).map_err(
-            |delay| {
-                self.admission.activity.count_refusal(tenant);
-                let message = format!("tenant {tenant} is over its limit of {reads_per_s} reads/s");
-                Error::throttled(message, delay)
-            },
-        )
-    }
-
-    /// Admits one watch. A forwarded one was counted against its tenant by the first node.
-    pub fn admit_watch(&self, tenant: Tenant<'_>, is_forwarded: bool) -> Result<WatchPermit> {
-        let view = self.log.get_view();
-        let limits =
-            view.settings.tenant_limits.get(tenant.get_public_name()).filter(|_| !is_forwarded);
-        let hash = if is_forwarded { TenantHash::default() } else { tenant.hash };
-        let mut counts = self.admission.watch_counts.lock();
-        let count = counts.by_tenant.get(&hash).copied().unwrap_or(0);
-        let message = match limits.and_then(|limits| limits.watch_count) {
-            Some(limit) if count >= limit => {
-                format!("tenant {tenant} is at its limit of {limit} watches")
-            }
-            _ if counts.total >= MAX_WATCHES_PER_NODE => {
-                format!("the node is at its limit of {MAX_WATCHES_PER_NODE} watches")
-            }
-            _ => {
-                counts.total += 1;
-                counts.by_tenant.insert(hash, count + 1);
-                return Ok(WatchPermit(self.admission.watch_counts.clone(), hash));
-            }
-        };
-        self.admission.activity.count_refusal(tenant);
-        Err(Error::throttled(message, Duration::from_secs(1)))
+        admission.update_limits(&mut detector, now, delay);
     }
 }
 

@@ -4,28 +4,17 @@
 //! views, or else by reading the log from the bucket. Each confirmation is a lease from the instant at
 //! which it started. Without a lease the node refuses every tenant token (journal/revocation-lease.md).
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use logkv_log::audit::RetainedLog;
 use logkv_log::feed::ClusterView;
-use logkv_log::state::{LogState, StoreSettings};
+use logkv_log::state::StoreSettings;
 use logkv_protocol::{Error, ErrorCode, Result};
 use logkv_runtime::Instant;
 
-use crate::node::NodeState;
-
 /// No node admits a request with a token this long after its revocation was committed.
 const LEASE_DURATION: Duration = Duration::from_secs(20);
-/// The pause between two confirmations.
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
-/// How long a barrier may be unanswered before the node reads the bucket. Longer than a takeover, whose
-/// recovery needs the bucket's request rate.
-const BARRIER_TIMEOUT: Duration = Duration::from_secs(8);
-const DEMAND_POLL_INTERVAL: Duration = Duration::from_millis(200);
-
 /// What a node knows of the revoked tokens beyond its view.
 #[derive(Default)]
 pub(crate) struct RevocationLease {
@@ -34,7 +23,7 @@ pub(crate) struct RevocationLease {
     /// The settings in the bucket's log. Absent while the sequencer answers.
     pub durable_settings: ArcSwapOption<StoreSettings>,
     /// Whether a token was refused because the node has no list at all.
-    has_demand: AtomicBool,
+    pub(super) has_demand: AtomicBool,
 }
 
 impl RevocationLease {
@@ -65,53 +54,8 @@ impl RevocationLease {
         }
     }
 
-    fn renew_lease(&self, start: Instant) {
+    pub(super) fn renew_lease(&self, start: Instant) {
         let end = (start + LEASE_DURATION).since_origin();
         self.end_ms.fetch_max(end.as_millis() as u64, Ordering::Release);
-    }
-}
-
-/// Renews the node's lease for as long as it runs.
-pub(crate) async fn run_lease_renewal(state: Arc<NodeState>, log: RetainedLog) {
-    let (environment, lease) = (&state.environment, &state.revocations);
-    loop {
-        let start = environment.get_instant();
-        tokio::select! {
-            biased;
-            _ = state.log.request_barrier() => {}
-            never = renew_from_bucket(&state, &log) => match never {},
-        }
-        lease.renew_lease(start);
-        // A barrier that was answered late may precede what the bucket showed meanwhile.
-        if environment.get_instant() < start + BARRIER_TIMEOUT {
-            lease.durable_settings.store(None);
-        }
-        environment.sleep_until(start + RENEWAL_INTERVAL).await;
-    }
-}
-
-async fn renew_from_bucket(state: &NodeState, log: &RetainedLog) -> std::convert::Infallible {
-    let (environment, lease) = (&state.environment, &state.revocations);
-    environment.sleep(BARRIER_TIMEOUT).await;
-    // A node without a view does not know how many others share the bucket's request rate.
-    while state.log.get_view().shards.is_empty() && !lease.has_demand.load(Ordering::Relaxed) {
-        environment.sleep(DEMAND_POLL_INTERVAL).await;
-    }
-    let mut known_state = None::<LogState>;
-    loop {
-        let start = environment.get_instant();
-        match log.update_state(known_state.take()).await {
-            Ok(durable_state) => {
-                let settings = &known_state.insert(durable_state).committed.control.settings;
-                state
-                    .log
-                    .get_tenant_filter()
-                    .add_settings(&state.log.get_view().settings, settings);
-                lease.durable_settings.store(Some(settings.clone()));
-                lease.renew_lease(start);
-            }
-            Err(error) => tracing::warn!(%error, "cannot read the revoked tokens from the bucket"),
-        }
-        environment.sleep_until(start + RENEWAL_INTERVAL).await;
     }
 }

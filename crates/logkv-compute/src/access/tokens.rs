@@ -12,7 +12,7 @@ use logkv_protocol::{Error, ErrorCode, Result, Timestamp, contain_panic};
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
-use crate::NodeConfig;
+use crate::config::NodeConfig;
 
 /// Bounds how long a revocation must be remembered.
 pub(crate) const MAX_TOKEN_TTL: Duration = Duration::from_secs(3650 * 24 * 3600);

@@ -6,11 +6,8 @@
 
 mod pools;
 
-use std::sync::atomic::Ordering::Relaxed;
-
 pub(crate) use self::pools::MemoryPools;
 pub use self::pools::{MemoryAccount, MemoryPurpose, Reservation};
-use crate::Node;
 
 const MIN_MARGIN_BYTES: u64 = 1 << 30;
 
@@ -35,20 +32,5 @@ impl MemoryLimits {
             hard_limit_bytes: soft_limit_bytes.saturating_add(margin_bytes),
             pool_size_bytes: (margin_bytes / 2) as usize,
         }
-    }
-}
-
-impl Node {
-    /// Adapts the node to the process's `allocated_bytes`. Blocks while it moves layers to the disk.
-    pub fn enforce_memory_limits(&self, limits: MemoryLimits, allocated_bytes: u64) {
-        let state = self.get_state();
-        let is_exhausted = allocated_bytes > limits.hard_limit_bytes;
-        if state.admission.is_memory_exhausted.swap(is_exhausted, Relaxed) != is_exhausted {
-            tracing::warn!(is_exhausted, allocated_bytes, ?limits, "crossed the hard memory limit");
-        }
-        state.admission.memory.set_limit(limits.pool_size_bytes);
-        let cached_bytes = state.cache.get_statistics().memory_size_bytes;
-        let other_bytes = allocated_bytes.saturating_sub(cached_bytes);
-        state.cache.set_memory_limit(limits.soft_limit_bytes.saturating_sub(other_bytes));
     }
 }

@@ -14,9 +14,6 @@ use logkv_protocol::{Error, Result, TenantHash};
 use logkv_runtime::{Backoff, Environment};
 use parking_lot::Mutex;
 
-use crate::Session;
-use crate::node::NodeState;
-
 const LOCK_COUNT: usize = 64;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -182,40 +179,6 @@ struct ReservedBytes {
 impl AsRef<[u8]> for ReservedBytes {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
-    }
-}
-
-impl Session {
-    /// Returns the account of the token's tenant, or for the admin and for nodes that of `request_tenant`.
-    pub fn get_memory_account(
-        &self,
-        purpose: MemoryPurpose,
-        request_tenant: &str,
-    ) -> MemoryAccount {
-        let tenant = self.get_token_tenant().unwrap_or(request_tenant);
-        self.get_state()
-            .admission
-            .memory
-            .get_account(purpose, TenantHash::from_name(tenant.as_bytes()))
-    }
-
-    /// Returns an empty reservation for the queue of a bidirectional stream. The streams of the admin
-    /// and of nodes have none, since they carry many tenants, which must not wait for each other.
-    pub(crate) fn reserve_for_stream(&self, purpose: MemoryPurpose) -> Option<Reservation> {
-        Some(self.get_memory_account(purpose, self.get_token_tenant()?).reserve_bytes(0))
-    }
-}
-
-impl NodeState {
-    /// Waits until the tenant may start a read of about `size_bytes`. The caller applies the timeout.
-    pub async fn reserve_read_memory(
-        &self,
-        tenant_hash: TenantHash,
-        size_bytes: usize,
-    ) -> Reservation {
-        let account = self.admission.memory.get_account(MemoryPurpose::Reads, tenant_hash);
-        account.wait_for_capacity(&self.environment).await;
-        account.reserve_bytes(size_bytes)
     }
 }
 

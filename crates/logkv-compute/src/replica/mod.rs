@@ -1,5 +1,6 @@
 //! This node's copy of one shard, which the feed keeps current.
 
+mod acquisition;
 mod catch_up;
 mod loading;
 mod manager;

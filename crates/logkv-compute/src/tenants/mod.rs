@@ -4,7 +4,6 @@
 //! sequencer checks that name for a write. For a read, this node checks it once the snapshot is known,
 //! because the view then has every deletion up to that txid.
 
-mod calls;
 mod erasure;
 
 use logkv_log::state::{StoreSettings, TenantState};

@@ -13,10 +13,9 @@ use logkv_protocol::{Error, ErrorCode, Result, Tenant};
 use logkv_storage::envelope::FormatVersion;
 use prost::Message;
 
-use super::Session;
-use super::tokens::{ALL_TENANTS, Claims, MAX_TOKEN_TTL, Principal, RELEASE_0_1_TOKENS_ID};
+use crate::access::tokens::{ALL_TENANTS, Claims, MAX_TOKEN_TTL, Principal, RELEASE_0_1_TOKENS_ID};
+use crate::session::{CATALOG_TENANT, Session};
 
-pub(crate) const CATALOG_TENANT: &str = "_tokens";
 const DEFAULT_TOKEN_TTL: Duration = Duration::from_secs(90 * 24 * 3600);
 const TOKEN_ID_DIGITS: usize = 16;
 const MAX_LABEL_BYTES: usize = 256;
@@ -119,10 +118,6 @@ impl Session {
             }
             outcome => outcome.map(drop),
         }
-    }
-
-    fn open_catalog(&self) -> Self {
-        Self { principal: Principal::Internal, may_be_proxied: false, ..self.clone() }
     }
 
     /// Reads one page of the tokens' descriptions.

@@ -1,5 +1,8 @@
 //! The operator's calls.
 
+mod catalog;
+mod retention;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,8 +14,7 @@ use logkv_protocol::validation::parse_page_limit;
 use logkv_protocol::{Error, Result, Tenant, TenantHash, v1};
 use logkv_storage::envelope::FormatVersion;
 
-use crate::Session;
-use crate::access::CATALOG_TENANT;
+use crate::session::{CATALOG_TENANT, Session};
 
 /// A page of tenants ends after this time, since counting a tenant's keys takes time.
 const TENANT_PAGE_DURATION: Duration = Duration::from_secs(2);
@@ -108,15 +110,12 @@ impl Session {
     }
 
     /// The sequencer sends each change before any later barrier's reply.
-    pub(crate) async fn read_latest_settings(&self) -> Result<Arc<StoreSettings>> {
+    async fn read_latest_settings(&self) -> Result<Arc<StoreSettings>> {
         self.get_state().request_barrier().await?;
         Ok(self.get_state().log.get_view().settings.clone())
     }
 
-    pub(crate) async fn change_settings(
-        &self,
-        change: SettingsChange,
-    ) -> Result<v1::Acknowledgement> {
+    async fn change_settings(&self, change: SettingsChange) -> Result<v1::Acknowledgement> {
         self.get_state().log.change_settings(change).await?;
         Ok(v1::Acknowledgement {})
     }

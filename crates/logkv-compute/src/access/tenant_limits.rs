@@ -1,0 +1,72 @@
+//! The limits that operators set on a tenant's reads and watches.
+
+use std::time::Duration;
+
+use logkv_protocol::{Error, Result, Tenant, TenantHash};
+
+use super::admission::WatchPermit;
+use crate::node::NodeState;
+
+const MAX_WATCHES_PER_NODE: u64 = 1_000_000;
+
+impl NodeState {
+    /// Admits one read that this node serves in a task of its own.
+    pub fn admit_read(&self, tenant: Tenant<'_>) -> Result<()> {
+        self.admission.admit_task(tenant.hash, 1)?;
+        self.check_read_rate(tenant)
+    }
+
+    /// Counts one read against the `reads_per_s` of `tenant`, if it has one.
+    pub fn check_read_rate(&self, tenant: Tenant<'_>) -> Result<()> {
+        let view = self.log.get_view();
+        if view.settings.tenant_limits.is_empty() {
+            return Ok(());
+        }
+        match view
+            .settings
+            .tenant_limits
+            .get(tenant.get_public_name())
+            .and_then(|limits| limits.reads_per_s)
+        {
+            Some(reads_per_s) => self.apply_rate_limit(tenant, reads_per_s),
+            None => Ok(()),
+        }
+    }
+
+    fn apply_rate_limit(&self, tenant: Tenant<'_>, reads_per_s: u64) -> Result<()> {
+        let now = self.environment.get_instant();
+        let mut limiters = self.admission.read_limiters.lock();
+        limiters.entry(tenant.hash).or_default().admit_request(1, reads_per_s, now).map_err(
+            |delay| {
+                self.admission.activity.count_refusal(tenant);
+                let message = format!("tenant {tenant} is over its limit of {reads_per_s} reads/s");
+                Error::throttled(message, delay)
+            },
+        )
+    }
+
+    /// Admits one watch. A forwarded one was counted against its tenant by the first node.
+    pub fn admit_watch(&self, tenant: Tenant<'_>, is_forwarded: bool) -> Result<WatchPermit> {
+        let view = self.log.get_view();
+        let limits =
+            view.settings.tenant_limits.get(tenant.get_public_name()).filter(|_| !is_forwarded);
+        let hash = if is_forwarded { TenantHash::default() } else { tenant.hash };
+        let mut counts = self.admission.watch_counts.lock();
+        let count = counts.by_tenant.get(&hash).copied().unwrap_or(0);
+        let message = match limits.and_then(|limits| limits.watch_count) {
+            Some(limit) if count >= limit => {
+                format!("tenant {tenant} is at its limit of {limit} watches")
+            }
+            _ if counts.total >= MAX_WATCHES_PER_NODE => {
+                format!("the node is at its limit of {MAX_WATCHES_PER_NODE} watches")
+            }
+            _ => {
+                counts.total += 1;
+                counts.by_tenant.insert(hash, count + 1);
+                return Ok(WatchPermit(self.admission.watch_counts.clone(), hash));
+            }
+        };
+        self.admission.activity.count_refusal(tenant);
+        Err(Error::throttled(message, Duration::from_secs(1)))
+    }
+}

@@ -1,0 +1,56 @@
+//! The settings of a compute node.
+
+use logkv_index::IndexConfig;
+use logkv_storage::CacheConfig;
+
+/// The default of [`NodeConfig::max_small_cluster_nodes`].
+pub const MAX_SMALL_CLUSTER_NODES: usize = 48;
+
+/// The settings of a compute node.
+#[derive(Clone)]
+pub struct NodeConfig {
+    /// Where clients and other nodes reach this node.
+    pub url: String,
+    /// The disk cache. Each store gets a subdirectory of `cache.directory`.
+    pub cache: CacheConfig,
+    /// The index.
+    pub index: IndexConfig,
+    /// The token that may do everything. Without one, only tenant tokens are accepted.
+    pub admin_token: Option<String>,
+    /// A second admin token, which is accepted during a rotation.
+    pub secondary_admin_token: Option<String>,
+    /// Secrets outside the bucket, without which a reader of the bucket or of a copy can forge tokens.
+    /// The first signs, and each verifies. All nodes must accept each other's first.
+    pub token_secrets: Vec<String>,
+    /// The issuer IDs of other copies of the store, whose tenant tokens are accepted.
+    pub accepted_token_issuers: Vec<String>,
+    /// A live watch whose undelivered transactions exceed this size is cut off.
+    pub watch_buffer_bytes: usize,
+    /// The pipelined requests that may have a task of their own, to wait for the bucket or the sequencer.
+    /// A scan counts as up to 64, which is therefore the minimum.
+    pub max_waiting_requests: usize,
+    /// With more nodes, a node waits for a shard's replicas instead of loading the shard itself.
+    pub max_small_cluster_nodes: usize,
+}
+
+impl NodeConfig {
+    /// Returns the defaults.
+    pub fn new(url: String, cache: CacheConfig) -> Self {
+        Self {
+            url,
+            cache,
+            index: IndexConfig::default(),
+            admin_token: None,
+            secondary_admin_token: None,
+            token_secrets: Vec::new(),
+            accepted_token_issuers: Vec::new(),
+            watch_buffer_bytes: 16 << 20,
+            max_waiting_requests: 64 << 10,
+            max_small_cluster_nodes: MAX_SMALL_CLUSTER_NODES,
+        }
+    }
+
+    pub(crate) fn iterate_admin_tokens(&self) -> impl Iterator<Item = &String> {
+        self.admin_token.iter().chain(&self.secondary_admin_token)
+    }
+}

@@ -1,0 +1,187 @@
+//! The start and the shutdown of a node.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use logkv_index::IndexContext;
+use logkv_log::audit::RetainedLog;
+use logkv_log::feed::LogClient;
+use logkv_log::format::StoreDescriptor;
+use logkv_protocol::pipeline::compute_clock_id;
+use logkv_protocol::{Error, Result, Timestamp};
+use logkv_runtime::{BacklogPacer, Backoff, Connection, Environment, Task, ThreadPool};
+use logkv_storage::{BucketClient, BucketError, ObjectCache, Priority};
+use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
+
+use crate::Session;
+use crate::access::{
+    Admission, RevocationLease, TokenAuthority, read_issuer_ids, run_admission_controller,
+    run_lease_renewal, validate_secret,
+};
+use crate::changes::ChangeResources;
+use crate::config::NodeConfig;
+use crate::expiry::MAX_TIMERS_IN_FLIGHT;
+use crate::memory::MemoryLimits;
+use crate::node::{NodeState, RunningNode};
+use crate::replica::run_replica_manager;
+use crate::routing::Routing;
+use crate::statistics::Statistics;
+use crate::tenants::run_cache_erasure;
+
+/// The time in which other nodes load this node's shards.
+const SHARD_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// The further time in which the sequencer withdraws the replicas that have no replacement yet.
+const WITHDRAWAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time in which clients see a topology without this node.
+const DRAIN_DELAY: Duration = Duration::from_millis(300);
+
+/// A running compute node. Its tasks end when the last clone and the last [`Session`] are dropped.
+#[derive(Clone)]
+pub struct Node(Arc<RunningNode>);
+
+impl Node {
+    /// Starts a node, once a sequencer has created the store in `bucket`.
+    pub async fn start(bucket: BucketClient, mut config: NodeConfig) -> Result<Self> {
+        config
+            .iterate_admin_tokens()
+            .try_for_each(|token| validate_secret("admin_token", token))?;
+        let environment = bucket.get_environment().clone();
+        let (store, issuer_ids) = wait_for_store(&bucket).await?;
+        config.cache.directory.push(format!("{:032x}", store.store_id));
+        let cache = ObjectCache::open(bucket.clone(), config.cache.clone());
+        let tokens = TokenAuthority::new(&store, issuer_ids, &config);
+        let retained_log =
+            RetainedLog::new(bucket.with_priority(Priority::CatchUp), store.store_id);
+        let routing = Routing::new(&environment, &config, &tokens)?;
+        let log = Arc::new(LogClient::start(bucket.clone(), &store, config.url));
+        let state = Arc::new(NodeState {
+            index_context: IndexContext::new(bucket, cache.clone(), config.index),
+            admission: Admission::new(config.max_waiting_requests, log.get_activity().clone()),
+            backlog: BacklogPacer::new(environment.clone()),
+            changes: ChangeResources::new(config.watch_buffer_bytes),
+            revocations: RevocationLease::new(environment.get_instant()),
+            clock_id: compute_clock_id(&environment.get_clock_id()),
+            statistics: Statistics::default(),
+            expiry_permits: Arc::new(Semaphore::new(MAX_TIMERS_IN_FLIGHT)),
+            shutdown: CancellationToken::new(),
+            environment: environment.clone(),
+            cache,
+            tokens,
+            routing,
+            log,
+        });
+        let _tasks = vec![
+            environment
+                .with_pool(ThreadPool::Stream)
+                .spawn_task(run_replica_manager(state.clone())),
+            environment.spawn_task({
+                let state = state.clone();
+                async move { run_admission_controller(&state.environment, &state.admission).await }
+            }),
+            environment.spawn_task(run_cache_erasure(state.clone())),
+            environment
+                .with_pool(ThreadPool::Stream)
+                .spawn_task(run_lease_renewal(state.clone(), retained_log)),
+        ];
+        Ok(Self(Arc::new(RunningNode { state, _tasks })))
+    }
+
+    /// See [`LogClient::accept_peer`].
+    pub async fn accept_peer(
+        &self,
+        connection: Connection,
+    ) -> std::io::Result<Task<std::io::Result<()>>> {
+        self.get_state().log.accept_peer(connection).await
+    }
+
+    /// Returns the access that `token` grants.
+    pub fn open_session(&self, token: &str) -> Result<Session> {
+        Session::open(self.0.clone(), self.get_state().tokens.verify_token(token)?)
+    }
+
+    /// Returns whether the node has a sequencer, knows a replica of every shard, and is not draining.
+    ///
+    /// While the whole cluster lacks a sequencer, no other node would answer more, so the node stays
+    /// ready for the reads that name a txid.
+    pub fn is_ready(&self) -> bool {
+        let state = self.get_state();
+        state.routing.is_complete()
+            && !state.shutdown.is_cancelled()
+            && (state.log.is_connected() || state.log.is_log_halted())
+    }
+
+    /// See [`LogClient::get_log_damage`].
+    pub fn get_log_damage(&self) -> Option<String> {
+        self.get_state().log.get_log_damage()
+    }
+
+    /// Prepares for an exit: releases the shards, ends the watches, and lets the pipelines finish their requests.
+    pub async fn prepare_exit(&self) {
+        let state = self.get_state();
+        let release_shards =
+            |timeout| state.environment.timeout(timeout, state.log.release_shards());
+        if release_shards(SHARD_DRAIN_TIMEOUT).await.is_err() {
+            // Busy nodes load one shard at a time. Clients move to the other replicas meanwhile.
+            state.routing.is_withdrawing.store(true, Relaxed);
+            state.routing.manager_signal.notify_one();
+            // Past this timeout, the other nodes take over the remaining shards cold.
+            release_shards(WITHDRAWAL_TIMEOUT).await.ok();
+        }
+        // A pipeline that has stopped reading ends only after its writes commit, and holds later requests.
+        state.environment.sleep(DRAIN_DELAY).await;
+        state.shutdown.cancel();
+        state.environment.sleep(DRAIN_DELAY).await;
+    }
+
+    /// Returns the environment that the node runs in.
+    pub fn get_environment(&self) -> &Environment {
+        &self.get_state().environment
+    }
+
+    /// Returns the sequencer's time, by which request IDs are judged.
+    pub fn get_time(&self) -> Timestamp {
+        self.get_state().get_time()
+    }
+
+    /// Adapts the node to the process's `allocated_bytes`. Blocks while it moves layers to the disk.
+    pub fn enforce_memory_limits(&self, limits: MemoryLimits, allocated_bytes: u64) {
+        let state = self.get_state();
+        let is_exhausted = allocated_bytes > limits.hard_limit_bytes;
+        if state.admission.is_memory_exhausted.swap(is_exhausted, Relaxed) != is_exhausted {
+            tracing::warn!(is_exhausted, allocated_bytes, ?limits, "crossed the hard memory limit");
+        }
+        state.admission.memory.set_limit(limits.pool_size_bytes);
+        let cached_bytes = state.cache.get_statistics().memory_size_bytes;
+        let other_bytes = allocated_bytes.saturating_sub(cached_bytes);
+        state.cache.set_memory_limit(limits.soft_limit_bytes.saturating_sub(other_bytes));
+    }
+
+    /// Sets the gauges of the `metrics` recorder.
+    pub fn update_metrics(&self) {
+        self.get_state().update_gauges();
+    }
+
+    fn get_state(&self) -> &Arc<NodeState> {
+        &self.0.state
+    }
+}
+
+/// Returns the descriptor and the issuer IDs of the store.
+async fn wait_for_store(bucket: &BucketClient) -> Result<(StoreDescriptor, Vec<String>)> {
+    let mut backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
+    loop {
+        let read =
+            async { Ok((StoreDescriptor::read(bucket).await?, read_issuer_ids(bucket).await?)) };
+        match read.await {
+            Ok(store) => return Ok(store),
+            Err(BucketError::NotFound(_)) => tracing::debug!("no sequencer has created the store"),
+            Err(error @ BucketError::Transient(_)) => {
+                tracing::warn!(%error, "cannot open the store")
+            }
+            Err(error) => return Err(Error::unavailable(error.to_string())),
+        }
+        backoff.wait_for_delay(bucket.get_environment()).await;
+    }
+}

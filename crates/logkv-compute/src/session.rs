@@ -1,0 +1,246 @@
+//! One token's access to a node: what it may do, whose memory it uses, and where its requests go.
+//!
+//! The operations are in `read`, `write`, `pipeline`, `changes` and `admin`.
+
+use std::sync::Arc;
+
+use logkv_client::Client;
+use logkv_log::activity::{ActivityKind, SampleCountdown};
+use logkv_protocol::v1::{self, Scope};
+use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash};
+
+use crate::access::tokens::{ALL_TENANTS, Claims, Principal, RELEASE_0_1_TOKENS_ID};
+use crate::memory::{MemoryAccount, MemoryPurpose, Reservation};
+use crate::node::{NodeState, RunningNode};
+use crate::routing::{Location, ShardEntry};
+
+/// Holds the descriptions of the tokens. No client can name it.
+pub(crate) const CATALOG_TENANT: &str = "_tokens";
+/// The `writer` of the admin token's transactions.
+const ADMIN_WRITER: &str = "admin";
+
+/// One token's access to a node. Every call validates and authorizes its own request.
+#[derive(Clone)]
+pub struct Session {
+    node: Arc<RunningNode>,
+    principal: Principal,
+    /// Whether a proxy may repeat the requests. Those that a repeat would apply twice are then refused.
+    pub may_be_proxied: bool,
+    /// For reads and for writes.
+    countdowns: [SampleCountdown; 2],
+}
+
+fn create_denial(message: String) -> Error {
+    Error::new(ErrorCode::PermissionDenied, message)
+}
+
+impl Session {
+    pub(crate) fn open(node: Arc<RunningNode>, principal: Principal) -> Result<Self> {
+        let session =
+            Self { node, principal, may_be_proxied: false, countdowns: Default::default() };
+        session.check_token()?;
+        session.record_contact();
+        Ok(session)
+    }
+
+    /// Counts the caller for this node's side of a partition, unless it is another node.
+    pub(crate) fn record_contact(&self) {
+        if !self.is_node() {
+            self.get_state().log.record_client_contact();
+        }
+    }
+
+    pub(crate) fn get_state(&self) -> &Arc<NodeState> {
+        &self.node.state
+    }
+
+    /// Returns whether the caller is another node.
+    pub(crate) fn is_node(&self) -> bool {
+        matches!(self.principal, Principal::Node | Principal::Internal)
+    }
+
+    /// Returns whether the caller is a node that chose this one as a replica. Its requests are never
+    /// forwarded again.
+    pub(crate) fn is_forwarded(&self) -> bool {
+        matches!(self.principal, Principal::Node)
+    }
+
+    /// Returns the tenant to which the token is confined, or `None` for the admin and for nodes.
+    pub fn get_token_tenant(&self) -> Option<&str> {
+        let Principal::Tenant(claims) = &self.principal else { return None };
+        Some(&claims.tenant)
+    }
+
+    pub(crate) fn get_writer(&self) -> &str {
+        match &self.principal {
+            Principal::Tenant(claims) => &claims.token_id,
+            Principal::Admin | Principal::Node | Principal::Internal => ADMIN_WRITER,
+        }
+    }
+
+    /// Fails once the token has expired or may be revoked. A stream repeats this for each message.
+    pub(crate) fn check_token(&self) -> Result<()> {
+        let Principal::Tenant(claims) = &self.principal else { return Ok(()) };
+        let (id, expiry_time) = (&claims.token_id, claims.get_expiry_time());
+        let state = self.get_state();
+        if expiry_time <= state.get_time() {
+            let message = format!("token {id} expired at {expiry_time}");
+            return Err(Error::new(ErrorCode::Unauthenticated, message));
+        }
+        let (now, view) = (state.environment.get_instant(), state.log.get_view());
+        if !claims.has_issuer {
+            state.revocations.check_token(RELEASE_0_1_TOKENS_ID, &view, now)?;
+        }
+        state.revocations.check_token(id, &view, now)?;
+        self.find_incarnation(Tenant::from_stored_name(&claims.tenant)).map(drop)
+    }
+
+    /// Fails if the token is of another generation, and so perhaps of another incarnation.
+    fn find_incarnation(&self, tenant: Tenant<'_>) -> Result<u32> {
+        let state = self.get_state().find_tenant_state(tenant).unwrap_or_default();
+        match &self.principal {
+            Principal::Tenant(claims)
+                if claims.generation < state.token_generation && claims.tenant == tenant.name =>
+            {
+                let id = &claims.token_id;
+                let message = format!("token {id} was revoked with all tokens of tenant {tenant}");
+                Err(Error::new(ErrorCode::Unauthenticated, message))
+            }
+            Principal::Tenant(claims)
+                if claims.generation > state.token_generation && claims.tenant == tenant.name =>
+            {
+                let id = &claims.token_id;
+                Err(Error::unavailable(format!(
+                    "token {id} is newer than this node's state of tenant {tenant}"
+                )))
+            }
+            _ => Ok(state.incarnation),
+        }
+    }
+
+    /// Returns the stored name of an authorized `tenant`, unless it is the public name.
+    #[inline]
+    pub(crate) fn find_stored_name(&self, tenant: Tenant<'_>) -> Result<Option<Box<str>>> {
+        if !self.get_state().log.get_tenant_filter().may_have_generation(tenant.hash) {
+            return Ok(None);
+        }
+        Ok(tenant.create_stored_name(self.find_incarnation(tenant)?))
+    }
+
+    /// Parses `tenant`, and requires `scope` on each key or prefix in `keys`. It counts the request.
+    pub(crate) fn authorize_keys<'a, 'k>(
+        &self,
+        tenant: &'a str,
+        scope: Scope,
+        keys: impl IntoIterator<Item = &'k str>,
+    ) -> Result<Tenant<'a>> {
+        // The first node has counted a forwarded request.
+        if self.is_node() {
+            let is_catalog = tenant == CATALOG_TENANT;
+            return if is_catalog {
+                Ok(Tenant::from_stored_name(tenant))
+            } else {
+                Tenant::parse(tenant)
+            };
+        }
+        let tenant = Tenant::parse(tenant)?;
+        self.check_claims(tenant, scope, keys)?;
+        let kind = if scope == Scope::Write { ActivityKind::Write } else { ActivityKind::Read };
+        self.get_state().log.get_activity().count_event(
+            &self.countdowns[kind as usize],
+            kind,
+            tenant,
+        );
+        Ok(tenant)
+    }
+
+    fn check_claims<'k>(
+        &self,
+        tenant: Tenant<'_>,
+        scope: Scope,
+        keys: impl IntoIterator<Item = &'k str>,
+    ) -> Result<()> {
+        let Principal::Tenant(claims) = &self.principal else { return Ok(()) };
+        let Claims { token_id: id, prefix, .. } = &**claims;
+        if claims.tenant != tenant.name && claims.tenant != ALL_TENANTS {
+            return Err(create_denial(format!("token {id} has no access to tenant {tenant}")));
+        }
+        if scope == Scope::Write && !claims.may_write {
+            return Err(create_denial(format!("token {id} has scope read; expected write")));
+        }
+        match keys.into_iter().find(|key| !key.starts_with(prefix)) {
+            Some(key) => {
+                Err(create_denial(format!("{key:?} is outside prefix {prefix:?} of token {id}")))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Requires a token that reads every key of every tenant.
+    pub(crate) fn authorize_all_tenants(&self) -> Result<()> {
+        match &self.principal {
+            Principal::Tenant(claims)
+                if claims.tenant == ALL_TENANTS && claims.prefix.is_empty() =>
+            {
+                Ok(())
+            }
+            _ => self.authorize_admin(),
+        }
+    }
+
+    pub(crate) fn authorize_admin(&self) -> Result<()> {
+        match &self.principal {
+            Principal::Tenant(claims) => {
+                Err(create_denial(format!("token {} is not the admin token", claims.token_id)))
+            }
+            Principal::Admin | Principal::Node | Principal::Internal => Ok(()),
+        }
+    }
+
+    /// Returns a session that may read and write [`CATALOG_TENANT`].
+    pub(crate) fn open_catalog(&self) -> Self {
+        Self { principal: Principal::Internal, may_be_proxied: false, ..self.clone() }
+    }
+
+    /// Returns the account of the token's tenant, or for the admin and for nodes that of `request_tenant`.
+    pub fn get_memory_account(
+        &self,
+        purpose: MemoryPurpose,
+        request_tenant: &str,
+    ) -> MemoryAccount {
+        let tenant = self.get_token_tenant().unwrap_or(request_tenant);
+        self.get_state()
+            .admission
+            .memory
+            .get_account(purpose, TenantHash::from_name(tenant.as_bytes()))
+    }
+
+    /// Returns an empty reservation for the queue of a bidirectional stream. The streams of the admin
+    /// and of nodes have none, since they carry many tenants, which must not wait for each other.
+    pub(crate) fn reserve_for_stream(&self, purpose: MemoryPurpose) -> Option<Reservation> {
+        Some(self.get_memory_account(purpose, self.get_token_tenant()?).reserve_bytes(0))
+    }
+
+    /// Returns the client that forwards reads.
+    pub(crate) fn select_read_client(&self, _read_count: usize) -> &Client {
+        &self.get_state().routing.peers
+    }
+
+    /// Returns the nodes that serve each shard.
+    pub fn get_topology(&self) -> Result<v1::Topology> {
+        self.check_token()?;
+        let state = self.get_state();
+        let is_stale = !state.log.is_connected();
+        Ok(v1::Topology { is_stale, ..state.routing.get_table().topology.clone() })
+    }
+
+    /// Returns whether another node serves the tenant with `hash`. The caller applies the timeout.
+    pub(crate) async fn should_forward(&self, hash: TenantHash) -> bool {
+        let is_remote = |shard: &ShardEntry| match shard.location {
+            Location::Local => Some(false),
+            Location::Remote => Some(true),
+            Location::Unassigned => (!self.get_state().log.is_connected()).then_some(false),
+        };
+        !self.is_forwarded() && self.get_state().routing.wait_for_shard(hash, is_remote).await
+    }
+}
