@@ -29,6 +29,24 @@ Multiple 1 with 1 KiB values on the oversubscribed machines of [send-once.md](se
 
 The last row is a separate change. The largest tenant's connection had a window of 14 to 24 packets and a round trip of 12-16 ms against a shortest of 2. A client now opens another pipeline to a remote node for each 20 MB/s of responses.
 
+## On rate-limited links
+
+The comparison on a quiet machine shows a gain, so the pacer stays. To remove the differences between runs, a temporary patch of 0aef0fa turned it off and on every 6 s within one run of 66 s:
+
+```sh
+benchmarks/limited-links target/release/logkv 6 2gbit --workload workloads/peak.toml --multiple 0.5 --keys 600000 --duration 66s
+```
+
+The build had no link-time optimization. Each row has 25 seconds, without the first period and the first second after each switch. No request failed.
+
+| p99 of one second, ms | Gets: median, mean, worst | Writes: median, mean, worst |
+|---|---|---|
+| Paced | 14, 21, 57 | 222, 226, 250 |
+| Not paced | 40, 63, 203 | 230, 254, 397 |
+
+Each of the five periods without pacing had a second with a get p99 of at least 137 ms, at the interval of the flushes. The replay made 91 MB/s over the whole run. The report has
+no bytes for each second, so the cost to replays was not measured again.
+
 ## Left
 
 A replay's responses are not paced. With links of 1.2 Gbit/s, a replay took 55 MB/s, and as-of gets, which need no sequencer, had a p99 of 50-230 ms. The pacer's least rate of 80 MB/s would not have helped there, and
