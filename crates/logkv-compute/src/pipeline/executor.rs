@@ -72,7 +72,12 @@ impl<'a> ReadExecutor<'a> {
         }
         let (LocalRead { id, read, txid }, state) = (&local, self.pipeline.session.get_state());
         self.sample_phase = (self.sample_phase + 1) % READS_PER_USAGE_SAMPLE;
-        let cost = if self.sample_phase == 0 { READS_PER_USAGE_SAMPLE } else { 0 };
+        let cost = match self.sample_phase {
+            // A few samples can raise a light tenant above the limit.
+            _ if self.admission.as_ref().is_some_and(LaneAdmission::has_limit) => 1,
+            0 => READS_PER_USAGE_SAMPLE,
+            _ => 0,
+        };
         if let Some(Err(error)) =
             self.admission.as_ref().map(|lane| lane.admit_request(read.tenant_hash, cost))
         {

@@ -76,6 +76,11 @@ impl Lane {
 }
 
 impl LaneAdmission<'_> {
+    /// Returns whether the tenants' usage decides which requests are refused.
+    pub fn has_limit(&self) -> bool {
+        self.limit != UsageLimit::NONE
+    }
+
     /// Admits a request of `cost`, in gets, from the tenant with `hash`.
     pub fn admit_request(&self, hash: TenantHash, cost: usize) -> Result<()> {
         self.node.admission.admit_request(hash, cost, self.limit)
