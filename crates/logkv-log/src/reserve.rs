@@ -86,8 +86,11 @@ async fn restore_reserve(bucket: &BucketClient, needs_free_space: bool) -> Resul
     };
     let uploads = stream::iter(missing_names).map(Ok);
     let outcome = uploads.try_for_each_concurrent(CONCURRENT_UPLOADS, create_object).await;
-    if needs_free_space || objects.len() > OBJECT_COUNT {
-        bucket.delete(&names[OBJECT_COUNT..]).await?;
+    if (needs_free_space || objects.len() > OBJECT_COUNT)
+        && let Err(error) = bucket.delete(&names[OBJECT_COUNT..]).await
+    {
+        // Failing deletions may have filled the bucket, and added capacity must still end the refusals.
+        tracing::warn!(%error, "cannot delete the second copy of the reserve");
     }
     outcome
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use logkv_log::state::SettingsChange;
 use logkv_protocol::ErrorCode;
+use logkv_storage::testing::Fault;
 
 use crate::support::{Store, Write, get_error_code, get_txid, sleep_ms, start_indexer};
 
@@ -38,4 +39,26 @@ async fn full_bucket_serves_latest_reads_and_accepts_writes_again_once_history_e
     sleep_ms(60_000).await;
     assert!(get_txid(write_large_value().await) > txid);
     assert!(!node.has_problem("the bucket is full").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn added_capacity_ends_the_refusal_of_writes_although_deletions_fail() {
+    let mut store = Store::new(1);
+    store.has_reserve = true;
+    let (active, standby, node) = store.start_cluster().await;
+    for sequencer in [&active, &standby] {
+        sequencer.bucket.set_faults(|request| (request.method == "DELETE").then_some(Fault::Fail));
+    }
+    store.get_client().create("filler", vec![0; 16 << 20].into()).await.unwrap();
+    sleep_ms(30_000).await;
+    store.objects.limit_to_current_size();
+    let write_key = || node.submit_write(&node.create_write("acme", "k"));
+    assert!(get_error_code(&write_key().await).is_some());
+
+    store.get_client().delete(&["filler".into()]).await.unwrap();
+    sleep_ms(120_000).await;
+    get_txid(write_key().await);
+    for sequencer in [&active, &standby] {
+        assert!(!sequencer.environment.list_problems().concat().contains("writes are refused"));
+    }
 }
