@@ -136,6 +136,10 @@ async fn generators_share_a_cluster_without_process_ids() {
     let repeated =
         ["bench", "--workload", &workload, "--cluster", &file, "--rendezvous=generators"];
     assert!(String::from_utf8_lossy(&run_logkv(&repeated).await.stderr).contains("an earlier run"));
+    let past_start = "--start-time=2001-01-01T00:00:00Z";
+    let late = run_logkv(&["bench", "--workload", &workload, "--cluster", &file, past_start]).await;
+    let text = String::from_utf8([late.stdout, late.stderr].concat()).unwrap();
+    assert!(!late.status.success() && text.contains("after --start-time"), "{text}");
 
     write_workload(
         &cluster.get_path(""),
