@@ -153,6 +153,15 @@ of the client. One run each, without a violation; each partition lasts 10 s. The
 - In the last case the second successor was active about 4.6 s after the fault. Its predecessor had meanwhile moved every shard to two nodes, and the backlog was throttled.
 - The old code was not run on this machine. The rows also differ by other changes to the nodes.
 
+## A larger side that no client reaches
+
+Counting nodes kept the epoch on a side without clients, so the store was unavailable until the partition healed. Now each node reports whether a client
+has reached it, and a holder yields if for 3 s only the standby's nodes have had one.
+
+Clients avoid the nodes that have no sequencer, so a standby without clients may still be reachable, and its nodes still count. The exception is a process
+that has yielded for this reason. It reports no nodes until a client returns, or its larger count would win the epoch back at once.
+The scenario `side_with_more_nodes_yields_once_if_no_client_reaches_it` requires one claim, and a write within 9 s of virtual time.
+
 ## Releasing the successor from the lease wait
 
 A planned handoff at multiple 1 stops gets for 0.64-0.74 s and writes for 0.73-0.92 s (four trials), and the p99 of the worst second is 1.0-2.1 s. One trial throttled 7,800 gets.
