@@ -124,7 +124,9 @@ impl Router {
         // When many requests are this late, they queue behind a backlog and mostly time out again.
         let max_age = self.config.timeout / 2;
         let is_late = retry_time - self.get_start(&request) >= max_age;
-        if !has_permit && (is_late || !self.retry_budget.lock().try_take_retry()) {
+        // Retrying the refusals of an overloaded node sustains the overload (journal/overload.md).
+        let is_overload = is_throttled && !error.uncached();
+        if !has_permit && (is_late || is_overload || !self.retry_budget.lock().try_take_retry()) {
             return request.report_failure(error, &self.budget);
         }
         let avoided = retry::is_node_failure(&error).then(|| node.clone());
