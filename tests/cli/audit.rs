@@ -73,8 +73,11 @@ async fn expired_transactions_are_skipped_only_on_request() {
     assert_eq!([&result["skipped_count"], &result["row_count"]], [1, 1]);
     let plain_lines = cli.run("history --json").parse_json_lines();
     cli.run("retention 2s --destroy-history").expect_success();
-    let old_read = format!("get a --as-of {first_txid}");
-    wait_until("the history expires", async || cli.run(&old_read).exit_code == Some(6)).await;
+    // Each node learns the floor by itself, and the audit may use any replica.
+    for url in cli.get_node_urls() {
+        let old_read = format!("get a --as-of {first_txid} --direct --endpoint {url}");
+        wait_until("the history expires", async || cli.run(&old_read).exit_code == Some(6)).await;
+    }
     for lines in [lines, plain_lines] {
         audit_lines(&cli, "", &lines).expect_failure(6, "--after");
     }
