@@ -85,3 +85,18 @@ as the index stall does. At a tenth of both, 72% of the flood was throttled, and
 
 When the bucket stand-in was starved of CPU, every request passed its hedge delay, each was sent up to four times, and the cluster did not recover for
 40 s. A process now hedges at most 8 operations at once: more slow requests than that mean saturation, not a slow replica of the bucket.
+
+## Retrying refusals sustains an overload
+
+With the retry budget, a slow host turned multiples of 1.5 to 2 into 62-85% success and latencies of 13 s, for the rest of a run. In the worst run the generator's threads were saturated and the nodes half idle.
+Two suspects were switched off in turn, at multiple 2.7 with 1.5 million keys, for 28 s. Each figure is one run on the same machine.
+
+| Refusals are retried | Reads are balanced | Gets that succeeded | Get p50 / p99, ms |
+|---|---|---|---|
+| From the budget | Yes | 89.5% | 606 / 11,141 |
+| From the budget | No | 99.8% | 119 / 6,554 |
+| **For 1,024 requests** | **Yes** | 96.7% | 90 / 1,032 |
+| For 1,024 requests | No | 97.9% | 24 / 995 |
+
+The two amplify each other. A retry costs the client a task, a timer and a batch of its own, and a read that leaves its replica probably misses the other's row cache. The Rust client
+now keeps the budget for `unavailable` and for refused misses. Balancing still lowers the goodput when every replica is overloaded, which is not fixed.
