@@ -77,3 +77,25 @@ new machine, in this order:
 | 7d08471 | 100% | 67, 354, 76 | |
 
 The host counted 1,004 s of CPU time for the second row, against 964 and 938 for 0.1.0. Near saturation, 4-7% more could explain the p99. A profile then found the allocator's purging ([memory-tier.md](memory-tier.md#the-cause-free-extents-never-merged)).
+
+## After the allocator's fix
+
+Multiple 1.5 for 120 s, alternating with release 0.1.0. The first machine was new and its host was busy at times. The second was warm, and its commit
+no longer [retries refusals](overload.md#retrying-refusals-sustains-an-overload).
+
+| Version | Runs that passed | Get p99, ms | Notes |
+|---|---|---|---|
+| 0.1.0 | 1 of 3 | 24, 2.8, 954 | 99.6% of the gets succeeded in the last |
+| f3467e9 | 0 of 3 | 582, 5.1, 11,600 | 85% in the last, which stopped early |
+| 0.1.0, second machine | 3 of 3 | 4.2, 3.1, 3.1 | |
+| cb3efa7 | 3 of 3 | 3.1, 3.1, 3.3 | |
+
+| On the second machine | 0.1.0 | cb3efa7 |
+|---|---|---|
+| Get p50; p99.9, ms | 1.6; 9-12 | 1.3; 16-23 |
+| Write p99, ms | 225-227 | 230-233 |
+| Delivery after the acknowledgement, p99, ms | 14.2-15.4 | 13.3-14.7 |
+| Replay, MiB/s | 170-174 | 331-362 |
+| CPU seconds of the host | 2,970-3,000 | 2,990-3,035 |
+
+Multiple 2 ran once for 130 s without a failure, with p99 latencies of 40 ms for gets and 416 ms for writes. The [shared cores](core-placement.md#priorities-on-the-shared-cores) limit it.
