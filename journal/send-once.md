@@ -88,3 +88,8 @@ A wrong guess: BBR lowers its window to 4 packets for 200 ms every 10 s, which l
 | The adaptive message interval | Deleted. It delayed every barrier by up to 100 ms at 500 nodes. Commits and writes are now spaced by 0.1 ms for each node, and barriers not at all: get p99 346 ms before, 118 ms after, both without horizons |
 | The log's rules for more than 48 nodes | Deleted. The feed's budget, heartbeats and silence timeouts follow one rule at every size |
 | Gateways, and waiting for a replica | Kept. With 500 nodes and clients that pick nodes at random, get p99 was 1.8 s with both and 11.5 s without, with 0.9% failures. At 25 nodes on each machine, both runs exceeded those machines' packet rates |
+
+## With balanced reads
+
+One run of 30 s on separate machines, at multiple 1 with 1 million keys and 14 generators, after [read balancing](read-balancing.md): every request succeeded. The get p50 and p99 were 6.6 and 33 ms,
+and those of writes 232 and 457 ms. It has no control figure and no repetition.
