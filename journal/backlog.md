@@ -70,3 +70,44 @@ Without load, the check costs time: in the simulator the slowest get of the firs
 | Both replicas of a shard killed; paused or cut off | 0.4-0.5; 1.2-2.0 |
 | A cold restart of every server, after 1 s | 2.8-3.0 |
 | A rolling restart of the nodes | 0.074 at most |
+
+## One pacer, newest first
+
+A node released an outage's reads as fast as its client took them. Nodes and the Rust client now share `BacklogPacer`, which releases requests at half of
+the rate at which they began.
+
+Both sequencers paused for 15 s, on one machine at multiple 1, with 3 nodes, 1 million keys and the profile `quick`. Each row is one run, without a violation.
+The first touch of memory took a quarter of the machine in the first new run and over a tenth in the second, and get p99 was 8-61 ms before the fault.
+
+| Version | Last failed get, write after the end | Latency of gets, writes back to that before the fault |
+|---|---|---|
+| Before ([above](#long-outages)) | Still 8% at the next fault | |
+| The pacer, oldest first (9931dfc) | 12.7 s, 7.2 s | 18 s, 15 s |
+| Newest first, and the changes below (488a3de) | None, 0.17 s | 11 s, 5 s |
+
+**The target for failures is met in that run, and normal latency after 5 s is missed.** The backlog adds half of the load for about 9 s, in which get p99
+was 100-360 ms from the fourth second on. Almost every get of the outage's first 11 s failed.
+
+The last row's changes were not measured separately. Their causes are inferred from the series and the code.
+
+| Wrong guess | What happened | Change |
+|---|---|---|
+| Oldest first fails the fewest requests | The backlog was served at its deadlines. New reads that a lagging replica had held for 1 s queued behind it, and took 15 s | Newest first, and those reads are not paced. A dense backlog now survives an outage of about 5.7 s instead of 8 s (computed) |
+| 1,024 waiting retries are few | Each waited about 10 ms, so a busy client retried most of what a node had held for 10 s | In both clients, a request holds its permit until it completes |
+| The oldest writes of a backlog commit in time | They expired during their commit, with an unknown outcome | Once sent, they have the client's deadline |
+
+## A cold restart still misses its target
+
+Every server restarted with an empty cache, in the same setup.
+
+| Version | Last failed get, write after the kill | Watch delivery normal after | Conditions |
+|---|---|---|---|
+| Shortly before 488a3de, 18 s after the pause above | 21 s, 21 s | Not within 24 s | Other tests shared the machine |
+| 488a3de | 9.0 s, 8.8 s | 17 s | First touches of memory took 28% of the machine |
+| The experiment below | 19 s, 19 s, the end of the run | Not within 19 s | Other tests took about 15% of the machine |
+
+In the second row, some gets took 12 to 15 s until 11 s after the kill. From the code: reads beyond the limit on tasks wait first in, first out, and those that
+waited for one shard run a few at a time. An experiment served both kinds as paced batches once their replica was warm. Its only run was disturbed and
+showed no gain, so it was not merged.
+
+Not measured under load after these changes: a shard that loses both replicas, a third of the nodes, the partitions, the rolling restart, the Python client and HTTP.

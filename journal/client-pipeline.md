@@ -24,3 +24,17 @@ With the generator short of CPU, the first version completed 18% of its requests
 
 Sending the newest request first would also keep the latency of the served ones low. It was not built, because a short backlog would then
 reverse a caller's writes; that is allowed, but surprising. The three fixes were made together and not timed separately.
+
+## The number of pipelines
+
+A client opened another pipeline when it was blocked, or received over 20 MB/s on each. Overload blocks it too, so loopback had been made a special case
+([peak-ablations.md](peak-ablations.md)). One rule replaces all three: a pipeline for each 32 KiB that pass in the shortest round trip, up to four. Overload
+raises neither quantity, and at a round trip of 2 ms the rule is about the former rate.
+
+Deleting the further pipelines was rejected, because one connection between machines can carry less than one tenant reads. The rule's own effect on CPU time and
+at multiple 2 was not measured. A cause of the collapse there was the retries of refusals ([overload.md](overload.md)).
+
+## A false `throttled`
+
+A tick refused every unsent request that had used half of its timeout, including a retry that had just been queued. An outage was then reported as `throttled`.
+The refusal now requires that the connection has been blocked for half of the timeout.

@@ -55,3 +55,8 @@ The fencing model now has 873,987 states, and that of the horizons 5,455,692.
 
 - Each takeover moved replicas if a shard was hot. The first pass computed the mean rate before it had adopted any replica, so every weight was 1.
 - `logkv handoff` returned before the old holder was a standby, so a second one was refused. It now waits up to 1 s for that.
+
+## A node's restart
+
+In one simulated rolling restart, a get took 112 ms. A pipeline stopped reading as soon as its node had left the topology, but ended only after its writes
+had committed, so a get that was sent in between waited for them. The node now serves for 300 ms more. The slowest gets of four seeds then took 5 to 38 ms.

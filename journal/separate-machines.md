@@ -147,3 +147,30 @@ their writes accepted: the sequencer sent 563 and 511 MB/s, commits took about a
 cheaper meanwhile, so the steps differ. 4, 8 and 16 nodes pass the last step, 700,000 gets/s each. Over equal steps, a node's process took 0.5-0.6 cores among 4 nodes,
 0.4-0.9 among 16 and 0.4-1.1 among 32, and received 1,600, 6,300 and 9,400 packets/s. The busiest of the 32 saturates its one thread while the least busy is at 40%. Generators
 used at most 3.0 of 4 cores. The placement does not weigh a node's speed.
+
+## Commit 54ec2a1 against release 0.1.0
+
+The peak mix at multiple 1 with 1 KiB values for 30 s: 14 nodes and 2 sequencers with 8 cores, 6 stripes, 13 or 14 generators, 1 million keys and `--tick 3ms`.
+The probe is the p99 of an echo over two hops, which was 10.5 ms on the idle machines. Under load, single nodes lost up to 2.5 cores to steal. Times are in ms.
+
+| Run, in order | Figures of | Success: gets, writes | Get p50 / p99 | Write p50 / p99 | Probe | Sequencer's bytes out per byte in |
+|---|---|---|---|---|---|---|
+| 54ec2a1 | All generators | 100%, 100% | 6.6 / 32.8 | 232 / 457 | 43 | 1.14 |
+| a88f8ca | One of 13 | 71.5%, 48.1% | 582 / 3,473 | 3,703 / 6,226 | 260 | 2.55 |
+| 54ec2a1 | | The load phase took 26 s, and missed the start time | | | | |
+| a88f8ca | One of 13 | 83.1%, 57.8% | 565 / 4,424 | 3,572 / 6,390 | 75 | 2.58 |
+| 54ec2a1 | One of 13 | 100%, 100% | 8.3 / 124 | 274 / 2,605 | Lost | 1.27 |
+| a88f8ca | One of 13 | 100%, 72.2% | 80 / 436 | 3,424 / 5,243 | Lost | 2.62 |
+
+The one generator is the first, which under a88f8ca has the whole largest tenant. So those rows are probably worse than that release's totals.
+
+**The limits of 30 ms for gets, 300 ms for writes and 330 ms for watch delivery (461) are missed.** The first run had no violation. Its get p99 was below the
+probe's, and 24-35 ms in 28 of 30 seconds. Its write p99 was below 300 ms in about half of the seconds. The cause of the slow writes was not found in either run.
+
+The load phase took 9 to 14 s in five other runs, against 2.5 s with 256 B values before. The new pacing of imports is a suspect.
+
+### What failed
+
+- Four runs with faults never started, because `--start-time` left too little time for the load phase. `--rendezvous` avoids that.
+- The reports of the later runs were not copied before the machines were released: eight faults, multiples 2 and 4, a hot tenant, and two more pairs of the runs above.
+  There are no client figures for them, and no verdict on violations. The run of 5 minutes, the sudden peak and read scaling were not run.
