@@ -39,7 +39,7 @@ const DELETION_BACKOFF: Backoff = Backoff::new(RETRY_DELAY, Duration::from_secs(
 /// What an indexer needs of the log.
 #[async_trait]
 pub trait IndexLog: Send + Sync {
-    /// Commits a manifest. After `unavailable` the outcome is unknown, and the call may be repeated.
+    /// Commits a manifest. See [`LogClient::commit_manifest`] for the errors.
     async fn commit_manifest(&self, commit: ManifestCommit) -> Result<()>;
     /// Returns the control state at one committed position.
     async fn get_control_state(&self) -> Result<ControlState>;
@@ -253,7 +253,12 @@ pub(crate) async fn commit_until_resolved(
 ) -> Result<()> {
     loop {
         match log.commit_manifest(commit.clone()).await {
-            Err(error) if error.get_code() == ErrorCode::Unavailable => {
+            Err(error)
+                if matches!(
+                    error.get_code(),
+                    ErrorCode::Unavailable | ErrorCode::OutcomeUnknown
+                ) =>
+            {
                 context.environment.sleep(POLL_INTERVAL).await
             }
             outcome => return outcome,

@@ -116,11 +116,7 @@ fn resend_state(shared: &LogClientState, sender: &Sender<NodeMessage>) {
         sender.send(&NodeMessage::Drain);
     }
     sender.send(&NodeMessage::Report(channel.report.clone()));
-    channel.calls.retain(|_, (_, reply)| !reply.is_closed());
-    channel
-        .calls
-        .iter()
-        .for_each(|(id, (call, _))| sender.send(&NodeMessage::Call(*id, call.clone())));
+    channel.calls.resend_calls(sender);
     channel.sender = Some(sender.clone());
     shared.resend_barriers(sender);
 }
@@ -152,7 +148,6 @@ async fn find_sequencer(
     loop {
         let lookup = async {
             shared.environment.sleep(delay).await;
-            shared.channel.lock().calls.retain(|_, (_, reply)| !reply.is_closed());
             EpochClaim::find_newest(&shared.bucket, claimed_epoch).await
         };
         tokio::select! {
@@ -298,9 +293,7 @@ async fn receive_messages(
                 );
             }
             SequencerMessage::Reply(id, reply) => {
-                if let Some((_, caller)) = shared.channel.lock().calls.remove(&id) {
-                    drop(caller.send(reply));
-                }
+                shared.channel.lock().calls.complete_call(id, reply)
             }
         }
     }

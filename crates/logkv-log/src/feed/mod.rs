@@ -6,6 +6,7 @@
 
 mod assembler;
 pub(crate) mod barriers;
+mod calls;
 mod control;
 mod durable_log;
 mod fallback;
@@ -25,12 +26,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use arc_swap::Guard;
-use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::v1::Status;
 use logkv_protocol::{Error, Result, Timestamp, Txid};
 use logkv_runtime::{Connection, Task, ThreadPool};
 use logkv_storage::BucketClient;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::watch;
 
 pub use self::latest_txid::{ClientClockReadings, LatestTxid};
 use self::state::LogClientState;
@@ -244,7 +244,8 @@ impl LogClient {
         channel.report = report;
     }
 
-    /// Commits a manifest. After `unavailable` the outcome is unknown, and the call may be repeated.
+    /// Commits a manifest. After `outcome_unknown` it may be committed, now or later. Any other error
+    /// means that this call has no effect, and says nothing of an earlier call.
     pub async fn commit_manifest(&self, commit: ManifestCommit) -> Result<()> {
         self.call_sequencer(Call::CommitManifest(commit), |_| Some(())).await
     }
@@ -295,21 +296,7 @@ impl LogClient {
         call: Call,
         unpack: impl FnOnce(Reply) -> Option<T>,
     ) -> Result<T> {
-        let (reply_sender, reply) = oneshot::channel();
-        {
-            let mut channel = self.shared.channel.lock();
-            channel.last_call_id += 1;
-            let id = channel.last_call_id;
-            channel
-                .sender
-                .iter()
-                .for_each(|sender| sender.send(&NodeMessage::Call(id, call.clone())));
-            channel.calls.insert(id, (call, reply_sender));
-        }
-        match self.shared.environment.timeout(AVAILABILITY_TIMEOUT, reply).await {
-            Ok(Ok(reply)) => unpack(reply?)
-                .ok_or_else(|| Error::unavailable("the sequencer sent a reply of another kind")),
-            _ => Err(self.shared.create_timeout_error()),
-        }
+        unpack(self.shared.send_call(call).await?)
+            .ok_or_else(|| Error::unavailable("the sequencer sent a reply of another kind"))
     }
 }

@@ -1,19 +1,19 @@
 //! What the tasks and connections of a [`super::LogClient`] share.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
-use logkv_protocol::{Error, Result, Txid};
+use logkv_protocol::{Error, Txid};
 use logkv_runtime::Environment;
 use logkv_storage::BucketClient;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{Notify, watch};
 
 use super::barriers::Barriers;
+use super::calls::PendingCalls;
 use super::durable_log::Fallback;
 use super::peer_routes::Peers;
 use super::received::ReceivedSlices;
@@ -21,7 +21,7 @@ use super::tenant_filter::TenantFilter;
 use crate::activity::ActivitySampler;
 use crate::format::{Epoch, StoreDescriptor};
 use crate::shard::NodeId;
-use crate::wire::{Call, ClusterView, Credentials, Head, NodeMessage, NodeReport, Reply, Sender};
+use crate::wire::{ClusterView, Credentials, Head, NodeMessage, NodeReport, Sender};
 
 /// The active sequencer.
 #[derive(Clone, Debug, PartialEq)]
@@ -34,9 +34,7 @@ pub(super) struct Link {
 pub(super) struct ControlChannel {
     /// Present while connected.
     pub sender: Option<Sender<NodeMessage>>,
-    /// The unanswered calls, which a new connection repeats.
-    pub calls: BTreeMap<u64, (Call, oneshot::Sender<Result<Reply>>)>,
-    pub last_call_id: u64,
+    pub calls: PendingCalls,
     pub report: NodeReport,
     pub is_draining: bool,
     /// See [`super::LogClient::get_log_damage`].

@@ -243,6 +243,13 @@ pub enum Call {
     Handoff(Epoch),
 }
 
+impl Call {
+    /// Returns whether the call changes the log or the active sequencer.
+    pub fn has_effect(&self) -> bool {
+        matches!(self, Self::CommitManifest(_) | Self::ChangeSettings(..) | Self::Handoff(_))
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
     Done,

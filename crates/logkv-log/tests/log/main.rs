@@ -14,6 +14,7 @@ mod placement;
 mod quotas;
 mod read_horizons;
 mod retention;
+mod settings;
 mod shared_writes;
 mod support;
 mod writes;

@@ -1,0 +1,85 @@
+//! Calls to the sequencer, which each new connection repeats until they are answered or abandoned.
+
+use std::collections::BTreeMap;
+
+use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
+use logkv_protocol::{Error, ErrorCode, Result};
+use tokio::sync::oneshot;
+
+use super::state::LogClientState;
+use crate::wire::{Call, NodeMessage, Reply, Sender};
+
+struct PendingCall {
+    call: Call,
+    reply_sender: Option<oneshot::Sender<Result<Reply>>>,
+    send_count: u32,
+}
+
+/// The calls whose callers still wait.
+#[derive(Default)]
+pub(super) struct PendingCalls {
+    calls: BTreeMap<u64, PendingCall>,
+    last_id: u64,
+}
+
+impl PendingCalls {
+    /// Sends every unanswered call on the new connection of `sender`.
+    pub fn resend_calls(&mut self, sender: &Sender<NodeMessage>) {
+        for (id, pending) in self.calls.iter_mut().filter(|(_, each)| each.reply_sender.is_some()) {
+            sender.send(&NodeMessage::Call(*id, pending.call.clone()));
+            pending.send_count += 1;
+        }
+    }
+
+    pub fn complete_call(&mut self, id: u64, reply: Result<Reply>) {
+        if let Some(sender) = self.calls.get_mut(&id).and_then(|call| call.reply_sender.take()) {
+            drop(sender.send(reply));
+        }
+    }
+}
+
+/// Withdraws a call when its caller is dropped.
+struct CallGuard<'a>(&'a LogClientState, u64);
+
+impl CallGuard<'_> {
+    /// Returns how often the call was sent. It is not sent again.
+    fn withdraw_call(&self) -> u32 {
+        self.0.channel.lock().calls.calls.remove(&self.1).map_or(0, |call| call.send_count)
+    }
+}
+
+impl Drop for CallGuard<'_> {
+    fn drop(&mut self) {
+        self.withdraw_call();
+    }
+}
+
+impl LogClientState {
+    /// Returns the sequencer's reply. The error of a call that has an effect is `outcome_unknown` unless
+    /// every copy that was sent has been refused.
+    pub async fn send_call(&self, call: Call) -> Result<Reply> {
+        let ((reply_sender, reply), has_effect) = (oneshot::channel(), call.has_effect());
+        let guard = {
+            let mut channel = self.channel.lock();
+            channel.calls.last_id += 1;
+            let (id, send_count) = (channel.calls.last_id, channel.sender.is_some().into());
+            if let Some(sender) = &channel.sender {
+                sender.send(&NodeMessage::Call(id, call.clone()));
+            }
+            let reply_sender = Some(reply_sender);
+            channel.calls.calls.insert(id, PendingCall { call, reply_sender, send_count });
+            CallGuard(self, id)
+        };
+        let (error, refusal_count) =
+            match self.environment.timeout(AVAILABILITY_TIMEOUT, reply).await {
+                Ok(Ok(Ok(reply))) => return Ok(reply),
+                Ok(Ok(Err(error))) => (error, 1),
+                _ => (self.create_timeout_error(), 0),
+            };
+        if has_effect && guard.withdraw_call() > refusal_count {
+            let message = format!("the call may have been applied: {}", error.message);
+            return Err(Error::new(ErrorCode::OutcomeUnknown, message));
+        }
+        Err(error)
+    }
+}
