@@ -37,10 +37,46 @@ async fn stored_fixture_of_every_version_opens_whole() {
 }
 
 #[test]
-fn checkpoint_of_format_1_keeps_its_bytes() {
-    let objects = Fixture::read_files(FormatVersion::V1).objects;
-    let (name, bytes) = objects.iter().find(|(_, bytes)| bytes.starts_with(b"LKCP")).unwrap();
-    assert_eq!(&Checkpoint::decode(name, bytes).unwrap().encode(), bytes);
+fn checkpoint_of_every_version_keeps_its_bytes() {
+    for version in (1..=FormatVersion::NEWEST.0).map(FormatVersion) {
+        let objects = Fixture::read_files(version).objects;
+        let (name, bytes) = objects.iter().find(|(_, bytes)| bytes.starts_with(b"LKCP")).unwrap();
+        assert_eq!(&Checkpoint::decode(name, bytes).unwrap().encode(), bytes, "format {version}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_of_every_earlier_version_keeps_it_and_opens_whole_after_its_upgrade() {
+    let newest = FormatVersion::NEWEST.0;
+    for version in 1..newest {
+        let Fixture { objects, expected } = Fixture::read_files(FormatVersion(version));
+        let cluster = Cluster::create(&objects, WALL_OFFSET_S).await;
+        let (sequencer, _) = cluster.start_sequencer("sequencer");
+        let (_node, admin) = cluster.start_ready_node().await;
+        let write_and_get_newest_version = async || {
+            let (tenant, mutations) = ("other".into(), vec![v1::Mutation::put("key", "")]);
+            let request = v1::TransactRequest { tenant, mutations, ..<_>::default() };
+            admin.transact(request).await.unwrap();
+            tokio::time::sleep(IDLE_DURATION).await;
+            let objects = cluster.read_objects().await;
+            let versions = objects.values().flat_map(|bytes| {
+                MAGICS.map(|magic| Some(bytes[find_envelope(bytes, magic)? + magic.len()]))
+            });
+            versions.flatten().max().map(u32::from)
+        };
+        assert_eq!(write_and_get_newest_version().await, Some(version));
+        let request = v1::UpgradeFormatRequest { format_version: newest };
+        admin.upgrade_format(request).await.unwrap();
+        assert_eq!(write_and_get_newest_version().await, Some(newest));
+        sequencer.kill_process();
+        let _successor = cluster.start_sequencer("successor");
+        let status = admin.get_status(v1::GetStatusRequest {}).await.unwrap();
+        assert_eq!(status.format_version, newest);
+        for tenant in TENANTS {
+            check_tenant(&admin, tenant, &expected).await;
+        }
+        assert_eq!(cluster.list_problems().await, [""; 0]);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -25,8 +25,10 @@ impl FormatVersion {
     pub const V1: Self = Self(1);
     /// The format of release 0.2.
     pub const V2: Self = Self(2);
+    /// The format of release 0.3.
+    pub const V3: Self = Self(3);
     /// The format of a new store.
-    pub const NEWEST: Self = Self::V2;
+    pub const NEWEST: Self = Self::V3;
 
     /// The seed makes the checksum cover the version.
     fn compute_checksum(self, body: &[u8]) -> u64 {

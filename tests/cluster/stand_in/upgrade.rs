@@ -1,4 +1,4 @@
-//! Replaces the processes of the previous release under load, in the order of `docs/operations.md`.
+//! Replaces the processes of an earlier release under load, in the order of `docs/operations.md`.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -133,17 +133,40 @@ impl Deployment {
     }
 }
 
-/// Returns the binaries of the previous release and of this tree.
-fn get_programs() -> [PathBuf; 2] {
-    let previous =
-        std::env::var_os("LOGKV_PREVIOUS_BINARY").expect("LOGKV_PREVIOUS_BINARY is unset");
-    [previous.into(), env!("CARGO_BIN_EXE_logkv").into()]
+/// Returns the binaries of the release that introduced `format_version`, and of this tree.
+fn get_programs(format_version: u32) -> [PathBuf; 2] {
+    let directory =
+        std::env::var_os("LOGKV_RELEASE_DIRECTORY").expect("LOGKV_RELEASE_DIRECTORY is unset");
+    let name = ["logkv-a88f8ca", "logkv-d08c5ed"][format_version as usize - 1];
+    [Path::new(&directory).join(name), env!("CARGO_BIN_EXE_logkv").into()]
 }
 
 #[tokio::test]
-#[ignore = "scripts/test-upgrade runs it with the previous release"]
-async fn upgrade_under_load_keeps_the_history_and_ends_with_the_new_format() {
-    let [previous, current] = get_programs();
+#[ignore = "scripts/test-upgrade runs it with the earlier releases"]
+async fn upgrade_of_release_0_1_under_load_keeps_the_history_and_ends_with_the_new_format() {
+    check_upgrade(1).await;
+}
+
+#[tokio::test]
+#[ignore = "scripts/test-upgrade runs it with the earlier releases"]
+async fn upgrade_of_release_0_2_under_load_keeps_the_history_and_ends_with_the_new_format() {
+    check_upgrade(2).await;
+}
+
+#[tokio::test]
+#[ignore = "scripts/test-upgrade runs it with the earlier releases"]
+async fn rollback_to_release_0_1_keeps_the_history_and_the_tokens() {
+    check_rollback(1).await;
+}
+
+#[tokio::test]
+#[ignore = "scripts/test-upgrade runs it with the earlier releases"]
+async fn rollback_to_release_0_2_keeps_the_history_and_the_tokens() {
+    check_rollback(2).await;
+}
+
+async fn check_upgrade(previous_format: u32) {
+    let [previous, current] = get_programs(previous_format);
     let mut deployment = Deployment::start(&previous).await;
     let mut workload = Workload::start(&deployment.cluster).await;
     let previous_token = deployment.create_token().await;
@@ -156,14 +179,14 @@ async fn upgrade_under_load_keeps_the_history_and_ends_with_the_new_format() {
     let (problems, cluster) = (deployment.get_status().await.problems, &deployment.cluster);
     assert!(problems.iter().any(|text| text.contains("an older release")), "{problems:?}");
     let url = format!("{}/v1/format", cluster.get_node(0).url);
-    let request = cluster.create_http_request(Method::PUT, &url).body(r#"{"format_version": 2}"#);
+    let request = cluster.create_http_request(Method::PUT, &url).body(r#"{"format_version": 3}"#);
     let response = request.send().await.unwrap().text().await.unwrap();
     assert!(response.contains("another release is still connecting"), "{response}");
 
     deployment.replace_other_nodes(&current).await;
-    assert_eq!(deployment.get_status().await.format_version, 1);
-    deployment.cluster.check_command(&["upgrade-format", "2"]).await;
-    assert_eq!(deployment.get_status().await.format_version, 2);
+    assert_eq!(deployment.get_status().await.format_version, previous_format);
+    deployment.cluster.check_command(&["upgrade-format", "3"]).await;
+    assert_eq!(deployment.get_status().await.format_version, 3);
     assert!(deployment.is_token_valid(&previous_token).await);
 
     // A process that is started by mistake refuses the store, and disturbs nothing.
@@ -171,7 +194,7 @@ async fn upgrade_under_load_keeps_the_history_and_ends_with_the_new_format() {
     deployment.standby.restart_process(&deployment.cluster, &previous).await;
     deployment.assert_stable_epoch(claim_count, &mut workload).await;
     deployment.standby.restart_process(&deployment.cluster, &previous).await;
-    deployment.standby.wait_for_output("format version is 2; this release reads 1").await;
+    deployment.standby.wait_for_output("format version is 3; this release reads 1").await;
     deployment.standby.restart_process(&deployment.cluster, &current).await;
 
     deployment.replace_active_sequencer(&current, &mut workload).await;
@@ -179,10 +202,8 @@ async fn upgrade_under_load_keeps_the_history_and_ends_with_the_new_format() {
     deployment.cluster.check_command(&["verify"]).await;
 }
 
-#[tokio::test]
-#[ignore = "scripts/test-upgrade runs it with the previous release"]
-async fn rollback_before_the_format_upgrade_keeps_the_history_and_the_tokens() {
-    let [previous, current] = get_programs();
+async fn check_rollback(previous_format: u32) {
+    let [previous, current] = get_programs(previous_format);
     let mut deployment = Deployment::start(&previous).await;
     let mut workload = Workload::start(&deployment.cluster).await;
     deployment.replace_all_processes(&current, &mut workload).await;

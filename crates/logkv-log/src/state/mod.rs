@@ -6,6 +6,7 @@
 mod clock;
 mod control;
 mod format_1;
+mod format_2;
 mod requests;
 mod settings;
 mod tail;
@@ -26,6 +27,7 @@ pub use self::clock::ClockRecord;
 pub(crate) use self::clock::IDLE_SEGMENT_INTERVAL;
 pub use self::control::{ControlRecord, ControlState};
 use self::format_1::Format1Checkpoint;
+use self::format_2::Format2Checkpoint;
 pub use self::requests::{RequestMatch, RequestTable};
 pub(crate) use self::settings::SettingsDiff;
 pub use self::settings::{SettingsChange, StoreSettings};
@@ -67,6 +69,7 @@ impl Stored for Checkpoint {
     fn encode_body(&self) -> Vec<u8> {
         match self.get_format_version() {
             FormatVersion::V1 => encode_postcard(&Format1Checkpoint::from(self.clone())),
+            FormatVersion::V2 => encode_postcard(&Format2Checkpoint::from(self.clone())),
             _ => encode_postcard(self),
         }
     }
@@ -74,6 +77,7 @@ impl Stored for Checkpoint {
     fn decode_body(version: FormatVersion, body: &[u8]) -> Result<Self, String> {
         let checkpoint: Self = match version {
             FormatVersion::V1 => decode_postcard::<Format1Checkpoint>(body)?.into(),
+            FormatVersion::V2 => decode_postcard::<Format2Checkpoint>(body)?.into(),
             _ => decode_postcard(body)?,
         };
         checkpoint.control.validate_shards()?;

@@ -19,7 +19,7 @@ impl ProtocolVersion {
     /// The protocol of release 0.1, whose processes name no version.
     pub const UNNAMED: Self = Self(1);
     /// The protocol of this release.
-    pub const CURRENT: Self = Self(2);
+    pub const CURRENT: Self = Self(3);
 
     /// Fails, with the upgrade order in its message, unless `self`, the version of `peer`, is current.
     pub fn require_current(self, peer: &str) -> Result<(), String> {

@@ -1,0 +1,18 @@
+# Format 3 and protocol 3
+
+## Problem
+
+Several bugs of release 0.2 in [bugs/](bugs) need other messages between the roles, and some need state that format 2 cannot hold.
+A version for each fix would have meant several upgrades, each with its own fixture and rollback.
+
+## Design
+
+All of them share one format and one protocol, by the rules of [format-evolution.md](format-evolution.md):
+
+- A fix that needs no stored state has none, so that it also protects a store that has not been upgraded.
+- A store keeps writing its format until `upgrade-format 3`. `Format1Checkpoint` and `Format2Checkpoint` hold the released layouts, and a
+  test encodes each fixture's checkpoint again to the same bytes.
+- Either earlier release upgrades directly. `scripts/test-upgrade` runs the upgrade and the rollback of both under load.
+- The public protobuf and JSON messages only gain optional fields.
+
+## What format 3 adds
