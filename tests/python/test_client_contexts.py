@@ -78,18 +78,19 @@ def report_error(call):
         call()
     except Exception as error:
         print(error)
-def generate_keys():  # It runs on the client's thread.
-    gc.collect()
-    yield "key"
-watch = client.watch()
+class Value(str):
+    def encode(self):  # It runs on the client's thread.
+        gc.collect()
+        return b""
+watch = client.watch("unchanged/")
 for finalize in (watch.close, other.close, lambda: client.get("key")):
     Cycle(finalize)
-    client.get_many(generate_keys())
+    client.put("key", Value())
 assert list(watch) == []
 report_error(lambda: other.get("key"))
 with lock:
     Cycle(lock.acquire)
-    report_error(lambda: client.get_many(generate_keys()))
+    report_error(lambda: client.put("key", Value()))
 client.get("key")
 """
     blocking_call, closed_client, stall = cluster.run_program(tenant, source)

@@ -250,7 +250,7 @@ class AsyncClient(AdminCalls):
             after=encode_point(after),
             through=encode_point(through),
         )
-        return await open_stream(generate_change_pages(self._router, request))
+        return await open_stream(generate_change_pages(self._router, request, after))
 
     async def watch(
         self, prefix: str | None = None, *, key: str | None = None, after: Point | None = None
@@ -262,7 +262,7 @@ class AsyncClient(AdminCalls):
         request = v1.WatchRequest(
             tenant=self.tenant, selector=encode_selector(prefix, key), after=encode_point(after)
         )
-        return await open_stream(generate_change_pages(self._router, request))
+        return await open_stream(generate_change_pages(self._router, request, after))
 
     async def snapshot_then_follow(
         self, prefix: str = ""

@@ -6,39 +6,19 @@ holds a lock that the loop or another caller needs, which rules out `concurrent.
 
 import _thread
 import asyncio
-import os
 import sys
 import threading
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
+from logkv._process import ProcessKey, get_process_key
+
 T = TypeVar("T")
 
 _STALL_CHECK_INTERVAL_S = 1.0
 
-_loops_by_process_id: dict[int, asyncio.AbstractEventLoop] = {}
+_loops_by_process: dict[ProcessKey, asyncio.AbstractEventLoop] = {}
 """A forked child keeps its parent's loop, whose finalizers would unregister the shared sockets."""
-
-
-class _EventLoop(asyncio.SelectorEventLoop):
-    def run_in_executor(
-        self, executor: object, function: Callable[..., T], *arguments: object
-    ) -> asyncio.Future[T]:
-        """Resolves host names without a thread pool, which refuses work once `__main__` ends."""
-        future: asyncio.Future[T] = self.create_future()
-
-        def complete_future(set_outcome: Callable[[Any], None], outcome: object) -> None:
-            if not future.cancelled():
-                set_outcome(outcome)
-
-        def run_function() -> None:
-            try:
-                self.call_soon_threadsafe(complete_future, future.set_result, function(*arguments))
-            except Exception as error:
-                self.call_soon_threadsafe(complete_future, future.set_exception, error)
-
-        _thread.start_new_thread(run_function, ())
-        return future
 
 
 def run_coroutine(create_coroutine: Callable[[], Coroutine[Any, Any, T]], timeout: float) -> T:
@@ -109,21 +89,21 @@ def _create_held_lock() -> _thread.LockType:
 
 
 def _get_loop() -> asyncio.AbstractEventLoop:
-    process_id = os.getpid()
-    if process_id not in _loops_by_process_id:
-        _start_loop(process_id)
-    return _loops_by_process_id[process_id]
+    process_key = get_process_key()
+    if process_key not in _loops_by_process:
+        _start_loop(process_key)
+    return _loops_by_process[process_key]
 
 
-def _start_loop(process_id: int) -> None:
+def _start_loop(process_key: ProcessKey) -> None:
     """Concurrent callers each start a thread, and all but one of the threads end at once."""
     completion = _create_held_lock()
     errors: list[OSError] = []
 
     def run_loop() -> None:
         try:
-            loop = _EventLoop()
-            is_first = _loops_by_process_id.setdefault(process_id, loop) is loop
+            loop = asyncio.SelectorEventLoop()
+            is_first = _loops_by_process.setdefault(process_key, loop) is loop
         except OSError as error:
             errors.append(error)
             return

@@ -7,7 +7,7 @@ from uuid import UUID
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
-from logkv._types import Commit
+from logkv._types import Commit, Point
 from logkv.v1 import logkv_pb2 as v1
 
 
@@ -15,8 +15,9 @@ class LogkvError(Exception):
     """The base class. `code` is the same in every interface."""
 
     code: ClassVar[str] = "unspecified"
-    resume_txid: int | None = None
-    """If the error ends a watch or a replay, the `after` that continues it."""
+    resume_txid: Point | None = None
+    """If the error ends a watch or a replay, the `after` that continues it: a txid, or the
+    caller's own `after` if the stream was refused at its start."""
 
 
 class InvalidArgumentError(LogkvError):

@@ -11,7 +11,7 @@ from logkv._errors import NODE_FAILURES, TRANSIENT_ERRORS, LogkvError
 from logkv._requests import execute_request
 from logkv._routing import Router, get_retry_delay
 from logkv._streams import Page
-from logkv._types import Difference, Transaction, decode_difference, decode_transaction
+from logkv._types import Difference, Point, Transaction, decode_difference, decode_transaction
 from logkv.v1 import logkv_pb2 as v1
 
 T = TypeVar("T")
@@ -66,13 +66,13 @@ async def _follow_cursors(
 
 
 async def generate_change_pages(
-    router: Router, request: v1.WatchRequest | v1.HistoryRequest
+    router: Router, request: v1.WatchRequest | v1.HistoryRequest, after: Point | None
 ) -> AsyncGenerator[Page[Transaction], None]:
     """Yields the batches of a watch or a replay, across connections.
 
     Each batch rewrites `request`, so that sending it again, to any node, continues after that
     batch. A watch that has started retries without limit. Anything else fails once it has made no
-    progress for the timeout.
+    progress for the timeout. `after` is the caller's form of `request.after`.
     """
     is_watch = isinstance(request, v1.WatchRequest)
     method = "Watch" if is_watch else "History"
@@ -96,7 +96,8 @@ async def generate_change_pages(
             if not isinstance(error, TRANSIENT_ERRORS) or time.monotonic() + delay >= deadline:
                 # A connection's error is shared by all its streams.
                 stream_error = type(error)(*error.args)
-                vars(stream_error).update(vars(error), resume_txid=resume_txid)
+                vars(stream_error).update(vars(error))
+                stream_error.resume_txid = after if resume_txid is None else resume_txid
                 raise stream_error from None
             retry_count += 1
             avoided_url = url if isinstance(error, NODE_FAILURES) else None

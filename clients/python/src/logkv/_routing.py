@@ -23,6 +23,7 @@ from logkv._errors import (
     UnauthenticatedError,
     UnavailableError,
 )
+from logkv._process import ProcessKey, get_process_key
 from logkv._retry_budget import RetryBudget
 from logkv._streams import schedule_callback
 from logkv.v1 import logkv_pb2 as v1
@@ -228,23 +229,23 @@ class Router:
 
 
 class RouterPool:
-    """A client's routers. Sockets belong to one event loop, so each loop has its own router."""
+    """A client's routers: one for each event loop and process, to which its sockets belong."""
 
     def __init__(self, config: Config) -> None:
         self._config = config
-        self._routers_by_loop: dict[asyncio.AbstractEventLoop, Router] = {}
+        self._routers_by_loop: dict[tuple[asyncio.AbstractEventLoop, ProcessKey], Router] = {}
         """Threads share it without a lock, so each access is one atomic operation."""
         self._is_closed = False
 
     def get_router(self) -> Router:
         """Returns the router of the running event loop."""
-        loop = asyncio.get_running_loop()
-        router = self._routers_by_loop.get(loop)
+        key = asyncio.get_running_loop(), get_process_key()
+        router = self._routers_by_loop.get(key)
         if router is None:
-            router = self._routers_by_loop[loop] = Router(self._config)
-            for other_loop in self._routers_by_loop.copy():
-                if other_loop.is_closed():
-                    self._routers_by_loop.pop(other_loop, None)
+            router = self._routers_by_loop[key] = Router(self._config)
+            for loop, process_key in self._routers_by_loop.copy():
+                if loop.is_closed():
+                    self._routers_by_loop.pop((loop, process_key), None)
         if self._is_closed:
             router.close()
         return router
@@ -252,6 +253,6 @@ class RouterPool:
     async def close(self) -> None:
         """Closes every router, and waits for that of the running event loop."""
         self._is_closed = True
-        for loop, router in self._routers_by_loop.copy().items():
+        for (loop, _), router in self._routers_by_loop.copy().items():
             schedule_callback(loop, router.close)
         await asyncio.gather(*self.get_router().close(), return_exceptions=True)

@@ -7,6 +7,9 @@ from collections.abc import AsyncGenerator, Callable, Iterable
 from dataclasses import dataclass
 from typing import Generic, Self, TypeVar
 
+from logkv._process import get_process_key
+from logkv._types import Transaction
+
 T = TypeVar("T")
 
 
@@ -24,12 +27,14 @@ class StreamBuffer(Generic[T]):
     def __init__(self, first_page: Page[T]) -> None:
         self.items = deque(first_page.items)
         self.has_more_pages = not first_page.is_last
-        self._previous_txid = self._page_txid = first_page.txid
+        self._txids = [first_page.txid]
+        """The stream's txid by the number of `items`. The last also holds for any higher number."""
 
     def add_page(self, page: Page[T]) -> None:
         """Requires that `items` is empty."""
         self.items.extend(page.items)
-        self._previous_txid, self._page_txid = self._page_txid, page.txid
+        item_txids = [item.txid for item in self.items if isinstance(item, Transaction)]
+        self._txids = [page.txid, *reversed(item_txids[:-1]), self._txids[0]]
         self.has_more_pages = not page.is_last
 
     def take_items(self) -> list[T]:
@@ -38,7 +43,7 @@ class StreamBuffer(Generic[T]):
         return items
 
     def get_txid(self) -> int:
-        return self._previous_txid if self.items else self._page_txid
+        return self._txids[min(len(self.items), len(self._txids) - 1)]
 
 
 class BaseStream(Generic[T]):
@@ -50,8 +55,8 @@ class BaseStream(Generic[T]):
     def txid(self) -> int:
         """The snapshot of a scan, or the newer snapshot of a diff.
 
-        For a watch or a replay, every transaction up to this txid has been returned. It advances
-        batch by batch, also when nothing matches. Pass it as `after` to continue.
+        For a watch or a replay, every transaction up to this txid has been returned, and no later
+        one. It advances also when nothing matches. Pass it as `after` to continue.
         """
         return self._buffer.get_txid()
 
@@ -67,7 +72,7 @@ class AsyncStream(BaseStream[T]):
     def __init__(self, first_page: Page[T], pages: AsyncGenerator[Page[T], None]) -> None:
         self._buffer = StreamBuffer(first_page)
         self._pages = pages
-        self._loop = asyncio.get_running_loop()
+        self._loop, self._process_key = asyncio.get_running_loop(), get_process_key()
         self._next_page: asyncio.Future[Page[T]] | None = None
         """Outlives a cancelled read, and stays set after a failure so that each read raises."""
 
@@ -111,7 +116,7 @@ class AsyncStream(BaseStream[T]):
     async def _fill_buffer(self, timeout: float | None) -> None:
         if self._buffer.items or self.is_finished:
             return
-        if asyncio.get_running_loop() is not self._loop:
+        if (asyncio.get_running_loop(), get_process_key()) != (self._loop, self._process_key):
             raise RuntimeError(
                 "the stream belongs to the event loop and the process that opened it; "
                 f"open another here, with its txid {self.txid} as after= or as_of="

@@ -3,7 +3,7 @@
 import copy
 import functools
 import os
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Mapping, Sequence
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from logkv._async_client import DEFAULT_TIMEOUT_S, AsyncClient
@@ -50,12 +50,26 @@ class Stream(BaseStream[T]):
         self.close()
 
 
+def _load_argument(argument: Any) -> Any:
+    """Runs a lazy collection on the caller's thread: it may block, or belong to that thread."""
+    if isinstance(argument, Mapping):
+        return dict(argument)
+    is_text = isinstance(argument, str | bytes | bytearray | memoryview)
+    return list(argument) if isinstance(argument, Iterable) and not is_text else argument
+
+
 def _wrap_call(
     method: Callable[Concatenate[AsyncClient, P], Coroutine[Any, Any, T]],
 ) -> Callable[Concatenate["Client", P], T]:
     @functools.wraps(method)
     def call_method(self: "Client", /, *arguments: P.args, **options: P.kwargs) -> T:
-        return run_coroutine(lambda: method(self._client, *arguments, **options), self._timeout)
+        call = functools.partial(
+            method,
+            self._client,
+            *map(_load_argument, arguments),
+            **{name: _load_argument(value) for name, value in options.items()},
+        )
+        return run_coroutine(call, self._timeout)
 
     return call_method
 

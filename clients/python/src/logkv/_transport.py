@@ -12,9 +12,11 @@ from grpclib.config import Configuration
 from grpclib.const import Cardinality, Status
 from grpclib.encoding.base import CodecBase, StatusDetailsCodecBase
 from grpclib.exceptions import GRPCError, StreamTerminatedError
+from grpclib.protocol import H2Protocol
 
 from logkv._config import Config
 from logkv._errors import LogkvError, TlsMismatchError, UnavailableError, decode_status
+from logkv._sockets import connect_socket
 from logkv._tls import describe_tls_mismatch
 from logkv.v1 import logkv_pb2 as v1
 
@@ -47,6 +49,17 @@ class _DetailsCodec(StatusDetailsCodecBase):
         return v1.StatusDetails.FromString(data)
 
 
+class _Channel(Channel):
+    async def _create_connection(self) -> H2Protocol:
+        _, protocol = await self._loop.create_connection(
+            self._protocol_factory,
+            sock=await connect_socket(self._host, self._port),
+            ssl=self._ssl,
+            server_hostname=self._host if self._ssl else None,
+        )
+        return protocol
+
+
 class Transport:
     """Connects to `url` at the first call, and never through a proxy."""
 
@@ -54,7 +67,7 @@ class Transport:
         self._url, self._url_parts = url, urlsplit(url)
         self._uses_tls = self._url_parts.scheme == "https"
         self._metadata = {"authorization": f"Bearer {config.token}"}
-        self._channel = Channel(
+        self._channel = _Channel(
             self._url_parts.hostname,
             self._url_parts.port,
             ssl=config.trust_store.load_context() if self._uses_tls else None,
@@ -102,8 +115,8 @@ class Transport:
     async def _is_tls_server(self) -> bool:
         """Returns whether the node answers plain text with a TLS alert, which grpclib discards."""
         try:
-            parts = self._url_parts
-            reader, writer = await asyncio.open_connection(parts.hostname, parts.port)
+            stream_socket = await connect_socket(self._channel._host, self._channel._port)
+            reader, writer = await asyncio.open_connection(sock=stream_socket)
             with contextlib.closing(writer):
                 writer.write(_HTTP2_PREFACE)
                 return await reader.read(len(_TLS_ALERT_PREFIX)) == _TLS_ALERT_PREFIX

@@ -1,0 +1,70 @@
+"""Resolves a host's name, and connects to one of its addresses."""
+
+import _thread
+import asyncio
+import contextlib
+import ipaddress
+import socket
+from collections.abc import Sequence
+from typing import Any, TypeAlias
+
+from logkv._process import create_socket
+from logkv._streams import schedule_callback
+
+_Address: TypeAlias = tuple[socket.AddressFamily, socket.SocketKind, int, str, Any]
+
+_NEXT_ADDRESS_DELAY_S = 0.25
+"""An address that is silent for this long does not keep the next from being tried (RFC 8305)."""
+
+
+async def connect_socket(host: str, port: int) -> socket.socket:
+    """Returns the first connection that an address of `host` accepts."""
+    addresses = list(await _resolve_host(host, port))
+    attempts: set[asyncio.Task[socket.socket]] = set()
+    try:
+        while True:
+            if addresses:
+                attempts.add(asyncio.create_task(_connect_address(addresses.pop(0))))
+            timeout = _NEXT_ADDRESS_DELAY_S if addresses else None
+            done, _ = await asyncio.wait(attempts, timeout=timeout, return_when="FIRST_COMPLETED")
+            for attempt in done:
+                attempts.remove(attempt)
+                if attempt.exception() is None or not (attempts or addresses):
+                    return attempt.result()
+    finally:
+        for attempt in attempts:
+            if not attempt.cancel() and attempt.exception() is None:
+                attempt.result().close()
+
+
+async def _connect_address(address: _Address) -> socket.socket:
+    family, *_, socket_address = address
+    with contextlib.ExitStack() as on_failure:
+        stream_socket = on_failure.enter_context(create_socket(family))
+        await asyncio.get_running_loop().sock_connect(stream_socket, socket_address)
+        on_failure.pop_all()
+    return stream_socket
+
+
+async def _resolve_host(host: str, port: int) -> Sequence[_Address]:
+    """Uses no thread pool, which refuses work once `__main__` ends, and hangs in a forked child."""
+    with contextlib.suppress(ValueError):
+        family = socket.AF_INET if ipaddress.ip_address(host).version == 4 else socket.AF_INET6
+        return [(family, socket.SOCK_STREAM, socket.IPPROTO_TCP, "", (host, port))]
+    loop = asyncio.get_running_loop()
+    completion: asyncio.Future[Sequence[_Address] | Exception] = loop.create_future()
+
+    def resolve_on_thread() -> None:
+        outcome: Sequence[_Address] | Exception
+        try:
+            outcome = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+        except Exception as error:
+            outcome = error
+        schedule_callback(
+            loop, lambda: None if completion.done() else completion.set_result(outcome)
+        )
+
+    _thread.start_new_thread(resolve_on_thread, ())
+    if isinstance(outcome := await completion, Exception):
+        raise outcome
+    return outcome
