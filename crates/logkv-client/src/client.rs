@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
-use logkv_protocol::{Error, RequestId, Result, v1};
+use logkv_protocol::{Error, RequestId, Result, StoreIdentity, v1};
 use logkv_runtime::{Environment, Task};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -51,6 +51,12 @@ impl Client {
     /// A write needs one only if the caller retries it after `outcome_unknown`.
     pub fn create_request_id(&self) -> RequestId {
         self.get_router().connector.clock.create_request_id()
+    }
+
+    /// Returns the store that has answered this client first, and that it stays on. `None` before the first
+    /// response, and with the nodes of release 0.2.
+    pub fn get_store_identity(&self) -> Option<&StoreIdentity> {
+        self.get_router().connector.store_identity.get()
     }
 
     /// Routes by `topology` from now on. With `is_direct`, nothing else replaces it.

@@ -7,9 +7,9 @@ use std::time::Duration;
 use logkv_index::IndexContext;
 use logkv_log::audit::RetainedLog;
 use logkv_log::feed::LogClient;
-use logkv_log::format::StoreDescriptor;
+use logkv_log::format::{StoreDescriptor, StoreLocation};
 use logkv_protocol::pipeline::compute_clock_id;
-use logkv_protocol::{Error, Result, Timestamp};
+use logkv_protocol::{Error, Result, StoreIdentity, Timestamp};
 use logkv_runtime::{BacklogPacer, Backoff, Connection, Environment, Task, ThreadPool};
 use logkv_storage::{BucketClient, BucketError, ObjectCache, Priority};
 use tokio::sync::Semaphore;
@@ -17,8 +17,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Session;
 use crate::access::{
-    Admission, RevocationLease, TokenAuthority, read_issuer_ids, run_admission_controller,
-    run_lease_renewal, validate_secret,
+    Admission, RevocationLease, TokenAuthority, run_admission_controller, run_lease_renewal,
+    validate_secret,
 };
 use crate::changes::ChangeResources;
 use crate::config::NodeConfig;
@@ -39,7 +39,7 @@ const DRAIN_DELAY: Duration = Duration::from_millis(300);
 
 /// A running compute node. Its tasks end when the last clone and the last [`Session`] are dropped.
 #[derive(Clone)]
-pub struct Node(Arc<RunningNode>);
+pub struct Node(Arc<RunningNode>, Arc<StoreIdentity>);
 
 impl Node {
     /// Starts a node, once a sequencer has created the store in `bucket`.
@@ -48,10 +48,10 @@ impl Node {
             .iterate_admin_tokens()
             .try_for_each(|token| validate_secret("admin_token", token))?;
         let environment = bucket.get_environment().clone();
-        let (store, issuer_ids) = wait_for_store(&bucket).await?;
+        let (store, location) = wait_for_store(&bucket).await?;
         config.cache.directory.push(format!("{:032x}", store.store_id));
         let cache = ObjectCache::open(bucket.clone(), config.cache.clone());
-        let tokens = TokenAuthority::new(&store, issuer_ids, &config);
+        let tokens = TokenAuthority::new(&store, location.list_issuer_ids(), &config);
         let retained_log =
             RetainedLog::new(bucket.with_priority(Priority::CatchUp), store.store_id);
         let routing = Routing::new(&environment, &config, &tokens)?;
@@ -85,7 +85,12 @@ impl Node {
                 .with_pool(ThreadPool::Stream)
                 .spawn_task(run_lease_renewal(state.clone(), retained_log)),
         ];
-        Ok(Self(Arc::new(RunningNode { state, _tasks })))
+        Ok(Self(Arc::new(RunningNode { state, _tasks }), location.compute_identity(&store).into()))
+    }
+
+    /// Returns what tells the node's store from other stores and from its copies.
+    pub fn get_store_identity(&self) -> &StoreIdentity {
+        &self.1
     }
 
     /// See [`LogClient::accept_peer`].
@@ -168,12 +173,18 @@ impl Node {
     }
 }
 
-/// Returns the descriptor and the issuer IDs of the store.
-async fn wait_for_store(bucket: &BucketClient) -> Result<(StoreDescriptor, Vec<String>)> {
+/// Returns the descriptor and the location of the store. Refuses an incomplete backup.
+async fn wait_for_store(bucket: &BucketClient) -> Result<(StoreDescriptor, StoreLocation)> {
     let mut backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
     loop {
-        let read =
-            async { Ok((StoreDescriptor::read(bucket).await?, read_issuer_ids(bucket).await?)) };
+        let read = async {
+            let store = StoreDescriptor::read(bucket).await?;
+            let (location, ()) = futures::try_join!(
+                StoreLocation::read(bucket),
+                StoreDescriptor::require_complete(bucket)
+            )?;
+            Ok((store, location))
+        };
         match read.await {
             Ok(store) => return Ok(store),
             Err(BucketError::NotFound(_)) => tracing::debug!("no sequencer has created the store"),

@@ -75,6 +75,7 @@ class Transport:
             status_details_codec=_DetailsCodec(),
             config=Configuration(http2_connection_window_size=_CONNECTION_WINDOW_BYTES),
         )
+        config.store_binding.bind_channel(self._channel)
         # grpclib omits the brackets of an IPv6 address, which makes `:authority` invalid.
         self._channel._authority = self._url_parts.netloc
 

@@ -4,7 +4,6 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
 use futures::future::BoxFuture;
-use http::header::AUTHORIZATION;
 use http::{Request, Response, Uri};
 use hyper::body::Incoming;
 use hyper::client::conn::http2::{Builder, SendRequest};
@@ -106,12 +105,12 @@ impl tower::Service<Request<Body>> for Channel {
         parts.scheme = Some(endpoint.scheme.clone());
         parts.authority = Some(endpoint.authority.clone());
         *request.uri_mut() = Uri::from_parts(parts).expect("a gRPC request has a path");
-        request.headers_mut().insert(AUTHORIZATION, connector.authorization.clone());
+        connector.add_headers(request.headers_mut());
         let shared = self.shared.clone();
         let response = self.sender.send_request(request);
         Box::pin(async move {
             let response = response.await.map_err(|error| shared.explain_error(error))?;
-            shared.connector.record_response(response.headers());
+            shared.connector.record_response(response.headers())?;
             Ok(response)
         })
     }

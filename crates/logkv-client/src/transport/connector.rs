@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use http::header::AUTHORIZATION;
 use http::{HeaderMap, HeaderValue};
 use logkv_protocol::limits::{BATCH_SIZE_BYTES, STREAM_WINDOW_BYTES};
-use logkv_protocol::{Error, Result};
+use logkv_protocol::{Error, Result, STORE_HEADER, StoreIdentity};
 use logkv_runtime::{Connection, Environment, is_tls_mismatch, start_tls};
 use parking_lot::Mutex;
 
@@ -26,7 +27,9 @@ pub(crate) struct Connector {
     pub environment: Environment,
     pub clock: ServerClock,
     pub sequencer_clock: SequencerClock,
-    pub(super) authorization: HeaderValue,
+    /// The store of the first response. Each later call names it, and a node of any other refuses that.
+    pub store_identity: OnceLock<StoreIdentity>,
+    authorization: HeaderValue,
     trust_store: TrustStore,
     /// The addresses of the configured endpoints that have had no TLS mismatch. `None` once
     /// a node has responded, which shows that the client's settings are right.
@@ -47,6 +50,7 @@ impl Connector {
             clock,
             sequencer_clock,
             environment,
+            store_identity: OnceLock::new(),
             authorization,
             trust_store,
             candidate_addresses,
@@ -96,9 +100,25 @@ impl Connector {
         })
     }
 
-    pub(super) fn record_response(&self, headers: &HeaderMap) {
+    /// Adds the token and the store's identity to the `headers` of a call.
+    pub(super) fn add_headers(&self, headers: &mut HeaderMap) {
+        headers.insert(AUTHORIZATION, self.authorization.clone());
+        if let Some(identity) = self.store_identity.get() {
+            headers.insert(STORE_HEADER, identity.0.parse().expect("it was a header's value"));
+        }
+    }
+
+    /// Fails if the call started before the first response, and has reached another store.
+    pub(super) fn record_response(&self, headers: &HeaderMap) -> Result<(), &'static str> {
+        if let Some(text) = headers.get(STORE_HEADER).and_then(|value| value.to_str().ok()) {
+            let actual = StoreIdentity(text.into());
+            if !self.store_identity.get_or_init(|| actual.clone()).is_same_store(&actual) {
+                return Err("the node belongs to another store than the first response");
+            }
+        }
         self.clock.observe_headers(headers);
         *self.candidate_addresses.lock() = None;
+        Ok(())
     }
 
     /// Returns the error of a TLS mismatch, which is `invalid_argument` if no retry can succeed.

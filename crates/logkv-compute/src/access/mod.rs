@@ -1,7 +1,6 @@
 //! Who may do what, and how much of it.
 
 mod admission;
-mod issuers;
 mod lease_renewal;
 mod overload;
 mod revocations;
@@ -10,7 +9,6 @@ pub(crate) mod tokens;
 mod usage;
 
 pub(crate) use self::admission::{Admission, WatchPermit, run_admission_controller};
-pub(crate) use self::issuers::read_issuer_ids;
 pub(crate) use self::lease_renewal::run_lease_renewal;
 pub(crate) use self::overload::OverloadDetector;
 pub(crate) use self::revocations::RevocationLease;

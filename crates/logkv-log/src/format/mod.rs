@@ -2,6 +2,7 @@
 
 mod builder;
 mod claim;
+mod location;
 mod names;
 mod position;
 mod probe;
@@ -11,6 +12,7 @@ mod store;
 pub use builder::PendingTransaction;
 pub(crate) use builder::{SegmentPlan, SummarizedTransaction, WriteSource};
 pub use claim::EpochClaim;
+pub use location::StoreLocation;
 pub use names::is_log_object;
 pub(crate) use names::{find_log_object, get_terminator_name};
 pub use position::{Epoch, Position};
@@ -18,6 +20,10 @@ pub use probe::{IGNORED_CONDITION_MESSAGE, has_atomic_create};
 pub use segment::{DirectoryEntry, RequestIdentity, SEAL, Segment, SegmentHeader, SegmentLink};
 pub use store::StoreDescriptor;
 
+/// Precedes the index in the name of a backup's marker. The marker 0 is the first object of a copy.
+pub const BACKUP_MARKER_PREFIX: &str = "backup-run-";
+/// The last object of a copy, which is created once that is verified.
+pub const BACKUP_COMPLETION_NAME: &str = "backup-complete";
 /// The prefix of epoch claims.
 pub const CLAIM_PREFIX: &str = "epochs/";
 /// The prefix of segments and seals.

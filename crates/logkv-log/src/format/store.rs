@@ -5,7 +5,10 @@ use logkv_storage::envelope::{FormatVersion, Stored};
 use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
 
-use super::{IGNORED_CONDITION_MESSAGE, find_log_object, has_atomic_create};
+use super::{
+    BACKUP_COMPLETION_NAME, BACKUP_MARKER_PREFIX, IGNORED_CONDITION_MESSAGE, find_log_object,
+    has_atomic_create,
+};
 
 /// The object `store`, which the first sequencer creates. It has no `Debug`, to keep it out of logs.
 #[derive(Clone, Serialize, Deserialize)]
@@ -45,16 +48,23 @@ impl StoreDescriptor {
     }
 
     /// Reads the descriptor, and creates the store if the bucket has no object of one. Refuses a bucket
-    /// without an atomic create.
+    /// without an atomic create, and an incomplete backup.
     pub async fn read_or_create(bucket: &BucketClient) -> Result<Self, BucketError> {
-        let (descriptor, is_atomic) = futures::join!(Self::read(bucket), has_atomic_create(bucket));
+        let (descriptor, completeness, is_atomic) = futures::join!(
+            Self::read(bucket),
+            Self::require_complete(bucket),
+            has_atomic_create(bucket)
+        );
         if !is_atomic? {
             return Err(BucketError::Refused(IGNORED_CONDITION_MESSAGE.into()));
         }
+        completeness?;
         if !matches!(descriptor, Err(BucketError::NotFound(_))) {
             return descriptor;
         }
-        let existing_name = find_log_object(bucket).await?;
+        let existing_names =
+            futures::try_join!(find_log_object(bucket), find_copied_object(bucket))?;
+        let existing_name = existing_names.0.or(existing_names.1);
         if existing_name.is_none() {
             let [store_id, secret @ ..] =
                 [(); 3].map(|()| bucket.get_environment().get_random_u128());
@@ -73,6 +83,19 @@ impl StoreDescriptor {
         }
     }
 
+    /// Fails if `bucket` holds a backup that is still being copied or verified.
+    pub async fn require_complete(bucket: &BucketClient) -> Result<(), BucketError> {
+        let marker_name = format!("{BACKUP_MARKER_PREFIX}0");
+        match futures::join!(bucket.head(&marker_name), bucket.head(BACKUP_COMPLETION_NAME)) {
+            (Err(BucketError::NotFound(_)), _) | (_, Ok(_)) => Ok(()),
+            (Ok(_), Err(BucketError::NotFound(_))) => Err(BucketError::Refused(format!(
+                "the root holds an incomplete backup, with {marker_name} and without \
+                 {BACKUP_COMPLETION_NAME}; repeat the `logkv backup` that writes to it"
+            ))),
+            (Err(error), _) | (_, Err(error)) => Err(error),
+        }
+    }
+
     /// Returns the key for one `purpose`, such as signing tokens.
     pub fn derive_key(&self, purpose: &str) -> [u8; 32] {
         blake3::derive_key(purpose, self.secret.map(u128::to_le_bytes).as_flattened())
@@ -82,4 +105,15 @@ impl StoreDescriptor {
     pub fn derive_location_key(&self, purpose: &str) -> [u8; 32] {
         blake3::keyed_hash(&self.derive_key(purpose), self.location.as_bytes()).into()
     }
+}
+
+/// Returns the name of a layer or of the marker of release 0.2, with which a copy may start.
+async fn find_copied_object(bucket: &BucketClient) -> Result<Option<String>, BucketError> {
+    let is_layer = |name: &str| name.ends_with(".keys");
+    let (index, snapshots, marker) = futures::try_join!(
+        bucket.find_first("index/", "", is_layer),
+        bucket.find_first("snapshots/", "", is_layer),
+        bucket.find_first("incomplete-backup", "", |name| !name.contains('/')),
+    )?;
+    Ok(index.or(snapshots).or(marker).map(|object| object.name))
 }

@@ -9,12 +9,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use http::Response;
+use http::{HeaderMap, Response};
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use logkv_protocol::limits::MAX_MESSAGE_BYTES;
 use logkv_protocol::v1::admin_server::{self, AdminServer};
 use logkv_protocol::v1::key_value_server::{self, KeyValueServer};
-use logkv_protocol::{Error, Result, v1};
+use logkv_protocol::{Error, ErrorCode, Result, STORE_HEADER, StoreIdentity, v1};
 use tonic::body::Body;
 use tonic::{Code, Status};
 use tonic_health::pb::health_server::{self, HealthServer};
@@ -130,6 +130,8 @@ impl Services {
         request: Request,
     ) -> Result<axum::response::Response> {
         let session = self.context.open_session(&request)?;
+        let identity = self.context.node.get_store_identity();
+        require_same_store(request.headers(), identity)?;
         reject_unsupported_headers(request.headers(), Resource::GrpcMethod)?;
         let memory = CallMemory::reserve(&session, "", &request)?;
         let request = request.map(|body| match operation {
@@ -141,7 +143,9 @@ impl Services {
             _ => meter_messages(body.map_err(Status::from), &memory),
         });
         let service = SessionService(session, memory.clone());
-        let response = self.dispatch_call(service, is_admin, operation, request).await?;
+        let mut response = self.dispatch_call(service, is_admin, operation, request).await?;
+        let identity = identity.0.parse().expect("an identity has hexadecimal digits and commas");
+        response.headers_mut().insert(STORE_HEADER, identity);
         Ok(memory.attach_to(response.map(axum::body::Body::new)))
     }
 
@@ -169,6 +173,17 @@ impl Services {
             _ => Ok(response),
         }
     }
+}
+
+/// Refuses a call whose client has used another store than `actual`.
+fn require_same_store(headers: &HeaderMap, actual: &StoreIdentity) -> Result<()> {
+    let Some(expected) = headers.get(STORE_HEADER) else { return Ok(()) };
+    if StoreIdentity(expected.to_str().unwrap_or_default().into()).is_same_store(actual) {
+        return Ok(());
+    }
+    let message = "the client has used another store, or another copy of this one; if this store \
+                   replaces that one, create a new client and discard the saved txids";
+    Err(Error::new(ErrorCode::Unauthenticated, message))
 }
 
 fn meter_messages(

@@ -13,6 +13,7 @@ mod operations;
 mod parsers;
 mod ranges;
 mod rest;
+mod store_identity;
 mod support;
 mod tls;
 mod tokens;
