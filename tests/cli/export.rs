@@ -163,3 +163,18 @@ async fn interrupted_export_is_not_continued_from_another_store() {
     other.run(&format!("{command} --restart")).expect_success();
     assert!(cli.read_file("out.jsonl") == other.read_text("export"));
 }
+
+#[tokio::test]
+async fn interrupted_export_is_not_continued_from_another_store_with_the_same_last_row() {
+    let (cli, other) = (Cli::start().await, Cli::start().await);
+    for (cli, value) in [(&cli, "staging"), (&other, "production")] {
+        // Each is one transaction, so both stores assign the same txids.
+        for first_index in (0..8000).step_by(500) {
+            cli.import_rows(create_rows(first_index..first_index + 500, &"v".repeat(300)));
+        }
+        cli.commit_write(&format!("put config {value}"));
+    }
+    interrupt_export(&cli, "export -o out.jsonl");
+    let command = format!("export -o {:?}", cli.get_path("out.jsonl"));
+    other.run(&command).expect_failure(1, "it was of another store");
+}

@@ -1,8 +1,8 @@
 //! `export`.
 //!
 //! An export reads one snapshot, or one txid range, in order. It resumes from a [`Position`], which
-//! names the last row that was saved. That row is read again and compared, so that a file is never
-//! continued from another store.
+//! names the last row that was saved. The store's identity and that row are compared, so that a file is
+//! never continued from another store or another copy.
 
 use std::io::IsTerminal;
 use std::path::PathBuf;
@@ -12,7 +12,7 @@ use clap::Args;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
-use logkv_protocol::{KeySelector, Txid, json, v1};
+use logkv_protocol::{KeySelector, StoreIdentity, Txid, json, v1};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -79,6 +79,7 @@ pub enum RowId {
 
 #[derive(Serialize, Deserialize)]
 struct Checkpoint {
+    store: Option<StoreIdentity>,
     start: ExportStart,
     selection: Selection,
     encoder: ManifestEncoder,
@@ -190,7 +191,12 @@ async fn verify_checkpoint(
     };
     let chunks: Vec<Chunk> = chunks.try_collect().await?;
     let mut positions = chunks.iter().filter_map(Chunk::get_position);
-    ensure!(positions.any(|position| position.line_hash == line_hash), "it was of another store");
+    let is_same_store = match (&checkpoint.store, connection.client.get_store_identity()) {
+        (Some(expected), Some(actual)) => expected.is_same_store(actual),
+        (expected, actual) => expected.is_none() && actual.is_none(),
+    };
+    let has_same_row = positions.any(|position| position.line_hash == line_hash);
+    ensure!(is_same_store && has_same_row, "it was of another store");
     Ok(())
 }
 
@@ -268,6 +274,7 @@ async fn copy_rows(
         });
         let text = encoder.encode_rows(start, &chunk.lines, chunk.row_count)?;
         let checkpoint = chunk.get_position().map(|position| Checkpoint {
+            store: connection.client.get_store_identity().cloned(),
             start: start.clone(),
             selection: selection.clone(),
             encoder,
