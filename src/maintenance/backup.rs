@@ -2,14 +2,14 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use clap::Args;
 use indicatif::{HumanBytes, HumanCount};
-use logkv_index::{back_up_store, verify_store};
-use logkv_storage::{BucketClient, CacheConfig};
+use logkv_index::{IndexConfig, IndexContext, back_up_store};
+use logkv_storage::{BucketClient, CacheConfig, ObjectCache};
 
 use super::location::open_destination;
-use super::{BUCKET_REQUESTS_PER_S, MaintenanceArguments, open_store};
+use super::{BUCKET_REQUESTS_PER_S, MEMORY_SIZE_BYTES, MaintenanceArguments};
 use crate::commands::{print_json, print_line, report_error};
 
 #[derive(Args)]
@@ -31,13 +31,11 @@ pub fn run_backup(BackupArguments { destination, source }: &BackupArguments) -> 
         let (bucket, _lock) = open_destination(destination).await?;
         let bucket = BucketClient::new(store.bucket.get_environment().clone(), bucket);
         bucket.set_request_budget(BUCKET_REQUESTS_PER_S);
-        let report = back_up_store(&store.bucket, &bucket, progress).await;
-        let report = report.with_context(|| format!("cannot copy the store to {destination}"))?;
         let cache = CacheConfig { directory: store.cache.directory.join("copy"), ..store.cache };
-        let problems =
-            verify_store(&open_store(bucket, cache).await?.context, progress).await?.problems;
-        ensure!(problems.is_empty(), "the copy is damaged: {}", problems.join("; "));
-        Ok(report)
+        let config = IndexConfig { memory_size_bytes: MEMORY_SIZE_BYTES, ..IndexConfig::default() };
+        let copy = IndexContext::new(bucket.clone(), ObjectCache::open(bucket, cache), config);
+        let report = back_up_store(&store.bucket, &copy, progress).await;
+        report.with_context(|| format!("cannot copy the store to {destination}"))
     });
     let outcome = outcome.and_then(|report| match source.json {
         true => print_json(&report),

@@ -1,8 +1,8 @@
 //! Copies a running store, as of one position of its log (journal/tenant-operations.md).
 //!
 //! Objects are immutable, but the cluster deletes them. So each *round* reads the newest state, and copies
-//! what that needs and the destination lacks. A round that finds nothing deleted is the last. The object
-//! `store` is copied after everything else, and no process opens a root without it.
+//! what that needs and the destination lacks. A round that finds nothing deleted is the last. No process
+//! opens the copy until it is verified; see [`super::backup_runs`].
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,8 +12,8 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::audit::RetainedLog;
 use logkv_log::format::{
-    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, CLAIM_PREFIX, Position, StoreDescriptor, TIME_INDEX_PREFIX,
-    is_log_object,
+    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, CLAIM_PREFIX, EpochClaim, Position, StoreDescriptor,
+    StoreLocation, TIME_INDEX_PREFIX, is_log_object,
 };
 use logkv_log::state::{Checkpoint, TimeChunk};
 use logkv_storage::envelope::Stored;
@@ -22,12 +22,12 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
-use super::Progress;
+use super::backup_runs::BackupRun;
+use super::{Progress, verify_store};
+use crate::IndexContext;
 use crate::manifest::{ClosedWindow, Manifest, RunMeta, WindowMeta};
 
 const MAX_ROUNDS: u64 = 50;
-/// Holds the store's ID while a backup is incomplete, so that only a backup of that store continues it.
-const MARKER_NAME: &str = "incomplete-backup";
 /// A copy takes one permit, and one more for each of these bytes.
 const BYTES_PER_PERMIT: u64 = 2 << 20;
 const PERMIT_COUNT: usize = 512;
@@ -59,53 +59,80 @@ struct Backup<'a> {
     progress: Progress<'a>,
 }
 
-/// Copies the store in `source` to `destination`, which is empty or holds an interrupted copy of it.
+/// Copies the store in `source` to the bucket of `copy`, which is empty or holds an incomplete copy of it, and
+/// verifies the copy.
 pub async fn back_up_store(
     source: &BucketClient,
-    destination: &BucketClient,
+    copy: &Arc<IndexContext>,
     progress: Progress<'_>,
 ) -> Result<BackupReport, BucketError> {
-    let store_id = StoreDescriptor::read(source).await?.store_id;
-    let is_resumed = claim_destination(destination, store_id).await?;
+    let (store, location, descriptor, ()) = futures::try_join!(
+        StoreDescriptor::read(source),
+        StoreLocation::read(source),
+        source.get(StoreDescriptor::OBJECT_NAME, 0),
+        StoreDescriptor::require_complete(source),
+    )?;
+    let destination = &copy.bucket;
+    let mut run =
+        BackupRun::start(destination, location.compute_identity(&store), descriptor).await?;
     let (copied_names, missing_names, report) = Default::default();
-    let permits = Semaphore::new(PERMIT_COUNT);
     let backup = Backup {
         source,
         destination,
-        is_resumed,
-        permits,
+        is_resumed: run.is_resumed(),
+        permits: Semaphore::new(PERMIT_COUNT),
         copied_names,
         missing_names,
         report,
         progress,
     };
-    let state = backup.run_rounds(&RetainedLog::new(source.clone(), store_id)).await?;
-    for prefix in [CHECKPOINT_PREFIX, BOUNDARY_PREFIX] {
-        destination
-            .create(&state.head.end.get_descending_name(prefix), state.encode().into())
-            .await?;
+    let log = RetainedLog::new(source.clone(), store.store_id);
+    loop {
+        let state = backup.run_rounds(&log, &mut run).await?;
+        if !run.confirm_ownership().await? {
+            continue;
+        }
+        replace_checkpoints(destination, &state).await?;
+        create_object(destination, StoreDescriptor::OBJECT_NAME, run.get_descriptor()).await?;
+        let verification = verify_copy(copy, &state, progress).await;
+        // The objects of a later run fail the verification.
+        if run.confirm_ownership().await? {
+            verification?;
+            let txid = state.head.last_txid.0;
+            if run.complete_copy(txid).await? {
+                return Ok(BackupReport { txid, ..backup.report.into_inner() });
+            }
+        }
     }
-    backup.copy_object(StoreDescriptor::OBJECT_NAME.into(), 0).await?;
-    destination.delete(&[MARKER_NAME.into()]).await?;
-    Ok(BackupReport { txid: state.head.last_txid.0, ..backup.report.into_inner() })
 }
 
-/// Returns whether `destination` holds an interrupted backup of this store.
-async fn claim_destination(
-    destination: &BucketClient,
-    store_id: u128,
-) -> Result<bool, BucketError> {
-    let find_object = |prefix| {
-        destination.find_first(prefix, "", |name| !name.is_empty() && !name.ends_with('/'))
-    };
-    let is_resumed = find_object(MARKER_NAME).await?.is_some();
-    let prefix = if is_resumed { StoreDescriptor::OBJECT_NAME } else { "" };
-    if let Some(object) = find_object(prefix).await? {
-        let message = format!("the destination holds {}; expected an empty root", object.name);
-        return Err(BucketError::Refused(message));
+/// Stores `state`, and deletes the checkpoints of earlier runs.
+async fn replace_checkpoints(bucket: &BucketClient, state: &Checkpoint) -> Result<(), BucketError> {
+    for prefix in [CHECKPOINT_PREFIX, BOUNDARY_PREFIX] {
+        let name = state.head.end.get_descending_name(prefix);
+        bucket.create(&name, state.encode().into()).await?;
+        let older = bucket.list_while(prefix, &name, |_| true).await?;
+        let names = older.into_iter().map(|object| object.name).filter(|name| is_log_object(name));
+        bucket.delete(&names.collect::<Vec<_>>()).await?;
     }
-    create_object(destination, MARKER_NAME, format!("{store_id:032x}").into()).await?;
-    Ok(is_resumed)
+    Ok(())
+}
+
+/// Fails unless the copy is intact, and its log ends exactly where that of `state` does.
+async fn verify_copy(
+    copy: &Arc<IndexContext>,
+    state: &Checkpoint,
+    progress: Progress<'_>,
+) -> Result<(), BucketError> {
+    let mut problems = verify_store(copy, progress).await?.problems;
+    if problems.is_empty() {
+        let actual = RetainedLog::open(copy.bucket.clone()).await?.read_state().await?.head;
+        if actual == state.head {
+            return Ok(());
+        }
+        problems.push(format!("its log ends at {actual:?}; expected {:?}", state.head));
+    }
+    Err(BucketError::Refused(format!("the copy is damaged: {}", problems.join("; "))))
 }
 
 async fn create_object(bucket: &BucketClient, name: &str, bytes: Bytes) -> Result<(), BucketError> {
@@ -119,13 +146,20 @@ async fn create_object(bucket: &BucketClient, name: &str, bytes: Bytes) -> Resul
 
 impl Backup<'_> {
     /// Returns the state whose objects are all in the destination.
-    async fn run_rounds(&self, log: &RetainedLog) -> Result<Checkpoint, BucketError> {
+    async fn run_rounds(
+        &self,
+        log: &RetainedLog,
+        run: &mut BackupRun<'_>,
+    ) -> Result<Checkpoint, BucketError> {
         let (mut known_state, mut copied_end, mut previous_names) =
             (None, Position::default(), BTreeSet::new());
         for round_count in 1..=MAX_ROUNDS {
             self.report.lock().round_count = round_count;
             // The sequencer may replace the checkpoint while it is being read.
             known_state = self.record_absence(log.update_state(known_state.take()).await)?;
+            if !run.confirm_ownership().await? {
+                continue;
+            }
             if let Some(state) = known_state.as_ref().map(|state| state.create_checkpoint()) {
                 // Manifests are deleted within seconds, so the log does not compete with them.
                 let names = state.control.shards.iter().flat_map(|shard| &shard.manifest_name);
@@ -202,8 +236,9 @@ impl Backup<'_> {
         copied_end: &mut Position,
     ) -> Result<(), BucketError> {
         let last_chunk_name = TimeChunk::get_object_name(state.head.commit_time);
+        let last_claim_name = EpochClaim::get_object_name(state.head.end.epoch);
         let (claims, chunks) = futures::try_join!(
-            self.source.list_while(CLAIM_PREFIX, "", |_| true),
+            self.source.list_while(CLAIM_PREFIX, "", |object| object.name <= last_claim_name),
             self.source.list_while(TIME_INDEX_PREFIX, "", |object| object.name <= last_chunk_name),
         )?;
         let objects = claims.iter().chain(&chunks).filter(|object| is_log_object(&object.name));

@@ -1,6 +1,7 @@
 //! Copying and verifying a store, and rebuilding its index. All work while the cluster is running.
 
 mod backup;
+mod backup_runs;
 mod digests;
 mod rebuild;
 mod verify;

@@ -1,5 +1,6 @@
 //! Tests of the index through its public interface.
 
+mod backups;
 mod cold_scans;
 mod cost;
 mod diffs;

@@ -1,0 +1,178 @@
+//! Interrupted and overlapping backups.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_index::{IndexContext, back_up_store, verify_store};
+use logkv_log::audit::RetainedLog;
+use logkv_log::format::StoreDescriptor;
+use logkv_runtime::Environment;
+use logkv_storage::testing::{Fault, TestBucket};
+use logkv_storage::{Bucket, BucketClient, BucketError, MemoryBucket, ObjectCache};
+use tempfile::TempDir;
+
+use crate::fixture::{Fixture, TENANT, create_put, create_small_config};
+use crate::support::node::create_cache_config;
+use crate::support::platform::run_on_virtual_time;
+
+struct Destination {
+    environment: Environment,
+    objects: Arc<MemoryBucket>,
+    directory: TempDir,
+}
+
+impl Destination {
+    fn new(environment: &Environment) -> Self {
+        let objects = Arc::new(MemoryBucket::new(environment.clone()));
+        Self { environment: environment.clone(), objects, directory: TempDir::new().unwrap() }
+    }
+
+    /// Each request with `method` and a name under `prefix` gets `fault`.
+    fn create_context(
+        &self,
+        rule: Option<(&'static str, &'static str, Fault)>,
+    ) -> Arc<IndexContext> {
+        let bucket = TestBucket::new(self.environment.clone(), self.objects.clone(), true);
+        bucket.set_faults(move |request| {
+            rule.filter(|(method, prefix, _)| request.matches(method, prefix)).map(|rule| rule.2)
+        });
+        let client = BucketClient::new(self.environment.clone(), Arc::new(bucket));
+        let directory = self.directory.path().join(self.environment.get_random_u64().to_string());
+        let cache = ObjectCache::open(client.clone(), create_cache_config(&directory, 1 << 30));
+        IndexContext::new(client, cache, create_small_config())
+    }
+
+    /// Returns the txid that the backup reports.
+    async fn run_backup(
+        &self,
+        source: Arc<dyn Bucket>,
+        rule: Option<(&'static str, &'static str, Fault)>,
+    ) -> Result<u64, BucketError> {
+        let source = BucketClient::new(self.environment.clone(), source);
+        let context = self.create_context(rule);
+        Ok(back_up_store(&source, &context, &|_, _, _| {}).await?.txid)
+    }
+
+    fn get_client(&self) -> BucketClient {
+        BucketClient::new(self.environment.clone(), self.objects.clone())
+    }
+
+    async fn assert_intact(&self, expected_txid: u64) {
+        StoreDescriptor::read_or_create(&self.get_client()).await.unwrap();
+        let report = verify_store(&self.create_context(None), &|_, _, _| {}).await.unwrap();
+        assert_eq!(report.problems, Vec::<String>::new());
+        let state = RetainedLog::open(self.get_client()).await.unwrap().read_state().await;
+        assert_eq!(state.unwrap().head.last_txid.0, expected_txid);
+    }
+}
+
+async fn write_keys(fixture: &Fixture, key_count: usize) -> u64 {
+    for index in 0..key_count {
+        fixture.store.commit_writes(&[create_put(TENANT, index.to_string(), "value")]);
+    }
+    fixture.wait_until_indexed().await;
+    fixture.store.get_head_txid().0
+}
+
+#[test]
+fn backup_that_fails_in_any_phase_does_not_open_until_it_is_continued() {
+    run_on_virtual_time(1, async |environment| {
+        let fixture = Fixture::start(&environment, create_small_config()).await;
+        write_keys(&fixture, 5).await;
+        for (method, prefix) in [
+            ("PUT", "index/"),
+            ("PUT", "epochs/"),
+            ("PUT", "log/"),
+            ("PUT", "store"),
+            ("GET", "log/"),
+            ("PUT", "backup-run-1"),
+        ] {
+            let (copy, source) = (Destination::new(&environment), &fixture.store.objects);
+            copy.run_backup(source.clone(), Some((method, prefix, Fault::Fail))).await.unwrap_err();
+            let outcome = StoreDescriptor::read_or_create(&copy.get_client()).await;
+            let error = outcome.err().unwrap_or_else(|| panic!("opened after {method} {prefix}"));
+            assert!(error.to_string().contains("incomplete backup"), "{error}");
+            let restored = Destination::new(&environment);
+            restored.run_backup(copy.objects.clone(), None).await.unwrap_err();
+            let txid = write_keys(&fixture, 1).await;
+            assert_eq!(copy.run_backup(source.clone(), None).await, Ok(txid));
+            copy.assert_intact(txid).await;
+        }
+    });
+}
+
+#[test]
+fn no_store_is_created_over_layers() {
+    run_on_virtual_time(1, async |environment| {
+        let fixture = Fixture::start(&environment, create_small_config()).await;
+        write_keys(&fixture, 5).await;
+        let copy = Destination::new(&environment);
+        for name in fixture.store.list_names("index/").await {
+            let bytes = fixture.store.objects.get(&name, None).await.unwrap();
+            copy.objects.create(&name, bytes).await.unwrap();
+        }
+        let error = StoreDescriptor::read_or_create(&copy.get_client()).await.err().unwrap();
+        assert!(error.to_string().contains("is missing, but index/"), "{error}");
+    });
+}
+
+#[test]
+fn interrupted_restore_is_not_continued_from_another_backup() {
+    run_on_virtual_time(1, async |environment| {
+        let fixture = Fixture::start(&environment, create_small_config()).await;
+        let [older, newer, restored] = [(); 3].map(|()| Destination::new(&environment));
+        for backup in [&older, &newer] {
+            write_keys(&fixture, 5).await;
+            backup.run_backup(fixture.store.objects.clone(), None).await.unwrap();
+        }
+        let rule = Some(("PUT", "checkpoints/state/", Fault::Fail));
+        restored.run_backup(newer.objects.clone(), rule).await.unwrap_err();
+        let error = restored.run_backup(older.objects.clone(), None).await.unwrap_err();
+        assert!(error.to_string().contains("of another copy"), "{error}");
+        assert_eq!(restored.run_backup(newer.objects.clone(), None).await, Ok(10));
+        restored.assert_intact(10).await;
+    });
+}
+
+#[test]
+fn backup_of_a_source_that_was_rolled_back_does_not_verify_later_segments() {
+    run_on_virtual_time(1, async |environment| {
+        let fixture = Fixture::start(&environment, create_small_config()).await;
+        write_keys(&fixture, 5).await;
+        let (copy, source) = (Destination::new(&environment), &fixture.store.objects);
+        fixture.store.commit_writes(&[create_put(TENANT, "lost", "value")]);
+        let last_name = fixture.store.list_names("log/").await.pop().unwrap();
+        let rule = Some(("PUT", "checkpoints/state/", Fault::Fail));
+        drop(fixture.indexer);
+        copy.run_backup(source.clone(), rule).await.unwrap_err();
+        source.delete(&[last_name]).await.unwrap();
+        let error = copy.run_backup(source.clone(), None).await.unwrap_err();
+        assert!(error.to_string().contains("its log ends at"), "{error}");
+    });
+}
+
+#[test]
+fn overlapping_backups_leave_exactly_the_txid_that_one_of_them_reports() {
+    let rules = ["index/", "epochs/", "log/", "checkpoints/state/", "store", "backup-"]
+        .map(|prefix| Some(("PUT", prefix, Fault::Delay(Duration::from_secs(3)))));
+    for seed in 0..72 {
+        run_on_virtual_time(seed as u64, async |environment| {
+            let fixture = Fixture::start(&environment, create_small_config()).await;
+            write_keys(&fixture, 5).await;
+            let (copy, source) = (Destination::new(&environment), &fixture.store.objects);
+            let run_second = async {
+                environment
+                    .sleep(Duration::from_secs(6).mul_f64(environment.get_random_fraction()))
+                    .await;
+                fixture.store.commit_writes(&[create_put(TENANT, "later", "value")]);
+                copy.run_backup(source.clone(), rules[seed / 6 % 6]).await
+            };
+            let first = copy.run_backup(source.clone(), rules[seed % 6]);
+            let outcomes: [_; 2] = futures::join!(first, run_second).into();
+            let txids: Vec<_> = outcomes.iter().flatten().collect();
+            assert_eq!(txids.len(), 1, "seed {seed}: {outcomes:?}");
+            environment.sleep(Duration::from_secs(10)).await;
+            copy.assert_intact(*txids[0]).await;
+        });
+    }
+}
