@@ -9,7 +9,7 @@ use clap::Args;
 use logkv_bucket::{BucketConfig, BucketServer, Profile};
 use logkv_protocol::cluster_file::{CLUSTER_FILE_NAME, ClusterFile};
 use logkv_storage::{Bucket, S3Bucket};
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -46,9 +46,11 @@ pub struct LocationArguments {
 }
 
 impl LocationArguments {
-    /// Returns the bucket, and the lock that keeps a stopped cluster from starting meanwhile.
+    /// Returns the bucket, and the lock that keeps a stopped cluster from starting meanwhile. It is
+    /// shared, because other commands take an exclusive one for a running cluster.
     pub async fn open_bucket(&self) -> Result<(Arc<dyn Bucket>, Option<File>)> {
         if let (Some(url), None) = (&self.bucket_url, &self.data_dir) {
+            require_endpoint_of_bucket(url)?;
             return Ok((self.stripes.open_bucket(url, &Handle::current())?, None));
         }
         let path = self
@@ -66,7 +68,7 @@ impl LocationArguments {
             directory.display()
         );
         refuse_stripes(&self.stripes)?;
-        let lock = logkv_bucket::lock_directory(directory)?;
+        let lock = logkv_bucket::lock_directory_shared(directory)?;
         Ok((start_stand_in(&directory.join("bucket")).await?, Some(lock)))
     }
 }
@@ -74,13 +76,39 @@ impl LocationArguments {
 /// Opens the root of a backup, which is a URL or else a data directory, and the latter's lock.
 pub async fn open_destination(destination: &str) -> Result<(Arc<dyn Bucket>, Option<File>)> {
     if destination.contains("://") {
+        require_endpoint_of_bucket(destination)?;
         let bucket = S3Bucket::new(destination, AmazonS3Builder::from_env(), Handle::current())?;
         return Ok((Arc::new(bucket), None));
     }
     let directory = Path::new(destination);
     std::fs::create_dir_all(directory).with_context(|| format!("cannot create {destination}"))?;
-    let lock = logkv_bucket::lock_directory(directory)?;
+    let lock = logkv_bucket::lock_directory_shared(directory)?;
     Ok((start_stand_in(&directory.join("bucket")).await?, Some(lock)))
+}
+
+/// With virtual-hosted requests, a configured endpoint selects the bucket, and the one in `url` is ignored.
+fn require_endpoint_of_bucket(url: &str) -> Result<()> {
+    let builder = AmazonS3Builder::from_env();
+    let get_value = |key| builder.get_config_value(&key).map(|value| value.to_ascii_lowercase());
+    let is_virtual_hosted = get_value(AmazonS3ConfigKey::VirtualHostedStyleRequest)
+        .is_some_and(|value| ["1", "true", "on", "yes", "y"].contains(&&*value));
+    let endpoint =
+        get_value(AmazonS3ConfigKey::S3Endpoint).or(get_value(AmazonS3ConfigKey::Endpoint));
+    let Some(endpoint) = endpoint.filter(|_| is_virtual_hosted) else { return Ok(()) };
+    let bucket_name = url.trim().split('/').nth(2).unwrap_or_default().to_ascii_lowercase();
+    let location = endpoint.split_once("://").map_or(&*endpoint, |(_, location)| location);
+    let names_bucket = match location.trim_end_matches('/').rsplit_once('/') {
+        Some((_, last_segment)) => last_segment == bucket_name,
+        None => location
+            .strip_prefix(&bucket_name)
+            .is_some_and(|rest| rest.is_empty() || rest.starts_with(['.', ':', '/'])),
+    };
+    let message = format!(
+        "AWS_VIRTUAL_HOSTED_STYLE_REQUEST is set, so the endpoint {endpoint} selects the bucket, and it \
+         is not that of {url}; use path-style requests, or copy to another bucket through a directory"
+    );
+    ensure!(names_bucket, logkv_protocol::Error::invalid_argument(message));
+    Ok(())
 }
 
 /// Returns the bucket that the file at `path` names, unless there is no file or its stand-in is stopped.
@@ -92,6 +120,7 @@ fn connect_to_cluster(path: &Path, stripes: &StripeArguments) -> Result<Option<A
     let bucket = file.bucket.with_context(|| format!("{} has no bucket", path.display()))?;
     let url = &bucket.process.url;
     if url.is_empty() {
+        require_endpoint_of_bucket(&bucket.store_url)?;
         return Ok(Some(stripes.open_bucket(&bucket.store_url, &Handle::current())?));
     }
     refuse_stripes(stripes)?;

@@ -29,7 +29,7 @@ pub use faults::{Fault, FaultAction, Method};
 pub use profile::Profile;
 pub use server::{BucketConfig, BucketServer};
 pub use statistics::{Counters, Statistics};
-pub use store::lock_directory;
+pub use store::{lock_directory, lock_directory_shared};
 
 #[cfg(test)]
 mod profile_tests;

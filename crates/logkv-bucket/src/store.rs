@@ -289,9 +289,21 @@ impl Store {
 /// Takes an exclusive lock on `directory`, which lasts until the returned file is closed. Waits
 /// briefly, because a killed process holds its lock until it has released its memory.
 pub fn lock_directory(directory: &Path) -> io::Result<File> {
+    acquire_lock(directory, File::try_lock)
+}
+
+/// Like [`lock_directory`], but the lock is shared: it excludes only an exclusive one.
+pub fn lock_directory_shared(directory: &Path) -> io::Result<File> {
+    acquire_lock(directory, File::try_lock_shared)
+}
+
+fn acquire_lock(
+    directory: &Path,
+    try_lock: fn(&File) -> Result<(), TryLockError>,
+) -> io::Result<File> {
     let file = File::create(directory.join("lock"))?;
     for _ in 0..LOCK_ATTEMPT_COUNT {
-        match file.try_lock() {
+        match try_lock(&file) {
             Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_RETRY_DELAY),
             result => return result.map(|()| file).map_err(io::Error::from),
         }

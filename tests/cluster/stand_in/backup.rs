@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::support::{Cluster, read_history, read_snapshot, wait_until};
+use crate::support::{Cluster, Process, read_history, read_snapshot, wait_until};
 
 async fn run_backup(cluster: &Cluster, arguments: &[&str]) -> Value {
     let output = cluster.check_command(&[&["backup", "--json"], arguments].concat()).await;
@@ -82,4 +82,40 @@ async fn interrupted_backup_is_no_store_until_it_is_continued_and_a_complete_one
         .await;
     cluster.delete_objects("index").await;
     cluster.assert_failure(&mut cluster.create_command(&["backup", "third"]), ".manifest").await;
+}
+
+#[tokio::test]
+async fn backup_refuses_a_virtual_hosted_endpoint_of_another_bucket() {
+    let cluster = Cluster::start(&[]).await;
+    let bucket = cluster.read_description().bucket;
+    // The path selects the bucket, as a host name would.
+    let endpoint = format!("{}/logkv", bucket.url.unwrap());
+    let create_command = |destination| {
+        let mut command = cluster.create_command(&["backup", destination]);
+        command.envs(&bucket.environment).env("AWS_ENDPOINT_URL", &endpoint);
+        command.env("AWS_VIRTUAL_HOSTED_STYLE_REQUEST", "true");
+        command
+    };
+    cluster.assert_failure(&mut create_command("s3://backups/monday"), "selects the bucket").await;
+    assert!(!cluster.get_path("bucket/objects/monday").exists());
+    let mut backup =
+        Process::start(&mut create_command("s3://logkv/monday"), &cluster.get_path("output"));
+    assert!(backup.wait_for_exit().await.success(), "{}", backup.read_output());
+    assert!(cluster.get_path("bucket/objects/monday").exists());
+}
+
+#[tokio::test]
+async fn cluster_counts_as_stopped_while_a_command_reads_its_directory() {
+    let (mut cluster, destination) = tokio::join!(Cluster::start(&[]), Cluster::start(&[]));
+    cluster.stop_processes().await;
+    let bucket = destination.read_description().bucket;
+    // The backup cannot end, so it holds the lock of the stopped cluster's directory.
+    let fault =
+        json!({"method": "PUT", "prefix": "copy/log/", "action": "delay", "delay_ms": 600_000});
+    destination.set_faults(json!([fault])).await;
+    let mut command = cluster.create_command(&["backup", "s3://logkv/copy", "--data-dir=."]);
+    let _backup = Process::start(command.envs(&bucket.environment), &cluster.get_path("output"));
+    let marker_path = destination.get_path("bucket/objects/copy/backup-run-0.object");
+    wait_until("the backup has started", async || marker_path.exists()).await;
+    cluster.assert_failure(&mut cluster.create_command(&["get", "key"]), "is not running").await;
 }
