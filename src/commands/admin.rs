@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use indicatif::HumanBytes;
 use logkv_protocol::limits::MAX_PAGE_ROWS;
-use logkv_protocol::{Error, v1};
+use logkv_protocol::{Error, ErrorCode, v1};
 use serde_json::json;
 
 use super::connection::{Connection, TENANT_VARIABLE};
@@ -131,22 +131,43 @@ async fn print_tenants(connection: &Connection) -> Result<()> {
     print_table([headings.map(String::from).collect()].into_iter().chain(rows))
 }
 
-/// The call replaces all three limits, so those that are not given are read first.
+/// Converts the error of a read that follows a successful change, so that it does not mean "not applied".
+pub fn convert_error_after_change(error: Error) -> Error {
+    let message = format!("the change was applied, but its result is unreadable: {error}");
+    Error::new(ErrorCode::OutcomeUnknown, message)
+}
+
 async fn update_limits(connection: &Connection, arguments: LimitArguments) -> Result<()> {
     let tenant = arguments.name.or(arguments.tenant).ok_or_else(|| {
         Error::invalid_argument("the tenant is missing; give NAME or --tenant NAME")
     })?;
-    let request = v1::GetTenantLimitsRequest { tenant: tenant.clone() };
-    let current = connection.client.get_tenant_limits(request).await?;
-    let changes = [arguments.writes_per_s, arguments.reads_per_s, arguments.watch_count];
-    let limits = v1::TenantLimits {
-        writes_per_s: arguments.writes_per_s.map_or(current.writes_per_s, |limit| limit.0),
-        reads_per_s: arguments.reads_per_s.map_or(current.reads_per_s, |limit| limit.0),
-        watch_count: arguments.watch_count.map_or(current.watch_count, |limit| limit.0),
+    let LimitArguments { writes_per_s, reads_per_s, watch_count, .. } = arguments;
+    let changes = [
+        ("writes_per_s", writes_per_s),
+        ("reads_per_s", reads_per_s),
+        ("watch_count", watch_count),
+    ];
+    let limit_names: Vec<_> =
+        changes.iter().filter_map(|(name, limit)| limit.map(|_| name.to_string())).collect();
+    let read_limits = || {
+        connection.client.get_tenant_limits(v1::GetTenantLimitsRequest { tenant: tenant.clone() })
     };
-    if changes.iter().any(Option::is_some) {
-        let request = v1::SetTenantLimitsRequest { tenant, limits: Some(limits) };
+    let mut limits = read_limits().await?;
+    if !limit_names.is_empty() {
+        // A node of release 0.2 ignores `limit_names`, and replaces the other limits too.
+        let new_limits = v1::TenantLimits {
+            writes_per_s: writes_per_s.map_or(limits.writes_per_s, |limit| limit.0),
+            reads_per_s: reads_per_s.map_or(limits.reads_per_s, |limit| limit.0),
+            watch_count: watch_count.map_or(limits.watch_count, |limit| limit.0),
+        };
+        let request = v1::SetTenantLimitsRequest {
+            tenant: tenant.clone(),
+            limits: Some(new_limits),
+            limit_names,
+            ..Default::default()
+        };
         connection.client.set_tenant_limits(request).await?;
+        limits = read_limits().await.map_err(convert_error_after_change)?;
     }
     if connection.is_json {
         return print_json(&limits);
@@ -176,11 +197,15 @@ pub async fn manage_retention(
         ))
         .into());
     }
-    if let Some(retention_ms) = duration.map(convert_to_milliseconds) {
-        let request = v1::SetRetentionRequest { retention_ms, destroy_history };
-        connection.client.set_retention(request).await?;
-    }
-    let retention_ms = connection.client.get_status().await?.retention_ms;
+    let retention_ms = match duration.map(convert_to_milliseconds) {
+        Some(retention_ms) => {
+            let request =
+                v1::SetRetentionRequest { retention_ms, destroy_history, ..Default::default() };
+            connection.client.set_retention(request).await?;
+            retention_ms
+        }
+        None => connection.client.get_status().await?.retention_ms,
+    };
     connection.print_result(&json!({"retention_ms": retention_ms}), &format_retention(retention_ms))
 }
 

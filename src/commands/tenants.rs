@@ -7,7 +7,7 @@ use clap::Args;
 use logkv_protocol::{RequestId, Timestamp, parse_duration, v1};
 use serde_json::json;
 
-use super::admin::{convert_to_milliseconds, format_retention};
+use super::admin::{convert_error_after_change, convert_to_milliseconds, format_retention};
 use super::connection::Connection;
 
 #[derive(Args)]
@@ -29,12 +29,19 @@ pub async fn manage_tenant_retention(
     connection: &Connection,
     TenantRetentionArguments { name, duration, reset, destroy_history }: TenantRetentionArguments,
 ) -> Result<()> {
-    if duration.is_some() || reset {
+    let retention = if duration.is_some() || reset {
         let (tenant, retention_ms) = (name.clone(), duration.map(convert_to_milliseconds));
-        let request = v1::SetTenantRetentionRequest { tenant, retention_ms, destroy_history };
+        let request = v1::SetTenantRetentionRequest {
+            tenant,
+            retention_ms,
+            destroy_history,
+            ..Default::default()
+        };
         connection.client.set_tenant_retention(request).await?;
-    }
-    let retention = connection.client.get_tenant_retention(name).await?;
+        connection.client.get_tenant_retention(name).await.map_err(convert_error_after_change)?
+    } else {
+        connection.client.get_tenant_retention(name).await?
+    };
     connection.print_result(&retention, &format_retention(retention.retention_ms))
 }
 

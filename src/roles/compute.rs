@@ -96,7 +96,7 @@ pub fn run_compute(arguments: ComputeArguments) -> Result<ExitCode> {
         };
         start_memory_monitor(node.clone(), limits)?;
         tokio::spawn(announce_when_ready(node.clone(), url));
-        let server = logkv_server::serve_node(node, listener, create_server_config(&arguments), shutdown);
+        let server = logkv_server::serve_node(node, listener, create_server_config(&arguments, address), shutdown);
         Ok(tokio::spawn(server).await?)
     })
 }
@@ -107,7 +107,7 @@ fn parse_idle_timeout(text: &str) -> Result<Duration> {
     Ok(timeout)
 }
 
-fn create_server_config(arguments: &ComputeArguments) -> ServerConfig {
+fn create_server_config(arguments: &ComputeArguments, address: String) -> ServerConfig {
     let defaults = ServerConfig::default();
     let requested_count =
         arguments.max_connections.map_or(defaults.max_connection_count, usize::from);
@@ -122,6 +122,7 @@ fn create_server_config(arguments: &ComputeArguments) -> ServerConfig {
     }
     ServerConfig {
         allowed_origins: arguments.cors_origins.clone(),
+        advertised_address: Some(address),
         max_connection_count,
         idle_timeout: arguments.idle_timeout.unwrap_or(defaults.idle_timeout),
         ..defaults
@@ -153,7 +154,7 @@ fn create_config(arguments: &ComputeArguments, url: String) -> Result<NodeConfig
 }
 
 fn read_admin_token(variable_name: &str) -> Result<Option<String>> {
-    let text = std::env::var(variable_name).unwrap_or_default();
+    let text = std::env::var_os(variable_name).unwrap_or_default().to_string_lossy().into_owned();
     let Some(token) = Some(text.trim()).filter(|token| !token.is_empty()) else { return Ok(None) };
     logkv_compute::validate_secret(variable_name, token)?;
     Ok(Some(token.to_owned()))

@@ -79,7 +79,8 @@ async fn only_an_explicit_command_shortens_the_retention() {
         (cluster.create_client(), create_get_request("acme", "a", Some(old_txid)));
     assert_eq!(cluster.get_status().await.retention_ms, 90 * 86_400_000);
     assert_eq!(client.get(request.clone()).await.unwrap().value.unwrap(), "old");
-    let shorter = v1::SetRetentionRequest { retention_ms: 1000, destroy_history: true };
+    let shorter =
+        v1::SetRetentionRequest { retention_ms: 1000, destroy_history: true, ..Default::default() };
     client.set_retention(shorter).await.unwrap();
     let is_expired = |error: Error| error.get_code() == ErrorCode::HistoryExpired;
     wait_until("the old version has expired", async || {

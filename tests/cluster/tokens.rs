@@ -5,6 +5,18 @@ use reqwest::Method;
 use crate::support::{Cluster, Process};
 
 #[tokio::test]
+async fn admin_token_that_is_not_utf_8_ends_the_node() {
+    use std::os::unix::ffi::OsStrExt;
+    let cluster = Cluster::start(&["--compute-nodes=1"]).await;
+    for name in ["LOGKV_ADMIN_TOKEN", "LOGKV_SECONDARY_ADMIN_TOKEN"] {
+        let mut command = cluster.create_command(&["compute", "--listen=127.0.0.1:0"]);
+        command.env(name, std::ffi::OsStr::from_bytes(b"0123456789abcdef\xe9"));
+        let expected = format!("{name} has a character that is not printable");
+        cluster.assert_failure(&mut command, &expected).await;
+    }
+}
+
+#[tokio::test]
 async fn node_accepts_both_admin_tokens_until_the_old_one_is_removed() {
     const NEW_TOKEN: &str = "new-admin-token-of-the-rotation";
     let cluster = Cluster::start(&["--compute-nodes=1"]).await;

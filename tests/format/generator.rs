@@ -29,12 +29,16 @@ pub async fn generate_fixture() -> Fixture {
 
     let (retention_ms, tenant) = (RETENTION.as_millis() as u64, TENANTS[0].into());
     admin
-        .set_retention(v1::SetRetentionRequest { retention_ms, destroy_history: true })
+        .set_retention(v1::SetRetentionRequest {
+            retention_ms,
+            destroy_history: true,
+            ..Default::default()
+        })
         .await
         .unwrap();
     let limits =
         v1::TenantLimits { writes_per_s: Some(500), reads_per_s: None, watch_count: Some(7) };
-    let request = v1::SetTenantLimitsRequest { tenant, limits: Some(limits) };
+    let request = v1::SetTenantLimitsRequest { tenant, limits: Some(limits), ..Default::default() };
     admin.set_tenant_limits(request).await.unwrap();
     let (valid_token, revoked_token) = (create_token(&admin).await, create_token(&admin).await);
     admin.revoke_token(v1::RevokeTokenRequest { token: revoked_token.clone() }).await.unwrap();

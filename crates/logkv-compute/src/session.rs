@@ -26,6 +26,8 @@ pub struct Session {
     principal: Principal,
     /// Whether a proxy may repeat the requests. Those that a repeat would apply twice are then refused.
     pub may_be_proxied: bool,
+    /// Whether the request shows that it has passed through one. Invariant: it implies `may_be_proxied`.
+    pub is_proxied: bool,
     /// For reads and for writes.
     countdowns: [SampleCountdown; 2],
 }
@@ -36,8 +38,13 @@ fn create_denial(message: String) -> Error {
 
 impl Session {
     pub(crate) fn open(node: Arc<RunningNode>, principal: Principal) -> Result<Self> {
-        let session =
-            Self { node, principal, may_be_proxied: false, countdowns: Default::default() };
+        let session = Self {
+            node,
+            principal,
+            may_be_proxied: false,
+            is_proxied: false,
+            countdowns: Default::default(),
+        };
         session.check_token()?;
         session.record_contact();
         Ok(session)
@@ -199,7 +206,12 @@ impl Session {
 
     /// Returns a session that may read and write [`CATALOG_TENANT`].
     pub(crate) fn open_catalog(&self) -> Self {
-        Self { principal: Principal::Internal, may_be_proxied: false, ..self.clone() }
+        Self {
+            principal: Principal::Internal,
+            may_be_proxied: false,
+            is_proxied: false,
+            ..self.clone()
+        }
     }
 
     /// Returns the account of the token's tenant, or for the admin and for nodes that of `request_tenant`.

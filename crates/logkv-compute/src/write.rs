@@ -187,10 +187,7 @@ impl Session {
         let keys = condition_keys.chain(request.mutations.iter().map(v1::Mutation::get_key));
         let tenant = self.authorize_keys(&request.tenant, Scope::Write, keys)?;
         let (tenant_hash, stored_name) = (tenant.hash, self.find_stored_name(tenant)?);
-        let request_id = match &*request.request_id {
-            [] => self.generate_request_id()?,
-            bytes => RequestId::from_slice(bytes)?,
-        };
+        let request_id = self.resolve_request_id(&request.request_id, self.may_be_proxied)?;
         let clock_offset = match request.mutations.iter().any(|each| each.ttl_ms.is_some()) {
             true => self.get_state().log.get_view().settings.clock_offset,
             false => Duration::ZERO,
@@ -199,11 +196,14 @@ impl Session {
         Ok(Write { request, tenant_hash, stored_name, request_id, content_hash, clock_offset })
     }
 
-    /// Returns the ID of a write that has none. Each copy of a repeated write would get another.
-    fn generate_request_id(&self) -> Result<RequestId> {
+    /// Parses `bytes`, or generates an ID if they are empty. Each copy of a repeated request would get another.
+    pub(crate) fn resolve_request_id(&self, bytes: &[u8], is_required: bool) -> Result<RequestId> {
+        if !bytes.is_empty() {
+            return RequestId::from_slice(bytes);
+        }
         let state = self.get_state();
         let request_id = RequestId::new(state.get_time(), state.environment.get_random_u128());
-        if !self.may_be_proxied {
+        if !is_required {
             return Ok(request_id);
         }
         let mut error = Error::invalid_argument(format!(

@@ -23,6 +23,8 @@ pub struct ServerConfig {
     pub shutdown_timeout: Duration,
     /// The web pages that may call the HTTP interface, besides the console.
     pub allowed_origins: Vec<AllowedOrigin>,
+    /// The `host:port` that the node advertises, if that differs from its listener's address.
+    pub advertised_address: Option<String>,
 }
 
 impl Default for ServerConfig {
@@ -34,6 +36,7 @@ impl Default for ServerConfig {
             keepalive_interval: Duration::from_secs(20),
             shutdown_timeout: Duration::from_secs(5),
             allowed_origins: Vec::new(),
+            advertised_address: None,
         }
     }
 }

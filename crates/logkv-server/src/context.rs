@@ -10,12 +10,13 @@ use logkv_runtime::Environment;
 use tokio_util::sync::CancellationToken;
 
 use crate::connections::ConnectionSlot;
-use crate::headers::is_from_proxy;
+use crate::proxies::NodeAddresses;
 
 pub(crate) struct Context {
     pub node: Node,
     pub shutdown: CancellationToken,
     pub listens_on_loopback: bool,
+    pub addresses: NodeAddresses,
 }
 
 impl Context {
@@ -38,7 +39,8 @@ impl Context {
             Error::new(ErrorCode::Unauthenticated, message)
         })?;
         let mut session = self.node.open_session(token)?;
-        session.may_be_proxied = !self.listens_on_loopback || is_from_proxy(request);
+        session.is_proxied = self.addresses.is_from_proxy(request);
+        session.may_be_proxied = session.is_proxied || !self.listens_on_loopback;
         if let Some(slot) = extensions.get::<Arc<ConnectionSlot>>() {
             slot.assign_owner(session.get_token_tenant())?;
         }

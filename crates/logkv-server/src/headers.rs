@@ -1,10 +1,8 @@
-//! The request headers that change a request's meaning, and those that reveal a proxy.
+//! The request headers that change a request's meaning.
 
-use http::header::{ACCEPT_ENCODING, HOST, IF_MATCH, IF_NONE_MATCH, USER_AGENT};
-use http::uri::Authority;
-use http::{HeaderMap, HeaderName, Request, Version};
+use http::header::{IF_MATCH, IF_NONE_MATCH};
+use http::{HeaderMap, HeaderName};
 use logkv_protocol::{Error, Result};
-use logkv_runtime::is_loopback_address;
 
 pub(crate) const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 pub(crate) const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
@@ -60,25 +58,4 @@ pub(crate) fn reject_unsupported_headers(headers: &HeaderMap, resource: Resource
 fn capitalize_name(name: &HeaderName) -> String {
     let words = name.as_str().split_inclusive('-');
     words.map(|word| word[..1].to_ascii_uppercase() + &word[1..]).collect()
-}
-
-/// Returns whether `request`, which arrived on loopback, shows that it has passed through a proxy.
-pub(crate) fn is_from_proxy<B>(request: &Request<B>) -> bool {
-    let is_proxy_header = |name: &HeaderName| {
-        matches!(name.as_str(), "forwarded" | "via" | "x-real-ip")
-            || ["x-forwarded-", "x-envoy-"].iter().any(|prefix| name.as_str().starts_with(prefix))
-    };
-    // nginx adds no header, but names its upstream group or, with `$host`, omits the port. A script that
-    // writes HTTP/1.1 itself may send any `Host`, and is told from a library by the headers that it lacks.
-    let names_other_server = || {
-        let (headers, authority) = (request.headers(), request.uri().authority());
-        let is_from_library =
-            || [USER_AGENT, ACCEPT_ENCODING].iter().any(|name| headers.contains_key(name));
-        match authority.map(Authority::as_str).or_else(|| headers.get(HOST)?.to_str().ok()) {
-            Some(host) if is_loopback_address(host) => !host.contains(':') && is_from_library(),
-            Some(_) => request.version() != Version::HTTP_11 || is_from_library(),
-            None => false,
-        }
-    };
-    request.headers().keys().any(is_proxy_header) || names_other_server()
 }

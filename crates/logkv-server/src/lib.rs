@@ -13,6 +13,7 @@ mod context;
 mod grpc;
 mod headers;
 mod memory;
+mod proxies;
 mod rest;
 mod telemetry;
 
@@ -28,6 +29,7 @@ use tower::ServiceExt;
 pub use self::config::{AllowedOrigin, ServerConfig};
 use self::connections::{Request, serve_connections};
 use self::context::Context;
+use self::proxies::NodeAddresses;
 pub use self::telemetry::install_metrics_recorder;
 
 /// Serves `node` until `shutdown` is cancelled. It then drains the node, stops accepting, and
@@ -40,7 +42,8 @@ pub async fn serve_node(
 ) {
     let environment = node.get_environment().clone();
     let listens_on_loopback = is_loopback_address(&listener.get_address());
-    let context = Arc::new(Context { node, shutdown, listens_on_loopback });
+    let addresses = NodeAddresses::new(&listener.get_address(), config.advertised_address.clone());
+    let context = Arc::new(Context { node, shutdown, listens_on_loopback, addresses });
     let grpc = grpc::Services::new(context.clone());
     let services = Arc::new((grpc, rest::Routes::new(context.clone(), &config)));
     let handle_request = move |request| handle_request(services.clone(), request);

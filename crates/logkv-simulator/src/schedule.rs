@@ -258,7 +258,13 @@ async fn run_operator_command(simulation: &Simulation, random: &Random) {
         client.request_handoff().await.map(drop)
     } else {
         let retention_ms = retention_ms * random.choose_item(&[1, 2]);
-        client.set_retention(SetRetentionRequest { retention_ms, destroy_history: true }).await
+        client
+            .set_retention(SetRetentionRequest {
+                retention_ms,
+                destroy_history: true,
+                ..Default::default()
+            })
+            .await
     };
     tracing::info!(?outcome, "ran an operator command");
 }

@@ -232,7 +232,8 @@ pub async fn retry_request<T, F: Future<Output = logkv_client::Result<T>>>(
             Err(error) => error,
         };
         match error.get_code() {
-            ErrorCode::Throttled => {
+            // The client reports a throttled write with the caller's ID as `outcome_unknown`.
+            _ if error.retry_after_ms.is_some() => {
                 let delay = Duration::from_millis(error.retry_after_ms.unwrap_or(0));
                 tokio::time::sleep(delay.max(MIN_THROTTLE_DELAY)).await;
                 failure_count = 0;

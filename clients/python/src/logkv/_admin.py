@@ -12,12 +12,25 @@ from uuid import UUID
 
 from google.protobuf.message import Message
 
-from logkv._errors import NODE_FAILURES, TRANSIENT_ERRORS, LogkvError, OutcomeUnknownError
+from logkv._errors import (
+    NODE_FAILURES,
+    TRANSIENT_ERRORS,
+    ClientClosedError,
+    LogkvError,
+    OutcomeUnknownError,
+)
 from logkv._routing import Router, get_retry_delay
 from logkv._types import Commit, decode_time
 from logkv.v1 import admin_pb2 as admin
 
 M = TypeVar("M", bound=Message)
+
+_OrderedChange = (
+    admin.SetTenantRetentionRequest | admin.DeleteTenantRequest | admin.RevokeTenantTokensRequest
+)
+"""The requests that are applied at most once for their ID, and never over a later change."""
+_CONCURRENT_CHANGE_WINDOW_S = 1.0
+"""A change that is refused within this time has only lost a race, and is sent with a new ID."""
 
 
 @dataclass(slots=True)
@@ -148,30 +161,46 @@ class AdminCalls(abc.ABC):
     async def _call_admin(self, method: str, request: Message, response_type: type[M]) -> M:
         """Repeats a call until it succeeds, fails permanently or times out."""
         router, url, may_be_applied = self._router, None, False
-        deadline = time.monotonic() + router.config.timeout
-        deletion = request if isinstance(request, admin.DeleteTenantRequest) else None
+        id_time = time.monotonic()
+        deadline = id_time + router.config.timeout
+        change = request if isinstance(request, _OrderedChange) else None
+        is_id_given = change is not None and bool(change.request_id)
+        has_effect = change is not None or isinstance(request, admin.RevokeTokenRequest)
         for retry_count in itertools.count():
             url, is_sent = router.select_url(self.tenant, url), False
             try:
                 connection = await router.open_connection(url, deadline, retry_count)
-                if deletion and not deletion.request_id:
-                    deletion.request_id = connection.create_request_id()
+                if change is not None and not change.request_id:
+                    change.request_id, id_time = connection.create_request_id(), time.monotonic()
                 call = connection.stream_responses(method, request, response_type, retry_count)
                 is_sent = True
                 async with contextlib.aclosing(call):
                     return await anext(call)
             except LogkvError as error:
-                may_be_applied |= is_sent and isinstance(error, NODE_FAILURES)
+                is_transient, now = isinstance(error, TRANSIENT_ERRORS), time.monotonic()
+                may_be_applied |= is_sent and isinstance(error, (*NODE_FAILURES, ClientClosedError))
+                new_id = None if is_transient else getattr(error, "request_id", None)
+                is_concurrent = now < min(id_time + _CONCURRENT_CHANGE_WINDOW_S, deadline)
+                if change and new_id and is_concurrent and not (is_id_given or may_be_applied):
+                    change.request_id, id_time = new_id.bytes, now
+                    continue
                 delay = get_retry_delay(retry_count, error)
-                if not isinstance(error, TRANSIENT_ERRORS) or time.monotonic() + delay >= deadline:
-                    if not (deletion and may_be_applied):
-                        raise
-                    request_id = UUID(bytes=deletion.request_id)
-                    unknown = OutcomeUnknownError(f"{error}; retry with request_id {request_id}")
-                    unknown.request_id = request_id
-                    raise unknown from None
+                if not is_transient or now + delay >= deadline:
+                    # The caller's ID may repeat an earlier call.
+                    if has_effect and (may_be_applied or (is_id_given and is_transient)):
+                        raise _create_unknown_outcome(change, error) from None
+                    raise
             await asyncio.sleep(delay)
         raise AssertionError("itertools.count() does not end")
+
+
+def _create_unknown_outcome(change: _OrderedChange | None, cause: LogkvError) -> LogkvError:
+    error = OutcomeUnknownError(f"the change may be applied: {cause}")
+    if change is not None:
+        error.request_id = UUID(bytes=change.request_id)
+    if isinstance(change, admin.DeleteTenantRequest):
+        error.args = (f"{cause}; retry with request_id {error.request_id}",)
+    return error
 
 
 def _decode_token(token: admin.TokenSummary) -> TokenSummary:

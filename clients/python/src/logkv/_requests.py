@@ -77,9 +77,14 @@ class PendingRequest:
             self.outcome = UnavailableError(*self.outcome.args)
 
     def get_final_outcome(self) -> Outcome:
-        """Returns the last outcome, or `OutcomeUnknownError` if a write may have been applied."""
+        """Returns the last outcome, or `OutcomeUnknownError` if a write may have been applied.
+
+        The caller's ID may repeat an earlier call, of which a transient error says nothing.
+        """
         cause = self.outcome
-        if not (self.write and self.may_be_applied and isinstance(cause, LogkvError)):
+        is_undecided_repeat = not self.is_id_generated and isinstance(cause, TRANSIENT_ERRORS)
+        may_be_applied = self.may_be_applied or is_undecided_repeat
+        if not (self.write and may_be_applied and isinstance(cause, LogkvError)):
             return cause
         request_id = UUID(bytes=self.write.request_id)
         error = OutcomeUnknownError(

@@ -90,6 +90,7 @@ impl DeletedTenant {
             tenant: self.name.clone(),
             retention_ms,
             destroy_history: true,
+            ..Default::default()
         };
         repeat_call(async || self.client.set_tenant_retention(request.clone()).await).await?;
         tokio::time::sleep(EXPIRY_DELAY).await;

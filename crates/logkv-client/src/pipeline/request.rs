@@ -70,11 +70,13 @@ impl PendingRequest {
                 "request has {size_bytes} bytes; the limit is {MAX_REQUEST_BYTES}"
             )));
         }
-        if let Some(id) = get_request_id_field(&mut operation).filter(|id| !id.is_empty()) {
-            RequestId::from_slice(id)?;
-        }
+        let given_id = get_request_id_field(&mut operation).filter(|id| !id.is_empty());
+        let given_id = given_id.map(|id| RequestId::from_slice(id)).transpose()?;
         let reserved_bytes = size_bytes + size_of::<Self>();
-        budget.reserve_bytes(reserved_bytes)?;
+        budget.reserve_bytes(reserved_bytes).map_err(|error| match given_id {
+            Some(id) => create_unknown_outcome(error, id),
+            None => error,
+        })?;
         Ok(Self {
             tenant_hash: TenantHash::from_name(get_tenant(&operation).as_bytes()),
             operation,
@@ -159,12 +161,16 @@ impl PendingRequest {
         self.report_failure(error, budget);
     }
 
-    /// Reports `error`, or `outcome_unknown` if any attempt of a write may have been applied.
+    /// Reports `error`, or `outcome_unknown` if any attempt of a write may have been applied. With an ID
+    /// of the caller's, that includes the attempts of earlier calls, of which a transient error says nothing.
     pub fn report_failure(mut self, error: Error, budget: &MemoryBudget) {
         let id = get_request_id_field(&mut self.operation).map(|id| RequestId::from_slice(id));
         let error = match (id, error.get_code()) {
             (Some(_), ErrorCode::OutcomeUnknown) if error.request_id.is_some() => error,
-            (Some(Ok(id)), _) if self.may_be_applied => Error::outcome_unknown(error, id),
+            (Some(Ok(id)), _) if self.may_be_applied => create_unknown_outcome(error, id),
+            (Some(Ok(id)), _) if !self.is_id_generated && retry::is_transient(&error) => {
+                create_unknown_outcome(error, id)
+            }
             (None, ErrorCode::OutcomeUnknown) => Error::unavailable(&error.message),
             _ => error,
         };
@@ -175,6 +181,13 @@ impl PendingRequest {
         budget.release_bytes(self.reserved_bytes as usize);
         self.sink.complete_request(self.tag, result);
     }
+}
+
+/// Keeps the `retry_after_ms` of `cause`.
+fn create_unknown_outcome(cause: Error, request_id: RequestId) -> Error {
+    let mut error = Error::outcome_unknown(&cause, request_id);
+    error.retry_after_ms = cause.retry_after_ms;
+    error
 }
 
 fn get_tenant(operation: &Operation) -> &str {

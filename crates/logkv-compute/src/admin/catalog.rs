@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use logkv_log::state::{SettingsChange, TenantChange};
+use logkv_log::feed::SettingsRequest;
+use logkv_log::state::SettingsChange;
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::validate_key_part;
 use logkv_protocol::{Error, ErrorCode, Result, Tenant};
@@ -185,9 +186,8 @@ impl Session {
         request: v1::RevokeTenantTokensRequest,
     ) -> Result<v1::Acknowledgement> {
         self.authorize_admin()?;
-        let tenant = Tenant::parse(&request.tenant)?;
-        let state = self.read_latest_settings().await?.get_tenant_state(tenant);
-        let change = TenantChange::RevokeTokens(state.token_generation + 1);
-        self.change_settings(SettingsChange::ChangeTenant(request.tenant, change)).await
+        Tenant::parse(&request.tenant)?;
+        let change = SettingsRequest::RevokeTenantTokens { tenant: request.tenant };
+        self.commit_settings_request(request.request_id, change).await
     }
 }

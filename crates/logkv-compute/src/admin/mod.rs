@@ -1,6 +1,7 @@
 //! The operator's calls.
 
 mod catalog;
+mod request_ids;
 mod retention;
 
 use std::sync::Arc;
@@ -8,10 +9,11 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use logkv_client::{Client, ClientConfig};
+use logkv_log::feed::{LimitsUpdate, SettingsRequest};
 use logkv_log::format::Epoch;
 use logkv_log::state::{SettingsChange, StoreSettings};
 use logkv_protocol::validation::parse_page_limit;
-use logkv_protocol::{Error, Result, Tenant, TenantHash, v1};
+use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash, v1};
 use logkv_storage::envelope::FormatVersion;
 
 use crate::session::{CATALOG_TENANT, Session};
@@ -38,6 +40,22 @@ impl TenantCursor {
     fn encode(&self) -> String {
         format!("{:x}.{}", self.hash.0, self.previous_name)
     }
+}
+
+/// Selects the limits in `names`, or all if there are none.
+fn create_limits_update(limits: v1::TenantLimits, names: &[String]) -> Result<LimitsUpdate> {
+    const LIMIT_NAMES: [&str; 3] = ["writes_per_s", "reads_per_s", "watch_count"];
+    if let Some(name) = names.iter().find(|name| !LIMIT_NAMES.contains(&name.as_str())) {
+        let message = format!("limit_names has {name:.80}; expected one of {LIMIT_NAMES:?}");
+        return Err(Error::invalid_argument(message));
+    }
+    let [has_writes, has_reads, has_watches] =
+        LIMIT_NAMES.map(|name| names.is_empty() || names.iter().any(|other| other == name));
+    Ok(LimitsUpdate {
+        writes_per_s: has_writes.then_some(limits.writes_per_s),
+        reads_per_s: has_reads.then_some(limits.reads_per_s),
+        watch_count: has_watches.then_some(limits.watch_count),
+    })
 }
 
 impl Session {
@@ -73,7 +91,10 @@ impl Session {
             epoch => Ok(Epoch(epoch.unwrap_or(current_epoch))),
         };
         log.end_epoch(epoch.map_err(Error::invalid_argument)?).await?;
-        self.get_status(v1::GetStatusRequest {}).await
+        self.get_status(v1::GetStatusRequest {}).await.map_err(|error| {
+            let message = format!("the epoch has ended, but the status is unreadable: {error}");
+            Error::new(ErrorCode::OutcomeUnknown, message)
+        })
     }
 
     /// Reads a tenant's limits.
@@ -87,16 +108,17 @@ impl Session {
         Ok(settings.tenant_limits.get(&request.tenant).copied().unwrap_or_default())
     }
 
-    /// Replaces a tenant's limits.
+    /// Replaces a tenant's limits, or those in `limit_names`.
     pub async fn set_tenant_limits(
         &self,
         request: v1::SetTenantLimitsRequest,
     ) -> Result<v1::Acknowledgement> {
         self.authorize_admin()?;
         Tenant::parse(&request.tenant)?;
-        let limits = request.limits.unwrap_or_default();
-        self.change_settings(SettingsChange::SetTenantLimits { tenant: request.tenant, limits })
-            .await
+        let update =
+            create_limits_update(request.limits.unwrap_or_default(), &request.limit_names)?;
+        let change = SettingsRequest::SetTenantLimits { tenant: request.tenant, update };
+        self.commit_settings_request(request.request_id, change).await
     }
 
     /// Makes the store write a newer format, which earlier releases cannot open.

@@ -2,30 +2,20 @@
 
 use std::time::Duration;
 
+use logkv_log::feed::SettingsRequest;
 use logkv_log::record::TENANT_DELETION_KEY;
-use logkv_log::state::{SettingsChange, TenantChange};
 use logkv_protocol::limits::MIN_RETENTION;
-use logkv_protocol::{Error, Result, Tenant, v1};
+use logkv_protocol::{Error, RequestId, Result, Tenant, v1};
 
 use crate::Session;
 
-/// Checks a change from the retention `current` to `retention`. `history` names what a shorter one destroys.
-fn check_retention_change(
-    (current, retention): (Duration, Duration),
-    destroy_history: bool,
-    history: &str,
-) -> Result<()> {
+fn parse_retention(retention_ms: u64) -> Result<Duration> {
+    let retention = Duration::from_millis(retention_ms);
     if retention < MIN_RETENTION {
         let message = format!("retention is {retention:?}; expected at least {MIN_RETENTION:?}");
         return Err(Error::invalid_argument(message));
     }
-    if retention < current && !destroy_history {
-        return Err(Error::invalid_argument(format!(
-            "retention {retention:?} is shorter than the current {current:?}, and would \
-             permanently delete {history}; confirm with destroy_history (--destroy-history)"
-        )));
-    }
-    Ok(())
+    Ok(retention)
 }
 
 impl Session {
@@ -35,10 +25,10 @@ impl Session {
         request: v1::SetRetentionRequest,
     ) -> Result<v1::Acknowledgement> {
         self.authorize_admin()?;
-        let retention = Duration::from_millis(request.retention_ms);
-        let change = (self.read_latest_settings().await?.retention, retention);
-        check_retention_change(change, request.destroy_history, "all tenants' older history")?;
-        self.change_settings(SettingsChange::SetRetention(retention)).await
+        let (retention, destroy_history) =
+            (parse_retention(request.retention_ms)?, request.destroy_history);
+        let change = SettingsRequest::SetRetention { retention, destroy_history };
+        self.commit_settings_request(request.request_id, change).await
     }
 
     /// Reads the retention that applies to a tenant, and its floor.
@@ -61,22 +51,12 @@ impl Session {
         request: v1::SetTenantRetentionRequest,
     ) -> Result<v1::Acknowledgement> {
         self.authorize_admin()?;
-        let tenant = Tenant::parse(&request.tenant)?;
-        let retention = request.retention_ms.map(Duration::from_millis);
-        if let Some(retention) = retention {
-            let settings = self.read_latest_settings().await?;
-            if retention > settings.retention {
-                return Err(Error::invalid_argument(format!(
-                    "retention is {retention:?}; expected at most the store's, {:?}",
-                    settings.retention
-                )));
-            }
-            let change = (settings.get_tenant_retention(tenant), retention);
-            let history = format!("the older history of tenant {tenant}");
-            check_retention_change(change, request.destroy_history, &history)?;
-        }
-        let change = TenantChange::SetRetention(retention);
-        self.change_settings(SettingsChange::ChangeTenant(request.tenant, change)).await
+        let v1::SetTenantRetentionRequest { tenant, retention_ms, destroy_history, request_id } =
+            request;
+        Tenant::parse(&tenant)?;
+        let retention = retention_ms.map(parse_retention).transpose()?;
+        let change = SettingsRequest::SetTenantRetention { tenant, retention, destroy_history };
+        self.commit_settings_request(request_id, change).await
     }
 
     /// Destroys a tenant's keys, history, settings and tokens.
@@ -92,11 +72,8 @@ impl Session {
                  confirm with destroy_history (--destroy-history)"
             )));
         }
-        // The view then has the stored name that the previous deletion has left.
-        self.read_latest_settings().await?;
-        let mutations = vec![v1::Mutation::delete(TENANT_DELETION_KEY)];
-        let request = v1::TransactRequest { tenant, request_id, mutations, conditions: Vec::new() };
-        let response = self.run_write(self.authorize_write(request)?).await?;
+        let commit = |request_id| self.commit_deletion(&tenant, request_id);
+        let response = self.run_change(request_id, self.may_be_proxied, commit).await?;
         // The acknowledgement may arrive before the view that refuses the tenant's older txids. The
         // deletion is committed, so a failure of this wait is not its outcome.
         drop(self.read_latest_settings().await);
@@ -104,5 +81,14 @@ impl Session {
             txid: response.txid,
             commit_time_us: response.commit_time_us,
         })
+    }
+
+    async fn commit_deletion(&self, tenant: &str, id: RequestId) -> Result<v1::WriteResponse> {
+        // The view then has the stored name that the previous deletion has left.
+        self.read_latest_settings().await?;
+        let (tenant, request_id) = (tenant.to_owned(), id.to_bytes());
+        let mutations = vec![v1::Mutation::delete(TENANT_DELETION_KEY)];
+        let request = v1::TransactRequest { tenant, request_id, mutations, conditions: Vec::new() };
+        self.run_write(self.authorize_write(request)?).await
     }
 }

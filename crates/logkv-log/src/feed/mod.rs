@@ -27,7 +27,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use arc_swap::Guard;
 use logkv_protocol::v1::Status;
-use logkv_protocol::{Error, Result, Timestamp, Txid};
+use logkv_protocol::{Error, RequestId, Result, Timestamp, Txid};
 use logkv_runtime::{Connection, Task, ThreadPool};
 use logkv_storage::BucketClient;
 use tokio::sync::watch;
@@ -43,8 +43,8 @@ use crate::shard::{ManifestCommit, NodeId, ShardId, ShardSink};
 use crate::state::{ControlState, SettingsChange};
 use crate::wire::{Call, Head, NodeMessage, Purpose, Reply, accept_connection};
 pub use crate::wire::{
-    ClusterView, Commit, KeyRead, KeyRule, KeyState, NodeReport, PEER_PREFACE, ReadSet,
-    ShardReport, ShardRoute, WriteOutcome,
+    ClusterView, Commit, KeyRead, KeyRule, KeyState, LimitsUpdate, NodeReport, PEER_PREFACE,
+    ReadSet, SettingsRequest, ShardReport, ShardRoute, WriteOutcome,
 };
 
 /// A node changes the connection after this many bytes, so that few writes share few packets.
@@ -255,7 +255,16 @@ impl LogClient {
         self.call_sequencer(Call::ConfirmLog, |_| Some(())).await
     }
 
-    /// Commits a change of the settings.
+    /// Commits `request` at most once for `request_id`, unless its setting was changed after that was created.
+    pub async fn commit_settings_request(
+        &self,
+        request_id: RequestId,
+        request: SettingsRequest,
+    ) -> Result<()> {
+        self.call_sequencer(Call::CommitSettingsRequest(request_id, request), |_| Some(())).await
+    }
+
+    /// Commits `change` at least once, so it must be one whose repeat can undo nothing.
     pub async fn change_settings(&self, change: SettingsChange) -> Result<()> {
         self.call_sequencer(Call::ChangeSettings(change), |_| Some(())).await
     }

@@ -304,6 +304,13 @@ impl WriteLane {
                         WriteOutcome::Failed(error) if batch.send_count > 1 => {
                             WriteOutcome::Failed(Error::outcome_unknown(error, write.request_id))
                         }
+                        // The sequencer has not found the ID in the log, and another attempt needs it.
+                        WriteOutcome::Failed(mut error)
+                            if error.get_code() == ErrorCode::Throttled =>
+                        {
+                            error.request_id = Some(write.request_id.to_bytes());
+                            WriteOutcome::Failed(error)
+                        }
                         outcome => outcome,
                     },
                 ));

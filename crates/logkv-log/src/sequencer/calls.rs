@@ -35,6 +35,9 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
                 .map_err(Error::invalid_argument)?;
             active.log.wait_until_accepted_is_committed().await;
         }
+        Call::CommitSettingsRequest(request_id, request) => {
+            active.log.commit_settings_request(request_id, request).await?
+        }
         Call::ResolveTime(time) => return active.times.resolve_time(time).await.map(Reply::Txid),
         Call::WaitForUploads => {
             // A successor uploads segments before this epoch's lease has expired.

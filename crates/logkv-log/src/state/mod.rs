@@ -3,6 +3,7 @@
 //! A segment passes through [`LogState::append_segment`] and then [`LogState::commit_segment`]. On the
 //! active sequencer, its upload lies between the two; everyone else calls [`LogState::apply_segment`].
 
+mod change_times;
 mod clock;
 mod control;
 mod format_1;
@@ -23,6 +24,7 @@ use logkv_storage::BucketError;
 use logkv_storage::envelope::{FormatVersion, Stored, decode_postcard, encode_postcard};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::change_times::{ChangeTimes, Setting};
 pub use self::clock::ClockRecord;
 pub(crate) use self::clock::IDLE_SEGMENT_INTERVAL;
 pub use self::control::{ControlRecord, ControlState};
@@ -136,6 +138,8 @@ pub struct LogState {
     /// Invariant: `requests` lacks no valid ID that was created from this time on. The absence of an
     /// older one proves nothing.
     pub loaded_request_time: Timestamp,
+    /// The commit times of the settings' changes.
+    pub(crate) change_times: ChangeTimes,
 }
 
 impl LogState {
@@ -143,7 +147,14 @@ impl LogState {
     /// `loaded_request_time` are restored.
     pub fn from_checkpoint(committed: Checkpoint, loaded_request_time: Timestamp) -> Self {
         let tails = vec![ShardTail::default(); committed.control.shards.len()];
-        Self { committed, tails, requests: RequestTable::default(), loaded_request_time }
+        let change_times = ChangeTimes::new(committed.head.commit_time);
+        Self {
+            committed,
+            tails,
+            requests: RequestTable::default(),
+            loaded_request_time,
+            change_times,
+        }
     }
 
     /// Returns the committed state.
@@ -274,6 +285,11 @@ impl LogState {
             self.tails[index].find_last_txid(last_txid).unwrap_or(control.shards[index].watermark)
         });
         control.apply_record(record, commit_time, last_write_txid)?;
+        if let ControlRecord::ChangeSettings(change) = record
+            && let Some(setting) = Setting::from_change(change)
+        {
+            self.change_times.record_change(setting, commit_time);
+        }
         match (record, index) {
             (ControlRecord::CommitManifest(commit), Some(index)) => {
                 self.tails[index].trim_through(commit.watermark)

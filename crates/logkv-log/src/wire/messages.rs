@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_protocol::v1::Status;
-use logkv_protocol::{Error, HashRange, Timestamp, Txid};
+use logkv_protocol::{Error, HashRange, RequestId, Timestamp, Txid};
 use logkv_runtime::{Instant, ThreadPool};
 use serde::{Deserialize, Serialize};
 
-use super::{ReadSet, SliceOrder, ViewChange};
+use super::{ReadSet, SettingsRequest, SliceOrder, ViewChange};
 use crate::activity::TenantRates;
 use crate::format::Epoch;
 use crate::shard::{Generation, ManifestCommit, NodeId, ShardId, ShardState};
@@ -232,7 +232,9 @@ pub struct ShardRoute {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Call {
     CommitManifest(ManifestCommit),
+    /// For a change whose repeat has no effect, whatever was changed in between.
     ChangeSettings(SettingsChange),
+    CommitSettingsRequest(RequestId, SettingsRequest),
     ResolveTime(Timestamp),
     /// Answered once everything that has a txid is committed.
     WaitForUploads,
@@ -246,7 +248,13 @@ pub enum Call {
 impl Call {
     /// Returns whether the call changes the log or the active sequencer.
     pub fn has_effect(&self) -> bool {
-        matches!(self, Self::CommitManifest(_) | Self::ChangeSettings(..) | Self::Handoff(_))
+        matches!(
+            self,
+            Self::CommitManifest(_)
+                | Self::ChangeSettings(_)
+                | Self::CommitSettingsRequest(..)
+                | Self::Handoff(_)
+        )
     }
 }
 

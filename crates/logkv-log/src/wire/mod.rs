@@ -10,6 +10,7 @@ mod messages;
 mod order;
 mod read_set;
 mod sender;
+mod settings_request;
 #[cfg(test)]
 mod tests;
 mod version;
@@ -23,5 +24,6 @@ pub use messages::*;
 pub use order::SliceOrder;
 pub use read_set::{KeyRead, KeyRule, KeyState, ReadSet};
 pub use sender::{Frame, Sender};
+pub use settings_request::{LimitsUpdate, SettingsRequest};
 pub use version::ProtocolVersion;
 pub use view_change::ViewChange;

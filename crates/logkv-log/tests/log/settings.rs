@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use logkv_log::feed::{LimitsUpdate, SettingsRequest};
 use logkv_log::state::SettingsChange;
-use logkv_protocol::ErrorCode;
+use logkv_protocol::{ErrorCode, RequestId, Timestamp};
 
 use crate::support::{Node, Store, sleep_ms};
 
@@ -29,4 +30,118 @@ async fn unanswered_change_is_unavailable_only_if_it_was_never_sent() {
     store.network.heal_partitions();
     sleep_ms(5000).await;
     assert_eq!(read_retention(&node).await, DAY);
+}
+
+fn create_request_id(node: &Node) -> RequestId {
+    node.create_write("acme", "key").request_id
+}
+
+/// Sets the retention without `destroy_history`.
+async fn set_retention(node: &Node, id: RequestId, retention: Duration) -> Result<(), ErrorCode> {
+    let request = SettingsRequest::SetRetention { retention, destroy_history: false };
+    node.client.commit_settings_request(id, request).await.map_err(|error| error.get_code())
+}
+
+/// Sets the retention with `destroy_history`, so that only its order can refuse it.
+async fn force_retention(node: &Node, id: RequestId, retention: Duration) -> Result<(), ErrorCode> {
+    let request = SettingsRequest::SetRetention { retention, destroy_history: true };
+    node.client.commit_settings_request(id, request).await.map_err(|error| error.get_code())
+}
+
+#[tokio::test(start_paused = true)]
+async fn call_that_a_node_repeats_after_a_partition_does_not_undo_a_later_change() {
+    let store = Store::new(1);
+    let ((_active, _standby, node), other) =
+        (store.start_cluster().await, store.start_node("other").await);
+    let first_call = force_retention(&node, create_request_id(&node), DAY);
+    let (outcome, ()) = tokio::join!(first_call, async {
+        sleep_ms(20).await;
+        store.network.partition_hosts("node", "a");
+        sleep_ms(2000).await;
+        assert_eq!(read_retention(&other).await, DAY);
+        set_retention(&other, create_request_id(&other), 2 * DAY).await.unwrap();
+        store.network.heal_partitions();
+    });
+    assert_eq!((outcome, read_retention(&other).await), (Ok(()), 2 * DAY));
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_attempt_that_arrives_after_a_later_change_is_refused() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let abandoned_id = create_request_id(&node);
+    sleep_ms(10).await;
+    // A change to the current value counts too.
+    let retention = read_retention(&node).await;
+    set_retention(&node, create_request_id(&node), retention).await.unwrap();
+    assert_eq!(force_retention(&node, abandoned_id, DAY).await, Err(ErrorCode::ConditionFailed));
+    sleep_ms(61_000).await;
+    assert_eq!(force_retention(&node, abandoned_id, DAY).await, Err(ErrorCode::RequestIdExpired));
+    assert_eq!(read_retention(&node).await, retention);
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_sequencers_apply_no_repeat_whatever_the_clock_of_its_id() {
+    for (clock_offset_ms, is_restart) in [(0, false), (4000, false), (-4000, false), (0, true)] {
+        let store = Store::new(1);
+        let (active, standby, node) = store.start_cluster().await;
+        let time = Timestamp(node.get_time().0.strict_add_signed(1000 * clock_offset_ms));
+        let first_id = RequestId::new(time, 1);
+        force_retention(&node, first_id, DAY).await.unwrap();
+        let second_id = create_request_id(&node);
+        force_retention(&node, second_id, 2 * DAY).await.unwrap();
+        assert_eq!(force_retention(&node, second_id, DAY).await, Err(ErrorCode::InvalidArgument));
+        if is_restart {
+            // A checkpoint then covers both changes.
+            node.put_keys("key", 1500).await;
+            standby.host.kill_process();
+        }
+        active.host.kill_process();
+        let _restarted = store.start_sequencer("a");
+        sleep_ms(10_000).await;
+        assert_eq!(force_retention(&node, first_id, DAY).await, Err(ErrorCode::RequestIdExpired));
+        assert_eq!(force_retention(&node, second_id, 2 * DAY).await, Ok(()));
+        assert_eq!(read_retention(&node).await, 2 * DAY);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_applies_a_change_that_its_predecessor_never_received() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let request_id = create_request_id(&node);
+    node.put_keys("key", 10).await;
+    node.client.request_handoff().await.unwrap();
+    assert_eq!(force_retention(&node, request_id, DAY).await, Ok(()));
+    assert_eq!(read_retention(&node).await, DAY);
+}
+
+#[tokio::test(start_paused = true)]
+async fn second_of_two_concurrent_lengthenings_cannot_shorten_the_first() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let outcomes = tokio::join!(
+        biased;
+        set_retention(&node, create_request_id(&node), 300 * DAY),
+        set_retention(&node, create_request_id(&node), 200 * DAY),
+    );
+    assert_eq!(outcomes, (Ok(()), Err(ErrorCode::InvalidArgument)));
+    assert_eq!(read_retention(&node).await, 300 * DAY);
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_changes_of_different_limits_are_both_kept() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let update_limits = |update| {
+        let request = SettingsRequest::SetTenantLimits { tenant: "acme".into(), update };
+        node.client.commit_settings_request(create_request_id(&node), request)
+    };
+    let outcomes = tokio::join!(
+        update_limits(LimitsUpdate { writes_per_s: Some(Some(100)), ..Default::default() }),
+        update_limits(LimitsUpdate { watch_count: Some(Some(10)), ..Default::default() }),
+    );
+    assert_eq!(outcomes, (Ok(()), Ok(())));
+    let limits = node.client.get_control_state().await.unwrap().settings.tenant_limits["acme"];
+    assert_eq!((limits.writes_per_s, limits.watch_count), (Some(100), Some(10)));
 }

@@ -118,10 +118,16 @@ pub(super) async fn get_limits(call: Call) -> Result<Response> {
 
 pub(super) async fn set_limits(call: Call) -> Result<Response> {
     call.query.reject_unknown()?;
+    let request_id = parse_request_id(&call.headers)?;
     let LimitsBody { writes_per_s, reads_per_s, watch_count } =
         call.payload.read_json(MAX_BODY_BYTES).await?;
     let limits = Some(v1::TenantLimits { writes_per_s, reads_per_s, watch_count });
-    let request = v1::SetTenantLimitsRequest { tenant: call.tenant, limits };
+    let request = v1::SetTenantLimitsRequest {
+        tenant: call.tenant,
+        limits,
+        request_id,
+        limit_names: Vec::new(),
+    };
     call.session.set_tenant_limits(request).await.map(acknowledge_call)
 }
 
@@ -149,7 +155,10 @@ pub(super) async fn revoke_token(call: Call) -> Result<Response> {
     let outcome = match (token, tenant) {
         (Some(token), None) => call.session.revoke_token(v1::RevokeTokenRequest { token }).await,
         (None, Some(tenant)) => {
-            call.session.revoke_tenant_tokens(v1::RevokeTenantTokensRequest { tenant }).await
+            let request_id = parse_request_id(&call.headers)?;
+            call.session
+                .revoke_tenant_tokens(v1::RevokeTenantTokensRequest { tenant, request_id })
+                .await
         }
         _ => Err(Error::invalid_argument("JSON body needs exactly one of token and tenant")),
     };
@@ -183,9 +192,10 @@ pub(super) async fn get_tenant_metrics(call: Call) -> Result<Response> {
 
 pub(super) async fn set_retention(call: Call) -> Result<Response> {
     call.query.reject_unknown()?;
+    let request_id = parse_request_id(&call.headers)?;
     let RetentionBody { retention_ms, destroy_history } =
         call.payload.read_json(MAX_BODY_BYTES).await?;
-    let request = v1::SetRetentionRequest { retention_ms, destroy_history };
+    let request = v1::SetRetentionRequest { retention_ms, destroy_history, request_id };
     call.session.set_retention(request).await.map(acknowledge_call)
 }
 
@@ -204,10 +214,15 @@ pub(super) async fn get_tenant_retention(call: Call) -> Result<Response> {
 
 pub(super) async fn set_tenant_retention(call: Call) -> Result<Response> {
     call.query.reject_unknown()?;
+    let request_id = parse_request_id(&call.headers)?;
     let TenantRetentionBody { retention_ms, destroy_history } =
         call.payload.read_json(MAX_BODY_BYTES).await?;
-    let request =
-        v1::SetTenantRetentionRequest { tenant: call.tenant, retention_ms, destroy_history };
+    let request = v1::SetTenantRetentionRequest {
+        tenant: call.tenant,
+        retention_ms,
+        destroy_history,
+        request_id,
+    };
     call.session.set_tenant_retention(request).await.map(acknowledge_call)
 }
 

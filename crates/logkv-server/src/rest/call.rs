@@ -24,6 +24,7 @@ use super::response::create_error_response;
 use crate::context::Context;
 use crate::headers::{Resource, reject_unsupported_headers};
 use crate::memory::CallMemory;
+use crate::proxies::convert_proxied_error;
 use crate::telemetry::count_call;
 
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
@@ -53,6 +54,8 @@ where
     pub async fn handle_request(&self, context: &Context, request: Request) -> Response {
         let Self(name, handle_call) = self;
         let is_read = request.method() == Method::GET || *name == "batch_get";
+        let may_be_repeat =
+            !request.method().is_safe() && !is_read && context.addresses.is_from_proxy(&request);
         let result = match parse_call(context, request) {
             Ok(call) => {
                 let memory = call.payload.1.clone();
@@ -65,6 +68,7 @@ where
             }
             Err(error) => Err(error),
         };
+        let result = if may_be_repeat { result.map_err(convert_proxied_error) } else { result };
         count_call("http", name, &result);
         let mut response = result.unwrap_or_else(|error| create_error_response(&error));
         let headers = response.headers_mut();

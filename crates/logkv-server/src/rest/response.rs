@@ -48,7 +48,7 @@ pub(super) fn create_error_response(error: &Error) -> Response {
         StatusCode::from_u16(code.get_http_status()).expect("every code has a valid status");
     let headers = response.headers_mut();
     match code {
-        ErrorCode::Throttled | ErrorCode::Unavailable => {
+        _ if code == ErrorCode::Unavailable || error.retry_after_ms.is_some() => {
             headers.insert(RETRY_AFTER, error.retry_after_ms().div_ceil(1000).max(1).into());
         }
         ErrorCode::Unauthenticated => {

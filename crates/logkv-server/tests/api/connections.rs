@@ -1,6 +1,6 @@
 //! The bounds on connections and on slow or silent clients.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::{TryStreamExt, stream};
 use logkv_protocol::{ErrorCode, v1};
@@ -38,9 +38,10 @@ async fn read_until_closed(mut connection: Connection) -> String {
 }
 
 fn format_put_head(framing: &str) -> String {
+    let request_id = create_request_id(SystemTime::now());
     format!(
         "PUT /v1/tenants/acme/keys/key HTTP/1.1\r\nhost: node\r\nconnection: close\r\n\
-         authorization: bearer {ADMIN_TOKEN}\r\n{framing}\r\n\r\n"
+         authorization: bearer {ADMIN_TOKEN}\r\nidempotency-key: {request_id}\r\n{framing}\r\n\r\n"
     )
 }
 

@@ -1,6 +1,10 @@
 //! Headers that change a request's meaning take effect or are refused.
 
+use std::time::SystemTime;
+
 use logkv_protocol::{ErrorCode, v1};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::support::*;
 
@@ -100,4 +104,92 @@ async fn repeated_handoff_ends_one_epoch() {
             api.http.send("POST", &format!("/v1/handoff?epoch={epoch}"), &headers, "").await;
         assert_eq!(reply.parse_json()["epoch"], epoch + 1);
     }
+}
+
+#[tokio::test]
+async fn only_a_request_that_names_the_address_and_port_of_the_node_may_omit_its_id() {
+    let (cluster, _api) = start_node().await;
+    let address = &cluster.nodes[0].address;
+    let port = address.rsplit_once(':').unwrap().1;
+    for (host, expected_status) in [
+        (address.clone(), 200),
+        (format!("LOCALHOST:{port}"), 200),
+        (format!("127.0.0.2:{port}"), 400),
+        ("127.0.0.1:1".into(), 400),
+        ("127.0.0.1".into(), 400),
+        ("nodes".into(), 400),
+    ] {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        let request = format!(
+            "PUT {KEY_PATH} HTTP/1.1\r\nhost: {host}\r\nauthorization: Bearer {ADMIN_TOKEN}\r\n\
+             connection: close\r\ncontent-length: 0\r\n\r\n"
+        );
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).await.unwrap();
+        assert!(response.starts_with(&format!("HTTP/1.1 {expected_status}")), "{host}: {response}");
+    }
+}
+
+#[tokio::test]
+async fn proxied_change_of_a_setting_needs_a_request_id_and_its_repeat_undoes_nothing() {
+    let (cluster, api) = start_node().await;
+    let retention = r#"{"retention_ms": 60000, "destroy_history": true}"#;
+    let mut repeats = Vec::new();
+    for (method, path, body) in [
+        ("PUT", "/v1/retention", r#"{"retention_ms": 600000, "destroy_history": true}"#),
+        ("PUT", "/v1/tenants/acme/retention", retention),
+        ("PUT", "/v1/tenants/acme/limits", r#"{"writes_per_s": 0}"#),
+        ("POST", "/v1/tokens/revoke", r#"{"tenant": "acme"}"#),
+    ] {
+        let refusal = api.http.send(method, path, &[("via", "proxy")], body).await;
+        refusal.expect_error(400, "invalid_argument", "Idempotency-Key");
+        let request_id = refusal.parse_json()["error"]["request_id"].as_str().unwrap().to_owned();
+        let http = &api.http;
+        let send_request = move || {
+            let request_id = request_id.clone();
+            async move {
+                let headers = [("via", "proxy"), ("idempotency-key", &*request_id)];
+                assert_eq!(http.send(method, path, &headers, body).await.status, 200, "{path}");
+            }
+        };
+        send_request().await;
+        repeats.push(send_request);
+    }
+    for (path, body) in [
+        ("/v1/retention", r#"{"retention_ms": 700000}"#),
+        ("/v1/tenants/acme/retention", r#"{"retention_ms": null}"#),
+        ("/v1/tenants/acme/limits", "{}"),
+    ] {
+        assert_eq!(api.http.send("PUT", path, &[], body).await.status, 200, "{path}");
+    }
+    let (tenant, scope) = ("acme".into(), v1::Scope::Write.into());
+    let request = v1::CreateTokenRequest { tenant, scope, ..Default::default() };
+    let token = cluster.admin.create_token(request).await.unwrap().token;
+    for send_request in repeats {
+        send_request().await;
+    }
+    assert_eq!(cluster.admin.get_tenant_retention("acme").await.unwrap().retention_ms, 700_000);
+    cluster.create_api(Interface::Http, 0, &token).with_tenant("acme").put("k", "").await.unwrap();
+}
+
+#[tokio::test]
+async fn proxied_write_without_a_sequencer_is_undecided_and_a_direct_one_is_unavailable() {
+    let (mut cluster, api) = start_node().await;
+    cluster.sequencers[0].kill_process();
+    let is_disconnected = async || {
+        let request = api.create_authorized_request(v1::GetTopologyRequest::default());
+        api.create_grpc_client().get_topology(request).await.unwrap().into_inner().is_stale
+    };
+    wait_until(is_disconnected).await;
+    let request_id = create_request_id(SystemTime::now()).to_string();
+    let headers = [("idempotency-key", &*request_id), ("via", "proxy")];
+    // A condition needs a barrier first, so the write is never sent to the sequencer.
+    let condition = [headers[0], ("if-none-match", "*")];
+    let (direct, proxied) = tokio::join!(
+        api.http.send("PUT", KEY_PATH, &condition, ""),
+        api.http.send("PUT", KEY_PATH, &headers, ""),
+    );
+    direct.expect_error(503, "unavailable", "sequencer");
+    proxied.expect_error(504, "outcome_unknown", "request");
 }

@@ -150,7 +150,8 @@ async fn slow_subscriber_behind_the_floor_is_refused_instead_of_skipping() {
     let mut batches = cluster.admin.watch(request);
     batches.try_next().await.unwrap();
     let written = write_large_values(&cluster).await;
-    let request = v1::SetRetentionRequest { retention_ms: 1000, destroy_history: true };
+    let request =
+        v1::SetRetentionRequest { retention_ms: 1000, destroy_history: true, ..Default::default() };
     cluster.admin.set_retention(request).await.unwrap();
     for api in cluster.list_tenant_apis("acme", ADMIN_TOKEN) {
         let point = create_point(written[LARGE_WRITE_COUNT - 2]);

@@ -32,6 +32,8 @@ pub(crate) struct CommittedLog {
     /// The end of each segment.
     pub links: Vec<SegmentLink>,
     pub floors: Vec<Floor>,
+    /// The `watch_count` of each change of a tenant's limits.
+    pub watch_limits: Vec<u64>,
     /// The encoded timers that have not fired, each with its stored tenant name.
     pub timers: BTreeMap<String, String>,
     /// By public name. A deletion is a floor with a retention of 0.
@@ -160,6 +162,9 @@ impl CommittedLog {
             ControlRecord::ChangeSettings(SettingsChange::AdvanceClassFloors(floors)) => {
                 self.class_floors.extend(floors.iter().copied());
                 self.apply_class_floors(object);
+            }
+            ControlRecord::ChangeSettings(SettingsChange::SetTenantLimits { limits, .. }) => {
+                self.watch_limits.extend(limits.watch_count)
             }
             ControlRecord::CommitManifest(commit) => {
                 self.summary.add_events("manifests", 1);

@@ -2,6 +2,7 @@
 
 mod history;
 mod reads;
+mod settings;
 mod streams;
 mod tenants;
 mod writes;
@@ -74,6 +75,8 @@ pub struct Workload {
     /// The last txid that a client saw for each tenant and key, or 0 if it was absent.
     versions: Mutex<BTreeMap<(String, String), u64>>,
     value_count: AtomicU64,
+    /// The values of the calls of [`Self::change_limit`] that have returned.
+    completed_limit_values: Mutex<Vec<u64>>,
     stop: CancellationToken,
     request_tasks: TaskTracker,
     /// Once set, each watch ends when it has reached this txid.
@@ -92,6 +95,7 @@ impl Workload {
             world: cluster.world.clone(),
             versions: Mutex::default(),
             value_count: 0.into(),
+            completed_limit_values: Mutex::default(),
             stop: CancellationToken::new(),
             request_tasks: TaskTracker::new(),
             final_txid: watch::Sender::new(None),
@@ -105,6 +109,8 @@ impl Workload {
         }
         if workload.cluster.settings.changes_tenants {
             let changes = workload.clone().change_tenants();
+            workload.world.spawn(workload.request_tasks.track_future(changes));
+            let changes = workload.clone().change_limits();
             workload.world.spawn(workload.request_tasks.track_future(changes));
         }
         for index in 0..workload.cluster.settings.watch_count {

@@ -65,6 +65,7 @@ impl Workload {
             tenant: tenant.into(),
             retention_ms,
             destroy_history: true,
+            ..Default::default()
         };
         client.set_tenant_retention(request).await
     }

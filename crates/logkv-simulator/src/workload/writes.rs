@@ -31,6 +31,8 @@ impl Write<'_> {
         let outcome = client.transact(self.request.clone()).await;
         match &outcome {
             Ok(response) => workload.observe_txid(response.txid),
+            // The client reports a throttled write with the caller's ID as `outcome_unknown`.
+            Err(error) if error.retry_after_ms.is_some() => workload.count_event("throttled"),
             Err(error) => workload.count_event(error.get_code().get_name()),
         }
         let (answer, transaction) = (outcome.clone(), self.describe_request());

@@ -76,7 +76,11 @@ fn request_id_that_table_no_longer_covers_is_refused() {
         write.send(client).await?;
         scenario.sleep_ms(9000).await;
         // A longer retention must not revive the ID.
-        let longer = v1::SetRetentionRequest { retention_ms: 60_000, destroy_history: false };
+        let longer = v1::SetRetentionRequest {
+            retention_ms: 60_000,
+            destroy_history: false,
+            ..Default::default()
+        };
         client.set_retention(longer).await?;
         let outcome = write.send(client).await.map_err(|error| error.get_code());
         ensure!(outcome == Err(ErrorCode::RequestIdExpired), "the outcome is {outcome:?}");

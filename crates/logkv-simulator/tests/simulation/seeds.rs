@@ -17,6 +17,7 @@ fn run_seeds_and_check_coverage(seeds: Range<u64>) {
     let summary = run_seeds(seeds);
     for name in [
         "acknowledged adds",
+        "acknowledged changes of a limit",
         "acknowledged conditional writes",
         "condition_failed",
         "deduplicated tenant deletions",

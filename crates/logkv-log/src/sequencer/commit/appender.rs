@@ -22,6 +22,7 @@ use super::admission::{Admission, AdmissionDecision};
 use super::evaluation::{Rejection, evaluate_reads};
 use super::quotas::WriteQuotas;
 use super::recent_keys::RecentKeys;
+use super::settings::SettingsHistory;
 use super::window::CommitWindow;
 use crate::format::{
     Epoch, Position, RequestIdentity, SegmentHeader, SegmentLink, SegmentPlan,
@@ -101,6 +102,7 @@ pub struct Appender<R> {
     pub is_bucket_full: bool,
     /// The oldest creation time of the IDs that were not loaded at their lookup, until the driver takes it.
     pub required_request_time: Option<Timestamp>,
+    pub(super) settings_history: SettingsHistory,
     config: SequencerConfig,
     store_id: u128,
     next_position: Position,
@@ -150,6 +152,7 @@ impl<R> Appender<R> {
             is_clock_suspect: false,
             is_bucket_full: false,
             required_request_time: None,
+            settings_history: SettingsHistory::new(state.change_times.clone()),
             store_id,
             next_position: epoch.get_position(0),
             end_position: None,
@@ -280,7 +283,9 @@ impl<R> Appender<R> {
                 return self.delay_write(write, now.instant + REQUEST_LOOKUP_INTERVAL, stage);
             }
             Ok(RequestLookup::Unknown) => {
-                let error = Error::throttled("earlier request IDs are being loaded", RETRY_DELAY);
+                let request_id = write.transaction.get_view().get_request_id();
+                let error =
+                    Error::outcome_unknown("earlier request IDs are being loaded", request_id);
                 return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
             }
             Err(error) => return self.replies.push((write.waiter, WriteOutcome::Failed(error))),

@@ -4,8 +4,9 @@ use logkv_protocol::{Error, Txid};
 use logkv_storage::envelope::FormatVersion;
 
 use super::appender::Appender;
+use super::settings::add_new_request_id;
 use crate::format::SummarizedTransaction;
-use crate::state::{ControlRecord, SettingsChange, TenantChange};
+use crate::state::{ControlRecord, Setting, SettingsChange, TenantChange};
 
 impl<R> Appender<R> {
     /// Fails if `transaction` must not get a txid.
@@ -20,6 +21,14 @@ impl<R> Appender<R> {
             return Ok(());
         }
         let tenant = transaction.get_view().get_tenant();
+        if transaction.is_tenant_deletion {
+            // A deletion that was delayed past another one is not meant for the name's next tenant.
+            let setting = Setting::TenantIncarnation(tenant.get_public_name().to_owned());
+            let request_id = transaction.get_view().get_request_id();
+            self.settings_history
+                .check_order(setting, request_id.get_creation_time())
+                .map_err(|error| add_new_request_id(error, request_id, self.min_commit_time))?;
+        }
         if settings.is_current_tenant(tenant) {
             return Ok(());
         }
@@ -29,6 +38,8 @@ impl<R> Appender<R> {
     /// Records the deletion that `transaction` is, in the same segment.
     pub(super) fn propose_deletion(&mut self, transaction: &SummarizedTransaction, txid: Txid) {
         let tenant = transaction.get_view().get_tenant().get_public_name().to_owned();
+        let setting = Setting::TenantIncarnation(tenant.clone());
+        self.settings_history.proposed_times.record_change(setting, self.min_commit_time);
         let change = SettingsChange::ChangeTenant(tenant, TenantChange::Delete(txid));
         self.propose_record(ControlRecord::ChangeSettings(change))
             .expect("check_tenant has verified the format version");

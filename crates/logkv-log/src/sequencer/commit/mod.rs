@@ -12,6 +12,7 @@ mod quotas;
 mod recent_keys;
 mod recent_segments;
 mod request_loader;
+mod settings;
 mod tail_reads;
 mod uploads;
 mod weights;

@@ -225,7 +225,11 @@ impl Cluster {
     }
 
     pub async fn set_limits(&self, tenant: &str, limits: v1::TenantLimits) {
-        let request = v1::SetTenantLimitsRequest { tenant: tenant.into(), limits: Some(limits) };
+        let request = v1::SetTenantLimitsRequest {
+            tenant: tenant.into(),
+            limits: Some(limits),
+            ..Default::default()
+        };
         self.admin.set_tenant_limits(request).await.unwrap();
     }
 }

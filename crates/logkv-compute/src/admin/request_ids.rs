@@ -1,0 +1,54 @@
+//! The request IDs of the operator's changes.
+
+use bytes::Bytes;
+use logkv_log::feed::SettingsRequest;
+use logkv_protocol::limits::CONCURRENT_CHANGE_WINDOW;
+use logkv_protocol::{Error, ErrorCode, RequestId, Result, v1};
+
+use crate::Session;
+
+impl Session {
+    /// Commits `request` under the caller's `request_id`, which may be empty unless a proxy has sent it.
+    pub(super) async fn commit_settings_request(
+        &self,
+        request_id: Bytes,
+        request: SettingsRequest,
+    ) -> Result<v1::Acknowledgement> {
+        let log = &self.get_state().log;
+        let commit = |request_id| log.commit_settings_request(request_id, request.clone());
+        self.run_change(request_id, self.is_proxied, commit).await?;
+        Ok(v1::Acknowledgement {})
+    }
+
+    /// Calls `commit` with the caller's `request_id`, or else with one of this node's.
+    pub(super) async fn run_change<T, F: Future<Output = Result<T>>>(
+        &self,
+        request_id: Bytes,
+        is_id_required: bool,
+        commit: impl Fn(RequestId) -> F,
+    ) -> Result<T> {
+        let (environment, is_id_generated) = (&self.get_state().environment, request_id.is_empty());
+        let mut request_id = self.resolve_request_id(&request_id, is_id_required)?;
+        loop {
+            let start = environment.get_instant();
+            let mut error = match commit(request_id).await {
+                Ok(output) => return Ok(output),
+                Err(error) => error,
+            };
+            // After a longer time the caller may have abandoned this call, and made the other change.
+            let is_concurrent = environment.get_instant() - start < CONCURRENT_CHANGE_WINDOW;
+            match (error.get_code(), error.get_new_request_id()) {
+                (_, Some(new_id)) if is_id_generated && is_concurrent => request_id = new_id,
+                (ErrorCode::OutcomeUnknown, _) if is_id_generated && error.request_id.is_none() => {
+                    return Err(Error::outcome_unknown(&error.message, request_id));
+                }
+                // The proxy's earlier attempt may have been applied, and a new ID would apply it again.
+                (ErrorCode::RequestIdExpired, _) if self.is_proxied => {
+                    error.request_id = None;
+                    return Err(error);
+                }
+                _ => return Err(error),
+            }
+        }
+    }
+}

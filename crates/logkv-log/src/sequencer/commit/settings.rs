@@ -1,0 +1,142 @@
+//! The rules that apply a change of a setting at most once, and never over a later change.
+//!
+//! A request is refused if its setting was changed after its ID was created. Its record commits at or after
+//! that creation time, so the log itself makes every later epoch refuse a repeat (journal/settings-requests.md).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use logkv_protocol::limits::{CONCURRENT_CHANGE_WINDOW, MAX_REQUEST_ID_AGE, MAX_REQUEST_ID_LEAD};
+use logkv_protocol::{Error, ErrorCode, RequestId, Result, Timestamp};
+
+use super::appender::Appender;
+use super::log::ActiveLog;
+use crate::state::{ChangeTimes, ControlRecord, Setting};
+use crate::wire::SettingsRequest;
+
+/// The recent changes of the settings.
+pub(super) struct SettingsHistory {
+    /// The commit times of the earlier epochs' changes, whose request IDs are unknown.
+    inherited_times: ChangeTimes,
+    /// For this epoch's changes, the earliest creation time of a request ID that may follow them.
+    pub proposed_times: ChangeTimes,
+    /// This epoch's accepted requests. The IDs sort by their creation time.
+    accepted_requests: BTreeMap<RequestId, SettingsRequest>,
+}
+
+impl SettingsHistory {
+    pub fn new(inherited_times: ChangeTimes) -> Self {
+        let (proposed_times, accepted_requests) = Default::default();
+        Self { inherited_times, proposed_times, accepted_requests }
+    }
+
+    fn is_changed_in_earlier_epoch(&self, setting: &Setting, since: Timestamp) -> bool {
+        self.inherited_times.get_change_time(setting) >= since
+    }
+
+    /// Fails if `setting`, or one that it depends on, was changed after `creation_time`.
+    pub fn check_order(&self, setting: Setting, creation_time: Timestamp) -> Result<()> {
+        let is_changed = |setting: &Setting| {
+            self.proposed_times.get_change_time(setting) > creation_time
+                || self.is_changed_in_earlier_epoch(setting, creation_time)
+        };
+        let mut settings = setting.list_dependencies().into_iter().chain([setting]);
+        let Some(changed) = settings.find(is_changed) else { return Ok(()) };
+        let message = format!(
+            "another call has changed {changed} since request_id was created at {creation_time}, so \
+             this change is not applied; to apply it nevertheless, send it with a new request ID"
+        );
+        Err(Error::new(ErrorCode::ConditionFailed, message))
+    }
+}
+
+/// Adds to `error` an ID that follows every change up to `now`.
+pub(super) fn add_new_request_id(mut error: Error, refused_id: RequestId, now: Timestamp) -> Error {
+    let random_bits = u128::from_be_bytes(refused_id.0);
+    error.request_id = Some(RequestId::new(now + Duration::from_millis(1), random_bits).to_bytes());
+    error
+}
+
+impl<R> Appender<R> {
+    /// Proposes the record of `request`, unless it is a repeat. The outcome holds once everything accepted
+    /// is committed.
+    fn propose_settings_request(
+        &mut self,
+        request_id: RequestId,
+        request: SettingsRequest,
+        now: Timestamp,
+    ) -> Result<()> {
+        let creation_time = request_id.get_creation_time();
+        // A refusal commits a segment too, which shows that no successor has accepted another attempt.
+        self.close_time(now.max(creation_time));
+        let (now, settings) = (self.min_commit_time, self.proposed_control.settings.clone());
+        let (history, horizon) = (&mut self.settings_history, now - MAX_REQUEST_ID_AGE);
+        while let Some(entry) = history.accepted_requests.first_entry()
+            && entry.key().get_creation_time() < horizon
+        {
+            entry.remove();
+        }
+        if creation_time < horizon {
+            let message = format!(
+                "request_id was created at {creation_time}; the oldest accepted is {horizon}"
+            );
+            return Err(Error::new(ErrorCode::RequestIdExpired, message));
+        }
+        match history.accepted_requests.get(&request_id) {
+            Some(accepted) if *accepted == request => return Ok(()),
+            Some(_) => {
+                let message = "request_id was already used for a different change";
+                return Err(Error::invalid_argument(message));
+            }
+            None => {}
+        }
+        let setting = request.get_setting();
+        if history.is_changed_in_earlier_epoch(&setting, creation_time) {
+            if request.is_satisfied_by(&settings) {
+                return Ok(());
+            }
+            let message = format!(
+                "an earlier sequencer may have changed {setting} since request_id was created at \
+                 {creation_time}, for this call or another; the change is not applied again"
+            );
+            return Err(Error::new(ErrorCode::RequestIdExpired, message));
+        }
+        history.check_order(setting.clone(), creation_time)?;
+        let record = ControlRecord::ChangeSettings(request.create_change(&settings)?);
+        self.propose_record(record).map_err(Error::invalid_argument)?;
+        // A caller whose clock lags does not make its change older than those that it replaces.
+        let change_time = creation_time.max(now - CONCURRENT_CHANGE_WINDOW);
+        self.settings_history.proposed_times.record_change(setting, change_time);
+        self.settings_history.accepted_requests.insert(request_id, request);
+        Ok(())
+    }
+}
+
+impl ActiveLog {
+    /// Returns once `request` is committed, by this attempt or an earlier one. A refusal of its ID has
+    /// a new one.
+    pub async fn commit_settings_request(
+        &self,
+        request_id: RequestId,
+        request: SettingsRequest,
+    ) -> Result<()> {
+        let (creation_time, now) = (request_id.get_creation_time(), self.get_store_time());
+        let lead = creation_time - now;
+        if lead > MAX_REQUEST_ID_LEAD {
+            let error = Error::invalid_argument(format!(
+                "request_id was created at {creation_time}, over {MAX_REQUEST_ID_LEAD:?} after {now}"
+            ));
+            return Err(add_new_request_id(error, request_id, now));
+        }
+        // The commit time must reach the creation time, and must not advance faster than time passes.
+        self.process.environment.sleep(lead).await;
+        let now = self.get_store_time();
+        let outcome = self.appender.lock().propose_settings_request(request_id, request, now);
+        self.signal.notify_one();
+        self.wait_until_accepted_is_committed().await;
+        outcome.map_err(|error| match error.get_code() {
+            ErrorCode::InvalidArgument => error,
+            _ => add_new_request_id(error, request_id, self.get_store_time()),
+        })
+    }
+}

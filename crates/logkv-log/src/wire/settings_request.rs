@@ -1,0 +1,117 @@
+//! An operator's change of a setting, before the sequencer has judged it.
+
+use std::time::Duration;
+
+use logkv_protocol::v1::TenantLimits;
+use logkv_protocol::{Error, Result, Tenant};
+use serde::{Deserialize, Serialize};
+
+use crate::state::{Setting, SettingsChange, StoreSettings, TenantChange};
+
+/// A change whose effect depends on its order among other changes, so that it needs a request ID.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields mirror those of the public requests")]
+pub enum SettingsRequest {
+    SetRetention { retention: Duration, destroy_history: bool },
+    SetTenantRetention { tenant: String, retention: Option<Duration>, destroy_history: bool },
+    SetTenantLimits { tenant: String, update: LimitsUpdate },
+    RevokeTenantTokens { tenant: String },
+}
+
+/// The new value of each of a tenant's limits, or `None` for one that keeps its value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields mirror TenantLimits")]
+pub struct LimitsUpdate {
+    pub writes_per_s: Option<Option<u64>>,
+    pub reads_per_s: Option<Option<u64>>,
+    pub watch_count: Option<Option<u64>>,
+}
+
+impl LimitsUpdate {
+    fn apply_to(self, limits: TenantLimits) -> TenantLimits {
+        TenantLimits {
+            writes_per_s: self.writes_per_s.unwrap_or(limits.writes_per_s),
+            reads_per_s: self.reads_per_s.unwrap_or(limits.reads_per_s),
+            watch_count: self.watch_count.unwrap_or(limits.watch_count),
+        }
+    }
+}
+
+/// Fails if `retention` is shorter than `current` without `destroy_history`. `history` names what it destroys.
+fn check_shortening(
+    (current, retention): (Duration, Duration),
+    destroy_history: bool,
+    history: &str,
+) -> Result<()> {
+    if retention < current && !destroy_history {
+        return Err(Error::invalid_argument(format!(
+            "retention {retention:?} is shorter than the current {current:?}, and would \
+             permanently delete {history}; confirm with destroy_history (--destroy-history)"
+        )));
+    }
+    Ok(())
+}
+
+fn get_limits(settings: &StoreSettings, tenant: &str) -> TenantLimits {
+    settings.tenant_limits.get(tenant).copied().unwrap_or_default()
+}
+
+impl SettingsRequest {
+    pub(crate) fn get_setting(&self) -> Setting {
+        match self {
+            Self::SetRetention { .. } => Setting::Retention,
+            Self::SetTenantRetention { tenant, .. } => Setting::TenantRetention(tenant.clone()),
+            Self::SetTenantLimits { tenant, .. } => Setting::TenantLimits(tenant.clone()),
+            Self::RevokeTenantTokens { tenant } => Setting::TenantTokens(tenant.clone()),
+        }
+    }
+
+    /// Returns whether `settings` already are as requested.
+    pub(crate) fn is_satisfied_by(&self, settings: &StoreSettings) -> bool {
+        match self {
+            Self::SetRetention { retention, .. } => settings.retention == *retention,
+            Self::SetTenantRetention { tenant, retention, .. } => {
+                settings.get_tenant_state(Tenant::from_stored_name(tenant)).retention == *retention
+            }
+            Self::SetTenantLimits { tenant, update } => {
+                let limits = get_limits(settings, tenant);
+                update.apply_to(limits) == limits
+            }
+            Self::RevokeTenantTokens { .. } => false,
+        }
+    }
+
+    /// Returns the record that makes the change directly after `settings`.
+    pub(crate) fn create_change(&self, settings: &StoreSettings) -> Result<SettingsChange> {
+        Ok(match self.clone() {
+            Self::SetRetention { retention, destroy_history } => {
+                let change = (settings.retention, retention);
+                check_shortening(change, destroy_history, "all tenants' older history")?;
+                SettingsChange::SetRetention(retention)
+            }
+            Self::SetTenantRetention { tenant, retention, destroy_history } => {
+                if let Some(retention) = retention {
+                    if retention > settings.retention {
+                        return Err(Error::invalid_argument(format!(
+                            "retention is {retention:?}; expected at most the store's, {:?}",
+                            settings.retention
+                        )));
+                    }
+                    let current = settings.get_tenant_retention(Tenant::from_stored_name(&tenant));
+                    let history = format!("the older history of tenant {tenant}");
+                    check_shortening((current, retention), destroy_history, &history)?;
+                }
+                SettingsChange::ChangeTenant(tenant, TenantChange::SetRetention(retention))
+            }
+            Self::SetTenantLimits { tenant, update } => {
+                let limits = update.apply_to(get_limits(settings, &tenant));
+                SettingsChange::SetTenantLimits { tenant, limits }
+            }
+            Self::RevokeTenantTokens { tenant } => {
+                let state = settings.get_tenant_state(Tenant::from_stored_name(&tenant));
+                let change = TenantChange::RevokeTokens(state.token_generation + 1);
+                SettingsChange::ChangeTenant(tenant, change)
+            }
+        })
+    }
+}
