@@ -320,6 +320,7 @@ impl Manager {
             self.state.log.report_status(NodeReport {
                 shards,
                 busy_percent: self.busy_percent,
+                lacks_bucket: false,
                 watch_count,
                 problems,
                 tenants,

@@ -163,6 +163,8 @@ pub struct NodeReport {
     pub shards: BTreeMap<ShardId, ShardReport>,
     /// The utilization of the request threads.
     pub busy_percent: u8,
+    /// Whether the node's last probe of the bucket failed.
+    pub lacks_bucket: bool,
     /// Open watches.
     pub watch_count: u64,
     /// See [`logkv_runtime::Environment::list_problems`].
