@@ -7,7 +7,7 @@ use futures::future::join_all;
 use logkv_storage::testing::Fault;
 use tokio::time::Instant;
 
-use crate::support::{Node, Store, Write, get_txid, sleep_ms, start_indexer};
+use crate::support::{Node, Store, Write, get_txid, sleep_ms, start_indexer, wait_until};
 
 /// Starts a write every 5 ms, and returns the start and the end of each.
 async fn time_writes(node: &Node, write_count: usize) -> Vec<(Instant, Instant)> {
@@ -177,7 +177,9 @@ async fn new_write_commits_before_most_of_the_backlog_of_an_outage() {
         backlog.push(node.submit_write(&write));
         sleep_ms(40).await;
     }
-    let _restarted = store.start_sequencer("a");
+    let restarted = store.start_sequencer("a");
+    // A write that waits for the whole start, which takes about a second, may be backlog itself.
+    wait_until(10, || restarted.bucket.count_requests("PUT", "log/0000000002/") > 0).await;
     let txid = node.put_key("new").await;
     let txids = join_all(backlog).await.into_iter().map(get_txid);
     let later_count = txids.filter(|other| *other > txid).count();
