@@ -15,6 +15,7 @@ use crate::wire::{ShardMessage, SliceOrder};
 
 /// What the driver does next.
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every action is the large one")]
 pub(super) enum ShardAction {
     /// Applies a message other than an order.
     Apply(ShardMessage, Bytes),

@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt};
 use logkv_runtime::{Backoff, Task};
 
 use super::fallback::follow_bucket;
-use super::lineage::KnownLog;
+use super::lineage::{KnownLog, LostLog};
 use super::state::{Link, LogClientState};
 use crate::format::{Epoch, EpochClaim};
 use crate::wire::{
@@ -26,7 +26,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
 const MAX_KNOWN_ADDRESSES: usize = 8;
 
 /// A connection, or the log that this node has read and the sequencer does not continue.
-type Connection = Result<(Sender<NodeMessage>, Receiver, Arc<ClusterView>, EpochOrigin), KnownLog>;
+type Connection = Result<(Sender<NodeMessage>, Receiver, Arc<ClusterView>, EpochOrigin), LostLog>;
 
 pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
     let (mut addresses, mut known_log) = (Vec::new(), None);
@@ -47,6 +47,7 @@ pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
         let link = Link { epoch: view.epoch, address: view.sequencer_addresses[0].clone() };
         tracing::info!(%link.epoch, link.address, "connected to the sequencer");
         shared.fallback.log.send_replace(None);
+        shared.fallback.head.lock().take();
         record_view(&shared, view.clone(), &mut addresses);
         resend_state(&shared, &sender);
         // The lanes keep the connections that they opened before the welcome.
@@ -64,7 +65,7 @@ pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
                 Some(shared.get_committed_txid()).filter(|txid| *txid > initial_txid),
                 (acknowledgement_epoch <= origin.epoch).then_some(acknowledged_txid),
             ];
-            let committed_txid = txids.into_iter().flatten().fold(origin.start_txid, Ord::max);
+            let committed_txid = txids.into_iter().flatten().fold(origin.start.last_txid, Ord::max);
             Some(KnownLog { origin, committed_txid })
         };
         let mut outcome = receive_messages(&shared, &mut receiver, &mut view, &mut addresses).await;
@@ -96,11 +97,11 @@ pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
     }
 }
 
-/// Refuses every later request, since the txids of `lost_log` now name other transactions.
-async fn stop_serving(shared: &LogClientState, lost_log: KnownLog) {
+/// Refuses every later request, since the txids of the lost log may now name other transactions.
+async fn stop_serving(shared: &LogClientState, LostLog(cause): LostLog) {
     let problem = shared.environment.create_problem("log_damage");
-    problem.set_message(lost_log.describe_loss());
-    shared.channel.lock().log_damage = Some(lost_log.describe_loss());
+    problem.set_message(&cause);
+    shared.channel.lock().log_damage = Some(cause);
     shared.fallback.log.send_replace(None);
     shared.write_link.send_replace(None);
     // A read above the committed txid needs a sequencer.
@@ -201,10 +202,10 @@ async fn wait_for_sequencer(
                     _ => return Err(io::Error::other("expected the origin of an epoch")),
                 }
             };
-            if let Some(log) = known_log
-                && log.is_lost(&shared.bucket, origin).await.map_err(io::Error::other)?
+            if let Some(loss) =
+                shared.find_loss_in_epoch(known_log, origin).await.map_err(io::Error::other)?
             {
-                return Ok(Err(log));
+                return Ok(Err(loss));
             }
             if origin.epoch < min_epoch {
                 return Err(io::Error::other("the epoch has ended"));

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use logkv_protocol::Txid;
 use logkv_runtime::Environment;
+use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
+use crate::format::SegmentLink;
 use crate::segment_cache::SegmentCache;
 use crate::state::{ControlState, ShardTail};
 
@@ -26,6 +28,8 @@ pub(super) struct DurableLog {
 pub(super) struct Fallback {
     /// Absent while a sequencer is connected.
     pub log: watch::Sender<Option<Arc<DurableLog>>>,
+    /// The end of the last `log`, until a sequencer has been found to continue it.
+    pub head: Mutex<Option<SegmentLink>>,
     /// Requests one more reading of the log's end.
     pub demand: Notify,
     /// Cloned by each connection that waits at a sequencer process.

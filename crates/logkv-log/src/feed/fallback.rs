@@ -13,7 +13,7 @@ use std::time::Duration;
 use logkv_storage::{BucketError, Priority};
 
 use super::durable_log::{DurableLog, REFRESH_INTERVAL};
-use super::lineage::KnownLog;
+use super::lineage::{KnownLog, LostLog};
 use super::state::LogClientState;
 use crate::format::{Epoch, EpochClaim};
 use crate::reader::LogReader;
@@ -48,8 +48,8 @@ pub(super) async fn follow_bucket(
     loop {
         fallback.demand.notified().await;
         match read_durable_state(shared, &reader, known_state.take(), known_log).await {
-            Ok(Err(lost_log)) => {
-                shared.channel.lock().log_damage.get_or_insert(lost_log.describe_loss());
+            Ok(Err(LostLog(cause))) => {
+                shared.channel.lock().log_damage.get_or_insert(cause);
                 // Later segments would assign the lost txids to other transactions.
                 return std::future::pending().await;
             }
@@ -60,13 +60,13 @@ pub(super) async fn follow_bucket(
     }
 }
 
-/// Returns `known_log` instead of a state that lacks a part of it.
+/// Returns no state that lacks a part of what this node has read.
 async fn read_durable_state(
     shared: &LogClientState,
     reader: &LogReader,
     known_state: Option<LogState>,
     known_log: Option<KnownLog>,
-) -> Result<Result<LogState, KnownLog>, BucketError> {
+) -> Result<Result<LogState, LostLog>, BucketError> {
     let unverified_log = known_log.filter(|_| known_state.is_none());
     let known_epoch = known_state.as_ref().map_or(Epoch(0), |state| state.committed.head.end.epoch);
     let (claim, mut state) = futures::try_join!(
@@ -76,20 +76,17 @@ async fn read_durable_state(
     let newest_epoch = claim.map_or(known_epoch, |claim| claim.epoch);
     let end = reader.find_durable_end(state.committed.head.end, newest_epoch).await?;
     reader.advance_state(&mut state, end).await?;
-    if let Some(log) = unverified_log
-        && (state.committed.head.last_txid < log.committed_txid
-            || log.is_claim_lost(&shared.bucket).await?)
-    {
-        return Ok(Err(log));
-    }
-    Ok(Ok(state))
+    let loss = shared.find_loss_in_bucket(unverified_log, state.committed.head).await?;
+    Ok(loss.map_or(Ok(state), Err))
 }
 
 fn publish_state(shared: &LogClientState, state: &LogState, segments: Arc<SegmentCache>) {
     let (control, previous) = (state.committed.control.clone(), shared.view.load_full());
     // A floor is the end of a segment that was committed before the floor's record was written.
     let floor_txid = control.get_floor().last_txid;
-    shared.record_head(Head { committed_txid: floor_txid, floor_txid });
+    let head = Head { committed_txid: floor_txid, floor_txid, ..Head::default() };
+    *shared.fallback.head.lock() = Some(state.committed.head);
+    shared.record_head(head);
     let create_route = |&ShardState { id, range, .. }: &ShardState| {
         let (serving, assigned) = Default::default();
         ShardRoute { id, range, serving, assigned, indexer: None }
@@ -106,6 +103,6 @@ fn publish_state(shared: &LogClientState, state: &LogState, segments: Arc<Segmen
     let log = DurableLog { last_txid, initial_txid, control, tails, segments };
     // A read that the log confirms must find the deletions up to its txid in the view.
     shared.publish_view(Arc::new(view));
-    shared.record_ordered_head(Head { committed_txid: floor_txid, floor_txid });
+    shared.record_ordered_head(head);
     shared.fallback.log.send_replace(Some(Arc::new(log)));
 }

@@ -1,12 +1,17 @@
-//! Whether a sequencer continues the log that this node has read.
+//! Whether a sequencer, or the bucket, continues the log that this node has read.
 //!
-//! After a bucket is replaced by an older copy, new sequencers assign the lost epochs and txids again.
-//! A node that kept running must not combine them with what it has cached.
+//! After a bucket is replaced by an older copy, new sequencers assign the lost positions again, and possibly
+//! the lost txids. A node that kept running must not combine them with what it has cached.
+//!
+//! Only the claimant of an epoch writes its segments. So if the bucket has the claim that the node knows, its
+//! log up to that epoch is a prefix of the node's, and it suffices to find where that prefix ends.
 
 use logkv_protocol::Txid;
-use logkv_storage::{BucketClient, BucketError};
+use logkv_storage::BucketError;
 
-use crate::format::EpochClaim;
+use super::state::LogClientState;
+use crate::format::{Epoch, EpochClaim, Position, SEAL, SegmentLink};
+use crate::reader::LogReader;
 use crate::wire::EpochOrigin;
 
 /// The last epoch that this node was connected to, and a txid that was committed by its end.
@@ -16,38 +21,99 @@ pub(super) struct KnownLog {
     pub committed_txid: Txid,
 }
 
-impl KnownLog {
-    /// Returns whether the bucket, or the epoch of `origin`, lacks a part of this log. A handoff to the
-    /// next epoch needs no request.
-    pub async fn is_lost(
+/// Says what the bucket has lost, as a message for the operator.
+pub(super) struct LostLog(pub String);
+
+impl LostLog {
+    fn new(txid: Txid, epoch: Epoch) -> Self {
+        Self(format!(
+            "this node has read the log up to txid {txid} of epoch {epoch}, which the bucket no longer \
+             holds. If the bucket was replaced by an older copy, restart the node to serve that copy"
+        ))
+    }
+}
+
+impl LogClientState {
+    /// Returns what the log of the epoch of `origin` lacks. A handoff to the next epoch needs no request.
+    pub(super) async fn find_loss_in_epoch(
         &self,
-        bucket: &BucketClient,
+        known_log: Option<KnownLog>,
         origin: EpochOrigin,
-    ) -> Result<bool, BucketError> {
-        if origin.epoch > self.origin.epoch && origin.start_txid < self.committed_txid {
-            return Ok(true);
+    ) -> Result<Option<LostLog>, BucketError> {
+        if let Some(log) = known_log {
+            let known_id = log.origin.claimant_id;
+            if origin.claimant_id == known_id {
+                return Ok(None);
+            }
+            let is_successor = origin.previous_claimant_id == Some(known_id);
+            if (!is_successor && self.is_claim_lost(log).await?)
+                || (origin.epoch > log.origin.epoch && self.is_end_lost(log, origin.start).await?)
+            {
+                return Ok(Some(LostLog::new(log.committed_txid, log.origin.epoch)));
+            }
         }
-        let known_id = self.origin.claimant_id;
-        if origin.claimant_id == known_id || origin.previous_claimant_id == Some(known_id) {
-            return Ok(false);
-        }
-        self.is_claim_lost(bucket).await
+        self.find_durable_loss(origin.start).await
     }
 
-    /// Returns whether the bucket has no claim for this log's last epoch, or another process's.
-    pub async fn is_claim_lost(&self, bucket: &BucketClient) -> Result<bool, BucketError> {
-        let name = EpochClaim::get_object_name(self.origin.epoch);
-        match bucket.get_stored::<EpochClaim>(&name).await {
+    /// Returns what the log in the bucket, which ends at `head`, lacks.
+    pub(super) async fn find_loss_in_bucket(
+        &self,
+        known_log: Option<KnownLog>,
+        head: SegmentLink,
+    ) -> Result<Option<LostLog>, BucketError> {
+        if let Some(log) = known_log
+            && (self.is_claim_lost(log).await? || self.is_end_lost(log, head).await?)
+        {
+            return Ok(Some(LostLog::new(log.committed_txid, log.origin.epoch)));
+        }
+        self.find_durable_loss(head).await
+    }
+
+    /// Checks the end of the log that this node has read without a sequencer, unless that is `head`.
+    async fn find_durable_loss(&self, head: SegmentLink) -> Result<Option<LostLog>, BucketError> {
+        let durable_head = *self.fallback.head.lock();
+        let Some(known) = durable_head.filter(|known| *known != head) else { return Ok(None) };
+        match self.create_reader().verify_head(known).await {
+            Err(BucketError::Corrupt { .. }) => {
+                Ok(Some(LostLog::new(known.last_txid, known.end.epoch)))
+            }
+            outcome => outcome.map(|()| None),
+        }
+    }
+
+    /// Returns whether the bucket has no claim for the last epoch of `log`, or another process's.
+    async fn is_claim_lost(&self, log: KnownLog) -> Result<bool, BucketError> {
+        let name = EpochClaim::get_object_name(log.origin.epoch);
+        match self.bucket.get_stored::<EpochClaim>(&name).await {
             Err(BucketError::NotFound(_)) => Ok(true),
-            outcome => Ok(outcome?.claimant_id != self.origin.claimant_id),
+            outcome => Ok(outcome?.claimant_id != log.origin.claimant_id),
         }
     }
 
-    pub fn describe_loss(&self) -> String {
-        format!(
-            "this node has read the log up to txid {} of epoch {}, which the bucket no longer \
-             holds. If the bucket was replaced by an older copy, restart the node to serve that copy",
-            self.committed_txid, self.origin.epoch
-        )
+    /// Follows the checksum chain from `link` back to the last epoch of `log`, and compares their ends. The
+    /// txids of later epochs prove nothing, and a segment with only control records has no txid.
+    async fn is_end_lost(&self, log: KnownLog, mut link: SegmentLink) -> Result<bool, BucketError> {
+        let known_end = log.origin.start.end.max(*self.committed_end.lock());
+        while link.end.epoch > log.origin.epoch {
+            link = match self.create_reader().read_header(link.end.epoch.get_position(0)).await {
+                Err(BucketError::NotFound(_)) => return self.is_sealed_below(known_end).await,
+                outcome => outcome?.previous,
+            };
+        }
+        Ok(link.end < known_end || link.last_txid < log.committed_txid)
+    }
+
+    /// Returns whether a seal precedes `end` in its epoch. Unlike segments, seals do not expire.
+    async fn is_sealed_below(&self, end: Position) -> Result<bool, BucketError> {
+        let (prefix, end_name) = (end.epoch.get_log_prefix(), end.get_object_name());
+        let objects = self.bucket.list_while(&prefix, "", |object| object.name < end_name).await?;
+        Ok(objects.iter().any(|object| {
+            object.size_bytes == SEAL.len() as u64
+                && Position::parse_object_name(&object.name).is_some()
+        }))
+    }
+
+    fn create_reader(&self) -> LogReader {
+        LogReader::new(self.bucket.clone(), self.store_id)
     }
 }

@@ -273,7 +273,7 @@ impl LogClient {
     pub async fn resolve_time(&self, time: Timestamp) -> Result<Txid> {
         let unpack = |reply| if let Reply::Txid(txid) = reply { Some(txid) } else { None };
         let txid = self.call_sequencer(Call::ResolveTime(time), unpack).await?;
-        self.shared.record_ordered_head(Head { committed_txid: txid, floor_txid: Txid::ZERO });
+        self.shared.record_ordered_head(Head { committed_txid: txid, ..Head::default() });
         Ok(txid)
     }
 

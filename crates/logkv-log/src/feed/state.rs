@@ -19,7 +19,7 @@ use super::peer_routes::Peers;
 use super::received::ReceivedSlices;
 use super::tenant_filter::TenantFilter;
 use crate::activity::ActivitySampler;
-use crate::format::{Epoch, StoreDescriptor};
+use crate::format::{Epoch, Position, StoreDescriptor};
 use crate::shard::NodeId;
 use crate::wire::{ClusterView, Credentials, Head, NodeMessage, NodeReport, Sender};
 
@@ -71,6 +71,8 @@ pub(super) struct LogClientState {
     pub received_slices: Mutex<ReceivedSlices>,
     pub committed_txid: AtomicU64,
     pub floor_txid: AtomicU64,
+    /// The furthest end of the committed log that a sequencer has named.
+    pub committed_end: Mutex<Position>,
     /// A committed txid up to which the view has every change of the settings.
     pub settings_txid: AtomicU64,
     pub tenant_filter: TenantFilter,
@@ -106,6 +108,7 @@ impl LogClientState {
             received_slices: Mutex::default(),
             committed_txid: 0.into(),
             floor_txid: 0.into(),
+            committed_end: Mutex::default(),
             settings_txid: 0.into(),
             tenant_filter: TenantFilter::default(),
             last_acknowledgement: Mutex::default(),
@@ -131,6 +134,10 @@ impl LogClientState {
     }
 
     pub fn record_head(&self, head: Head) {
+        if head.end != Position::default() {
+            let mut end = self.committed_end.lock();
+            *end = head.end.max(*end);
+        }
         for (known, txid) in
             [(&self.committed_txid, head.committed_txid), (&self.floor_txid, head.floor_txid)]
         {

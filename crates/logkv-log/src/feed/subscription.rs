@@ -131,8 +131,8 @@ impl Subscription {
     fn apply_message(&self, registration: &Registration<'_>, message: ShardMessage) {
         let Self { shared, sink, progress, .. } = self;
         match message {
-            ShardMessage::Reset(state, floor_txid) => {
-                shared.record_head(Head { committed_txid: state.watermark, floor_txid });
+            ShardMessage::Reset(state, head) => {
+                shared.record_head(Head { committed_txid: state.watermark, ..head });
                 registration.set_received_txid(Txid::ZERO);
                 sink.reset(&state);
                 *progress.lock() = Progress::Committed(state.watermark);
@@ -143,8 +143,8 @@ impl Subscription {
                     self.commit_slices(txid);
                 }
             }
-            ShardMessage::State(state, floor_txid) => {
-                shared.record_head(Head { committed_txid: floor_txid, floor_txid });
+            ShardMessage::State(state, head) => {
+                shared.record_head(Head { committed_txid: head.floor_txid, ..head });
                 sink.update_state(&state);
             }
             ShardMessage::Unreadable(cause) => sink.report_unreadable_segment(&cause),
@@ -153,7 +153,7 @@ impl Subscription {
     }
 
     fn commit_slices(&self, txid: Txid) {
-        self.shared.record_head(Head { committed_txid: txid, floor_txid: Txid::ZERO });
+        self.shared.record_head(Head { committed_txid: txid, ..Head::default() });
         self.sink.commit_through(txid);
         *self.progress.lock() = Progress::Committed(txid);
     }

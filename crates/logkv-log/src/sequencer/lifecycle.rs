@@ -199,7 +199,7 @@ async fn serve_epoch(
         epoch: claim.epoch,
         claimant_id: claim.claimant_id,
         previous_claimant_id,
-        start_txid: state.committed.head.last_txid,
+        start: state.committed.head,
     };
     let active = Arc::new(ActiveSequencer::start(process, term, origin, state, clock));
     if !has_shards {

@@ -168,7 +168,11 @@ impl LogState {
 
     pub(crate) fn get_head(&self) -> Head {
         let floor_txid = self.committed.control.get_floor().last_txid;
-        Head { committed_txid: self.committed.head.last_txid, floor_txid }
+        Head {
+            committed_txid: self.committed.head.last_txid,
+            floor_txid,
+            end: self.committed.head.end,
+        }
     }
 
     /// Returns a shard and its tail.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ReadSet, SettingsRequest, SliceOrder, ViewChange};
 use crate::activity::TenantRates;
-use crate::format::Epoch;
+use crate::format::{Epoch, Position, SegmentLink};
 use crate::shard::{Generation, ManifestCommit, NodeId, ShardId, ShardState};
 use crate::state::{ControlState, SettingsChange, StoreSettings};
 
@@ -51,8 +51,8 @@ pub struct EpochOrigin {
     pub claimant_id: u128,
     /// Of the claim for the previous epoch.
     pub previous_claimant_id: Option<u128>,
-    /// The last txid of the earlier epochs.
-    pub start_txid: Txid,
+    /// The end of the earlier epochs.
+    pub start: SegmentLink,
 }
 
 /// A reading of the sending node's monotonic clock, which only that node interprets.
@@ -134,6 +134,8 @@ pub struct ReadHorizon {
 pub struct Head {
     pub committed_txid: Txid,
     pub floor_txid: Txid,
+    /// The committed log reaches this position, which control records advance too.
+    pub end: Position,
 }
 
 /// Why no successor had acknowledged a write when a barrier was answered.
@@ -312,8 +314,8 @@ pub enum ShardRequest {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ShardMessage {
-    /// The floor is at least as new as the state.
-    Reset(ShardState, Txid),
+    /// The head is at least as new as the state.
+    Reset(ShardState, Head),
     /// The slice is the payload.
     Slice,
     /// Replaces a slice. The payload has the transactions that are not shared.
@@ -322,8 +324,8 @@ pub enum ShardMessage {
     Restarted,
     /// Every slice up to `sent_txid` precedes the mark, and those up to `txid` are committed.
     Commit { txid: Txid, sent_txid: Txid },
-    /// The floor is at least as new as the state.
-    State(ShardState, Txid),
+    /// The head is at least as new as the state.
+    State(ShardState, Head),
     /// The shard was split, and the node lacks a part of its tail.
     End,
     /// The next segment is missing or corrupt, as the text says. The connection closes after it.

@@ -246,3 +246,64 @@ async fn processes_accept_each_other_after_every_object_is_rewritten() {
     acknowledged.extend(new_node.put_keys("new-node", 5).await);
     store.assert_log(acknowledged).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn node_that_misses_the_first_epochs_of_an_older_copy_does_not_follow_a_later_one() {
+    for restart_count in 1..3 {
+        let store = Store::new(restart_count);
+        let (active, standby, node) = store.start_cluster().await;
+        node.put_keys("copied", 5).await;
+        let copy = copy_objects(&store, "").await;
+        node.put_key("lost").await;
+        node.host.pause_process();
+        [active.host, standby.host].iter().for_each(|host| host.kill_process());
+        sleep_ms(500).await;
+        replace_objects(&store, "", copy).await;
+        let (mut sequencer, new_node) = (store.start_sequencer("a"), store.start_node("new").await);
+        for index in 0..restart_count {
+            new_node.put_keys(&format!("new-{index}-"), 5).await;
+            sequencer.host.kill_process();
+            sequencer = store.start_sequencer("a");
+        }
+        new_node.put_key("last").await;
+        node.host.resume_process(Duration::ZERO);
+        assert_write_fails(&node, "restart the node").await;
+        [sequencer.host, new_node.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_detects_an_older_copy_that_lacks_only_a_flush() {
+    let store = Store::new(1);
+    let (active, standby, node) = store.start_cluster().await;
+    node.put_keys("copied", 5).await;
+    sleep_ms(3000).await;
+    let copy = copy_objects(&store, "").await;
+    let indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+    sleep_ms(3000).await;
+    assert_eq!(node.client.get_status().await.unwrap().tail_record_count, 0);
+    drop(indexer);
+    [active.host, standby.host].iter().for_each(|host| host.kill_process());
+    sleep_ms(500).await;
+    replace_objects(&store, "", copy).await;
+    let _sequencer = store.start_sequencer("a");
+    assert_write_fails(&node, "restart the node").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_detects_the_loss_of_what_it_has_read_without_a_sequencer() {
+    let store = Store::new(1);
+    let (active, standby, node) = store.start_cluster().await;
+    let other_node = store.start_node("other").await;
+    other_node.put_key("copied").await;
+    ["a", "b"].iter().for_each(|peer| store.network.partition_hosts("node", peer));
+    sleep_ms(5000).await;
+    let copy = copy_objects(&store, "").await;
+    let lost_txid = other_node.put_key("lost").await;
+    node.client.confirm_txid(lost_txid).await.unwrap();
+    [active.host, standby.host, other_node.host].iter().for_each(|host| host.kill_process());
+    sleep_ms(3000).await;
+    replace_objects(&store, "", copy).await;
+    let _sequencer = store.start_sequencer("c");
+    assert_write_fails(&node, "restart the node").await;
+}

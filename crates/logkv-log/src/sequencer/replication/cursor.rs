@@ -88,7 +88,7 @@ impl FeedCursor {
         // After a split, shared writes go to the replicas of the halves, which use them up.
         let sends_slices = std::mem::take(&mut self.is_first_update) || self.is_split;
         if self.sent_txid.is_none_or(|txid| txid < watermark) {
-            steps.push(FeedStep::Message(ShardMessage::Reset(self.state.clone(), head.floor_txid)));
+            steps.push(FeedStep::Message(ShardMessage::Reset(self.state.clone(), head)));
             self.mark = (watermark, watermark);
         }
         let after_txid = self.sent_txid.unwrap_or_default().max(watermark);
@@ -114,7 +114,7 @@ impl FeedCursor {
         self.sent_txid = self.sent_txid.max(Some(feed.get_cut_txid()));
         if self.sent_manifest_name != self.state.manifest_name {
             self.sent_manifest_name.clone_from(&self.state.manifest_name);
-            steps.push(FeedStep::Message(ShardMessage::State(self.state.clone(), head.floor_txid)));
+            steps.push(FeedStep::Message(ShardMessage::State(self.state.clone(), head)));
         }
         Some(steps)
     }
