@@ -95,11 +95,7 @@ async fn serve_purpose(
     let lease_state = if precedes_term { LeaseState::default() } else { term.get_lease_state() };
     let served = async {
         if let Purpose::Heartbeats(_) = purpose {
-            let record_clock = |boot_id, uptime| {
-                if let Some(active) = held.get_active() {
-                    record_standby_clock(&active.log, boot_id, uptime);
-                }
-            };
+            let record_clock = |report| record_standby_clock(&held.get_active()?.log, report);
             let sender = sender.cast_message_type();
             return send_heartbeats(&process, term, sender, receiver, record_clock).await;
         }

@@ -192,8 +192,9 @@ async fn serve_epoch(
         recover_state(process, term, standby, lease_wait),
         process.bucket.head(&claim_name),
     )?;
-    let claim_time = claim_object.last_modified.into();
-    let clock = create_commit_clock(process, &state.committed, claim_time, claim_instant);
+    let claim_reading = (claim_object.last_modified.into(), claim_instant);
+    let clock =
+        create_commit_clock(process, &state.committed, claim_reading, has_resignation).await?;
     let has_shards = !state.committed.control.shards.is_empty();
     let origin = EpochOrigin {
         epoch: claim.epoch,

@@ -39,6 +39,8 @@ pub struct Process {
     pub pending_claim: watch::Sender<Option<Epoch>>,
     /// When this process last started to create a claim.
     pub claim_start: Mutex<Instant>,
+    /// Identifies the monotonic clock in the log. Without a boot ID, no other process shares it.
+    pub boot_id: String,
     /// The commit clock's time at the origin of the monotonic clock, from the last epoch that this
     /// process held or followed.
     pub clock_origin_time: Mutex<Option<Timestamp>>,
@@ -74,6 +76,8 @@ impl Process {
             log_damage_problem: environment.create_problem("log_damage"),
             pending_claim: watch::Sender::new(None),
             claim_start: Mutex::default(),
+            boot_id: (environment.get_boot_id())
+                .unwrap_or_else(|| format!("{:x}", environment.get_random_u128())),
             clock_origin_time: Mutex::default(),
             waiting_node_instant: Mutex::default(),
             node_connections: Arc::default(),

@@ -35,7 +35,7 @@ fn infer_steps(chunk: &TimeChunk, retention: Duration) -> impl Iterator<Item = C
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClockRecord {
     /// The boot ID of each recent sequencer's host, and the commit clock's time at the origin of that
-    /// boot's monotonic clock. Newest first.
+    /// boot's monotonic clock. The active sequencer's is first, and then the newest.
     origins: Vec<(String, Timestamp)>,
     /// Oldest first.
     steps: Vec<ClockStep>,
@@ -51,15 +51,26 @@ impl ClockRecord {
     }
 
     /// Estimates the steps of a log without a record, from the long intervals between its recent commits
-    /// and from the lead of its last commit over `now`.
-    pub fn infer_from_log(committed: &Checkpoint, now: Timestamp) -> Self {
-        let (mut record, mut lead) = (Self::default(), committed.head.commit_time - now);
-        for step in infer_steps(&committed.times, committed.control.settings.retention) {
-            record.add_step(step.end_time, step.duration);
-            lead = lead.saturating_sub(step.duration);
+    /// and from the lead of its last commit over `now`. The archived commits get no age, through one step
+    /// whose end time is returned for [`Self::replace_archive_step`].
+    pub fn infer_from_log(committed: &Checkpoint, now: Timestamp) -> (Self, Option<Timestamp>) {
+        let (commit_time, retention) =
+            (committed.head.commit_time, committed.control.settings.retention);
+        let end_time = committed.times.get_first_entry().commit_time;
+        let duration = end_time - committed.control.get_floor().commit_time;
+        let archive_step = (!duration.is_zero()).then_some(ClockStep { end_time, duration });
+        let mut steps: Vec<_> = infer_steps(&committed.times, retention).collect();
+        let lead =
+            steps.iter().fold(commit_time - now, |lead, step| lead.saturating_sub(step.duration));
+        if !committed.control.shards.is_empty() {
+            // The shorter intervals may include a step too.
+            let duration = lead + Self::get_max_commit_interval(retention);
+            steps.push(ClockStep { end_time: commit_time, duration });
         }
-        record.add_step(committed.head.commit_time, lead);
-        record
+        let mut record = Self::default();
+        steps.into_iter().for_each(|step| record.push_step(step));
+        record.steps.splice(..0, archive_step);
+        (record, archive_step.map(|step| step.end_time))
     }
 
     /// Returns the longest interval between two commits that is not inferred to be a step.
@@ -67,16 +78,27 @@ impl ClockRecord {
         2 * Self::get_idle_commit_interval(retention)
     }
 
-    /// Extends [`Self::infer_from_log`] to `chunk`, which is older than every chunk so far.
-    pub fn infer_from_older_chunk(&mut self, chunk: &TimeChunk, retention: Duration) {
-        let known_time = self.steps.first().map(|step| step.end_time);
-        let is_unknown = |step: &ClockStep| known_time.is_none_or(|time| step.end_time < time);
-        self.steps.splice(..0, infer_steps(chunk, retention).filter(is_unknown));
+    /// Replaces the step that ends at `end_time` by those inferred from `chunks`, which are oldest first.
+    pub fn replace_archive_step(
+        &mut self,
+        end_time: Timestamp,
+        chunks: &[TimeChunk],
+        retention: Duration,
+    ) {
+        if self.steps.first().is_some_and(|step| step.end_time == end_time) {
+            let steps = chunks.iter().flat_map(|chunk| infer_steps(chunk, retention));
+            self.steps.splice(..1, steps.filter(|step| step.end_time <= end_time));
+        }
     }
 
     /// Returns the commit clock's time at the origin of the monotonic clock of `boot_id`.
     pub fn find_origin(&self, boot_id: &str) -> Option<Timestamp> {
         self.origins.iter().find(|(id, _)| id == boot_id).map(|(_, time)| *time)
+    }
+
+    /// Returns whether the sequencer that wrote this record ran on the host with `boot_id`.
+    pub fn is_sequencer_host(&self, boot_id: &str) -> bool {
+        self.origins.first().is_some_and(|(id, _)| id == boot_id)
     }
 
     /// See [`Self::find_origin`].
@@ -86,19 +108,29 @@ impl ClockRecord {
         self.origins.truncate(MAX_ORIGIN_COUNT);
     }
 
-    /// Moves every origin, after the commit clock has gained `step` and lost `slew`.
-    pub fn shift_origins(&mut self, step: Duration, slew: Duration) {
+    /// Moves every origin, after the commit clock was corrected from `old_time` to `new_time`.
+    pub fn shift_origins(&mut self, old_time: Timestamp, new_time: Timestamp) {
+        let (step, slew) = (new_time - old_time, old_time - new_time);
         self.origins.iter_mut().for_each(|(_, time)| *time = *time + step - slew);
+    }
+
+    /// Forgets every origin.
+    pub fn remove_origins(&mut self) {
+        self.origins.clear();
     }
 
     /// Records that the commit clock stepped forward by `duration`, to `end_time`.
     pub fn add_step(&mut self, end_time: Timestamp, duration: Duration) {
-        if duration.is_zero() {
-            return;
+        if !duration.is_zero() {
+            self.step_sum_us = self.step_sum_us.saturating_add(duration.as_micros() as u64);
+            self.push_step(ClockStep { end_time, duration });
         }
-        self.step_sum_us = self.step_sum_us.saturating_add(duration.as_micros() as u64);
+    }
+
+    /// Adds a step that delays the expiry of history, and no timer.
+    fn push_step(&mut self, step: ClockStep) {
         let shortest = (0..self.steps.len()).min_by_key(|index| self.steps[*index].duration);
-        self.steps.push(ClockStep { end_time, duration });
+        self.steps.push(step);
         // Moving a step later only delays the expiry of the commits in between.
         if let Some(index) = shortest.filter(|_| self.steps.len() > MAX_STEP_COUNT) {
             let duration = self.steps.remove(index).duration;
@@ -106,7 +138,7 @@ impl ClockRecord {
         }
     }
 
-    /// Returns the sum of all steps so far.
+    /// Returns the sum of all steps so far, apart from the inferred ones.
     pub fn get_step_sum(&self) -> Duration {
         Duration::from_micros(self.step_sum_us)
     }
@@ -148,7 +180,7 @@ mod tests {
         }
         // During the step, and after its correction.
         for now in [get_time(1100), get_time(1000)] {
-            let record = ClockRecord::infer_from_log(&committed, now);
+            let (record, _) = ClockRecord::infer_from_log(&committed, now);
             assert_eq!(record.get_expiry_time(get_time(1100), 90 * day), get_time(910));
         }
     }

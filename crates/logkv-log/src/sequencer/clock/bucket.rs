@@ -2,14 +2,16 @@
 //!
 //! The clock is read from the modification time of a new object, and extrapolated on the monotonic clock.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
 
 /// The bucket truncates times to seconds.
-pub const BUCKET_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
+const BUCKET_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
+/// Clocks that differ by no more than this agree.
+pub const WALL_CLOCK_MARGIN: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug)]
 pub struct BucketClock {
@@ -48,5 +50,42 @@ impl BucketClock {
     /// Returns the bucket's time, erring on the early side.
     pub fn get_time(&self, now: Instant) -> Timestamp {
         self.anchor_time + (now - self.anchor_instant)
+    }
+
+    /// Returns the times that the readings do not contradict.
+    pub fn get_possible_times(&self, now: Instant) -> RangeInclusive<Timestamp> {
+        let time = self.get_time(now);
+        time - WALL_CLOCK_MARGIN
+            ..=time + self.uncertainty + BUCKET_CLOCK_RESOLUTION + WALL_CLOCK_MARGIN
+    }
+
+    /// Returns whether the readings were too slow to confirm or contradict `wall_time`.
+    pub fn is_inconclusive(&self, now: Instant, wall_time: Timestamp) -> bool {
+        let latest_time = self.get_time(now) + self.uncertainty + WALL_CLOCK_MARGIN;
+        wall_time > *self.get_confirmed_times(now).end() && wall_time <= latest_time
+    }
+
+    /// Returns `wall_time` if the readings confirm it, or else `current_time` unless they contradict it,
+    /// or else the bucket's time. The second range is wider, so that jitter causes no corrections.
+    pub fn choose_time(
+        &self,
+        now: Instant,
+        wall_time: Timestamp,
+        current_time: Timestamp,
+    ) -> Timestamp {
+        if self.get_confirmed_times(now).contains(&wall_time) {
+            wall_time
+        } else if self.get_possible_times(now).contains(&current_time) {
+            current_time
+        } else {
+            self.get_time(now)
+        }
+    }
+
+    /// A slow reading does not widen this range.
+    fn get_confirmed_times(&self, now: Instant) -> RangeInclusive<Timestamp> {
+        let (time, uncertainty) =
+            (self.get_time(now), self.uncertainty.min(BUCKET_CLOCK_RESOLUTION));
+        time - BUCKET_CLOCK_RESOLUTION..=time + uncertainty + WALL_CLOCK_MARGIN
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
+use logkv_storage::envelope::FormatVersion;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, broadcast, mpsc, watch};
 
@@ -170,13 +171,12 @@ impl ActiveLog {
     }
 
     pub fn get_now(&self) -> Now {
-        let environment = &self.process.environment;
-        let (instant, wall_time) = (environment.get_instant(), environment.get_wall_time().into());
-        Now { instant, time: self.clock.lock().get_time(instant, wall_time) }
+        let instant = self.process.environment.get_instant();
+        Now { instant, time: self.clock.lock().get_time(instant) }
     }
 
-    /// Returns the time that request IDs are checked against. It is ahead of [`Self::get_now`] after
-    /// the bucket's clock has stepped back, because commit times never decrease.
+    /// Returns the time that request IDs are checked against. It is slightly ahead of
+    /// [`Self::get_now`] if segments were cut within one microsecond.
     pub fn get_store_time(&self) -> Timestamp {
         self.get_now().time.max(Timestamp(self.min_commit_time_us.load(Ordering::Relaxed)))
     }
@@ -202,7 +202,14 @@ impl ActiveLog {
 
     /// Calls `update`, which may make a segment due.
     fn update_appender<T>(&self, update: impl FnOnce(&mut Appender<Waiter>) -> T) -> T {
-        let output = update(&mut self.appender.lock());
+        let mut appender = self.appender.lock();
+        let output = update(&mut appender);
+        let ControlState { clock, settings, .. } = &appender.proposed_control;
+        // The segment that upgrades a store from format 1 records the steps that are known so far.
+        if clock.is_none() && settings.format_version > FormatVersion::V1 {
+            propose_clock_record(&mut appender, &mut self.clock.lock());
+        }
+        drop(appender);
         self.signal.notify_one();
         output
     }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::term::Term;
@@ -30,36 +31,51 @@ const NODE_WAIT_THRESHOLD: Duration = Duration::from_secs(1);
 const MIN_EXTENDED_SILENCE: Duration = Duration::from_secs(1);
 const MAX_EXTENDED_SILENCE: Duration = Duration::from_secs(4);
 const WAITING_NODE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const CLOCK_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The time on the commit clock, once the sender is active.
-pub type Heartbeat = Option<Timestamp>;
+/// It may wait in a paused standby, so nothing in it is relative to its arrival.
+#[derive(Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The sender's monotonic clock, once it is active.
+    uptime: Option<Duration>,
+    /// The commit clock's time at the origin of the standby's monotonic clock, by its last report.
+    origin_time: Option<Timestamp>,
+}
+
+/// A reading of the standby's monotonic clock.
+#[derive(Serialize, Deserialize)]
+pub struct ClockReport {
+    pub boot_id: String,
+    pub uptime: Duration,
+    /// The holder's monotonic clock before that reading.
+    pub heartbeat_uptime: Duration,
+}
 
 /// What a standby sends.
 #[derive(Serialize, Deserialize)]
 pub enum StandbyReport {
     /// The nodes that are waiting at the standby.
     WaitingNodes(Side),
-    /// A reading of the standby's monotonic clock, once the holder is active.
-    Clock { boot_id: String, uptime: Duration },
+    Clock(ClockReport),
 }
 
 /// The standby's end of the connection.
 pub type HeartbeatConnection = (Sender<StandbyReport>, Receiver);
 
-/// Serves a standby until its connection ends. `record_clock` gets its [`StandbyReport::Clock`].
+/// Serves a standby until its connection ends. `record_clock` returns the origin of its clock.
 pub async fn send_heartbeats(
     process: &Process,
     term: &Term,
     sender: Sender<Heartbeat>,
     receiver: Receiver,
-    record_clock: impl Fn(String, Duration),
+    record_clock: impl Fn(ClockReport) -> Option<Timestamp>,
 ) -> io::Result<()> {
+    let origin_time = Mutex::new(None);
+    let record_clock = |report| *origin_time.lock() = record_clock(report);
     let send = async {
         loop {
-            let origin_time = process.clock_origin_time.lock().filter(|_| term.is_active());
-            sender.send(
-                &origin_time.map(|time| time + process.environment.get_instant().since_origin()),
-            );
+            let uptime = term.is_active().then(|| process.environment.get_instant().since_origin());
+            sender.send(&Heartbeat { uptime, origin_time: *origin_time.lock() });
             process.environment.sleep(HEARTBEAT_INTERVAL).await;
         }
     };
@@ -75,13 +91,13 @@ async fn receive_reports(
     process: &Process,
     term: &Term,
     mut receiver: Receiver,
-    record_clock: impl Fn(String, Duration),
+    record_clock: impl Fn(ClockReport),
 ) -> io::Result<()> {
     loop {
         let side = match receiver.receive().await?.0 {
             StandbyReport::WaitingNodes(side) => side,
-            StandbyReport::Clock { boot_id, uptime } => {
-                record_clock(boot_id, uptime);
+            StandbyReport::Clock(report) => {
+                record_clock(report);
                 continue;
             }
         };
@@ -92,15 +108,14 @@ async fn receive_reports(
     }
 }
 
-/// Receives one heartbeat, and keeps its time for this process's next epoch.
+/// Receives one heartbeat, and keeps its origin for this process's next epoch.
 pub async fn receive_heartbeat(
     process: &Process,
     receiver: &mut Receiver,
 ) -> io::Result<Heartbeat> {
     let (heartbeat, _) = receiver.receive::<Heartbeat>().await?;
-    if let Some(time) = heartbeat {
-        let origin_time = time - process.environment.get_instant().since_origin();
-        *process.clock_origin_time.lock() = Some(origin_time);
+    if heartbeat.origin_time.is_some() {
+        *process.clock_origin_time.lock() = heartbeat.origin_time;
     }
     Ok(heartbeat)
 }
@@ -111,7 +126,7 @@ pub async fn receive_heartbeats(
     (sender, mut receiver): HeartbeatConnection,
     is_silence_extended: bool,
 ) -> ErrorKind {
-    let mut unreported_boot_id = process.environment.get_boot_id();
+    let mut report_instant = Instant::default();
     let mut wait_start = process.environment.get_instant();
     let (mut last_instant, mut longest_delay) = (wait_start, (Duration::ZERO, Instant::default()));
     loop {
@@ -132,8 +147,10 @@ pub async fn receive_heartbeats(
             Err(error) => return error.kind(),
         };
         let now = process.environment.get_instant();
-        if let Some(boot_id) = unreported_boot_id.take_if(|_| heartbeat.is_some()) {
-            sender.send(&StandbyReport::Clock { boot_id, uptime: now.since_origin() });
+        if let Some(heartbeat_uptime) = heartbeat.uptime.filter(|_| now >= report_instant) {
+            let (boot_id, uptime) = (process.boot_id.clone(), now.since_origin());
+            sender.send(&StandbyReport::Clock(ClockReport { boot_id, uptime, heartbeat_uptime }));
+            report_instant = now + CLOCK_REPORT_INTERVAL;
         }
         let gap = now - std::mem::replace(&mut last_instant, now);
         metrics::histogram!("logkv_sequencer_heartbeat_gap_seconds").record(gap);

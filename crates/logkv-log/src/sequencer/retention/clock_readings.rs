@@ -1,15 +1,18 @@
 //! The driver of the [`CommitClock`]: it reads the bucket's clock, and logs the clock's record.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use logkv_protocol::Timestamp;
-use logkv_runtime::{Backoff, Instant};
+use logkv_runtime::{Backoff, Environment, Instant};
 use logkv_storage::BucketError;
 
+use crate::format::SegmentLink;
 use crate::sequencer::clock::{BucketClock, ClockSources, CommitClock};
 use crate::sequencer::commit::ActiveLog;
 use crate::sequencer::config::MAINTENANCE_INTERVAL;
+use crate::sequencer::leadership::heartbeats::ClockReport;
 use crate::sequencer::process::Process;
 use crate::state::Checkpoint;
 
@@ -17,67 +20,112 @@ use crate::state::Checkpoint;
 const CLOCK_STEP_THRESHOLD: Duration = Duration::from_secs(1);
 /// The intervals between readings while the clocks disagree.
 const OFFSET_BACKOFF: Backoff = Backoff::new(MAINTENANCE_INTERVAL, Duration::from_secs(60));
+/// The readings that a takeover adds if its claim was too slow to check the wall clock.
+const MAX_TAKEOVER_PROBES: usize = 2;
+/// A standby's report that took longer says too little.
+const MAX_REPORT_ROUND_TRIP: Duration = Duration::from_secs(1);
+
+/// The modification time of an object, and the interval in which it was created.
+type Reading = (Timestamp, Range<Instant>);
 
 /// Returns the clock of a new epoch, whose claim had the modification time `claim_time` at `claim_end`.
-pub fn create_commit_clock(
+pub async fn create_commit_clock(
     process: &Process,
     committed: &Checkpoint,
-    claim_time: Timestamp,
-    claim_end: Instant,
-) -> CommitClock {
+    (claim_time, claim_end): (Timestamp, Instant),
+    has_resignation: bool,
+) -> Result<CommitClock, BucketError> {
     let environment = &process.environment;
-    let sources = ClockSources {
-        instant: environment.get_instant(),
-        wall_time: environment.get_wall_time().into(),
-        bucket: BucketClock::new(claim_time, *process.claim_start.lock()..claim_end),
-        boot_id: environment.get_boot_id(),
-        inherited_origin_time: *process.clock_origin_time.lock(),
-    };
-    CommitClock::new(sources, committed, process.config.max_clock_step)
-}
-
-/// Logs the origin of a standby's monotonic clock, which a restarted process on its host continues from.
-pub fn record_standby_clock(log: &ActiveLog, boot_id: String, uptime: Duration) {
-    log.update_clock(|clock| {
-        let is_unknown = clock.record.find_origin(&boot_id).is_none();
-        if is_unknown {
-            let time = clock.get_reference_time(log.process.environment.get_instant());
-            clock.record.set_origin(boot_id, time - uptime);
+    let mut bucket = BucketClock::new(claim_time, *process.claim_start.lock()..claim_end);
+    for _ in 0..MAX_TAKEOVER_PROBES {
+        let (now, wall_time) = read_host_clocks(environment);
+        if bucket.is_inconclusive(now, wall_time)
+            && let Some((time, interval)) = probe_clock(process).await
+        {
+            bucket.record_reading(time, interval);
         }
-        is_unknown
-    });
+    }
+    let segment_time = find_segment_time(process, committed, has_resignation).await?;
+    let (instant, wall_time) = read_host_clocks(environment);
+    let sources = ClockSources {
+        instant,
+        wall_time,
+        bucket,
+        boot_id: process.boot_id.clone(),
+        inherited_origin_time: *process.clock_origin_time.lock(),
+        segment_time,
+    };
+    Ok(CommitClock::new(sources, committed, process.config.max_clock_step))
 }
 
-/// Reads the bucket's clock whenever the clocks are in doubt, and reports their offset. Each checkpoint
-/// reads it too.
+/// Returns when the last segment was created, unless no recorded origin measures the time since then.
+async fn find_segment_time(
+    process: &Process,
+    committed: &Checkpoint,
+    has_resignation: bool,
+) -> Result<Option<Timestamp>, BucketError> {
+    let SegmentLink { end, commit_time, .. } = committed.head;
+    let record = committed.control.clock.as_ref();
+    let Some(record) = record.filter(|record| record.find_origin(&process.boot_id).is_some())
+    else {
+        return Ok(None);
+    };
+    // The predecessor had this process's monotonic clock, or has just measured it against its own.
+    if record.is_sequencer_host(&process.boot_id) || has_resignation {
+        return Ok(Some(commit_time));
+    }
+    match process.bucket.head(&end.epoch.get_position(end.slot - 1).get_object_name()).await {
+        Ok(object) => Ok(Some(object.last_modified.into())),
+        Err(BucketError::NotFound(_)) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+/// Logs the origin of a standby's monotonic clock, which a successor on its host continues from, and
+/// returns it. The report may have waited in either process, so it is dated by the heartbeat that it answers.
+pub fn record_standby_clock(log: &ActiveLog, report: ClockReport) -> Option<Timestamp> {
+    let ClockReport { boot_id, uptime, heartbeat_uptime } = report;
+    let round_trip = log.process.environment.get_instant() - Instant::from_origin(heartbeat_uptime);
+    let mut origin_time = None;
+    if round_trip <= MAX_REPORT_ROUND_TRIP {
+        log.update_clock(|clock| {
+            let time = *origin_time.insert(clock.get_origin_time() + heartbeat_uptime - uptime);
+            clock.record_standby_origin(boot_id, time..=time + round_trip)
+        });
+    }
+    origin_time
+}
+
+/// Corrects the commit clock, reads the bucket's whenever the clocks are in doubt, and reports their
+/// offset. Each checkpoint reads it too.
 pub async fn run_clock_readings(log: &ActiveLog) {
     let environment = &log.process.environment;
     let problem = environment.create_problem("clock");
-    let mut wall_origin = get_wall_origin(log);
+    let mut wall_origin = read_wall_origin(environment);
     let (mut backoff, mut reading_instant) = (OFFSET_BACKOFF, None);
     loop {
-        let step_us = get_wall_origin(log).0.abs_diff(wall_origin.0);
+        let origin = read_wall_origin(environment);
+        let has_stepped = (origin - wall_origin).max(wall_origin - origin) > CLOCK_STEP_THRESHOLD;
         // Both of this host's clocks may have stood still, which only a caller's clock reveals.
         let is_suspect = log.replace_clock_suspect(false);
         let is_due = reading_instant.take_if(|due| *due <= environment.get_instant()).is_some();
-        if is_suspect || is_due || step_us > CLOCK_STEP_THRESHOLD.as_micros() as u64 {
-            let origin = get_wall_origin(log);
-            match probe_clock(log).await {
-                Ok(()) => wall_origin = origin,
-                Err(error) => tracing::warn!(%error, "cannot read the bucket's clock"),
-            }
-        }
-        let (now, wall_time) = (environment.get_instant(), environment.get_wall_time().into());
-        let origin_time =
-            log.read_clock(|clock| clock.get_reference_time(now)) - now.since_origin();
-        *log.process.clock_origin_time.lock() = Some(origin_time);
-        let offset = log.read_clock(|clock| clock.describe_offset(now, wall_time));
-        if let Some(message) = offset {
-            problem.set_message(message);
+        let reading = match is_suspect || is_due || has_stepped {
+            true => probe_clock(&log.process).await.inspect(|_| wall_origin = origin),
+            false => None,
+        };
+        correct_clock(log, reading);
+        let (now, wall_time) = read_host_clocks(environment);
+        let (offset, is_inconclusive) = log.read_clock(|clock| {
+            (clock.describe_offset(now, wall_time), clock.bucket.is_inconclusive(now, wall_time))
+        });
+        if offset.is_some() || is_inconclusive {
             reading_instant.get_or_insert_with(|| now + backoff.take_delay(environment));
         } else {
-            problem.clear_message();
             (backoff, reading_instant) = (OFFSET_BACKOFF, None);
+        }
+        match offset {
+            Some(message) => problem.set_message(message),
+            None => problem.clear_message(),
         }
         environment.sleep(MAINTENANCE_INTERVAL).await;
     }
@@ -89,27 +137,57 @@ pub async fn create_and_read_clock(
     name: &str,
     bytes: Bytes,
 ) -> Result<(), BucketError> {
-    let (environment, bucket) = (&log.process.environment, &log.process.bucket);
-    let start = environment.get_instant();
-    bucket.create(name, bytes).await?;
-    let end = environment.get_instant();
-    let time = bucket.head(name).await?.last_modified.into();
-    log.update_clock(|clock| clock.record_reading(time, start..end, environment.get_instant()));
+    correct_clock(log, Some(create_timed_object(&log.process, name, bytes).await?));
     Ok(())
 }
 
-async fn probe_clock(log: &ActiveLog) -> Result<(), BucketError> {
-    let name = format!("checkpoints/probes/{:x}", log.process.environment.get_random_u64());
-    create_and_read_clock(log, &name, Bytes::new()).await?;
-    // The reading is valid, and repeating it would leave one more object each time.
-    if let Err(error) = log.process.bucket.delete(&[name]).await {
-        tracing::warn!(%error, "cannot delete a probe");
-    }
-    Ok(())
+fn correct_clock(log: &ActiveLog, reading: Option<Reading>) {
+    log.update_clock(|clock| {
+        reading.into_iter().for_each(|(time, interval)| clock.record_reading(time, interval));
+        let (now, wall_time) = read_host_clocks(&log.process.environment);
+        let has_changed = clock.correct_time(now, wall_time);
+        *log.process.clock_origin_time.lock() = Some(clock.get_origin_time());
+        has_changed
+    });
+}
+
+async fn create_timed_object(
+    process: &Process,
+    name: &str,
+    bytes: Bytes,
+) -> Result<Reading, BucketError> {
+    let start = process.environment.get_instant();
+    process.bucket.create(name, bytes).await?;
+    let end = process.environment.get_instant();
+    Ok((process.bucket.head(name).await?.last_modified.into(), start..end))
+}
+
+async fn probe_clock(process: &Process) -> Option<Reading> {
+    let name = format!("checkpoints/probes/{:x}", process.environment.get_random_u64());
+    let reading = create_timed_object(process, &name, Bytes::new()).await;
+    let reading = reading
+        .inspect_err(|error| tracing::warn!(%error, "cannot read the bucket's clock"))
+        .ok()?;
+    let bucket = process.bucket.clone();
+    // Neither a takeover nor a correction waits for this.
+    process.environment.spawn(async move {
+        if let Err(error) = bucket.delete(&[name]).await {
+            tracing::warn!(%error, "cannot delete a probe");
+        }
+    });
+    Some(reading)
+}
+
+/// Returns the monotonic and the wall clock's reading at one instant.
+fn read_host_clocks(environment: &Environment) -> (Instant, Timestamp) {
+    let (wall_origin, now) = (read_wall_origin(environment), environment.get_instant());
+    (now, wall_origin + now.since_origin())
 }
 
 /// Returns the wall time at the monotonic clock's origin.
-fn get_wall_origin(log: &ActiveLog) -> Timestamp {
-    let environment = &log.process.environment;
-    Timestamp::from(environment.get_wall_time()) - environment.get_instant().since_origin()
+fn read_wall_origin(environment: &Environment) -> Timestamp {
+    let read_origin =
+        || Timestamp::from(environment.get_wall_time()) - environment.get_instant().since_origin();
+    // A pause between the two clocks' readings makes one result too early.
+    read_origin().max(read_origin())
 }

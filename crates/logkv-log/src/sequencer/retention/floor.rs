@@ -5,7 +5,6 @@ use std::time::Duration;
 use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
 use logkv_storage::BucketError;
-use logkv_storage::envelope::FormatVersion;
 
 use super::times::TimeResolver;
 use crate::sequencer::commit::ActiveLog;
@@ -21,8 +20,6 @@ const MIN_REPORTED_DELAY: Duration = Duration::from_secs(10);
 pub async fn run_floor(log: &ActiveLog, times: &TimeResolver) {
     let problem = log.process.environment.create_problem("retention");
     let (mut floor_instant, mut previous_retention) = (Instant::default(), get_retention(log));
-    let mut has_all_steps =
-        log.read_state(|view| view.proposed_control.settings.format_version > FormatVersion::V1);
     loop {
         let retention = get_retention(log);
         if retention < std::mem::replace(&mut previous_retention, retention) {
@@ -30,10 +27,7 @@ pub async fn run_floor(log: &ActiveLog, times: &TimeResolver) {
         }
         commit_idle_time(log, retention);
         let pass = async {
-            if !has_all_steps {
-                infer_archived_steps(log, retention).await?;
-                has_all_steps = true;
-            }
+            infer_archived_steps(log, retention).await?;
             advance_floor(log, times, retention, &mut floor_instant).await?;
             find_expiry_delay(log, times, retention).await
         };
@@ -59,10 +53,8 @@ fn get_floor(log: &ActiveLog) -> TimeEntry {
 
 /// Returns the latest commit time that has expired.
 fn get_expiry_time(log: &ActiveLog, retention: Duration) -> Timestamp {
-    let now = log.get_now();
-    log.read_clock(|clock| {
-        clock.record.get_expiry_time(now.time.min(clock.get_reference_time(now.instant)), retention)
-    })
+    let now = log.process.environment.get_instant();
+    log.read_clock(|clock| clock.record.get_expiry_time(clock.get_time(now), retention))
 }
 
 /// Returns the commit time up to which a floor with `retention` is due.
@@ -74,16 +66,16 @@ pub(super) fn get_floor_time(log: &ActiveLog, retention: Duration) -> Timestamp 
 
 /// A store of format 1 records no steps, and a takeover infers only those in the unarchived time index.
 async fn infer_archived_steps(log: &ActiveLog, retention: Duration) -> Result<(), BucketError> {
+    let Some(end_time) = log.read_clock(|clock| clock.archive_end_time) else { return Ok(()) };
     let (bucket, min_span) = (&log.process.bucket, ClockRecord::get_max_commit_interval(retention));
-    let names = TimeChunk::list_long_chunks(bucket, get_floor(log).commit_time, min_span).await?;
-    for name in names.iter().rev() {
-        let chunk = bucket.get_stored(name).await?;
-        log.update_clock(|clock| {
-            clock.record.infer_from_older_chunk(&chunk, retention);
-            // The store may have been upgraded meanwhile.
-            true
-        });
+    let mut chunks = Vec::new();
+    for name in TimeChunk::list_long_chunks(bucket, get_floor(log).commit_time, min_span).await? {
+        chunks.push(bucket.get_stored(&name).await?);
     }
+    log.update_clock(|clock| {
+        clock.record.replace_archive_step(end_time, &chunks, retention);
+        clock.archive_end_time.take().is_some()
+    });
     Ok(())
 }
 
@@ -101,14 +93,17 @@ fn remove_clock_steps(log: &ActiveLog) {
     });
 }
 
-/// See [`ClockRecord::get_idle_commit_interval`].
+/// See [`ClockRecord::get_idle_commit_interval`]. A time to live may be much shorter than the retention.
 fn commit_idle_time(log: &ActiveLog, retention: Duration) {
-    let committed = log.get_head();
-    let now = log.get_now().time;
-    let interval = ClockRecord::get_idle_commit_interval(retention);
-    if committed.head.floor_txid < committed.head.committed_txid
-        && now - committed.link.commit_time >= interval
-    {
+    let (committed, now) = (log.get_head(), log.get_now().time);
+    let interval = if log.read_state(|view| view.proposed_control.settings.has_timers) {
+        IDLE_SEGMENT_INTERVAL
+    } else if committed.head.floor_txid < committed.head.committed_txid {
+        ClockRecord::get_idle_commit_interval(retention)
+    } else {
+        return;
+    };
+    if now - committed.link.commit_time >= interval {
         log.close_time(now);
     }
 }

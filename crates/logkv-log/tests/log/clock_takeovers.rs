@@ -1,0 +1,267 @@
+//! Commit times and ages across pauses, moves, restarts and upgrades of sequencers.
+
+use std::time::Duration;
+
+use logkv_log::feed::{Commit, WriteOutcome};
+use logkv_log::format::{Epoch, Segment, SegmentHeader, StoreDescriptor};
+use logkv_log::state::{ControlRecord, SettingsChange};
+use logkv_protocol::{RequestId, Timestamp, Txid};
+use logkv_storage::envelope::FormatVersion;
+use logkv_storage::testing::Fault;
+use tokio::time::Instant;
+
+use crate::support::{Node, Sequencer, Store, sleep_ms, wait_until};
+
+/// Writes with a request ID on the store's clock, as the clients do.
+async fn commit_write(store: &Store, node: &Node) -> Commit {
+    node.client.request_barrier().await;
+    let mut write = node.create_write("acme", "k");
+    write.request_id =
+        RequestId::new(node.client.get_store_time(), store.environment.get_random_u128());
+    let outcome = node.submit_write(&write).await;
+    let WriteOutcome::Committed(commit) = outcome else { panic!("{outcome:?}") };
+    commit
+}
+
+/// Asserts that a new write is dated between its request and its reply, on the node's wall clock.
+async fn assert_true_commit_time(store: &Store, node: &Node) {
+    let start_time = node.get_time();
+    let (time, end_time) = (commit_write(store, node).await.time, node.get_time());
+    assert!((start_time..=end_time).contains(&time), "{time} is not in {start_time}..{end_time}");
+}
+
+/// A write, from which a time to live would count.
+struct AgedWrite {
+    start_instant: Instant,
+    timer_time: Timestamp,
+}
+
+impl AgedWrite {
+    async fn commit(store: &Store, node: &Node) -> Self {
+        let start_instant = Instant::now();
+        let time = commit_write(store, node).await.time;
+        node.client.request_barrier().await;
+        Self { start_instant, timer_time: time - node.client.get_view().settings.clock_offset }
+    }
+
+    /// Asserts that the age on the timer clock is at most the true age, and at most `max_lag_s` below it.
+    async fn assert_age(&self, store: &Store, node: &Node, max_lag_s: u64) {
+        node.client.request_barrier().await;
+        sleep_ms(5000).await;
+        let age = Self::commit(store, node).await.timer_time - self.timer_time;
+        let true_age = self.start_instant.elapsed();
+        let expected = true_age.saturating_sub(Duration::from_secs(max_lag_s))..=true_age;
+        assert!(expected.contains(&age), "the age is {age:?}; expected {expected:?}");
+    }
+}
+
+/// Returns a store whose first segment is that of release 0.1.
+async fn create_format_1_store(retention_s: u64) -> Store {
+    let mut store = Store::new(1);
+    let retention = Duration::from_secs(retention_s);
+    (store.config.retention, store.config.max_clock_step) = (retention, Duration::MAX);
+    let creator = store.start_sequencer("creator");
+    creator.bucket.set_faults(|request| request.matches("PUT", "log/").then_some(Fault::Fail));
+    wait_until(10, || creator.bucket.count_requests("PUT", "log/") > 0).await;
+    creator.host.kill_process();
+    let (bucket, position) = (store.get_client(), Epoch(1).get_position(0));
+    let store_id = StoreDescriptor::read(&bucket).await.unwrap().store_id;
+    let time = store.environment.get_wall_time().into();
+    let mut header = SegmentHeader::new(store_id, position, <_>::default(), time);
+    header.format_version = FormatVersion::V1;
+    header.control_records.push(ControlRecord::CreateStore { shard_count: 1, retention });
+    bucket.create(&position.get_object_name(), Segment::build(header, &[]).bytes).await.unwrap();
+    store
+}
+
+fn step_wall_clocks(store: &Store, sequencers: [&Sequencer; 2], node: &Node, offset_s: i64) {
+    let hosts = [&store.host, &sequencers[0].host, &sequencers[1].host, &node.host];
+    hosts.iter().for_each(|host| host.set_wall_offset(offset_s));
+}
+
+#[tokio::test(start_paused = true)]
+async fn return_to_an_earlier_host_adds_no_idle_time() {
+    let store = Store::new(1);
+    // As if it truncated its times, which puts a claim before the last commit.
+    store.host.set_wall_offset(-1);
+    let (first, node) = (store.start_sequencer("a"), store.start_node("node").await);
+    node.put_key("k").await;
+    sleep_ms(110_000).await;
+    first.host.kill_process();
+    let second = store.start_sequencer("b");
+    node.put_key("k").await;
+    let write = AgedWrite::commit(&store, &node).await;
+    second.host.kill_process();
+    let _returned = store.start_sequencer("a");
+    sleep_ms(5000).await;
+    assert_true_commit_time(&store, &node).await;
+    write.assert_age(&store, &node, 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn shared_boot_id_with_a_higher_uptime_moves_no_clock() {
+    let store = Store::new(1);
+    sleep_ms(1_000_000).await;
+    let first = store.start_sequencer("a");
+    first.host.resume_process(Duration::from_secs(900));
+    first.host.set_wall_offset(900);
+    let node = store.start_node("node").await;
+    let write = AgedWrite::commit(&store, &node).await;
+    first.host.kill_process();
+    // As if it truncated its times, which puts the claim before the last commit.
+    store.host.set_wall_offset(-2);
+    let _clone = store.start_sequencer("a");
+    sleep_ms(5000).await;
+    assert_true_commit_time(&store, &node).await;
+    write.assert_age(&store, &node, 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn downtime_counts_as_age_on_the_host_of_a_sequencer_or_standby() {
+    for name in ["a", "b"] {
+        let store = Store::new(1);
+        let (active, standby, node) = store.start_cluster().await;
+        sleep_ms(3000).await;
+        let write = AgedWrite::commit(&store, &node).await;
+        [active.host, standby.host].iter().for_each(|host| host.kill_process());
+        sleep_ms(100_000).await;
+        let restarted = store.start_sequencer(name);
+        write.assert_age(&store, &node, 1).await;
+        [restarted.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn step_whose_record_is_not_committed_adds_no_age() {
+    let mut store = Store::new(1);
+    (store.config.retention, store.config.max_clock_step) =
+        (Duration::from_secs(300), Duration::MAX);
+    let (active, standby, node) = store.start_cluster().await;
+    let write = AgedWrite::commit(&store, &node).await;
+    active.bucket.set_faults(|request| request.matches("PUT", "log/").then_some(Fault::Fail));
+    step_wall_clocks(&store, [&active, &standby], &node, 600);
+    wait_until(10, || node.client.get_store_time() + Duration::from_secs(5) > node.get_time())
+        .await;
+    sleep_ms(200).await;
+    active.host.kill_process();
+    sleep_ms(3000).await;
+    write.assert_age(&store, &node, 10).await;
+    assert_eq!(node.client.get_floor_txid(), Txid::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_that_was_paused_backdates_no_commit() {
+    for seed in 0..8 {
+        let store = Store::new(seed);
+        let (active, standby, node) = store.start_cluster().await;
+        sleep_ms(5000 + 5 * seed).await;
+        standby.host.pause_process();
+        sleep_ms(300).await;
+        active.host.kill_process();
+        sleep_ms(300_000).await;
+        standby.host.resume_process(Duration::ZERO);
+        assert_true_commit_time(&store, &node).await;
+        [standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pause_during_a_claim_admits_no_wrong_wall_clock() {
+    let store = Store::new(1);
+    let (active, node) = (store.start_sequencer("a"), store.start_node("node").await);
+    let write = AgedWrite::commit(&store, &node).await;
+    active.host.kill_process();
+    let successor = store.start_sequencer("b");
+    successor.host.set_wall_offset(40);
+    let mut delay = Some(Fault::Delay(Duration::from_millis(39_500)));
+    successor
+        .bucket
+        .set_faults(move |request| delay.take_if(|_| request.matches("PUT", "epochs/")));
+    wait_until(10, || successor.bucket.count_requests("PUT", "epochs/") > 0).await;
+    successor.host.pause_process();
+    sleep_ms(40_000).await;
+    successor.host.resume_process(Duration::ZERO);
+    let lead = commit_write(&store, &node).await.time - node.get_time();
+    assert_eq!(lead, Duration::ZERO);
+    write.assert_age(&store, &node, 45).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_step_of_a_wall_clock_adds_no_age() {
+    let store = Store::new(1);
+    let (active, _standby, node) = store.start_cluster().await;
+    active.host.set_wall_offset(-1);
+    sleep_ms(20_000).await;
+    let write = AgedWrite::commit(&store, &node).await;
+    active.host.set_wall_offset(2);
+    write.assert_age(&store, &node, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn jitter_of_the_bucket_clock_delays_no_expiry() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let write = AgedWrite::commit(&store, &node).await;
+    for offset_s in [1, -1].repeat(20) {
+        store.host.set_wall_offset(offset_s);
+        node.put_key("k").await;
+        sleep_ms(25_000).await;
+    }
+    write.assert_age(&store, &node, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn stop_of_the_predecessors_clocks_adds_no_age() {
+    let store = Store::new(1);
+    let (active, standby, node) = store.start_cluster().await;
+    sleep_ms(5000).await;
+    standby.host.kill_process();
+    active.host.pause_process();
+    sleep_ms(30_000).await;
+    // No reading of the bucket's clock reveals the stop.
+    active
+        .bucket
+        .set_faults(|request| request.matches("PUT", "checkpoints/").then_some(Fault::Fail));
+    active.host.resume_process(Duration::from_secs(30));
+    sleep_ms(1000).await;
+    let write = AgedWrite::commit(&store, &node).await;
+    active.host.kill_process();
+    let _successor = store.start_sequencer("b");
+    write.assert_age(&store, &node, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgrade_from_format_1_keeps_the_archived_steps_and_extends_no_timer() {
+    for version in [FormatVersion::V2, FormatVersion::V3] {
+        let mut store = create_format_1_store(600).await;
+        store.config.time_chunk_entry_count = 8;
+        let (active, standby, node) = store.start_cluster().await;
+        let txid = node.put_key("k").await;
+        step_wall_clocks(&store, [&active, &standby], &node, 600);
+        sleep_ms(5000).await;
+        node.put_keys("k", 100).await;
+        sleep_ms(70_000).await;
+        node.put_keys("later", 1000).await;
+        assert!(!store.list_names("checkpoints/times/").await.is_empty());
+        node.client.change_settings(SettingsChange::UpgradeFormat(version)).await.unwrap();
+        let write = AgedWrite::commit(&store, &node).await;
+        node.client.request_handoff().await.unwrap();
+        write.assert_age(&store, &node, 2).await;
+        assert_eq!(node.client.get_floor_txid(), Txid::ZERO);
+        wait_until(600, || node.client.get_floor_txid() >= txid).await;
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_in_format_1_counts_no_small_step_as_age() {
+    let store = create_format_1_store(60).await;
+    let (active, standby, node) = store.start_cluster().await;
+    let (start_instant, txid) = (Instant::now(), node.put_key("k").await);
+    step_wall_clocks(&store, [&active, &standby], &node, 25);
+    sleep_ms(5000).await;
+    node.put_key("k").await;
+    node.client.request_handoff().await.unwrap();
+    wait_until(100, || node.client.get_floor_txid() >= txid).await;
+    assert!(start_instant.elapsed() >= Duration::from_secs(60), "{:?}", start_instant.elapsed());
+}
