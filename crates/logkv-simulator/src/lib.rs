@@ -16,6 +16,7 @@ mod random;
 mod schedule;
 mod settings;
 mod simulation;
+mod takeover_schedule;
 pub mod workload;
 pub mod world;
 
@@ -23,3 +24,4 @@ pub use logging::install_logger;
 pub use random::Random;
 pub use settings::Settings;
 pub use simulation::{Simulation, Summary, run_script, run_seed};
+pub use takeover_schedule::run_takeover_seed;

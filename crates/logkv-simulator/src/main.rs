@@ -6,7 +6,7 @@ use std::thread;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use logkv_simulator::{Summary, install_logger, run_seed};
+use logkv_simulator::{Summary, install_logger, run_seed, run_takeover_seed};
 use parking_lot::Mutex;
 
 #[global_allocator]
@@ -24,6 +24,9 @@ struct Arguments {
     /// The number of seeds that run at once.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     threads: u16,
+    /// Moves, pauses and idles the sequencers under right clocks, instead of injecting every fault.
+    #[arg(long)]
+    takeovers: bool,
     /// Runs each seed twice, and fails if the runs differ.
     #[arg(long)]
     check_determinism: bool,
@@ -41,7 +44,7 @@ fn main() -> ExitCode {
         while let Ok(index) = started_count
             .fetch_update(Relaxed, Relaxed, |count| (count < arguments.count).then_some(count + 1))
         {
-            match check_seed(arguments.seed.wrapping_add(index), arguments.check_determinism) {
+            match check_seed(arguments.seed.wrapping_add(index), &arguments) {
                 Ok(summary) => total.lock().add_summary(&summary),
                 Err(error) => {
                     println!("{error:#}");
@@ -57,10 +60,11 @@ fn main() -> ExitCode {
     if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn check_seed(seed: u64, checks_determinism: bool) -> Result<Summary> {
+fn check_seed(seed: u64, arguments: &Arguments) -> Result<Summary> {
+    let run_seed = if arguments.takeovers { run_takeover_seed } else { run_seed };
     let summary = run_seed(seed)?;
     ensure!(
-        !checks_determinism || run_seed(seed)? == summary,
+        !arguments.check_determinism || run_seed(seed)? == summary,
         "seed {seed} failed: two runs differ"
     );
     Ok(summary)

@@ -13,13 +13,16 @@ use logkv_protocol::v1::{AddResult, Transaction, WriteResponse};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::CommittedLog;
+use crate::cluster::MAX_DRIFT_PPM;
 use crate::workload::{History, compute_digest};
-use crate::world::StoredObject;
+use crate::world::{EXACT_RATE_PPM, StoredObject};
 use crate::{Simulation, Summary};
 
 /// How far a commit time may lag: the bucket truncates its clock to seconds, a host's wall clock is
 /// trusted within 2 s of that, and a monotonic clock drifts until the next checkpoint.
 const COMMIT_TIME_TOLERANCE: Duration = Duration::from_secs(4);
+/// Only the bucket's clock shows a successor that its predecessor's clock had stood still.
+const BUCKET_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
 
 /// Checks the history. Without `is_complete`, requests are still in progress and are not in it.
 pub(crate) async fn check_safety(simulation: &Simulation, is_complete: bool) -> Result<Summary> {
@@ -35,7 +38,7 @@ pub(crate) async fn check_safety(simulation: &Simulation, is_complete: bool) -> 
     let start_time = Timestamp::from(world.get_wall_time() - world.get_time());
     check_floors(&log, &records, start_time, COMMIT_TIME_TOLERANCE + lost_time)?;
     summary.add_events("expired versions", log.check_expiries()?.expired_count);
-    shorten_ttls(&mut records, COMMIT_TIME_TOLERANCE + lost_time);
+    shorten_ttls(&mut records, lost_time.min(BUCKET_CLOCK_RESOLUTION));
     let tenants = simulation.workload.tenants.iter();
     records
         .extend(tenants.map(|tenant| create_final_replay(&log, tenant, world.get_time_us() + 1)));
@@ -79,12 +82,13 @@ pub(crate) fn create_expected_response(
     WriteResponse { txid: logged.txid, commit_time_us: logged.commit_time_us, results }
 }
 
-/// The history checker compares each time to live with true time, from which commit times differ.
+/// The history checker compares each time to live with true time, against which monotonic clocks drift.
 fn shorten_ttls(records: &mut [Record], tolerance: Duration) {
     for record in records {
         let Operation::Txn(transaction) = &mut record.operation else { continue };
         for ttl_ms in transaction.ttl_ms.values_mut() {
-            *ttl_ms = Duration::from_millis(*ttl_ms).saturating_sub(tolerance).as_millis() as u64;
+            let true_ttl_ms = *ttl_ms * EXACT_RATE_PPM / (EXACT_RATE_PPM + MAX_DRIFT_PPM);
+            *ttl_ms = true_ttl_ms.saturating_sub(tolerance.as_millis() as u64);
         }
     }
 }

@@ -23,7 +23,7 @@ use crate::{Random, Settings};
 
 const ADMIN_TOKEN: &str = "simulated-admin-token-0123456789abcdef";
 /// Two clocks then differ by less than the 5% that a successor allows for.
-const MAX_DRIFT_PPM: u64 = 20_000;
+pub(crate) const MAX_DRIFT_PPM: u64 = 20_000;
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 
 /// The program of a [`Server`].

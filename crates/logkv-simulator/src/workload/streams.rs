@@ -10,9 +10,11 @@ use futures::{FutureExt, StreamExt};
 use logkv_check::{End, Event, Operation, Stream};
 use logkv_client::v1::{ChangeBatch, HistoryRequest, Transaction, WatchRequest};
 use logkv_client::{Client, Error, ErrorCode, KeySelector, Result, WatchSink};
+use logkv_protocol::Timestamp;
 
 use super::history::Invocation;
 use super::{Snapshot, Workload, compute_digest};
+use crate::checks::CommittedLog;
 
 /// One connection of a watch or a replay, and what it has delivered.
 struct Connection<'a> {
@@ -140,20 +142,29 @@ impl Workload {
                         0..=3000,
                     ])))
                     .await;
-                // The commit clock takes days to reach a time beyond a large step.
                 let is_refused = |error: Error| {
                     matches!(
                         error.get_code(),
                         ErrorCode::HistoryExpired
                             | ErrorCode::FutureTxid
                             | ErrorCode::InvalidArgument
-                    ) || error.message.contains("has not followed a clock step")
+                    ) || (error.message.contains("has not followed a clock step")
+                        && self.was_store_created_in_the_past())
                 };
                 if error.is_some_and(is_refused) || self.random.draw_bool(0.15) {
                     break;
                 }
             }
         }
+    }
+
+    /// Returns whether the first commit precedes the simulation by more than the step that the commit clock
+    /// follows at once. It may then take days to follow the correction of the bucket's clock.
+    fn was_store_created_in_the_past(&self) -> bool {
+        let start_time = Timestamp::from(self.world.get_wall_time() - self.world.get_time());
+        let min_time = start_time - self.cluster.settings.sequencer.max_clock_step;
+        let log = CommittedLog::read(&self.cluster.store.copy_archive());
+        log.is_ok_and(|log| log.links.first().is_some_and(|link| link.commit_time < min_time))
     }
 
     /// Follows a watch through any client, until it fails or its caller closes it.

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use logkv_protocol::Timestamp;
 use logkv_simulator::cluster::DiskState;
 use logkv_simulator::faults::WallClocks;
+use logkv_simulator::run_takeover_seed;
 use logkv_simulator::workload::Snapshot;
 
 use crate::support::{Scenario, run_scenario, use_short_retention};
@@ -94,4 +95,11 @@ fn history_expires_on_time_while_commit_times_are_ahead() {
         ensure!(floor_txid >= txid, "the floor is {floor_txid}; expected at least {txid}");
         Ok(())
     });
+}
+
+#[test]
+fn moves_pauses_and_idle_periods_misdate_no_commit() {
+    for seed in 0..12 {
+        run_takeover_seed(seed).unwrap_or_else(|error| panic!("{error:#}"));
+    }
 }
