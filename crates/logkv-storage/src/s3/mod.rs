@@ -178,7 +178,12 @@ impl Bucket for S3Bucket {
         limit: usize,
     ) -> Result<Vec<ObjectInfo>, BucketError> {
         let full_prefix = format!("{}{prefix}", self.root);
-        let offset = (!start_after.is_empty()).then(|| format!("{}{start_after}", self.root));
+        // The listing starts after the prefix's directory marker. Without `start-after`, MinIO answers a
+        // request for one key with that marker alone, as the last page.
+        let offset = match start_after {
+            "" => full_prefix.ends_with('/').then(|| full_prefix.clone()),
+            _ => Some(format!("{}{start_after}", self.root)),
+        };
         let objects = self.run_request(prefix, |store| async move {
             let mut options = PaginatedListOptions { offset, ..<_>::default() };
             let mut objects = Vec::new();

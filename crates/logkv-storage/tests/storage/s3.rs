@@ -227,3 +227,26 @@ async fn listing_skips_keys_that_are_not_paths() {
     let objects = bucket.list("p/", "", 10).await.unwrap();
     assert_eq!(objects.iter().map(|object| &object.name).collect::<Vec<_>>(), ["p/b"]);
 }
+
+/// MinIO answers `max-keys=1` without `start-after` with the object that the prefix names, as a last page.
+#[tokio::test]
+async fn directory_marker_does_not_hide_the_first_object() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let bucket = S3Bucket::new("s3://bucket/root/p", create_builder(&listener), Handle::current());
+    let _server = tokio::spawn(async move {
+        loop {
+            let (mut stream, mut head) =
+                (BufReader::new(listener.accept().await.unwrap().0), String::new());
+            while stream.read_line(&mut head).await.unwrap() > 2 {}
+            let has_one_key = head.split(['?', '&', ' ']).any(|part| part == "max-keys=1");
+            let is_lookup = has_one_key && !head.contains("start-after=");
+            let (status, body) = create_page(&[if is_lookup { "" } else { "q/a" }], "");
+            send_response(stream.into_inner(), status, &body).await;
+        }
+    });
+    let client = BucketClient::new(Environment::from_system(), Arc::new(bucket.unwrap()));
+    for prefix in ["", "q/"] {
+        let object = client.find_first(prefix, "", |_| true).await.unwrap();
+        assert_eq!(object.map(|object| object.name).as_deref(), Some("q/a"), "{prefix:?}");
+    }
+}
