@@ -24,7 +24,8 @@ pub async fn has_atomic_create(bucket: &BucketClient) -> Result<bool, BucketErro
     loop {
         round_count += 1;
         match run_round(bucket, ROUND_TIMEOUT * round_count as u32).await {
-            Err(BucketError::Transient(_)) if round_count < MAX_ROUNDS => {}
+            Err(BucketError::Transient(_) | BucketError::SlowDown(_))
+                if round_count < MAX_ROUNDS => {}
             outcome => return outcome,
         }
         backoff.wait_for_delay(bucket.get_environment()).await;
@@ -59,4 +60,25 @@ async fn run_round(bucket: &BucketClient, timeout: Duration) -> Result<bool, Buc
         }
     }
     verdict
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use logkv_runtime::testing::TestNetwork;
+    use logkv_storage::MemoryBucket;
+    use logkv_storage::testing::{Fault, TestBucket};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn throttled_round_is_repeated() {
+        let environment = TestNetwork::new(1).create_host("bucket").get_environment();
+        let objects = Arc::new(MemoryBucket::new(environment.clone()));
+        let bucket = Arc::new(TestBucket::new(environment.clone(), objects, false));
+        let mut throttled = 0..OBJECT_COUNT * usize::from(CREATES_PER_OBJECT);
+        bucket.set_faults(move |_| throttled.next().map(|_| Fault::SlowDown));
+        assert_eq!(has_atomic_create(&BucketClient::new(environment, bucket)).await, Ok(true));
+    }
 }
