@@ -11,7 +11,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use indicatif::{HumanBytes, HumanCount};
-use logkv_index::{IndexConfig, IndexContext, Progress, rebuild_index, verify_store};
+use logkv_index::{
+    IndexConfig, IndexContext, Progress, find_lost_segment, rebuild_index, verify_store,
+};
 use logkv_log::audit::RetainedLog;
 use logkv_log::format::StoreDescriptor;
 use logkv_runtime::ThreadPool;
@@ -133,7 +135,10 @@ fn format_verify_report(report: &logkv_index::VerifyReport) -> String {
         ),
     ];
     if !report.is_create_tested {
-        lines.push("bucket: If-None-Match was not tested, because the bucket refuses PUTs".into());
+        lines.push(
+            "bucket: If-None-Match was not tested, because the bucket refuses PUTs or is full"
+                .into(),
+        );
     }
     lines
         .extend(report.problems.iter().map(|problem| format!("problem: {}", escape_text(problem))));
@@ -150,6 +155,7 @@ fn format_verify_report(report: &logkv_index::VerifyReport) -> String {
 pub fn run_rebuild_index(arguments: &MaintenanceArguments) -> ExitCode {
     let outcome = arguments.run_command(async |store, progress| {
         RetainedLog::open(store.bucket.clone()).await?.delete_corrupt_checkpoints().await?;
+        find_lost_segment(&store.bucket, usize::MAX).await?.map_or(Ok(()), Err)?;
         let sequencer = SequencerLink::open(&store.bucket, &store.descriptor).await?;
         let report = rebuild_index(&store.context, &sequencer.log, progress).await?;
         if report.shard_count > 0 {

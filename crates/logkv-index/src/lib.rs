@@ -24,7 +24,8 @@ pub use context::{IndexConfig, IndexContext};
 pub use direction::{Direction, PREFIX_END};
 pub use indexer::{IndexLog, planner, run_garbage_collector, run_indexer};
 pub use maintenance::{
-    BackupReport, Progress, RebuildReport, VerifyReport, back_up_store, rebuild_index, verify_store,
+    BackupReport, Progress, RebuildReport, VerifyReport, back_up_store, find_lost_segment,
+    rebuild_index, verify_store,
 };
 pub use read::{
     DiffPage, HistoryPage, HistoryQuery, HistoryRecords, NewTimers, RangeQuery, ScanPage, Version,

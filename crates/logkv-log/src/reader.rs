@@ -28,17 +28,24 @@ pub struct LogReader {
     bucket: BucketClient,
     store_id: u128,
     header_permits: Option<Arc<Semaphore>>,
+    /// The checkpoints that it treats as absent.
+    ignored_names: Arc<[String]>,
 }
 
 impl LogReader {
     /// Creates a reader that refuses segments of any store but `store_id`.
     pub fn new(bucket: BucketClient, store_id: u128) -> Self {
-        Self { bucket, store_id, header_permits: None }
+        Self { bucket, store_id, header_permits: None, ignored_names: Arc::default() }
     }
 
     /// Returns a reader whose bulk reads of headers each take one of `permits`, until those are closed.
     pub(crate) fn with_header_permits(&self, permits: Arc<Semaphore>) -> Self {
         Self { header_permits: Some(permits), ..self.clone() }
+    }
+
+    /// Returns a reader that treats the checkpoints `names` as absent.
+    pub(crate) fn without_checkpoints(&self, names: &[String]) -> Self {
+        Self { ignored_names: names.into(), ..self.clone() }
     }
 
     /// Reads the header of the segment at `position`.
@@ -163,11 +170,25 @@ impl LogReader {
         &self,
     ) -> Result<Option<(&'static str, ObjectInfo)>, BucketError> {
         for prefix in [CHECKPOINT_PREFIX, BOUNDARY_PREFIX] {
-            if let Some(newest) = self.bucket.find_first(prefix, "", is_log_object).await? {
-                return Ok(Some((prefix, newest)));
+            let mut start_after = String::new();
+            while let Some(newest) =
+                self.bucket.find_first(prefix, &start_after, is_log_object).await?
+            {
+                if !self.ignored_names.contains(&newest.name) {
+                    return Ok(Some((prefix, newest)));
+                }
+                start_after = newest.name;
             }
         }
         Ok(None)
+    }
+
+    /// Returns the head of the newest checkpoint, or the start of the log if there is none.
+    pub(crate) async fn read_checkpoint_head(&self) -> Result<SegmentLink, BucketError> {
+        match self.find_newest_checkpoint().await? {
+            Some((_, newest)) => Ok(self.read_checkpoint(&newest).await?.head),
+            None => Ok(SegmentLink::default()),
+        }
     }
 
     async fn read_checkpoint(&self, object: &ObjectInfo) -> Result<Checkpoint, BucketError> {

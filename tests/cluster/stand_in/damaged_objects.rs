@@ -138,3 +138,24 @@ async fn missing_tail_segment_stops_recovery_instead_of_truncating_the_log() {
     cluster.restart_processes().await;
     assert_eq!(count_named_failures(&cluster.create_client(), &name).await, 0);
 }
+
+#[tokio::test]
+async fn index_proves_the_loss_of_the_last_segments() {
+    let mut cluster = Cluster::start(&[]).await;
+    cluster.create_client().put("acme", "key", VALUE).await.unwrap();
+    cluster.wait_until_indexed().await;
+    cluster.stop_processes().await;
+    for prefix in ["log", "checkpoints"] {
+        fs::remove_dir_all(cluster.get_path("bucket/objects").join(prefix)).ok();
+    }
+    let [directory, copy] = ["", "copy"].map(|name| cluster.get_path(name).display().to_string());
+    for command in [&["verify"][..], &["rebuild-index"], &["backup", &copy]] {
+        let output = cluster.run_command(&[command, &["--data-dir", &directory]].concat()).await;
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(!output.status.success() && text.contains("has indexed txid 1"), "{text}");
+    }
+    cluster.restart_without_waiting();
+    let has_refused =
+        async || cluster.read_logs().values().any(|log| log.contains("has indexed txid 1"));
+    wait_until("a sequencer refuses the store", has_refused).await;
+}

@@ -20,7 +20,7 @@ use futures::FutureExt;
 use logkv_log::feed::LogClient;
 use logkv_log::shard::{Generation, ManifestCommit, ShardState};
 use logkv_log::state::ControlState;
-use logkv_protocol::{ErrorCode, Result, Txid};
+use logkv_protocol::{Error, ErrorCode, Result, Txid};
 use logkv_runtime::{Backoff, Instant, Task};
 use logkv_storage::Priority;
 
@@ -35,6 +35,13 @@ use crate::{IndexContext, ShardIndex};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const DELETION_BACKOFF: Backoff = Backoff::new(RETRY_DELAY, Duration::from_secs(30));
+
+pub(crate) const MANIFEST_PREFIX: &str = writer::INDEX_PREFIX;
+
+/// Returns whether an indexer or a rebuild has written `name` as a manifest.
+pub(crate) fn is_manifest_name(name: &str) -> bool {
+    name.ends_with(".manifest") && parse_object_name(name).is_some()
+}
 
 /// What an indexer needs of the log.
 #[async_trait]
@@ -245,24 +252,22 @@ impl<'a> Indexer<'a> {
 }
 
 /// Repeats a commit until it is accepted or refused. Until then its uploads may be referenced, so
-/// none of them may be deleted.
+/// none of them may be deleted. The refusal of a repetition is `outcome_unknown`, since an earlier
+/// call may have committed a manifest that has been replaced since.
 pub(crate) async fn commit_until_resolved(
     context: &IndexContext,
     log: &dyn IndexLog,
     commit: ManifestCommit,
 ) -> Result<()> {
+    let mut is_repeated = false;
     loop {
-        match log.commit_manifest(commit.clone()).await {
-            Err(error)
-                if matches!(
-                    error.get_code(),
-                    ErrorCode::Unavailable | ErrorCode::OutcomeUnknown
-                ) =>
-            {
-                context.environment.sleep(POLL_INTERVAL).await
-            }
-            outcome => return outcome,
+        let Err(error) = log.commit_manifest(commit.clone()).await else { return Ok(()) };
+        match error.get_code() {
+            ErrorCode::Unavailable | ErrorCode::OutcomeUnknown => is_repeated = true,
+            _ if is_repeated => return Err(Error::new(ErrorCode::OutcomeUnknown, &error.message)),
+            _ => return Err(error),
         }
+        context.environment.sleep(POLL_INTERVAL).await;
     }
 }
 

@@ -243,6 +243,8 @@ impl Backup<'_> {
         )?;
         let objects = claims.iter().chain(&chunks).filter(|object| is_log_object(&object.name));
         self.copy_all(objects.map(|object| (&object.name, object.size_bytes))).await?;
+        // A listing omits a chunk that is lost, or that has expired since `state`.
+        log.find_time_index_damage(state).await?.into_iter().next().map_or(Ok(()), Err)?;
         let copy_segment = async |position: Position| {
             self.copy_object(position.get_object_name(), 0).await.map(|()| position.get_next())
         };

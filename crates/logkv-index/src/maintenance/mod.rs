@@ -3,10 +3,12 @@
 mod backup;
 mod backup_runs;
 mod digests;
+mod lost_segments;
 mod rebuild;
 mod verify;
 
 pub use backup::{BackupReport, back_up_store};
+pub use lost_segments::find_lost_segment;
 pub use rebuild::{RebuildReport, rebuild_index};
 pub use verify::{VerifyReport, verify_store};
 

@@ -3,6 +3,7 @@
 //! 1. Each delta's entries equal the changes of its transactions, and each image equals the state at
 //!    the end of the window before it.
 //! 2. The retained log is an unbroken chain of checksums, and each delta's transactions are the log's.
+//! 3. The time index resolves every time from the retention floor on, and no manifest ends beyond the log.
 //!
 //! A running cluster deletes objects meanwhile. A missing object is therefore a problem only if the
 //! next manifest or the next deletion boundary still needs it.
@@ -14,13 +15,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::audit::RetainedLog;
 use logkv_log::format::{IGNORED_CONDITION_MESSAGE, Position, Segment, has_atomic_create};
 use logkv_log::shard::{ShardId, ShardState};
-use logkv_log::state::Checkpoint;
+use logkv_log::state::{Checkpoint, TimeChunk};
 use logkv_protocol::{HashRange, Txid};
 use logkv_storage::{BucketError, Priority};
 use serde::Serialize;
 
-use super::Progress;
 use super::digests::{compute_state_digest, verify_delta, verify_image};
+use super::{Progress, find_lost_segment};
 use crate::IndexContext;
 use crate::layer::Run;
 use crate::manifest::{Manifest, RunMeta, WindowMeta};
@@ -44,7 +45,7 @@ pub struct VerifyReport {
     pub delta_count: u64,
     /// Those deltas whose segments are retained, and that equal them.
     pub compared_delta_count: u64,
-    /// Whether the bucket's create-if-absent was tested, which needs permission to write.
+    /// Whether the bucket's create-if-absent was tested, which needs permission and space to write.
     pub is_create_tested: bool,
     /// What is missing, corrupt or different. Empty for an intact store.
     pub problems: Vec<String>,
@@ -220,7 +221,7 @@ pub async fn verify_store(
     let log = RetainedLog::open(context.bucket.with_priority(Priority::CatchUp)).await?;
     let mut report = VerifyReport::default();
     match has_atomic_create(&context.bucket).await {
-        Err(BucketError::Refused(_)) => {}
+        Err(BucketError::Refused(_) | BucketError::Full(_)) => {}
         outcome => {
             report.is_create_tested = true;
             report.problems.extend((!outcome?).then(|| IGNORED_CONDITION_MESSAGE.into()));
@@ -230,10 +231,16 @@ pub async fn verify_store(
         .await?
         .into_iter()
         .try_for_each(|error| record_problem(&mut report, error))?;
+    if let Some(error) = find_lost_segment(&context.bucket, usize::MAX).await.unwrap_or_else(Some) {
+        record_problem(&mut report, error)?;
+    }
     let (audits, state) = match audit_shards(context, &log, progress).await {
         Ok(outcome) => outcome,
         Err(error) => return record_problem(&mut report, error).map(|()| report),
     };
+    if let Err(error) = verify_time_index(&log, &state, &mut report).await {
+        record_problem(&mut report, error)?;
+    }
     let mut sums: Vec<_> = audits.values().map(RunningSums::new).collect();
     if let Err(error) = verify_log(&log, &state, &mut sums, &mut report, progress).await {
         record_problem(&mut report, error)?;
@@ -285,6 +292,24 @@ async fn audit_shards(
     Err(BucketError::Transient(format!(
         "the cluster replaced layers faster than they were read, in each of {MAX_ROUNDS} rounds"
     )))
+}
+
+/// Records the damage that the state after the check does not explain by an expiry.
+async fn verify_time_index(
+    log: &RetainedLog,
+    state: &Checkpoint,
+    report: &mut VerifyReport,
+) -> Result<(), BucketError> {
+    let errors = log.find_time_index_damage(state).await?;
+    if errors.is_empty() {
+        return Ok(());
+    }
+    let floor_time = log.read_state().await?.control.get_floor().commit_time;
+    let floor_name = TimeChunk::get_object_name(floor_time);
+    let has_expired =
+        |error: &_| matches!(error, BucketError::NotFound(name) if *name <= floor_name);
+    let mut errors = errors.into_iter().filter(|error| !has_expired(error));
+    errors.try_for_each(|error| record_problem(report, error))
 }
 
 /// Reads the log up to the head of `state`, and starts again further on if its start is deleted.

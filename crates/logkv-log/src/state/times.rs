@@ -66,17 +66,28 @@ impl TimeChunk {
         self.entries.front().copied().unwrap_or_default()
     }
 
+    /// Returns the newest entry.
+    pub fn get_last_entry(&self) -> TimeEntry {
+        self.entries.back().copied().unwrap_or_default()
+    }
+
     /// Returns the name that a chunk which ends at `time` has.
     pub fn get_object_name(time: Timestamp) -> String {
         format!("{TIME_INDEX_PREFIX}{:020}", time.0)
     }
 
-    /// Reads the archived chunk that resolves `time`.
+    /// Reads the archived chunk that resolves `time`. Fails with the name of a chunk that is missing.
     pub async fn read(bucket: &BucketClient, time: Timestamp) -> Result<Self, BucketError> {
         let start_after = Self::get_object_name(time);
-        match bucket.find_first(TIME_INDEX_PREFIX, &start_after, is_log_object).await? {
-            Some(object) => bucket.get_stored(&object.name).await,
-            None => Err(BucketError::NotFound(start_after)),
+        let Some(object) =
+            bucket.find_first(TIME_INDEX_PREFIX, &start_after, is_log_object).await?
+        else {
+            return Err(BucketError::NotFound(format!("{TIME_INDEX_PREFIX}* for time {time}")));
+        };
+        let chunk: Self = bucket.get_stored(&object.name).await?;
+        match chunk.get_first_entry().commit_time {
+            start_time if start_time <= time => Ok(chunk),
+            start_time => Err(BucketError::NotFound(Self::get_object_name(start_time))),
         }
     }
 
@@ -99,7 +110,7 @@ impl TimeChunk {
 
     /// Returns the commit time of the last entry.
     pub fn get_last_time(&self) -> Timestamp {
-        self.entries.back().map(|entry| entry.commit_time).unwrap_or_default()
+        self.get_last_entry().commit_time
     }
 
     /// Returns the last entry at or before `time`, or `None` if an earlier chunk has it.

@@ -1,5 +1,7 @@
 //! The retention floor, the deletion of segments, and commit times.
 
+mod repairs;
+
 use std::time::Duration;
 
 use logkv_log::feed::WriteOutcome;

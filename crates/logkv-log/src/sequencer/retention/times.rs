@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use logkv_protocol::{Error, Result, Timestamp, Txid};
+use logkv_protocol::{Error, ErrorCode, Result, Timestamp, Txid};
 use logkv_storage::{BucketClient, BucketError, Priority};
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
@@ -98,7 +98,13 @@ impl TimeResolver {
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot read the time index");
-                Err(Error::unavailable(error.get_public_message()))
+                let code = match error {
+                    BucketError::NotFound(_) | BucketError::Corrupt { .. } => {
+                        ErrorCode::DataCorrupt
+                    }
+                    _ => ErrorCode::Unavailable,
+                };
+                Err(Error::new(code, error.get_public_message()))
             }
         }
     }
@@ -115,7 +121,16 @@ impl TimeResolver {
         if entry.is_some() || time < floor.commit_time {
             return Ok(entry);
         }
-        self.chunks.read_entry(&self.log.process.bucket, time).await
+        let outcome = self.chunks.read_entry(&self.log.process.bucket, time).await;
+        if let Err(BucketError::NotFound(_)) = outcome {
+            // The chunk may have expired meanwhile, also under a successor.
+            self.log.term.confirm_leadership().await;
+            let floor = self.log.read_state(|view| view.state.committed.control.get_floor());
+            if time < floor.commit_time {
+                return Ok(None);
+            }
+        }
+        outcome
     }
 }
 

@@ -1,21 +1,21 @@
 //! Reads every retained segment, for the commands that verify a store or rebuild its derived objects.
 
+mod time_index;
+
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use logkv_storage::envelope::Stored;
-use logkv_storage::{BucketClient, BucketError, Priority};
+use logkv_storage::{BucketClient, BucketError};
 
 use crate::format::{
     BOUNDARY_PREFIX, CHECKPOINT_PREFIX, Epoch, EpochClaim, LOG_PREFIX, Position, Segment,
-    SegmentLink, StoreDescriptor, TIME_INDEX_PREFIX, is_log_object,
+    SegmentLink, StoreDescriptor, is_log_object,
 };
 use crate::reader::LogReader;
-use crate::state::{Checkpoint, LogState, TimeChunk, TimeEntry};
+use crate::state::{Checkpoint, LogState};
 
 const CONCURRENT_SEGMENT_READS: usize = 64;
 /// A running sequencer deletes a checkpoint when it writes the next.
 const MAX_STATE_ATTEMPTS: usize = 4;
-const RESTORED_CHUNK_ENTRY_COUNT: usize = 8192;
 
 /// The log of one store, read from the bucket alone.
 pub struct RetainedLog {
@@ -37,17 +37,17 @@ impl RetainedLog {
 
     /// Returns the state at the end of the durable log.
     pub async fn read_state(&self) -> Result<Checkpoint, BucketError> {
-        for _ in 1..MAX_STATE_ATTEMPTS {
-            match self.read_state_once().await {
-                Err(BucketError::NotFound(_)) => {}
-                outcome => return outcome,
-            }
-        }
-        self.read_state_once().await
+        Ok(retry_replaced_checkpoint(|| self.update_state(None)).await?.committed)
     }
 
-    async fn read_state_once(&self) -> Result<Checkpoint, BucketError> {
-        Ok(self.update_state(None).await?.committed)
+    /// Returns the end of the durable log, without the segments that restore its state.
+    pub async fn read_head(&self) -> Result<SegmentLink, BucketError> {
+        let head = retry_replaced_checkpoint(|| self.reader.read_checkpoint_head()).await?;
+        let end = self.find_end(head.end).await?;
+        match end.get_previous().filter(|_| end != head.end) {
+            Some(position) => Ok(self.reader.read_header(position).await?.get_link()),
+            None => Ok(head),
+        }
     }
 
     /// Returns the state at the end of the durable log, reading only what `known_state` lacks.
@@ -105,11 +105,10 @@ impl RetainedLog {
         Ok(positions.map(start_read).buffered(CONCURRENT_SEGMENT_READS).map(check_link).boxed())
     }
 
-    /// Returns the checkpoints and the chunks of the time index that cannot be decoded, and the first
-    /// missing claim.
+    /// Returns the checkpoints that cannot be decoded, and the first missing claim.
     pub async fn find_corrupt_metadata(&self) -> Result<Vec<BucketError>, BucketError> {
-        let mut errors = self.find_corrupt_objects::<Checkpoint>(BOUNDARY_PREFIX).await?;
-        errors.extend(self.find_corrupt_derived_objects().await?);
+        let mut errors = self.find_corrupt_checkpoints(BOUNDARY_PREFIX).await?;
+        errors.extend(self.find_corrupt_checkpoints(CHECKPOINT_PREFIX).await?);
         errors.extend(self.find_missing_claim().await?.map(BucketError::NotFound));
         Ok(errors)
     }
@@ -133,20 +132,14 @@ impl RetainedLog {
         }
     }
 
-    async fn find_corrupt_derived_objects(&self) -> Result<Vec<BucketError>, BucketError> {
-        let mut errors = self.find_corrupt_objects::<Checkpoint>(CHECKPOINT_PREFIX).await?;
-        errors.extend(self.find_corrupt_objects::<TimeChunk>(TIME_INDEX_PREFIX).await?);
-        Ok(errors)
-    }
-
-    async fn find_corrupt_objects<T: Stored>(
+    async fn find_corrupt_checkpoints(
         &self,
         prefix: &str,
     ) -> Result<Vec<BucketError>, BucketError> {
         let mut objects = self.bucket.list_while(prefix, "", |_| true).await?;
         objects.retain(|object| is_log_object(&object.name));
         let check_object = |name: String| async move {
-            match self.bucket.get_stored::<T>(&name).await {
+            match self.bucket.get_stored::<Checkpoint>(&name).await {
                 Ok(_) | Err(BucketError::NotFound(_)) => Ok(None),
                 Err(error @ BucketError::Corrupt { .. }) => Ok(Some(error)),
                 Err(error) => Err(error),
@@ -157,42 +150,53 @@ impl RetainedLog {
         Ok(errors.into_iter().flatten().collect())
     }
 
-    /// Deletes the objects under `checkpoints/` that cannot be decoded, since they would keep a
-    /// sequencer from starting. Returns their number.
+    /// Deletes the checkpoints that would keep a sequencer from starting: those that cannot be decoded,
+    /// and the late uploads of deposed sequencers, whose segments may have expired. Returns their number.
+    /// It deletes none unless the other objects restore a state that is as new.
     pub async fn delete_corrupt_checkpoints(&self) -> Result<usize, BucketError> {
         let get_name = |error| match error {
             BucketError::Corrupt { name, .. } => Some(name),
             _ => None,
         };
-        let names: Vec<_> =
-            self.find_corrupt_derived_objects().await?.into_iter().flat_map(get_name).collect();
+        let errors = self.find_corrupt_checkpoints(CHECKPOINT_PREFIX).await?;
+        let mut names: Vec<_> = errors.into_iter().flat_map(get_name).collect();
+        names.extend(self.list_superseded_checkpoints().await?);
+        names.sort_unstable();
+        names.dedup();
+        let Some(newest_name) = names.first() else { return Ok(0) };
+        let reader = self.reader.without_checkpoints(&names);
+        let end = Self { reader, bucket: self.bucket.clone() }.read_state().await?.head.end;
+        if end.get_descending_name(CHECKPOINT_PREFIX) > *newest_name {
+            let cause = format!("it is missing, but {newest_name} records it as committed");
+            return Err(BucketError::corrupt(&end.get_object_name(), cause));
+        }
         self.bucket.delete(&names).await.map(|()| names.len())
     }
 
-    /// Archives the time index from the deletion boundary to the entries that `state` holds.
-    ///
-    /// A lookup takes the first chunk that ends after its time, and that chunk starts at or before the
-    /// time. So these chunks need not end where the remaining ones of the sequencer do.
-    pub async fn restore_time_index(&self, state: &Checkpoint) -> Result<(), BucketError> {
-        let end = state.times.get_first_entry().position.get_next();
-        let start = state.control.get_retained_start();
-        let mut chunk =
-            TimeChunk::from_entry(state.control.get_deletion_boundary().unwrap_or_default());
-        if state.times.get_first_entry().position <= state.control.get_floor().position {
-            return Ok(());
-        }
-        let mut headers = self.reader.read_headers(start, end).await?;
-        while let Some(header) = headers.try_next().await? {
-            let SegmentLink { commit_time, last_txid, end: next, .. } = header.get_link();
-            let entry = TimeEntry { position: header.position, commit_time, last_txid };
-            if chunk.push_entry(entry) == RESTORED_CHUNK_ENTRY_COUNT || next == end {
-                // The header reads are not polled meanwhile, and hold the permits of their priority.
-                (self.bucket.with_priority(Priority::Foreground))
-                    .create(&TimeChunk::get_object_name(commit_time), chunk.encode().into())
-                    .await?;
-                chunk = TimeChunk::from_entry(entry);
-            }
-        }
-        Ok(())
+    /// Returns the checkpoints that are older than that of the last deletion of segments.
+    async fn list_superseded_checkpoints(&self) -> Result<Vec<String>, BucketError> {
+        let Some(boundary) = self.bucket.find_first(BOUNDARY_PREFIX, "", is_log_object).await?
+        else {
+            return Ok(Vec::new());
+        };
+        let start_after = boundary.name.replace(BOUNDARY_PREFIX, CHECKPOINT_PREFIX);
+        let objects = self.bucket.list_while(CHECKPOINT_PREFIX, &start_after, |_| true).await?;
+        Ok(objects
+            .into_iter()
+            .map(|object| object.name)
+            .filter(|name| is_log_object(name))
+            .collect())
     }
+}
+
+async fn retry_replaced_checkpoint<T, F: Future<Output = Result<T, BucketError>>>(
+    read: impl Fn() -> F,
+) -> Result<T, BucketError> {
+    for _ in 1..MAX_STATE_ATTEMPTS {
+        match read().await {
+            Err(BucketError::NotFound(_)) => {}
+            outcome => return outcome,
+        }
+    }
+    read().await
 }

@@ -1,0 +1,61 @@
+//! Detects the loss of the log's last segments, which neither a later segment nor a checkpoint records.
+//!
+//! An indexer flushes only transactions that are durable, so no manifest, committed or not, may end
+//! beyond the log. The manifests are read first, because the log of a running store grows meanwhile.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use logkv_log::audit::RetainedLog;
+use logkv_protocol::Txid;
+use logkv_storage::{BucketClient, BucketError};
+
+use crate::indexer::{MANIFEST_PREFIX, is_manifest_name};
+use crate::manifest::Manifest;
+
+const OBJECTS_PER_LISTING: usize = 1000;
+const CONCURRENT_READS: usize = 64;
+
+/// Returns an error that names the first lost segment, if a manifest among about the first
+/// `max_object_count` objects of the index ends beyond the log.
+pub async fn find_lost_segment(
+    bucket: &BucketClient,
+    max_object_count: usize,
+) -> Result<Option<BucketError>, BucketError> {
+    let (mut start_after, mut log_txid) = (Some(String::new()), Txid::ZERO);
+    for _ in 0..max_object_count.div_ceil(OBJECTS_PER_LISTING) {
+        let Some(previous) = start_after else { break };
+        let mut ranks = 0..OBJECTS_PER_LISTING;
+        let objects =
+            bucket.list_while(MANIFEST_PREFIX, &previous, |_| ranks.next().is_some()).await?;
+        start_after = objects.get(OBJECTS_PER_LISTING - 1).map(|object| object.name.clone());
+        let mut names: Vec<_> = objects.into_iter().map(|object| object.name).collect();
+        names.retain(|name| is_manifest_name(name));
+        let reads = stream::iter(names).map(|name| read_watermark(bucket, name));
+        let watermarks: Vec<_> = reads.buffered(CONCURRENT_READS).try_collect().await?;
+        let Some((txid, name)) = watermarks.into_iter().max().filter(|(txid, _)| *txid > log_txid)
+        else {
+            continue;
+        };
+        let head = RetainedLog::open(bucket.clone()).await?.read_head().await?;
+        if head.last_txid < txid {
+            let cause = format!(
+                "the log ends before it at txid {}, but {name} has indexed txid {txid}; restore the \
+                 missing segments, or delete the manifests beyond the log to accept their loss",
+                head.last_txid
+            );
+            return Ok(Some(BucketError::corrupt(&head.end.get_object_name(), cause)));
+        }
+        log_txid = head.last_txid;
+    }
+    Ok(None)
+}
+
+/// A manifest that was replaced meanwhile, or that is damaged, proves nothing.
+async fn read_watermark(
+    bucket: &BucketClient,
+    name: String,
+) -> Result<(Txid, String), BucketError> {
+    match Manifest::read(bucket, Some(&name), None).await {
+        Err(BucketError::NotFound(_) | BucketError::Corrupt { .. }) => Ok((Txid::ZERO, name)),
+        outcome => Ok((outcome?.get_watermark(), name)),
+    }
+}
