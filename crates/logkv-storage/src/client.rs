@@ -67,6 +67,8 @@ pub struct BucketClient {
     upload_window: Arc<TransferWindow>,
     /// Every request other than a PUT.
     downloads: Arc<Direction>,
+    /// Why the bucket last refused an upload that [`Self::create_until_resolved`] repeats.
+    upload_refusal: watch::Sender<Option<BucketError>>,
 }
 
 impl BucketClient {
@@ -83,6 +85,7 @@ impl BucketClient {
             is_eager: false,
             uploads: Arc::default(),
             downloads: Arc::default(),
+            upload_refusal: watch::Sender::default(),
         }
     }
 
@@ -198,10 +201,22 @@ impl BucketClient {
         loop {
             match self.create(name, payload.clone()).await {
                 Ok(outcome) => return outcome,
-                Err(error) => tracing::warn!(name, %error, "retrying an upload"),
+                Err(error) => {
+                    tracing::warn!(name, %error, "retrying an upload");
+                    if matches!(error, BucketError::Full(_) | BucketError::Refused(_)) {
+                        self.upload_refusal.send_replace(Some(error));
+                    }
+                }
             }
             self.environment.sleep(Duration::from_millis(500)).await;
         }
+    }
+
+    /// Returns the next error of [`Self::create_until_resolved`] that only an operator can resolve.
+    pub async fn wait_for_refused_upload(&self) -> BucketError {
+        let mut refusals = self.upload_refusal.subscribe();
+        refusals.changed().await.expect("this client holds the sender");
+        refusals.borrow().clone().expect("only errors are sent")
     }
 
     /// Reads a whole object of about `size_hint_bytes`.

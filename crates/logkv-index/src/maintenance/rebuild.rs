@@ -3,6 +3,7 @@
 //! The snapshots become the images, and the log between them becomes the deltas. The new manifest ends
 //! at the shard's watermark and is committed under the shard's generation, like a compaction's. If the
 //! shard's indexer has committed meanwhile, the sequencer refuses it, and the next round catches up.
+//! After a commit with an unknown outcome, the next round starts the shard again with new layers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use logkv_log::audit::RetainedLog;
 use logkv_log::format::{Position, Segment};
 use logkv_log::shard::{ShardId, ShardState, SnapshotReference};
 use logkv_log::state::ControlState;
-use logkv_protocol::{Error, Result, Txid};
+use logkv_protocol::{Error, ErrorCode, Result, Txid};
 use logkv_storage::{BucketError, Priority};
 use serde::Serialize;
 
@@ -112,14 +113,27 @@ impl ShardRebuild {
         bucket.delete(&edit.dropped_names).await
     }
 
-    /// Returns whether the sequencer accepted the manifest.
-    async fn commit_manifest(&self, log: &dyn IndexLog) -> bool {
+    /// Drops the windows before the shard's oldest snapshot, whose images its indexer may have deleted.
+    async fn drop_expired_windows(&mut self) -> Result<(), BucketError> {
+        let base = self.state.snapshots.first().and_then(|coverage| coverage.snapshot.as_ref());
+        let base_txid = base.map_or(Txid::ZERO, |snapshot| snapshot.txid);
+        loop {
+            let mut edit = ManifestEdit::new(&self.writer, self.manifest.clone());
+            edit.drop_expired_window(base_txid).await?;
+            if edit.manifest == self.manifest {
+                return Ok(());
+            }
+            // The dropped objects include snapshots, so they are left to the collector.
+            self.manifest = edit.manifest;
+        }
+    }
+
+    async fn commit_manifest(&self, log: &dyn IndexLog) -> Result<()> {
         let mut edit = ManifestEdit::new(&self.writer, self.manifest.clone());
         let commit = edit.prepare_commit(self.state.manifest_name.clone()).await;
         let outcome = commit_until_resolved(&self.writer.context, log, commit).await;
         outcome
             .inspect_err(|error| tracing::debug!(%self.state.id, %error, "the shard has changed"))
-            .is_ok()
     }
 }
 
@@ -153,14 +167,15 @@ struct Rebuild<'a> {
 }
 
 impl Rebuild<'_> {
+    fn list_unfinished_shards<'a>(&self, control: &'a ControlState) -> Vec<&'a ShardState> {
+        let indexed = control.shards.iter().filter(|state| state.manifest_name.is_some());
+        indexed.filter(|state| !self.finished.contains(&state.id)).collect()
+    }
+
     /// Brings every unfinished shard's manifest to its watermark in `control`.
     async fn build_manifests(&mut self, control: &ControlState) -> Result<(), BucketError> {
         let mut previous = std::mem::take(&mut self.pending);
-        for state in control
-            .shards
-            .iter()
-            .filter(|state| state.manifest_name.is_some() && !self.finished.contains(&state.id))
-        {
+        for state in self.list_unfinished_shards(control) {
             let shard = match previous.remove(&state.id).filter(|shard| shard.can_reach(state)) {
                 Some(shard) => ShardRebuild { state: state.clone(), ..shard },
                 None => ShardRebuild::start(self.context, state).await?,
@@ -178,7 +193,11 @@ impl Rebuild<'_> {
             batch =
                 self.read_log(start.max(control.get_retained_start()), end_txid, control).await?;
         }
-        self.add_batch(&batch, Txid::MAX, control).await
+        self.add_batch(&batch, Txid::MAX, control).await?;
+        for shard in self.pending.values_mut() {
+            shard.drop_expired_windows().await?;
+        }
+        Ok(())
     }
 
     /// Indexes the log from `start` to `end_txid` in batches, and returns the last, incomplete one.
@@ -233,9 +252,15 @@ impl Rebuild<'_> {
     async fn commit_manifests(&mut self, log: &dyn IndexLog) {
         let commits: Vec<_> =
             self.pending.values().map(|shard| shard.commit_manifest(log)).collect();
-        let mut outcomes = join_all(commits).await.into_iter();
-        let accepted = self.pending.extract_if(.., |_, _| outcomes.next() == Some(true));
-        self.finished.extend(accepted.map(|(id, _)| id));
+        let outcomes = join_all(commits).await;
+        for ((id, shard), outcome) in std::mem::take(&mut self.pending).into_iter().zip(outcomes) {
+            match outcome.map_err(|error| error.get_code()) {
+                Ok(()) => self.finished.extend([id]),
+                // Its layers may belong to the indexer, which references and deletes them.
+                Err(ErrorCode::OutcomeUnknown) => {}
+                Err(_) => self.pending.extend([(id, shard)]),
+            }
+        }
     }
 }
 
@@ -245,12 +270,25 @@ pub async fn rebuild_index(
     log: &dyn IndexLog,
     progress: Progress<'_>,
 ) -> Result<RebuildReport> {
+    tokio::select! {
+        biased;
+        // An indexer repeats such an upload for as long as it takes.
+        error = context.bucket.wait_for_refused_upload() => Err(convert_bucket_error(error)),
+        outcome = run_rounds(context, log, progress) => outcome,
+    }
+}
+
+async fn run_rounds(
+    context: &Arc<IndexContext>,
+    log: &dyn IndexLog,
+    progress: Progress<'_>,
+) -> Result<RebuildReport> {
     let retained_log = RetainedLog::open(context.bucket.with_priority(Priority::CatchUp))
         .await
         .map_err(convert_bucket_error)?;
     let (pending, finished, report) = Default::default();
     let mut rebuild = Rebuild { context, retained_log, pending, finished, report, progress };
-    let (mut previous_error, mut has_time_index) = (None, false);
+    let (mut previous_error, mut has_time_index, mut unfinished_count) = (None, false, 0);
     for _ in 0..MAX_ROUNDS {
         let control = log.get_control_state().await?;
         let round = async {
@@ -272,7 +310,8 @@ pub async fn rebuild_index(
             }
             Err(error) => return Err(convert_bucket_error(error)),
         }
-        if rebuild.pending.is_empty() {
+        unfinished_count = rebuild.list_unfinished_shards(&control).len();
+        if unfinished_count == 0 {
             return Ok(RebuildReport {
                 shard_count: rebuild.finished.len() as u64,
                 ..rebuild.report
@@ -280,9 +319,8 @@ pub async fn rebuild_index(
         }
     }
     Err(Error::unavailable(format!(
-        "{} shards changed before their new index was committed, in each of {MAX_ROUNDS} rounds; \
-         reduce the writes or stop the compute nodes, and run the command again",
-        rebuild.pending.len()
+        "{unfinished_count} shards changed before their new index was committed, in each of {MAX_ROUNDS} rounds; \
+         reduce the writes or stop the compute nodes, and run the command again"
     )))
 }
 

@@ -1,5 +1,7 @@
 //! Pauses, splits, expiry and damaged objects.
 
+mod rebuilds;
+
 use std::time::Duration;
 
 use logkv_index::{
