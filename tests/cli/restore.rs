@@ -126,3 +126,25 @@ async fn export_import_and_restore_keep_each_time_to_live() {
     let ttls_ms: Vec<_> = rows.iter().map(|row| row["ttl_ms"].as_u64()).collect();
     assert_eq!(ttls_ms, [None, Some(3_600_000)]);
 }
+
+#[tokio::test]
+async fn restore_keeps_concurrent_deletes_and_times_to_live() {
+    const ROW_COUNT: usize = 15_000;
+    let cli = Cli::start().await;
+    let txid = cli.import_rows(create_rows(0..ROW_COUNT, "v"))["last_txid"].clone();
+    cli.run("delete --prefix row/").expect_success();
+    cli.run("tenant limits default --writes-per-s 1").expect_success();
+    let child = cli.spawn(&format!("restore --as-of {txid} --prefix row/"));
+    // The command has then read the history for its first 10,000 keys, but has not sent the last of them.
+    wait_until("a transaction commits", async || cli.count_keys() > 0).await;
+    send_signal(child.id(), Signal::STOP);
+    cli.run("tenant limits default --writes-per-s unlimited").expect_success();
+    cli.commit_write("put row/0009998 v9998 --ttl 1h");
+    cli.commit_write("txn --put row/0009999 own --put row/0014999 own");
+    cli.commit_write("txn --delete row/0009999 --delete row/0014999");
+    send_signal(child.id(), Signal::CONT);
+    child.wait_for_exit().expect_failure(4, "3 key(s)");
+    let expected = format_rows(0..9999, "v") + &format_rows(10_000..ROW_COUNT - 1, "v");
+    assert!(cli.read_text("scan") == expected);
+    assert_eq!(cli.read_text("history --key row/0014999").lines().count(), 4);
+}

@@ -3,6 +3,7 @@
 pub mod audit;
 mod batch;
 mod conflicts;
+mod deletions;
 pub mod export;
 mod export_file;
 pub mod import;

@@ -2,7 +2,8 @@
 //!
 //! Both list what remains to be done at one snapshot and write it as ordinary transactions. They
 //! keep no state: what an interrupted run has committed is not in the next run's list. Each write
-//! requires its key's version at that snapshot, so a concurrent write is kept and reported.
+//! requires its key's version at that snapshot, so a concurrent write is kept and reported. For a
+//! key that is absent at that snapshot, they also read the history (see [`DeletionTracker`]).
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -13,6 +14,7 @@ use logkv_protocol::{Error, ErrorCode, json, v1};
 use serde::Serialize;
 
 use super::batch::{Change, split_batches};
+use super::deletions::DeletionTracker;
 use super::writer::{BulkWriter, WriteSummary};
 use super::{create_progress, prefetch_items};
 use crate::commands::changes::append_mutation;
@@ -69,9 +71,10 @@ struct ChangeResult {
 
 pub async fn restore_prefix(connection: &Connection, arguments: RestoreArguments) -> Result<()> {
     assert!(arguments.all_keys != arguments.prefix.is_some(), "the parser requires exactly one");
+    let prefix = arguments.prefix.unwrap_or_default();
     let pages = connection.client.diff_all(v1::DiffRequest {
         tenant: connection.tenant.clone(),
-        prefix: arguments.prefix.unwrap_or_default(),
+        prefix: prefix.clone(),
         from: Some(arguments.as_of.into()),
         with_ttl: true,
         limit: Some(MAX_PAGE_ROWS),
@@ -88,13 +91,13 @@ pub async fn restore_prefix(connection: &Connection, arguments: RestoreArguments
         let snapshots = Snapshots { read_txid: page.to_txid, as_of_txid: Some(page.from_txid) };
         (snapshots, page.items.into_iter().map(revert_difference).collect())
     };
-    apply_changes(connection, pages.map_ok(convert_page).boxed(), arguments.dry_run).await
+    apply_changes(connection, prefix, pages.map_ok(convert_page).boxed(), arguments.dry_run).await
 }
 
 pub async fn delete_prefix(connection: &Connection, prefix: String, dry_run: bool) -> Result<()> {
     let pages = connection.client.scan_all(v1::ScanRequest {
         tenant: connection.tenant.clone(),
-        prefix,
+        prefix: prefix.clone(),
         keys_only: true,
         limit: Some(MAX_PAGE_ROWS),
         ..Default::default()
@@ -107,14 +110,19 @@ pub async fn delete_prefix(connection: &Connection, prefix: String, dry_run: boo
         };
         (snapshots, page.items.into_iter().map(delete_entry).collect())
     };
-    apply_changes(connection, pages.map_ok(convert_page).boxed(), dry_run).await
+    apply_changes(connection, prefix, pages.map_ok(convert_page).boxed(), dry_run).await
 }
 
-async fn apply_changes(connection: &Connection, pages: ChangePages, dry_run: bool) -> Result<()> {
+async fn apply_changes(
+    connection: &Connection,
+    prefix: String,
+    pages: ChangePages,
+    dry_run: bool,
+) -> Result<()> {
     let pages = prefetch_items(pages);
     let result = match dry_run {
         true => list_changes(connection, pages).await?,
-        false => write_changes(connection, pages).await?,
+        false => write_changes(connection, prefix, pages).await?,
     };
     let ChangeResult { snapshots, written, conflicts, .. } = &result;
     let WriteSummary { put_count, delete_count, .. } = written;
@@ -156,7 +164,11 @@ async fn list_changes(connection: &Connection, mut pages: ChangePages) -> Result
     Ok(result)
 }
 
-async fn write_changes(connection: &Connection, mut pages: ChangePages) -> Result<ChangeResult> {
+async fn write_changes(
+    connection: &Connection,
+    prefix: String,
+    mut pages: ChangePages,
+) -> Result<ChangeResult> {
     let (snapshots, mut changes) = pages.try_next().await?.unwrap_or_default();
     let target = snapshots.as_of_txid.map(|txid| format!("restoring --as-of {txid}; "));
     let (target, read_txid) = (target.unwrap_or_default(), snapshots.read_txid);
@@ -165,19 +177,40 @@ async fn write_changes(connection: &Connection, mut pages: ChangePages) -> Resul
     ));
     let progress = create_progress(None, "{msg}").with_message("0 keys");
     let mut writer = BulkWriter::new(connection, progress, None);
+    let mut deletions = DeletionTracker::new(connection, prefix, read_txid);
+    let (mut conflicts, mut has_absent_keys) = (Vec::new(), false);
     let write_pages = async {
         loop {
+            if changes.iter().any(|change| change.if_txid == Some(0)) {
+                has_absent_keys = true;
+                deletions.read_history().await?;
+                let deleted = changes.extract_if(.., |change| deletions.is_deleted(change));
+                conflicts.extend(deleted.map(|change| change.mutation.key));
+            }
             for batch in split_batches(changes) {
                 writer.write_batch(batch).await?;
             }
             match pages.try_next().await? {
                 Some((_, next_changes)) => changes = next_changes,
-                None => return writer.flush_batches().await,
+                None => break,
             }
         }
+        let written = writer.flush_batches().await?;
+        if !has_absent_keys {
+            return Ok(written);
+        }
+        // A key may have been deleted between the last read of the history and its put.
+        deletions.read_history().await?;
+        let reversals = deletions.list_reversals(&writer.committed_txids);
+        conflicts.extend(reversals.iter().map(|change| change.mutation.key.clone()));
+        for batch in split_batches(reversals) {
+            writer.write_batch(batch).await?;
+        }
+        writer.flush_batches().await
     };
     let written = write_pages.await.context("the change is incomplete; a new run continues it")?;
-    let mut conflicts = writer.conflicting_keys;
+    conflicts.extend(writer.conflicting_keys);
     conflicts.sort_unstable();
+    conflicts.dedup();
     Ok(ChangeResult { snapshots, written, conflicts, dry_run: false })
 }

@@ -80,6 +80,7 @@ pub struct BulkWriter<'a> {
     summary: WriteSummary,
     /// The keys of conditional batches that were not written, because another writer changed them.
     pub conflicting_keys: Vec<String>,
+    pub committed_txids: Vec<u64>,
 }
 
 impl<'a> BulkWriter<'a> {
@@ -98,6 +99,7 @@ impl<'a> BulkWriter<'a> {
             batch_count: 0,
             summary: WriteSummary::default(),
             conflicting_keys: Vec::new(),
+            committed_txids: Vec::new(),
         }
     }
 
@@ -180,6 +182,7 @@ impl<'a> BulkWriter<'a> {
 
     fn count_commit(&mut self, batch: &Batch, txid: u64) {
         self.summary.count_transaction(batch, txid);
+        self.committed_txids.push(txid);
         let key_count = self.summary.put_count + self.summary.delete_count;
         self.progress.set_message(format!("{} keys", HumanCount(key_count)));
     }
