@@ -1,12 +1,17 @@
 //! Files and standard input.
 
 use std::fs::File;
-use std::io::{self, IsTerminal, Read};
+use std::io::{self, BufRead, BufReader, IsTerminal, Read};
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use encoding_rs_io::DecodeReaderBytesBuilder;
+use encoding_rs::{Decoder, DecoderResult, UTF_8};
 use logkv_protocol::Error;
+
+const DECODER_BUFFER_BYTES: usize = 64 << 10;
+/// No UTF-8 text has this byte.
+const INVALID_BYTE: u8 = 0xff;
 
 pub struct Input {
     /// The path or "standard input", for messages.
@@ -35,11 +40,15 @@ impl Input {
         Ok(Self { name, reader: Box::new(file), size_bytes })
     }
 
-    /// Removes a byte order mark, and converts UTF-16 that has one to UTF-8. Invalid UTF-8 passes
-    /// unchanged, so that the parser rejects it.
+    /// Removes a byte order mark, and converts UTF-16 that has one to UTF-8. Malformed text becomes
+    /// invalid UTF-8, so that the parser rejects it with its position.
     pub fn decode_text(mut self) -> Self {
-        let mut builder = DecodeReaderBytesBuilder::new();
-        self.reader = Box::new(builder.utf8_passthru(true).strip_bom(true).build(self.reader));
+        self.reader = Box::new(TextDecoder {
+            source: BufReader::with_capacity(DECODER_BUFFER_BYTES, self.reader),
+            decoder: Some(UTF_8.new_decoder()),
+            output: vec![0; DECODER_BUFFER_BYTES],
+            unread_range: 0..0,
+        });
         self
     }
 
@@ -52,6 +61,41 @@ impl Input {
             return Err(Error::too_large(message).into());
         }
         Ok(bytes)
+    }
+}
+
+struct TextDecoder {
+    source: BufReader<Box<dyn Read>>,
+    /// `None` after the end of `source`.
+    decoder: Option<Decoder>,
+    output: Vec<u8>,
+    unread_range: Range<usize>,
+}
+
+impl Read for TextDecoder {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.unread_range.is_empty()
+            && let Some(decoder) = &mut self.decoder
+        {
+            let input = self.source.fill_buf()?;
+            let (output, is_last) =
+                (&mut self.output[..DECODER_BUFFER_BYTES - 1], input.is_empty());
+            let (result, read_count, written_count) =
+                decoder.decode_to_utf8_without_replacement(input, output, is_last);
+            self.source.consume(read_count);
+            self.unread_range = 0..written_count;
+            match result {
+                DecoderResult::Malformed(..) => {
+                    self.output[written_count] = INVALID_BYTE;
+                    self.unread_range.end += 1;
+                }
+                DecoderResult::InputEmpty if is_last => self.decoder = None,
+                DecoderResult::InputEmpty | DecoderResult::OutputFull => {}
+            }
+        }
+        let byte_count = (&self.output[self.unread_range.clone()]).read(buffer)?;
+        self.unread_range.start += byte_count;
+        Ok(byte_count)
     }
 }
 

@@ -145,7 +145,8 @@ pub struct TransactionArguments {
     #[arg(conflicts_with_all = ["put", "add", "delete", "conditions"])]
     file: Option<PathBuf>,
     /// Write a key
-    #[arg(long, num_args = 2, value_names = ["KEY", "VALUE"], allow_negative_numbers = true)]
+    #[arg(long, num_args = 2, value_names = ["KEY", "VALUE"], allow_hyphen_values = true)]
+    #[arg(value_parser = parse_operand)]
     put: Vec<String>,
     /// Add an integer to a key, and print the result
     #[arg(long, num_args = 2, value_names = ["KEY", "DELTA"], allow_negative_numbers = true)]
@@ -297,4 +298,14 @@ pub async fn get_key(connection: &Connection, arguments: GetArguments) -> Result
     }
     let (entry, read_txid) = (&v1::Entry { key, value, txid, ttl_ms: 0 }, Some(read_txid));
     print_json_text(&json::encode_lines([json::Entry { entry, keys_only: false, read_txid }]))
+}
+
+/// Accepts a leading hyphen, but not the option that follows a forgotten or empty shell variable.
+fn parse_operand(text: &str) -> Result<String, &'static str> {
+    let is_long_option =
+        text.strip_prefix("--").is_some_and(|name| name.starts_with(char::is_alphabetic));
+    match is_long_option || text == "-h" || text == "--" {
+        true => Err("it looks like an option; to write this text, pass the transaction as JSON"),
+        false => Ok(text.to_owned()),
+    }
 }

@@ -5,6 +5,7 @@ use anyhow::Result;
 use clap::Args;
 use futures::TryStreamExt;
 use itertools::{Either, Itertools};
+use logkv_compute::expand_scan_cursor;
 use logkv_protocol::json::AppendJson;
 use logkv_protocol::{json, v1};
 use tokio_util::task::AbortOnDropHandle;
@@ -209,7 +210,7 @@ pub async fn scan_keys(connection: &Connection, arguments: ScanArguments) -> Res
         keys_only,
         paging,
     } = arguments;
-    let mut prefixes = delimiter.as_ref().map(|_| Vec::new());
+    let has_delimiter = delimiter.is_some();
     let first_request = v1::ScanRequest {
         tenant: connection.tenant.clone(),
         prefix: prefix.into_prefix(),
@@ -221,6 +222,12 @@ pub async fn scan_keys(connection: &Connection, arguments: ScanArguments) -> Res
         keys_only,
         ..Default::default()
     };
+    // A cursor holds the options of its scan, which determine the format of the rows too.
+    let cursor = paging.cursor.clone().unwrap_or_default();
+    let mut options = v1::ScanRequest { cursor, ..first_request.clone() };
+    expand_scan_cursor(&mut options)?;
+    let v1::ScanRequest { keys_only, reverse, .. } = options;
+    let mut prefixes = (has_delimiter || !options.delimiter.is_empty()).then(Vec::new);
     let read_page = |cursor, limit| {
         let client = connection.client.clone();
         let request = v1::ScanRequest { cursor, limit, ..first_request.clone() };
@@ -233,8 +240,8 @@ pub async fn scan_keys(connection: &Connection, arguments: ScanArguments) -> Res
                 format_rows(&page.items, &page.prefixes, keys_only, reverse).as_bytes(),
             );
         }
-        if !page.prefixes.is_empty() {
-            prefixes.get_or_insert_default().extend(page.prefixes);
+        if let Some(prefixes) = &mut prefixes {
+            prefixes.extend(page.prefixes);
         }
         let items = json::Entry::iterate_rows(&page.items, keys_only);
         listing.print_items(&format!(r#""read_txid":{}"#, page.read_txid), items)

@@ -8,6 +8,7 @@ mod import;
 mod keys;
 mod listings;
 mod migration;
+mod misreads;
 mod output;
 mod restore;
 mod runner;

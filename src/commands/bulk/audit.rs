@@ -7,6 +7,7 @@ use anyhow::{Result, anyhow};
 use clap::Args;
 use futures::TryStreamExt;
 use itertools::Itertools;
+use logkv_protocol::limits::MAX_TRANSACTION_BYTES;
 use logkv_protocol::{Error, ErrorCode, Txid};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -62,7 +63,7 @@ struct AuditedFile {
 
 impl AuditedFile {
     fn open(input: Input) -> Result<Self> {
-        let objects = ObjectReader::open(input)?;
+        let objects = ObjectReader::open(input, MAX_TRANSACTION_BYTES)?;
         let mut file = Self { objects, row: None, start: None, end: None, through_txid: None };
         if let Some(mut fields) = file.objects.read_object()? {
             file.start = file.take_field(&mut fields, START_FIELD)?;
@@ -105,8 +106,14 @@ impl AuditedFile {
         self.objects.locate_error(Error::invalid_argument(message)).into()
     }
 
-    /// Returns what the file should hold. Only a history can be audited without its `export` field.
-    fn create_selection(&self, prefix: Option<String>, after: Option<Point>) -> Result<Selection> {
+    /// Returns what the file should hold. Without an `export` field, that is a history, or if the file is
+    /// empty and the caller has named the keys, their latest snapshot.
+    fn create_selection(
+        &self,
+        prefix: Option<String>,
+        after: Option<Point>,
+        has_explicit_tenant: bool,
+    ) -> Result<Selection> {
         let create_point = |txid| Some(Point::Txid(Txid(txid)));
         let is_history =
             self.through_txid.is_some() || matches!(self.row, Some((RowId::Txid(_), _)));
@@ -119,13 +126,23 @@ impl AuditedFile {
             }
             Some(ExportRange::Snapshot { as_of_txid }) => (create_point(as_of_txid), None, None),
             None if is_history => (None, after, None),
+            None if self.row.is_none()
+                && after.is_none()
+                && (has_explicit_tenant || prefix.is_some()) =>
+            {
+                (None, None, None)
+            }
             None => {
-                let message = format!("expected a transaction, or a key with {START_FIELD:?}");
+                let message = format!(
+                    "expected a transaction, or a key with {START_FIELD:?}; the export of an empty \
+                     snapshot needs --tenant or --prefix"
+                );
                 return Err(self.create_error(&message));
             }
         };
         let prefix = prefix.or_else(|| Some(self.start.as_ref()?.prefix.clone()));
-        let (history, range) = (as_of.is_none(), RangeArguments { after, through });
+        let history = as_of.is_none() && (is_history || self.start.is_some());
+        let range = RangeArguments { after, through };
         let snapshot = SnapshotArguments { as_of };
         Ok(Selection { prefix: prefix.unwrap_or_default(), snapshot, history, range })
     }
@@ -226,7 +243,8 @@ pub async fn audit_export(connection: &Connection, arguments: AuditArguments) ->
         return Err(Error::invalid_argument(message).into());
     }
     let may_skip = arguments.after.is_some();
-    let selection = file.create_selection(arguments.prefix, arguments.after)?;
+    let selection =
+        file.create_selection(arguments.prefix, arguments.after, connection.has_explicit_tenant)?;
     let connection = &connection.select_tenant(Some(tenant.clone()))?;
     let mut result = AuditResult { tenant, prefix: selection.prefix.clone(), ..Default::default() };
     let chunks = read_chunks(connection, selection, None);

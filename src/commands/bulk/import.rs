@@ -35,7 +35,7 @@ pub struct ImportArguments {
     file: Option<PathBuf>,
     #[command(flatten)]
     format: FormatArguments,
-    /// Accept an export whose rows were removed, added or changed
+    /// Accept an export whose rows were removed, added or changed, or one of release 0.1
     #[arg(long)]
     allow_edited: bool,
     /// Accept an input without rows, which is also what a failed export leaves
@@ -96,7 +96,7 @@ fn read_first_chunk(
         let message = "the input has no rows, as after a failed export; --allow-empty accepts that";
         return Err(Error::invalid_argument(message).into());
     }
-    if is_regular_file && !arguments.dry_run && reader.is_inside_export() {
+    if is_regular_file && !arguments.dry_run && reader.has_read_export() {
         let input = Input::open(arguments.file.as_deref(), "FILE")?;
         RowReader::open(input, &arguments.format, true)?.check_rows()?;
     }

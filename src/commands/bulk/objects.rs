@@ -5,13 +5,11 @@ use std::io::{self, BufRead, BufReader, Cursor, Read};
 
 use anyhow::{Context, Result};
 use logkv_protocol::Error;
-use logkv_protocol::limits::MAX_VALUE_BYTES;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::Value;
 
 use crate::commands::input::{Input, get_max_json_bytes};
 
-const MAX_OBJECT_BYTES: usize = get_max_json_bytes(MAX_VALUE_BYTES);
 /// Files that are concatenated keep theirs at the start of a line.
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// The start of the input, from which the layout is decided.
@@ -45,6 +43,7 @@ pub struct ObjectReader {
     reader: BufReader<Box<dyn Read>>,
     layout: Layout,
     line: Vec<u8>,
+    max_object_bytes: usize,
     is_finished: bool,
     /// The `count` of an etcd response, which includes the keys that a limit left out.
     expected_count: Option<f64>,
@@ -53,7 +52,8 @@ pub struct ObjectReader {
 }
 
 impl ObjectReader {
-    pub fn open(input: Input) -> Result<Self> {
+    /// Opens `input`, whose objects each hold up to `max_content_bytes` of keys and values.
+    pub fn open(input: Input, max_content_bytes: usize) -> Result<Self> {
         let (Input { name, mut reader, .. }, mut start) = (input.decode_text(), Vec::new());
         let result = reader.by_ref().take(LOOKAHEAD_BYTES).read_to_end(&mut start);
         result.with_context(|| format!("cannot read {name}"))?;
@@ -65,6 +65,7 @@ impl ObjectReader {
             reader,
             layout,
             line: Vec::new(),
+            max_object_bytes: get_max_json_bytes(max_content_bytes),
             is_finished: false,
             expected_count: None,
             position: 0,
@@ -103,18 +104,18 @@ impl ObjectReader {
     }
 
     fn limit_reader(&mut self) -> io::Take<&mut BufReader<Box<dyn Read>>> {
-        self.reader.by_ref().take(MAX_OBJECT_BYTES as u64)
+        self.reader.by_ref().take(self.max_object_bytes as u64)
     }
 
     fn read_line<T: DeserializeOwned>(&mut self) -> Result<Option<T>> {
         loop {
             self.line.clear();
-            let mut reader = self.reader.by_ref().take(MAX_OBJECT_BYTES as u64 + 1);
+            let mut reader = self.reader.by_ref().take(self.max_object_bytes as u64 + 1);
             if reader.read_until(b'\n', &mut self.line)? == 0 {
                 return Ok(None);
             }
             self.position += 1;
-            if let Some(object) = parse_line(&self.line)? {
+            if let Some(object) = parse_line(&self.line, self.max_object_bytes)? {
                 return Ok(Some(object));
             }
         }
@@ -183,12 +184,10 @@ impl ObjectReader {
 
     /// Reads an object or a string. The parser consumes no byte beyond their last.
     fn read_value<T: DeserializeOwned>(&mut self) -> Result<T> {
-        let mut reader = self.limit_reader();
+        let (max_bytes, mut reader) = (self.max_object_bytes, self.limit_reader());
         let result = T::deserialize(&mut serde_json::Deserializer::from_reader(&mut reader));
         result.map_err(|error| match reader.limit() {
-            0 => {
-                Error::too_large(format!("the row is longer than {MAX_OBJECT_BYTES} bytes")).into()
-            }
+            0 => Error::too_large(format!("the row is longer than {max_bytes} bytes")).into(),
             _ => convert_json_error(error),
         })
     }
@@ -197,7 +196,7 @@ impl ObjectReader {
     fn read_scalar(&mut self) -> Result<Value> {
         let mut text = Vec::new();
         while let Some(byte) = self.peek_token()?.filter(|byte| !b",}".contains(byte))
-            && text.len() < MAX_OBJECT_BYTES
+            && text.len() < self.max_object_bytes
         {
             text.push(byte);
             self.reader.consume(1);
@@ -244,9 +243,9 @@ fn convert_json_error(error: serde_json::Error) -> anyhow::Error {
 }
 
 /// Returns `None` for a blank line.
-fn parse_line<T: DeserializeOwned>(line: &[u8]) -> Result<Option<T>, Error> {
-    if line.len() > MAX_OBJECT_BYTES {
-        return Err(Error::too_large(format!("the line is longer than {MAX_OBJECT_BYTES} bytes")));
+fn parse_line<T: DeserializeOwned>(line: &[u8], max_bytes: usize) -> Result<Option<T>, Error> {
+    if line.len() > max_bytes {
+        return Err(Error::too_large(format!("the line is longer than {max_bytes} bytes")));
     }
     let line = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line).trim_ascii_end();
     match line.trim_ascii_start() {

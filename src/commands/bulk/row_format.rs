@@ -63,6 +63,13 @@ impl FormatArguments {
         Ok(())
     }
 
+    /// Returns whether `row` has the fields of a line from the middle of an export, and no other.
+    pub fn is_exported_row(&self, row: &Row) -> bool {
+        row.txid.is_u64()
+            && !self.ignore_field.iter().any(|name| name == "txid")
+            && row.other_fields.keys().all(|name| name == "ttl_ms")
+    }
+
     /// Returns the put that `row` describes.
     pub fn decode_row(&self, row: Row) -> Result<v1::Mutation> {
         let Row { mut key, mut value, value_base64, other_fields, .. } = row;
@@ -133,9 +140,15 @@ fn describe_unsupported_field(format: Format, name: &str, field: &Value) -> Opti
         "iftxid" | "ifabsent" if number.is_some() || *field == true => {
             Some("is a condition, which an import cannot check; use `logkv txn`")
         }
+        "ttlms" if number == Some(0.0) => {
+            Some("is 0, which may mean expired or permanent; remove it or the row")
+        }
         _ if is_unset => None,
         "flags" if format == Format::Consul => Some("is not 0, and cannot be stored; remove it"),
-        "op" | "deleted" | "isdeleted" | "tombstone" if !is_any_of(&["put", "set"]) => {
+        "op" | "delete" | "deleted" | "isdelete" | "isdeleted" | "remove" | "removed"
+        | "tombstone"
+            if !is_any_of(&["put", "set"]) =>
+        {
             Some("says that the row is not a put; remove the row")
         }
         "type" | "action" | "operation" | "event" if is_any_of(&["delete", "del", "remove"]) => {

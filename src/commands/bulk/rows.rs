@@ -2,8 +2,10 @@
 
 use anyhow::Result;
 use logkv_protocol::json::{self, AppendJson};
+use logkv_protocol::limits::MAX_VALUE_BYTES;
 use logkv_protocol::{Error, v1};
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 
 use super::batch::get_size_bytes;
 use super::manifest::{END_FIELD, ExportEnd, ExportStart, RowDigest, START_FIELD};
@@ -21,6 +23,7 @@ pub struct RowReader<'a> {
     verifies_exports: bool,
     /// Set from an export's first row until its last.
     export_digest: Option<RowDigest>,
+    has_read_export: bool,
     /// The latest row as an export encodes it.
     encoded_row: Vec<u8>,
     pub row_count: u64,
@@ -28,20 +31,21 @@ pub struct RowReader<'a> {
 
 impl<'a> RowReader<'a> {
     pub fn open(input: Input, format: &'a FormatArguments, verifies_exports: bool) -> Result<Self> {
-        let (objects, encoded_row) = (ObjectReader::open(input)?, Vec::new());
+        let (objects, encoded_row) = (ObjectReader::open(input, MAX_VALUE_BYTES)?, Vec::new());
         Ok(Self {
             objects,
             format,
             verifies_exports,
             export_digest: None,
+            has_read_export: false,
             encoded_row,
             row_count: 0,
         })
     }
 
-    /// Returns whether rows have been returned whose export has not been verified yet.
-    pub fn is_inside_export(&self) -> bool {
-        self.export_digest.is_some()
+    /// Returns whether an export has started in the rows so far.
+    pub fn has_read_export(&self) -> bool {
+        self.has_read_export
     }
 
     /// Returns the next rows as puts, or none at the end. The division depends only on the rows.
@@ -78,12 +82,16 @@ impl<'a> RowReader<'a> {
     fn decode_row(&mut self, row: Row) -> Result<v1::Mutation, Error> {
         if self.parse_field::<ExportStart>(&row, START_FIELD).is_some() {
             self.require_export_end()?;
-            self.export_digest = Some(RowDigest::default());
+            (self.export_digest, self.has_read_export) = (Some(RowDigest::default()), true);
+        } else if self.verifies_exports && self.export_digest.is_none() {
+            self.check_row_outside_export(&row).map_err(add_remedy)?;
         }
         let (end, txid) = (self.parse_field::<ExportEnd>(&row, END_FIELD), row.txid.as_u64());
+        // The digest covers the time to live even if the import ignores it.
+        let ttl_ms = row.other_fields.get("ttl_ms").and_then(Value::as_u64);
         let put = self.format.decode_row(row)?;
         self.row_count += 1;
-        self.update_digest(&put, txid.unwrap_or(0));
+        self.update_digest(&put, txid.unwrap_or(0), ttl_ms.unwrap_or(0));
         if let Some(end) = end {
             let message = format!("the export lacks its first line, which has {START_FIELD:?}");
             let digest = self.export_digest.take().ok_or(Error::invalid_argument(message));
@@ -92,15 +100,32 @@ impl<'a> RowReader<'a> {
         Ok(put)
     }
 
+    /// Refuses a row that follows an export, and a first line that only an export has. Without the
+    /// export's own first line, nothing shows where that should end.
+    fn check_row_outside_export(&self, row: &Row) -> Result<(), Error> {
+        if self.has_read_export {
+            let message =
+                format!("the row follows the export's last line, which has {END_FIELD:?}");
+            return Err(Error::invalid_argument(message));
+        }
+        if self.row_count == 0 && self.objects.has_lines() && self.format.is_exported_row(row) {
+            return Err(Error::invalid_argument(format!(
+                "the row has the txid of an export, but that lacks its first line, which has \
+                 {START_FIELD:?}, or is of release 0.1, so its completeness cannot be verified"
+            )));
+        }
+        Ok(())
+    }
+
     /// A field of the same name and another shape is the user's own.
     fn parse_field<T: DeserializeOwned>(&self, row: &Row, name: &str) -> Option<T> {
         T::deserialize(row.other_fields.get(name).filter(|_| self.verifies_exports)?).ok()
     }
 
-    fn update_digest(&mut self, put: &v1::Mutation, txid: u64) {
+    fn update_digest(&mut self, put: &v1::Mutation, txid: u64, ttl_ms: u64) {
         let Some(digest) = &mut self.export_digest else { return };
         let (key, value) = (put.key.clone(), put.value.clone().unwrap_or_default());
-        let entry = &v1::Entry { key, value, txid, ttl_ms: put.ttl_ms.unwrap_or(0) };
+        let entry = &v1::Entry { key, value, txid, ttl_ms };
         self.encoded_row.clear();
         json::Entry { entry, keys_only: false, read_txid: None }.append_json(&mut self.encoded_row);
         self.encoded_row.push(b'\n');
@@ -116,6 +141,6 @@ impl<'a> RowReader<'a> {
 }
 
 fn add_remedy(mut error: Error) -> Error {
-    error.message += "; if it was edited on purpose, pass --allow-edited";
+    error.message += "; to import the rows as they are, pass --allow-edited";
     error
 }

@@ -1,0 +1,79 @@
+//! Inputs and arguments that a command must neither misread nor refuse without cause.
+
+use logkv_protocol::limits::MAX_VALUE_BYTES;
+use serde_json::json;
+
+use crate::runner::{Cli, create_rows};
+
+#[tokio::test]
+async fn export_without_its_end_lines_or_with_appended_rows_is_not_imported() {
+    let cli = Cli::start().await;
+    cli.import_rows(create_rows(0..50_002, "v"));
+    let text = cli.read_text("export");
+    let lines: Vec<&str> = text.split_inclusive('\n').collect();
+    for (input, expected) in [
+        (lines[1..500].concat(), "lacks its first line"),
+        (lines[1..].concat(), "lacks its first line"),
+        (text.clone() + &create_rows(0..1, "edited"), "follows the export's last line"),
+    ] {
+        cli.write_file("edited.jsonl", input);
+        cli.run("import edited.jsonl --tenant copy").expect_failure(2, expected);
+        assert_eq!(cli.read_text("scan --tenant copy"), "");
+        cli.run("import edited.jsonl --allow-edited --dry-run").expect_success();
+    }
+}
+
+#[tokio::test]
+async fn export_is_verified_when_its_times_to_live_are_ignored() {
+    let cli = Cli::start().await;
+    cli.commit_write("put session v --ttl 1h");
+    let command = "import --ignore-field ttl_ms --tenant copy";
+    cli.run_with_input(command, cli.read_text("export")).expect_success();
+    assert_eq!(cli.run("export --tenant copy").parse_json().get("ttl_ms"), None);
+}
+
+#[tokio::test]
+async fn delete_zero_time_to_live_and_malformed_utf16_are_not_imported() {
+    let cli = Cli::start().await;
+    for (name, field) in [("delete", json!(true)), ("ttl_ms", json!(0))] {
+        let row = json!({"key": "k", "value": "v", name: field}).to_string();
+        cli.run_with_input("import", row).expect_failure(2, &format!("field \"{name}\""));
+    }
+    let units = "\u{feff}\n{\"key\": \"k\", \"value\": \"?\"}".encode_utf16();
+    let units = units.map(|unit| if unit == u16::from(b'?') { 0xd800 } else { unit });
+    let input: Vec<u8> = units.flat_map(u16::to_le_bytes).collect();
+    cli.run_with_input("import", input).expect_failure(2, "line 2 of standard input");
+    assert_eq!(cli.count_keys(), 0);
+}
+
+#[tokio::test]
+async fn transaction_writes_a_value_with_a_hyphen_but_not_an_option() {
+    let cli = Cli::start().await;
+    cli.commit_write("txn --put k -x --put n -1");
+    cli.run("txn --put k --json").expect_failure(2, "--json");
+    assert_eq!(cli.read_text("scan"), "k\t-x\nn\t-1\n");
+}
+
+#[tokio::test]
+async fn cursor_alone_prints_rows_in_the_format_of_its_scan() {
+    let cli = Cli::start().await;
+    cli.commit_write("txn --put a 1 --put b/1 2 --put c 3 --put d 4");
+    let first_page = cli.run("scan --keys-only --reverse --delimiter / --limit 1 --json");
+    let command = format!("scan --cursor {}", first_page.parse_json()["next_cursor"]);
+    assert_eq!(cli.read_text(&command), "c\nb/\na\n");
+    let page = cli.run(&format!("{command} --json")).parse_json();
+    assert_eq!((page["items"][0].get("value"), &page["prefixes"]), (None, &json!(["b/"])));
+}
+
+#[tokio::test]
+async fn audit_accepts_the_largest_transaction_and_an_empty_snapshot() {
+    let cli = Cli::start().await;
+    cli.run("export --output empty.jsonl").expect_success();
+    cli.run("audit empty.jsonl --tenant default").expect_success();
+    let value = "\0".repeat(MAX_VALUE_BYTES - 1);
+    let puts = ["a", "b", "c", "d"].map(|key| json!({"op": "put", "key": key, "value": value}));
+    cli.run_with_input("txn", json!({"mutations": puts}).to_string()).expect_success();
+    cli.run("export --history --output history.jsonl").expect_success();
+    cli.run("audit history.jsonl").expect_success();
+    cli.run("audit empty.jsonl --tenant default").expect_failure(1, "key \"a\" is missing");
+}
