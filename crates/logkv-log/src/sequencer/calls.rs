@@ -4,31 +4,29 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_protocol::v1::{NodeStatus, ShardStatus, Status};
-use logkv_protocol::{Error, Result};
+use logkv_protocol::{Error, ErrorCode, Result};
 
 use super::active::ActiveSequencer;
 use super::commit::LogView;
 use crate::activity::merge_reports;
+use crate::format::{Epoch, EpochClaim};
 use crate::shard::{ManifestCommit, NodeId};
 use crate::state::{ControlRecord, SettingsChange};
 use crate::wire::{Call, Reply};
 
 const STANDBY_RETURN_TIMEOUT: Duration = Duration::from_secs(1);
 const STANDBY_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A process of another release needs this long to find a new sequencer.
+const DISCOVERY_DELAY: Duration = Duration::from_secs(3);
 const LAGGING_TAIL_AGE: Duration = Duration::from_secs(30);
 
 pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Result<Reply> {
     match call {
         Call::CommitManifest(commit) => commit_manifest(&active, commit).await?,
-        Call::ChangeSettings(SettingsChange::UpgradeFormat(_))
-            if active.log.process.credentials.has_met_other_release() =>
-        {
-            return Err(Error::invalid_argument(
-                "a process of another release is still connecting to the sequencer; upgrade or stop \
-                 it, and repeat the call once `logkv status` no longer names it",
-            ));
-        }
         Call::ChangeSettings(change) => {
+            if let SettingsChange::UpgradeFormat(_) = change {
+                require_one_release(&active).await?;
+            }
             active
                 .log
                 .propose_record(ControlRecord::ChangeSettings(change))
@@ -64,7 +62,8 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
             std::future::pending().await
         }
         // The predecessor becomes a standby just after the handoff, and the next handoff needs it.
-        Call::Handoff(_) => {
+        Call::Handoff(epoch) => {
+            require_other_holder(&active, epoch).await?;
             let environment = &active.log.process.environment;
             let deadline = environment.get_instant() + STANDBY_RETURN_TIMEOUT;
             while !has_standby(&active) && environment.get_instant() < deadline {
@@ -73,6 +72,44 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
         }
     }
     Ok(Reply::Done)
+}
+
+/// Fails while a process of another release connects to this sequencer or to a standby.
+async fn require_one_release(active: &ActiveSequencer) -> Result<()> {
+    let (process, term) = (&active.log.process, &active.log.term);
+    process.environment.sleep_until(term.claim_instant + DISCOVERY_DELAY).await;
+    let addresses = active.cluster.lock().get_view().sequencer_addresses.clone();
+    let reports = term.handoff.standby_reports.list_reports(&addresses);
+    if process.credentials.has_met_other_release()
+        || reports.iter().any(|report| report.has_met_other_release)
+    {
+        return Err(Error::invalid_argument(
+            "a process of another release is still connecting to a sequencer; upgrade or stop it, and \
+             repeat the call once `logkv status` no longer names it",
+        ));
+    }
+    Ok(())
+}
+
+/// Fails if this sequencer held `epoch` too, so that its end has made no standby active.
+async fn require_other_holder(active: &ActiveSequencer, epoch: Epoch) -> Result<()> {
+    if epoch == Epoch(0) {
+        return Ok(());
+    }
+    let (process, name) = (&active.log.process, EpochClaim::get_object_name(epoch));
+    let claim: EpochClaim = process.bucket.get_stored(&name).await.map_err(|error| {
+        let message =
+            format!("cannot read the claim of epoch {epoch}: {}", error.get_public_message());
+        Error::new(ErrorCode::OutcomeUnknown, message)
+    })?;
+    if claim.address == process.config.address {
+        return Err(Error::invalid_argument(format!(
+            "epoch {epoch} has ended, but its sequencer {} is active again instead of a standby; \
+             check the standbys' logs and their access to the bucket",
+            claim.address
+        )));
+    }
+    Ok(())
 }
 
 fn has_standby(active: &ActiveSequencer) -> bool {
@@ -118,6 +155,12 @@ fn get_status(active: &ActiveSequencer, view: LogView) -> Status {
     for (node, report) in cluster.get_reports() {
         let url = cluster.get_member_url(*node);
         status.problems.extend(report.problems.iter().map(|text| format!("node {url}: {text}")));
+    }
+    for report in active.log.term.handoff.standby_reports.list_reports(&status.standby_addresses) {
+        let address = report.address;
+        status
+            .problems
+            .extend(report.problems.iter().map(|text| format!("standby {address}: {text}")));
     }
     if status.standby_addresses.is_empty() {
         status.problems.push("no standby sequencer is connected".into());

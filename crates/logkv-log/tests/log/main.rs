@@ -16,5 +16,6 @@ mod read_horizons;
 mod retention;
 mod settings;
 mod shared_writes;
+mod standbys;
 mod support;
 mod writes;

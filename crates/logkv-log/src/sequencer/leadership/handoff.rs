@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{broadcast, watch};
 use tokio_util::sync::CancellationToken;
 
+use super::standby_reports::{StandbyHealth, StandbyReports};
 use crate::format::SegmentLink;
 use crate::sequencer::roster::Roster;
 use crate::wire::{Receiver, Sender};
@@ -49,7 +50,13 @@ pub enum HolderStage {
     Resigned(SegmentLink),
 }
 
-/// What a standby sends to the holder.
+/// What a standby sends to the holder, whenever it changes.
+#[derive(Serialize, Deserialize)]
+pub enum StandbyUpdate {
+    Stage(StandbyStage),
+    Health(StandbyHealth),
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub enum StandbyStage {
     #[default]
@@ -64,6 +71,7 @@ pub enum StandbyStage {
 pub struct Handoff {
     /// Cancelled to request a handoff.
     pub request: CancellationToken,
+    pub standby_reports: StandbyReports,
     /// Its receivers are the connections of the standbys.
     holder_stage: watch::Sender<HolderStage>,
     /// The last stage that any standby has sent.
@@ -72,8 +80,8 @@ pub struct Handoff {
 
 impl Handoff {
     pub fn new(request: CancellationToken) -> Self {
-        let (holder_stage, standby_stage) = Default::default();
-        Self { request, holder_stage, standby_stage }
+        let (standby_reports, holder_stage, standby_stage) = Default::default();
+        Self { request, standby_reports, holder_stage, standby_stage }
     }
 
     pub fn has_started(&self) -> bool {
@@ -149,7 +157,10 @@ impl Handoff {
         };
         let receive_stages = async {
             loop {
-                self.standby_stage.send_replace(receiver.receive().await?.0);
+                match receiver.receive().await?.0 {
+                    StandbyUpdate::Stage(stage) => _ = self.standby_stage.send_replace(stage),
+                    StandbyUpdate::Health(report) => self.standby_reports.record_report(report),
+                }
             }
         };
         tokio::select! {

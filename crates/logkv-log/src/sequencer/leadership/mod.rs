@@ -10,5 +10,6 @@ pub mod probes;
 mod reachability;
 pub mod seals;
 pub mod standby;
+pub mod standby_reports;
 pub mod takeover;
 pub mod term;

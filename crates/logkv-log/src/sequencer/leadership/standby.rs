@@ -11,15 +11,16 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::challenges::{ANSWER_TIMEOUT, Challenger};
-use super::handoff::{HolderStage, StandbyMessage, StandbyStage};
+use super::handoff::{HolderStage, StandbyMessage, StandbyStage, StandbyUpdate};
 use super::heartbeats::{HeartbeatConnection, receive_heartbeat, receive_heartbeats};
 use super::reachability::can_reach_most_nodes;
+use super::standby_reports::{REPORT_INTERVAL, StandbyHealth};
 use super::term::Term;
 use crate::format::{Epoch, EpochClaim, SegmentHeader, SegmentLink};
 use crate::reader::LogReader;
 use crate::sequencer::process::Process;
 use crate::state::LogState;
-use crate::wire::{Purpose, Receiver, open_connection};
+use crate::wire::{Purpose, Receiver, Sender, open_connection};
 
 const MAX_QUEUED_HEADERS: usize = 4096;
 /// The concurrent reads of a standby whose holder may be recovering. Two full loads at once would exceed
@@ -198,9 +199,11 @@ impl Follower {
             if let Ok((sender, receiver)) = connection.await {
                 let mut stages = self.stage.subscribe();
                 stages.mark_changed();
+                let _health =
+                    environment.spawn_task(report_health(process.clone(), sender.clone()));
                 let _stages = environment.spawn_task(async move {
                     while stages.changed().await.is_ok() {
-                        sender.send(&*stages.borrow_and_update());
+                        sender.send(&StandbyUpdate::Stage(*stages.borrow_and_update()));
                     }
                 });
                 let resignation = self.receive_messages(&process, receiver, &announcement).await;
@@ -234,6 +237,17 @@ impl Follower {
                 (StandbyMessage::Stage(HolderStage::Resigned(head)), _) => return Ok(head),
             }
         }
+    }
+}
+
+async fn report_health(process: Arc<Process>, sender: Sender<StandbyUpdate>) {
+    let mut sent_report = None;
+    loop {
+        let report = StandbyHealth::new(&process);
+        if sent_report.replace(report.clone()).is_none_or(|previous| previous != report) {
+            sender.send(&StandbyUpdate::Health(report));
+        }
+        process.environment.sleep(REPORT_INTERVAL).await;
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use logkv_runtime::Environment;
+use logkv_runtime::{Environment, Instant};
 use logkv_storage::BucketError;
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -16,6 +16,7 @@ use crate::sequencer::process::Process;
 /// What exists from the claim on, including during recovery.
 pub struct Term {
     pub epoch: Epoch,
+    pub claim_instant: Instant,
     pub continuity: ContinuityChecks,
     pub handoff: Handoff,
     pub(super) lease: watch::Sender<LeaseState>,
@@ -41,6 +42,7 @@ impl Term {
     pub fn new(process: &Process, epoch: Epoch) -> Self {
         Self {
             epoch,
+            claim_instant: process.environment.get_instant(),
             continuity: ContinuityChecks::default(),
             handoff: Handoff::new(process.shutdown.child_token()),
             lease: watch::Sender::default(),

@@ -1,0 +1,32 @@
+//! What an operator learns of the standbys.
+
+use logkv_protocol::ErrorCode;
+use logkv_storage::testing::Fault;
+
+use crate::support::{Store, sleep_ms};
+
+#[tokio::test(start_paused = true)]
+async fn handoff_fails_if_the_same_sequencer_becomes_active_again() {
+    let store = Store::new(1);
+    let (_active, standby, node) = store.start_cluster().await;
+    standby.bucket.set_faults(|_| Some(Fault::Fail));
+    let epoch = node.client.get_view().epoch;
+    assert!(node.client.end_epoch(epoch).await.is_err());
+    assert_eq!(node.client.get_status().await.unwrap().sequencer_address, "a");
+    let error = node.client.end_epoch(epoch).await.unwrap_err();
+    assert_eq!(error.get_code(), ErrorCode::InvalidArgument);
+    assert!(error.message.contains("is active again"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn status_has_the_problems_of_a_standby_until_they_end() {
+    let store = Store::new(1);
+    let (_active, standby, node) = store.start_cluster().await;
+    let problem = standby.environment.create_problem("protocol_version");
+    problem.set_message("a peer runs an older release");
+    sleep_ms(1000).await;
+    assert!(node.has_problem("standby b: a peer runs an older release").await);
+    drop(problem);
+    sleep_ms(1000).await;
+    assert!(!node.has_problem("older release").await);
+}
