@@ -301,7 +301,11 @@ impl WriteLane {
                 outcomes.push((
                     write.tag,
                     match outcome {
-                        WriteOutcome::Failed(error) if batch.send_count > 1 => {
+                        // A failed condition is final for the earlier copies too.
+                        WriteOutcome::Failed(error)
+                            if batch.send_count > 1
+                                && error.get_code() != ErrorCode::ConditionFailed =>
+                        {
                             WriteOutcome::Failed(Error::outcome_unknown(error, write.request_id))
                         }
                         // The sequencer has not found the ID in the log, and another attempt needs it.

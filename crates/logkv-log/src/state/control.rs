@@ -8,10 +8,11 @@ use logkv_storage::envelope::FormatVersion;
 use serde::{Deserialize, Serialize};
 
 use super::{ClockRecord, SettingsChange, StoreSettings, TimeEntry};
-use crate::format::Position;
+use crate::format::{Position, RequestIdentity};
 use crate::shard::{
     Generation, IndexSummary, ManifestCommit, NodeId, ShardId, ShardState, SnapshotCoverage,
 };
+use crate::wire::FailedRead;
 
 /// A change of the [`ControlState`], ordered by the log. A variant is stored as its index, so a new one
 /// goes at the end, here and in [`SettingsChange`].
@@ -38,12 +39,17 @@ pub enum ControlRecord {
     ChangeSettings(SettingsChange),
     /// Replaces the record of the commit clock.
     RecordClock(ClockRecord),
+    /// Makes the failure of a write's condition or add final for its request ID.
+    RefuseRequest(RequestIdentity, FailedRead),
 }
 
 impl ControlRecord {
     /// Returns the format version that the store must have before this record.
     fn get_required_format(&self) -> FormatVersion {
         use SettingsChange::{RevokeToken, SetRetention, SetTenantLimits, UpgradeFormat};
+        if matches!(self, Self::RefuseRequest(..)) {
+            return FormatVersion::V3;
+        }
         let is_allowed_in_format_1 = matches!(
             self,
             Self::CreateStore { .. }
@@ -165,6 +171,7 @@ impl ControlState {
             }
             ControlRecord::AdvanceFloor(floor) => self.floors.push(*floor),
             ControlRecord::ArchiveTimes(_) => {}
+            ControlRecord::RefuseRequest(..) => return Ok(()),
             ControlRecord::RecordClock(clock) => {
                 self.clock = Some(clock.clone());
                 if self.settings.clock_offset != clock.get_step_sum() {

@@ -217,6 +217,11 @@ impl LogState {
                 self.requests.insert_request(&entry.request, header.get_txid(&entry));
             }
         }
+        for record in &header.control_records {
+            if let ControlRecord::RefuseRequest(request, read) = record {
+                self.requests.insert_refusal(request, *read);
+            }
+        }
     }
 
     /// Adds the request IDs and the slices of a segment.

@@ -9,6 +9,7 @@ use logkv_protocol::{Timestamp, Txid};
 use logkv_runtime::HashMap;
 
 use crate::format::RequestIdentity;
+use crate::wire::FailedRead;
 
 const GROUP_WIDTH_US: u64 = 8000;
 
@@ -26,10 +27,12 @@ pub enum RequestMatch {
     Different,
 }
 
-/// The txid and the content hash of each recent write.
+/// The txid and the content hash of each recent write, and the recent refusals that are final.
 #[derive(Debug, Default)]
 pub struct RequestTable {
     groups: BTreeMap<u64, HashMap<u64, Entry>>,
+    /// In the same groups, by the key and the content hash.
+    refusals: BTreeMap<u64, HashMap<(u64, u64), FailedRead>>,
     /// Invariant: less than 2^32 above every txid in the table, which would otherwise take 64 GiB.
     last_txid: Txid,
 }
@@ -55,13 +58,30 @@ impl RequestTable {
         self.last_txid = self.last_txid.max(txid);
     }
 
+    /// Returns why an earlier attempt with this tenant, request ID and content was refused.
+    pub fn find_refusal(&self, request: &RequestIdentity) -> Option<FailedRead> {
+        let group = self.refusals.get(&(request.creation_time.0 / GROUP_WIDTH_US))?;
+        group.get(&(request.key, request.content_hash)).copied()
+    }
+
+    /// Records that no attempt of `request` may be applied.
+    pub fn insert_refusal(&mut self, request: &RequestIdentity, read: FailedRead) {
+        let group = self.refusals.entry(request.creation_time.0 / GROUP_WIDTH_US).or_default();
+        group.insert((request.key, request.content_hash), read);
+    }
+
     /// Forgets IDs that were created before `horizon`, and none that were created later.
     pub(super) fn expire_requests(&mut self, horizon: Timestamp) {
-        while let Some(group) = self.groups.first_entry()
-            && *group.key() < horizon.0 / GROUP_WIDTH_US
-        {
-            group.remove();
-        }
+        remove_groups_below(&mut self.groups, horizon);
+        remove_groups_below(&mut self.refusals, horizon);
+    }
+}
+
+fn remove_groups_below<T>(groups: &mut BTreeMap<u64, T>, horizon: Timestamp) {
+    while let Some(group) = groups.first_entry()
+        && *group.key() < horizon.0 / GROUP_WIDTH_US
+    {
+        group.remove();
     }
 }
 

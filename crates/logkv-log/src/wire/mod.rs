@@ -22,7 +22,7 @@ pub use handshake::{
 };
 pub use messages::*;
 pub use order::SliceOrder;
-pub use read_set::{KeyRead, KeyRule, KeyState, ReadSet};
+pub use read_set::{FailedRead, KeyRead, KeyRule, KeyState, ReadSet};
 pub use sender::{Frame, Sender};
 pub use settings_request::{LimitsUpdate, SettingsRequest};
 pub use version::ProtocolVersion;

@@ -57,3 +57,12 @@ pub enum KeyRule {
     /// The key's delete is omitted unless the key still has its version of the snapshot.
     Expire,
 }
+
+/// The condition or add that has failed a write. It is part of the stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailedRead {
+    /// Among the write's conditions, which its adds follow.
+    pub index: u32,
+    /// The version of its key, or 0 if that was absent.
+    pub txid: Txid,
+}

@@ -13,6 +13,7 @@ mod latency;
 mod placement;
 mod quotas;
 mod read_horizons;
+mod refusals;
 mod retention;
 mod settings;
 mod shared_writes;

@@ -19,7 +19,7 @@ use logkv_storage::envelope::FormatVersion;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::admission::{Admission, AdmissionDecision};
-use super::evaluation::{Rejection, evaluate_reads};
+use super::evaluation::evaluate_reads;
 use super::quotas::WriteQuotas;
 use super::recent_keys::RecentKeys;
 use super::settings::SettingsHistory;
@@ -116,15 +116,17 @@ pub struct Appender<R> {
     last_commit_instant: Instant,
     batch: Vec<SummarizedTransaction>,
     batch_records: Vec<ControlRecord>,
-    batch_size: TailSize,
+    pub(super) batch_size: TailSize,
     /// Whether the open batch is cut even if it is empty.
     is_segment_required: bool,
     upload_size_bytes: usize,
     uploads: CommitWindow<Upload>,
     /// In txid order. The attempt that got the txid has the sums of its adds.
     waiters: VecDeque<(Txid, R, Vec<i64>)>,
-    /// By [`Rejection::cause_txid`].
-    rejections: BTreeMap<Txid, Vec<(R, WriteOutcome)>>,
+    /// By the txid whose commit they wait for.
+    pub(super) rejections: BTreeMap<Txid, Vec<(R, WriteOutcome)>>,
+    /// In the order of the end of the log that they wait for.
+    pub(super) refusals: VecDeque<(Position, R, WriteOutcome)>,
     /// By release time and arrival.
     delayed_writes: BTreeMap<(Instant, u64), (Write<R>, Stage)>,
     delayed_write_count: u64,
@@ -169,6 +171,7 @@ impl<R> Appender<R> {
             uploads: CommitWindow::new(),
             waiters: VecDeque::new(),
             rejections: BTreeMap::new(),
+            refusals: VecDeque::new(),
             delayed_writes: BTreeMap::new(),
             delayed_write_count: 0,
             delayed_size_bytes: 0,
@@ -290,6 +293,9 @@ impl<R> Appender<R> {
             }
             Err(error) => return self.replies.push((write.waiter, WriteOutcome::Failed(error))),
         }
+        if let Some(outcome) = self.find_refusal(&write) {
+            return self.reply_after_commit(write.waiter, outcome);
+        }
         if self.is_bucket_full {
             let error = Error::throttled("the bucket is full", RETRY_DELAY);
             return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
@@ -364,9 +370,8 @@ impl<R> Appender<R> {
             (write.transaction.get_view().get_tenant_name(), self.get_last_txid());
         let acceptance = match evaluate_reads(&mut self.recent_keys, tenant, read_set, last_txid) {
             Ok(acceptance) => acceptance,
-            Err(Rejection { cause_txid, outcome }) => {
-                self.rejections.entry(cause_txid).or_default().push((write.waiter, outcome));
-                self.release_rejections();
+            Err(rejection) => {
+                self.reject_write(write, rejection);
                 return None;
             }
         };
@@ -400,14 +405,6 @@ impl<R> Appender<R> {
         let upload_share = self.upload_size_bytes as f64 / MAX_UPLOAD_BYTES as f64;
         let now = self.min_commit_time;
         self.admission.update_pressures(&self.state, self.batch_size, upload_share, now);
-    }
-
-    fn release_rejections(&mut self) {
-        while let Some(entry) = self.rejections.first_entry()
-            && *entry.key() <= self.state.committed.head.last_txid
-        {
-            self.replies.extend(entry.remove());
-        }
     }
 
     fn delay_write(&mut self, mut write: Write<R>, release_instant: Instant, stage: Stage) {

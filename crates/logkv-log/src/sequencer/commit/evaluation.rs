@@ -8,7 +8,7 @@ use logkv_protocol::v1::Mutation;
 use logkv_protocol::{Error, Result, Txid, describe_version};
 
 use super::recent_keys::RecentKeys;
-use crate::wire::{KeyRead, KeyRule, KeyState, ReadSet, WriteOutcome};
+use crate::wire::{FailedRead, KeyRead, KeyRule, KeyState, ReadSet, WriteOutcome};
 
 /// A transaction that may have the next txid.
 #[derive(Default)]
@@ -46,6 +46,8 @@ pub struct Rejection {
     /// It is sent once this txid is committed.
     pub cause_txid: Txid,
     pub outcome: WriteOutcome,
+    /// The read that has failed, if a later write can make it succeed.
+    pub temporary_failure: Option<FailedRead>,
 }
 
 /// Evaluates a transaction of `tenant`. `last_txid` is the highest txid assigned.
@@ -58,10 +60,14 @@ pub fn evaluate_reads<'a>(
     let start_txid = recent_keys.open_table(last_txid);
     // A higher snapshot is from a successor, whose writes this sequencer does not know either.
     if !(start_txid..=last_txid).contains(snapshot_txid) {
-        return Err(Rejection { cause_txid: start_txid, outcome: WriteOutcome::StaleSnapshot });
+        return Err(Rejection {
+            cause_txid: start_txid,
+            outcome: WriteOutcome::StaleSnapshot,
+            temporary_failure: None,
+        });
     }
     let mut acceptance = Acceptance::default();
-    for read in reads {
+    for (read, index) in reads.iter().zip(0..) {
         let last_write = recent_keys.find_last_write(tenant, &read.key);
         let (write_txid, state) = (last_write.as_ref())
             .map_or((Txid::ZERO, read.state), |write| (write.txid, write.get_state()));
@@ -73,7 +79,15 @@ pub fn evaluate_reads<'a>(
                 Err(snapshot_error) => (Txid::ZERO, snapshot_error),
                 Ok(()) => (write_txid, error),
             };
-            return Err(Rejection { cause_txid, outcome: WriteOutcome::Failed(error) });
+            // A version that was replaced never returns.
+            let is_final = matches!(read.rule, KeyRule::Condition(txid) if (Txid(1)..=*snapshot_txid).contains(&txid));
+            let temporary_failure =
+                (!is_final).then(|| FailedRead { index, txid: Txid(error.txid()) });
+            return Err(Rejection {
+                cause_txid,
+                outcome: WriteOutcome::Failed(error),
+                temporary_failure,
+            });
         }
         acceptance.is_contended |= required_write.is_some_and(|write| write.is_contended);
     }

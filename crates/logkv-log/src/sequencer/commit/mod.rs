@@ -11,6 +11,7 @@ mod log;
 mod quotas;
 mod recent_keys;
 mod recent_segments;
+mod refusals;
 mod request_loader;
 mod settings;
 mod tail_reads;
