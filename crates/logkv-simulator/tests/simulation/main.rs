@@ -16,5 +16,6 @@ mod recovery;
 mod retention;
 mod seeds;
 mod sequencer_partitions;
+mod settings;
 mod support;
 mod tenants;
