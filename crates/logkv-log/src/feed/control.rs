@@ -181,11 +181,12 @@ async fn wait_for_sequencer(
     let min_epoch = known_log.map_or(Epoch(0), |log| log.origin.epoch);
     let mut backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(200));
     loop {
+        let send_time = shared.environment.get_instant().since_origin();
         let purpose = Purpose::Control {
             node_id: shared.node_id,
             url: shared.url.clone(),
             clock_id: shared.environment.get_clock_id(),
-            send_time: shared.environment.get_instant().since_origin(),
+            send_time,
         };
         let connect = async {
             let (sender, mut receiver) =
@@ -214,7 +215,7 @@ async fn wait_for_sequencer(
             let SequencerMessage::Welcome(view, time) = receiver.receive().await?.0 else {
                 return Err(io::Error::other("expected a welcome"));
             };
-            shared.record_store_time(time);
+            shared.record_store_time(time, send_time);
             Ok(Ok((sender, receiver, view, origin)))
         };
         if let Ok(connection) = connect.await {
@@ -275,9 +276,9 @@ async fn receive_messages(
     receiver.set_silence_timeout(SILENCE_TIMEOUT + shared.view.load().get_silence_allowance());
     loop {
         match receiver.receive().await?.0 {
-            SequencerMessage::Heartbeat { head, store_time } => {
+            SequencerMessage::Heartbeat { head, store_time, send_time } => {
                 shared.record_ordered_head(head);
-                shared.record_store_time(store_time);
+                shared.record_store_time(store_time, send_time);
             }
             SequencerMessage::Handoff => return Ok(()),
             SequencerMessage::Barrier(reply) => shared.handle_barrier_reply(&reply),

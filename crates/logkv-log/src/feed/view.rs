@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use logkv_protocol::Timestamp;
 
@@ -37,10 +38,17 @@ impl LogClientState {
         }
     }
 
-    /// Records that the sequencer's clock read `time` just now.
-    pub(super) fn record_store_time(&self, time: Timestamp) {
-        let origin = time - self.environment.get_instant().since_origin();
-        self.store_time_origin_us.store(origin.0, Ordering::Relaxed);
+    /// Records that the sequencer's clock read `time` after the monotonic `send_time` of a request. The
+    /// reply may have waited in a paused process, so the estimate changes only as far as it contradicts it.
+    pub(super) fn record_store_time(&self, time: Timestamp, send_time: Duration) {
+        let uptime = self.environment.get_instant().since_origin();
+        let (earliest_origin, latest_origin) = (time - uptime, time - send_time);
+        let wall_origin = Timestamp::from(self.environment.get_wall_time()) - uptime;
+        let origin = match Timestamp(self.store_time_origin_us.load(Ordering::Relaxed)) {
+            Timestamp(0) if wall_origin <= latest_origin => wall_origin,
+            origin => origin.min(latest_origin),
+        };
+        self.store_time_origin_us.store(origin.max(earliest_origin).0, Ordering::Relaxed);
     }
 
     /// The sequencer's clock is within a few seconds of the bucket's. Its reading is as old as the

@@ -29,7 +29,7 @@ pub(super) async fn serve_node(
                     (active.log.term.get_lease_state(), active.log.get_head().head);
                 barriers.record_heartbeat(send_time, &lease_state);
                 let store_time = active.log.get_store_time();
-                sender.send(&SequencerMessage::Heartbeat { head, store_time });
+                sender.send(&SequencerMessage::Heartbeat { head, store_time, send_time });
             }
             NodeMessage::Barrier(barrier) => {
                 barrier_count.increment(1);

@@ -84,6 +84,8 @@ pub enum SequencerMessage {
     Heartbeat {
         head: Head,
         store_time: Timestamp,
+        /// That of the node's heartbeat.
+        send_time: NodeTime,
     },
     Barrier(BarrierReply),
     /// Relative to the previous view on this connection.

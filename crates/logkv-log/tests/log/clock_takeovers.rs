@@ -265,3 +265,27 @@ async fn takeover_in_format_1_counts_no_small_step_as_age() {
     wait_until(100, || node.client.get_floor_txid() >= txid).await;
     assert!(start_instant.elapsed() >= Duration::from_secs(60), "{:?}", start_instant.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn reply_that_waits_in_a_paused_node_does_not_set_its_store_time_back() {
+    for wall_offset_s in [0, 600] {
+        let store = Store::new(1);
+        let (active, node) = (store.start_sequencer("a"), store.start_node("node").await);
+        node.host.set_wall_offset(wall_offset_s);
+        node.client.request_barrier().await;
+        sleep_ms(2000).await;
+        active.host.pause_process();
+        sleep_ms(250).await;
+        node.host.pause_process();
+        active.host.resume_process(Duration::ZERO);
+        sleep_ms(10).await;
+        active.host.kill_process();
+        sleep_ms(40_000).await;
+        node.host.resume_process(Duration::ZERO);
+        sleep_ms(100).await;
+        let true_time = Timestamp::from(store.environment.get_wall_time());
+        let error_us = node.client.get_store_time().0.abs_diff(true_time.0);
+        assert!(error_us < 10_000, "the store time is wrong by {error_us} µs");
+        node.host.kill_process();
+    }
+}
