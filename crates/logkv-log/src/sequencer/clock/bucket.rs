@@ -11,7 +11,7 @@ use logkv_runtime::Instant;
 /// The bucket truncates times to seconds.
 const BUCKET_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
 /// Clocks that differ by no more than this agree.
-pub const WALL_CLOCK_MARGIN: Duration = Duration::from_secs(2);
+pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug)]
 pub struct BucketClock {
@@ -55,13 +55,12 @@ impl BucketClock {
     /// Returns the times that the readings do not contradict.
     pub fn get_possible_times(&self, now: Instant) -> RangeInclusive<Timestamp> {
         let time = self.get_time(now);
-        time - WALL_CLOCK_MARGIN
-            ..=time + self.uncertainty + BUCKET_CLOCK_RESOLUTION + WALL_CLOCK_MARGIN
+        time - CLOCK_TOLERANCE..=time + self.uncertainty + BUCKET_CLOCK_RESOLUTION + CLOCK_TOLERANCE
     }
 
     /// Returns whether the readings were too slow to confirm or contradict `wall_time`.
     pub fn is_inconclusive(&self, now: Instant, wall_time: Timestamp) -> bool {
-        let latest_time = self.get_time(now) + self.uncertainty + WALL_CLOCK_MARGIN;
+        let latest_time = self.get_time(now) + self.uncertainty + CLOCK_TOLERANCE;
         wall_time > *self.get_confirmed_times(now).end() && wall_time <= latest_time
     }
 
@@ -86,6 +85,6 @@ impl BucketClock {
     fn get_confirmed_times(&self, now: Instant) -> RangeInclusive<Timestamp> {
         let (time, uncertainty) =
             (self.get_time(now), self.uncertainty.min(BUCKET_CLOCK_RESOLUTION));
-        time - BUCKET_CLOCK_RESOLUTION..=time + uncertainty + WALL_CLOCK_MARGIN
+        time - BUCKET_CLOCK_RESOLUTION..=time + uncertainty + CLOCK_TOLERANCE
     }
 }

@@ -22,7 +22,7 @@ use logkv_protocol::Timestamp;
 use logkv_protocol::limits::MAX_REQUEST_ID_LEAD;
 use logkv_runtime::Instant;
 
-pub use self::bucket::{BucketClock, WALL_CLOCK_MARGIN};
+pub use self::bucket::{BucketClock, CLOCK_TOLERANCE};
 pub use self::takeover::ClockSources;
 use crate::state::ClockRecord;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
 
-use super::bucket::WALL_CLOCK_MARGIN;
+use super::bucket::CLOCK_TOLERANCE;
 use super::{BucketClock, CommitClock};
 use crate::state::{Checkpoint, ClockRecord};
 
@@ -31,14 +31,13 @@ impl CommitClock {
         let commit_time = committed.head.commit_time;
         let (mut record, archive_end_time) = match &committed.control.clock {
             Some(record) => (record.clone(), None),
-            None => ClockRecord::infer_from_log(
-                committed,
-                bucket_time.min(wall_time) + WALL_CLOCK_MARGIN,
-            ),
+            None => {
+                ClockRecord::infer_from_log(committed, bucket_time.min(wall_time) + CLOCK_TOLERANCE)
+            }
         };
         // A monotonic clock that has not reached the last commit has stood still, or is another one.
         let measure_time = |origin_time: Option<Timestamp>| {
-            Some(origin_time? + uptime).filter(|time| *time + WALL_CLOCK_MARGIN >= commit_time)
+            Some(origin_time? + uptime).filter(|time| *time + CLOCK_TOLERANCE >= commit_time)
         };
         let recorded_time = measure_time(record.find_origin(&boot_id));
         let measured_time = recorded_time.max(measure_time(sources.inherited_origin_time));
@@ -49,7 +48,7 @@ impl CommitClock {
         let held_time = measured_time.filter(|time| is_ahead || target_time - *time > max_step);
         let time = held_time.unwrap_or(target_time).max(commit_time);
         let agrees_with = |time: Timestamp| {
-            recorded_time.filter(|other| (time - *other).max(*other - time) <= WALL_CLOCK_MARGIN)
+            recorded_time.filter(|other| (time - *other).max(*other - time) <= CLOCK_TOLERANCE)
         };
         // Hosts may share a boot ID, and a wall clock may step, so an age needs both clocks.
         let age = match (agrees_with(target_time), sources.segment_time) {

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 use tokio::sync::Semaphore;
 
-use crate::sequencer::clock::WALL_CLOCK_MARGIN;
+use crate::sequencer::clock::CLOCK_TOLERANCE;
 use crate::sequencer::commit::ActiveLog;
 use crate::state::{TimeChunk, TimeEntry};
 
@@ -81,9 +81,13 @@ impl TimeResolver {
     pub async fn resolve_time(&self, time: Timestamp) -> Result<Txid> {
         let log = &self.log;
         if time > log.get_head().link.commit_time {
-            let now = log.get_store_time();
-            check_clock_lead(log, time, now)?;
-            log.process.environment.sleep(time - now).await;
+            check_clock_lead(log, time, log.get_store_time())?;
+            // Closing a time that the commit clock has not reached would make timers due early.
+            while let delay = time - log.get_store_time()
+                && !delay.is_zero()
+            {
+                log.process.environment.sleep(delay).await;
+            }
             log.close_time(time);
             drop(log.subscribe_to_head().wait_for(|head| head.link.commit_time >= time).await);
         }
@@ -144,7 +148,7 @@ fn check_clock_lead(log: &ActiveLog, time: Timestamp, now: Timestamp) -> Result<
             "time {time} is in the future; it is now {now}"
         )));
     }
-    if time > now + WALL_CLOCK_MARGIN + MAX_CLOCK_LEAD {
+    if time > now + CLOCK_TOLERANCE + MAX_CLOCK_LEAD {
         return Err(Error::unavailable(format!(
             "time {time} is ahead of the commit time {now}, which has not followed a clock step"
         )));
