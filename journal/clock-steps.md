@@ -56,3 +56,25 @@ reboot look like a step.
 
 A wall clock outside the 2 s margin was clamped to it. One that was 10 minutes behind so made commit times 2 to 3 s early, and "one second ago" was refused as
 future. Such a clock is now ignored, and a time is refused as future only if it is ahead of every clock that the sequencer knows.
+
+## Release 0.3: one source of age
+
+Six bugs (L2, L3, L5, L6, L7 and L20 in `bugs/`) had one shape: the commit clock advanced by a path that logged no step. It had five sources: the wall clock, the
+bucket, the last commit, a logged origin and a heartbeat. Steps were derived afterwards from an origin's movement, above a threshold of 1 s.
+
+The clock is now an origin on the monotonic clock, and two functions move it: `CommitClock::new` and `correct_time`. Both add the whole forward difference to the
+record. The wall clock and the bucket's are only targets, and heartbeats carry no time.
+
+A takeover asks two questions that need opposite bounds, which the old code answered with one number. How much age has passed needs a lower bound on the time
+since the last commit. Whether the bucket's clock has stepped needs an upper bound, or a pause looks like a step. A standby's origin is now accepted only from a round trip
+of at most 1 s, so it serves as both.
+
+| Option for the time between two sequencers | Result, by reasoning |
+|---|---|
+| Count none | Safe, but every restart of `logkv up` and every handoff of an idle store extends every time to live |
+| Count from when a standby received the last header | Exact and needs no origin, but a restart of all sequencers on their hosts counts nothing |
+| Count what a logged origin measures | A shared boot ID or an old origin expires keys early |
+| **Count it if the bucket's clock agrees within 2 s, and at most since the last segment's modification time** | Early expiry needs two clocks that are wrong alike. A takeover during a step counts nothing |
+
+While the clock runs slow, the logged origin is lowered 400 ms in advance, so it is never later than the clock. That costs a record every 2 s until the clocks agree.
+The other hosts' origins are dropped at a takeover that measured nothing, since the clock may have lost an unknown time against them.

@@ -5,6 +5,7 @@ mod activity;
 mod backpressure;
 mod bucket_mistakes;
 mod clock_steps;
+mod clock_takeovers;
 mod failover;
 mod feed;
 mod formats;

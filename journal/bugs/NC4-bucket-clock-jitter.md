@@ -1,0 +1,14 @@
+# NC4: jitter of the bucket's clock delayed expiry
+
+Status: partly fixed
+
+**Found by** independent testing of release 0.2 on the running programs. A bucket whose clock led by 3 s for 4 s of every 30 s delayed a time to live of 100 s by 9 s.
+
+**Cause.** Each forward correction is a step that adds no age, and the slow run back does not cancel it.
+
+**Fix.** The commit clock is not corrected while the bucket's readings are within 2 s of it, so jitter up to that has no effect.
+
+**Remains.** A larger recurring error still adds up. Canceling a step while the clock runs back would keep true lifetimes exact, but a key that was written while the clock was ahead would
+then be deleted before its commit time plus `ttl_ms`, which the API promises against. A timer stores one due time, so it cannot check both. Keys expire late, never early.
+
+**Test.** `jitter_of_the_bucket_clock_delays_no_expiry` in `crates/logkv-log/tests/log/clock_takeovers.rs`.
