@@ -27,6 +27,7 @@ use crate::connections::Request;
 use crate::context::Context;
 use crate::headers::{Resource, reject_unsupported_headers};
 use crate::memory::{CallMemory, MessageMeter};
+use crate::proxies::convert_proxied_error;
 use crate::telemetry::count_call;
 
 /// The largest message to a service that needs no token.
@@ -60,6 +61,21 @@ const OPERATIONS: &[(&str, &str)] = &[
     ("SetRetention", "set_retention"),
     ("UpgradeFormat", "upgrade_format"),
     ("Handoff", "handoff"),
+];
+
+/// The unary calls whose repeat by a proxy may follow an attempt that was applied.
+const CHANGING_OPERATIONS: &[&str] = &[
+    "put",
+    "delete",
+    "transact",
+    "set_tenant_limits",
+    "set_tenant_retention",
+    "delete_tenant",
+    "revoke_token",
+    "revoke_tenant_tokens",
+    "set_retention",
+    "upgrade_format",
+    "handoff",
 ];
 
 type PublicService = BoxCloneSyncService<http::Request<Body>, Response<Body>, Infallible>;
@@ -118,7 +134,10 @@ impl Services {
         else {
             return Status::unimplemented(format!("there is no method {path:.200}")).into_http();
         };
+        let may_be_repeat = CHANGING_OPERATIONS.contains(operation)
+            && self.context.addresses.is_from_proxy(&request);
         let result = self.call_service(is_admin, operation, request).await;
+        let result = if may_be_repeat { result.map_err(convert_proxied_error) } else { result };
         count_call("grpc", operation, &result);
         result.unwrap_or_else(|error| Status::from(error).into_http())
     }

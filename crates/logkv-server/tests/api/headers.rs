@@ -184,12 +184,18 @@ async fn proxied_write_without_a_sequencer_is_undecided_and_a_direct_one_is_unav
     wait_until(is_disconnected).await;
     let request_id = create_request_id(SystemTime::now()).to_string();
     let headers = [("idempotency-key", &*request_id), ("via", "proxy")];
+    let (key, request_id) = ("k".into(), create_request_id(SystemTime::now()).to_bytes());
+    let put = v1::PutRequest { tenant: "acme".into(), key, request_id, ..Default::default() };
+    let (mut request, mut grpc) = (api.create_authorized_request(put), api.create_grpc_client());
+    request.metadata_mut().insert("via", 1.into());
     // A condition needs a barrier first, so the write is never sent to the sequencer.
     let condition = [headers[0], ("if-none-match", "*")];
-    let (direct, proxied) = tokio::join!(
+    let (direct, proxied, grpc_result) = tokio::join!(
         api.http.send("PUT", KEY_PATH, &condition, ""),
         api.http.send("PUT", KEY_PATH, &headers, ""),
+        grpc.put(request),
     );
     direct.expect_error(503, "unavailable", "sequencer");
     proxied.expect_error(504, "outcome_unknown", "request");
+    expect_error(grpc_result.map_err(convert_status), ErrorCode::OutcomeUnknown, "gRPC put");
 }
