@@ -273,7 +273,7 @@ impl Session {
             match self.submit_write(&write, Some(read_set)).await {
                 WriteOutcome::Added(commit, sums) => break (commit, sums),
                 WriteOutcome::Committed(commit) => {
-                    break (commit, self.read_sums(&write, commit.txid).await?);
+                    break (commit, self.read_sums(&write, commit.txid, snapshot_txid).await?);
                 }
                 WriteOutcome::StaleSnapshot if state.environment.get_instant() < deadline => {
                     backoff.wait_for_delay(&state.environment).await;
@@ -287,7 +287,8 @@ impl Session {
     }
 
     /// Returns the results of an earlier attempt's adds, which are their keys' values at its `txid`.
-    async fn read_sums(&self, write: &Write, txid: Txid) -> Result<Vec<i64>> {
+    /// `snapshot_txid` was the latest when this attempt began.
+    async fn read_sums(&self, write: &Write, txid: Txid, snapshot_txid: Txid) -> Result<Vec<i64>> {
         let keys = write.iterate_adds().map(|add| &*add.key).collect();
         let get_sum = |state: KeyState| {
             let sum = state.number.filter(|_| state.txid == txid);
@@ -295,6 +296,16 @@ impl Session {
         };
         let states = self.read_states(write, keys, txid).await;
         states.and_then(|states| states.into_iter().map(get_sum).collect()).map_err(|error| {
+            // The caller of the attempt that was applied would take this error for a refusal of its ID.
+            let is_repeat = txid <= snapshot_txid;
+            if is_repeat && txid < self.get_state().get_floor_txid(write.get_tenant()) {
+                let message = format!(
+                    "the write was applied at txid {txid}, and its results have expired or were deleted"
+                );
+                let mut error = Error::new(ErrorCode::RequestIdExpired, message);
+                error.txid = Some(txid.0);
+                return error;
+            }
             let cause =
                 format!("the write has txid {txid}, but its results are unreadable: {error}");
             Error::outcome_unknown(cause, write.request_id)

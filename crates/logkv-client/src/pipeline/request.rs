@@ -131,7 +131,8 @@ impl PendingRequest {
             id.is_some_and(|id| id.get_creation_time() > now + MAX_REQUEST_ID_LEAD / 2);
         let is_id_refused = match error.get_code() {
             ErrorCode::InvalidArgument => is_id_early,
-            code => code == ErrorCode::RequestIdExpired,
+            // With a txid, a proxy has repeated an attempt that was applied.
+            code => code == ErrorCode::RequestIdExpired && error.txid.is_none(),
         };
         if is_id_refused && is_id_replaceable {
             // Every attempt with this ID was refused, so a new ID cannot apply the write twice.

@@ -102,3 +102,31 @@ fn repeat_that_reaches_no_node_is_undecided() {
         },
     );
 }
+
+#[test]
+fn repeated_add_of_a_deleted_tenant_gets_a_final_answer_with_its_txid() {
+    run_scenario(
+        |_| {},
+        |scenario| async move {
+            let client = &scenario.workload.clients[0];
+            let add = v1::TransactRequest {
+                tenant: "other".into(),
+                mutations: vec![
+                    v1::Add { key: "key".into(), delta: 1, min: None, max: None }.into(),
+                ],
+                request_id: client.create_request_id().to_bytes(),
+                ..Default::default()
+            };
+            let txid = client.transact(add.clone()).await?.txid;
+            let (tenant, destroy_history) = ("other".into(), true);
+            let deletion =
+                v1::DeleteTenantRequest { tenant, destroy_history, ..Default::default() };
+            client.delete_tenant(deletion).await?;
+            let outcome =
+                client.transact(add).await.map_err(|error| (error.get_code(), error.txid));
+            let expected = Err((ErrorCode::RequestIdExpired, Some(txid)));
+            ensure!(outcome == expected, "the outcome is {outcome:?}");
+            Ok(())
+        },
+    );
+}
