@@ -16,3 +16,5 @@ All of them share one format and one protocol, by the rules of [format-evolution
 - The public protobuf and JSON messages only gain optional fields.
 
 ## What format 3 adds
+
+- The control record `RefuseRequest`, so that a successor knows a failed condition ([L13](bugs/L13-commit-after-condition-failed.md)).
