@@ -128,6 +128,22 @@ async fn export_import_and_restore_keep_each_time_to_live() {
 }
 
 #[tokio::test]
+async fn restore_reverts_a_change_of_only_the_time_to_live() {
+    let cli = Cli::start().await;
+    cli.commit_write("txn --put account v --put same v");
+    cli.commit_write("put lock v --ttl 1h");
+    let txid = cli.commit_write("put session v --ttl 1h");
+    for command in ["account v --ttl 1h", "lock v", "same v", "session v --ttl 2h"] {
+        cli.commit_write(&format!("put {command}"));
+    }
+    let result = cli.run(&format!("restore --all-keys --as-of {txid} --json")).parse_json();
+    assert_eq!(result["put_count"], 3);
+    let rows = cli.run("export").parse_json_lines();
+    let ttls_ms: Vec<_> = rows.iter().map(|row| row["ttl_ms"].as_u64()).collect();
+    assert_eq!(ttls_ms, [None, Some(3_600_000), None, Some(3_600_000)]);
+}
+
+#[tokio::test]
 async fn restore_keeps_concurrent_deletes_and_times_to_live() {
     const ROW_COUNT: usize = 15_000;
     let cli = Cli::start().await;

@@ -305,10 +305,10 @@ impl Read {
         snapshots @ [from, to]: Snapshots,
     ) -> Result<Outcome> {
         let query = self.create_range_query(&request.prefix, request.limit, continuation)?;
-        let mut page = index.diff(query, from, to).await?;
-        if request.with_ttl {
-            index.fill_diff_ttls(query.tenant, &mut page.items, snapshots).await?;
-        }
+        let page = match request.with_ttl {
+            true => index.diff_with_ttls(query, from, to).await?,
+            false => index.diff(query, from, to).await?,
+        };
         state.admission.add_usage(self.tenant_hash, 2 * query.limit);
         let create_cursor =
             |start| cursor::create_diff_cursor(request, continuation, snapshots, start);

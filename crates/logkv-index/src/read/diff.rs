@@ -31,9 +31,25 @@ pub struct DiffPage {
 impl ShardIndex {
     /// Compares the keys at two txids. A key that was rewritten with the same value does not differ.
     pub async fn diff(&self, query: RangeQuery<'_>, from: Txid, to: Txid) -> Result<DiffPage> {
-        self.retry_read(|| self.diff_page(query, from, to)).await
+        let mut page = self.retry_read(|| self.diff_page(query, from, to)).await?;
+        page.items.retain(has_difference);
+        Ok(page)
     }
 
+    /// Like [`Self::diff`], but sets each version's `ttl_ms` and compares that too.
+    pub async fn diff_with_ttls(
+        &self,
+        query: RangeQuery<'_>,
+        from: Txid,
+        to: Txid,
+    ) -> Result<DiffPage> {
+        let mut page = self.retry_read(|| self.diff_page(query, from, to)).await?;
+        self.fill_diff_ttls(query.tenant, &mut page.items, [from, to]).await?;
+        page.items.retain(has_difference);
+        Ok(page)
+    }
+
+    /// Returns the keys whose versions differ.
     async fn diff_page(
         &self,
         query: RangeQuery<'_>,
@@ -98,12 +114,14 @@ impl ShardIndex {
         let values = read_values(values).await?;
         let versions = items.iter_mut().flat_map(|item| item.from.iter_mut().chain(&mut item.to));
         versions.zip(values).for_each(|(version, value)| version.value = value);
-        items.retain(|item| {
-            item.from.as_ref().map(|version| &version.value)
-                != item.to.as_ref().map(|version| &version.value)
-        });
         Ok(DiffPage { items, next_start })
     }
+}
+
+fn has_difference(item: &Difference) -> bool {
+    let [from, to] = [&item.from, &item.to]
+        .map(|side| side.as_ref().map(|version| (&version.value, version.ttl_ms)));
+    from != to
 }
 
 /// Moves each of `steps` that is below `key` to the first step at or above it.

@@ -184,7 +184,7 @@ impl ShardIndex {
     }
 
     /// Like [`Self::fill_ttls`], for both sides of the diff between `snapshots`.
-    pub async fn fill_diff_ttls(
+    pub(super) async fn fill_diff_ttls(
         &self,
         owner: Tenant<'_>,
         items: &mut [Difference],

@@ -222,7 +222,7 @@ impl Workload {
             let [from, to] = [from_txid, to_txid].map(|txid| log.collect_state(&tenant, &prefix, txid));
             let create_difference = |key: &String| Difference { key: key.clone(), from: from.get(key).cloned(), to: to.get(key).cloned() };
             let keys: BTreeSet<_> = from.keys().chain(to.keys()).collect();
-            let differs = |key: &&String| from.get(*key).map(|old| &old.value) != to.get(*key).map(|new| &new.value);
+            let differs = |key: &&String| from.get(*key).map(|old| (&old.value, old.ttl_ms)) != to.get(*key).map(|new| (&new.value, new.ttl_ms));
             let expected: Vec<_> = keys.into_iter().filter(differs).map(create_difference).collect();
             ensure!(items == expected, "the diff of {tenant} {prefix:?} from {from_txid} to {to_txid} is {items:?}; expected {expected:?}");
             Ok(())
