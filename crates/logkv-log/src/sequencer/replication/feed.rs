@@ -95,6 +95,11 @@ impl Subscription<'_> {
     }
 
     async fn send_updates(&mut self, applied_txid: Option<Txid>) -> io::Result<()> {
+        // A node can learn of a split before the feed does. IDs increase, so this one has not ended.
+        let is_known = |feed: &RecentSegments| {
+            feed.get_control().shards.iter().any(|shard| shard.id >= self.shard_id)
+        };
+        self.feed.wait_for(is_known).await.map(drop).map_err(io::Error::other)?;
         let mut cursor = FeedCursor::new(&self.feed.borrow(), self.shard_id, applied_txid);
         while let Some(cursor) = &mut cursor
             && let Some(steps) = self.plan_update(cursor)
