@@ -38,12 +38,9 @@ pub(crate) async fn run_expiry(state: Arc<NodeState>, index: Arc<ShardIndex>) {
     let (problem, mut schedule) = (environment.create_problem("expiry"), Schedule::default());
     let owners = loop {
         environment.sleep(TICK_INTERVAL).await;
-        // A cold replica leaves its bucket requests to its clients.
-        if index.is_warm() {
-            match index.list_timer_owners().await {
-                Ok(owners) => break owners,
-                Err(error) => problem.set_message(format_args!("cannot find the timers: {error}")),
-            }
+        match index.list_timer_owners().await {
+            Ok(owners) => break owners,
+            Err(error) => problem.set_message(format_args!("cannot find the timers: {error}")),
         }
     };
     owners.into_iter().for_each(|tenant| schedule.add_due_time(tenant, Timestamp(0)));

@@ -8,6 +8,7 @@ use logkv_client::v1::GetRequest;
 use logkv_simulator::Settings;
 use logkv_simulator::cluster::DiskState;
 use logkv_simulator::faults::WallClocks;
+use logkv_simulator::world::{Effect, Method};
 
 use crate::support::{Scenario, run_scenario, use_short_retention};
 
@@ -65,4 +66,31 @@ fn forward_step_of_every_clock_expires_nothing_early() {
             require_lifetime(&scenario, 40..44, async { Ok(()) }).await
         },
     );
+}
+
+#[test]
+fn key_expires_while_its_indexer_prefetches() {
+    let configure = |settings: &mut Settings| {
+        (settings.requests_per_s, settings.cache_capacity_bytes) = (5, 64 << 20);
+        (settings.sequencer.shard_count, settings.index.inline_value_bytes) = (1, 64);
+    };
+    run_scenario(configure, |scenario| async move {
+        let step = async {
+            scenario.send_write(Vec::new(), scenario.workload.create_put("c/large", 1000)).await?;
+            scenario.sleep_ms(35_000).await;
+            scenario.workload.stop_requests().await;
+            // Only the large values are in these files.
+            for name_part in [".values", ".transactions"] {
+                scenario.affect_requests(
+                    None,
+                    (Method::Get, name_part),
+                    Effect::DelayResponse(Duration::from_secs(60)),
+                    10_000,
+                );
+            }
+            scenario.restart_servers(DiskState::Empty, Duration::from_secs(1)).await;
+            Ok(())
+        };
+        require_lifetime(&scenario, 40..44, step).await
+    });
 }
