@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 use crate::layer::KEY_FILE_KIND;
 use crate::memory::{PartCache, RowCache};
 use crate::read::ReadAheadTable;
+use crate::shard::BucketMonitor;
 
 const MAX_CONCURRENT_IMAGES: usize = 4;
 /// The shares of the memory, in tenths. The current rows get the rest.
@@ -135,6 +136,7 @@ pub struct IndexContext {
     pub(crate) past_rows: RowCache,
     /// The sum of the sizes of every [`FooterDemand`].
     footer_size_bytes: Mutex<u64>,
+    pub(crate) bucket_monitor: BucketMonitor,
     pub(crate) read_aheads: ReadAheadTable,
     /// Limits the images that are built at once, each of which buffers several files.
     pub(crate) image_permits: Semaphore,
@@ -146,6 +148,7 @@ impl IndexContext {
         let (part_capacity_bytes, row_capacity_bytes) = config.divide_memory(0);
         Arc::new(Self {
             environment: bucket.get_environment().with_pool(ThreadPool::Stream),
+            bucket_monitor: BucketMonitor::default(),
             parts: PartCache::new(part_capacity_bytes),
             rows: RowCache::new(row_capacity_bytes),
             past_rows: RowCache::new(config.memory_size_bytes / 10 * PAST_ROW_TENTHS),

@@ -28,6 +28,8 @@ use crate::{Bucket, BucketError, ObjectInfo, Priority};
 pub(crate) const TRANSFER_BYTES_PER_S: f64 = 80e6;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
+/// A larger layer is usually slow because the link is, and duplicates would make every copy time out.
+const MAX_HEDGED_UPLOAD_BYTES: u64 = 1 << 20;
 /// A listing is slow while the bucket scans delete markers, and duplicates make it slower. So its first
 /// attempt outlasts the later ones, of which fewer run beside it.
 const FIRST_LIST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -65,6 +67,8 @@ pub struct BucketClient {
     uploads: Arc<Direction>,
     /// Of compactions.
     upload_window: Arc<TransferWindow>,
+    /// Of flushes, which do not wait for compactions.
+    flush_window: Arc<TransferWindow>,
     /// Every request other than a PUT.
     downloads: Arc<Direction>,
     /// Why the bucket last refused an upload that [`Self::create_until_resolved`] repeats.
@@ -77,6 +81,7 @@ impl BucketClient {
         let limiter = Arc::new(Limiter::new(environment.get_instant(), usize::MAX));
         Self {
             upload_window: Arc::new(TransferWindow::new(&environment)),
+            flush_window: Arc::new(TransferWindow::new(&environment)),
             environment,
             probe_bucket: bucket.clone(),
             bucket,
@@ -192,8 +197,11 @@ impl BucketClient {
                 Ok(outcome) = read_back(), if is_repeated && self.priority == Priority::Control => Ok(outcome),
             }
         });
-        let bulk_bytes = if self.priority == Priority::Background { payload.len() } else { 0 };
-        self.upload_window.run_transfer(bulk_bytes, attempts).await
+        match self.priority {
+            Priority::Background => self.upload_window.run_transfer(payload.len(), attempts).await,
+            Priority::Flush => self.flush_window.run_transfer(payload.len(), attempts).await,
+            _ => attempts.await,
+        }
     }
 
     /// Like [`Self::create`], but repeats until the outcome is definite.
@@ -371,6 +379,9 @@ impl BucketClient {
         let mut backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(2));
         let (first_timeout, max_attempt_count) = match method {
             "list" => (FIRST_LIST_TIMEOUT, MAX_CONCURRENT_LIST_ATTEMPTS),
+            "put" if size_bytes > MAX_HEDGED_UPLOAD_BYTES && self.priority != Priority::Control => {
+                (ATTEMPT_TIMEOUT, 1)
+            }
             _ => (ATTEMPT_TIMEOUT, MAX_CONCURRENT_ATTEMPTS),
         };
         let mut attempts = FuturesUnordered::new();

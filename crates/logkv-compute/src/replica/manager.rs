@@ -12,7 +12,7 @@ use logkv_log::feed::{ClusterView, NodeReport, ShardReport, ShardRoute};
 use logkv_log::shard::{Generation, ShardId};
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::{Error, HashRange, Txid};
-use logkv_runtime::{Instant, Task, ThreadPool};
+use logkv_runtime::{Instant, Problem, Task, ThreadPool};
 
 use super::Replica;
 use super::catch_up::CatchUp;
@@ -28,6 +28,8 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const DEMAND_TIMEOUT: Duration = Duration::from_secs(5);
 /// A shard that is split gets no more manifests, so its tail grows and its layers become garbage.
 const PARENT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A replica that cannot load a manifest for this long leaves its reads to the others.
+const MANIFEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The output of a compaction has no handle until its commit.
 const MIN_CACHE_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The ticks between two progress marks of an idle watch, unless the retention is very short. The
@@ -42,6 +44,8 @@ struct ManagedReplica {
     /// When the replica was last current or advancing, and its applied txid then.
     progress: (Instant, Txid),
     catch_up: CatchUp,
+    /// Whether it has waited for a manifest for over [`MANIFEST_TIMEOUT`].
+    is_stalled: bool,
     report: ShardReport,
     /// The replica of the shard that this one was split from. It serves the reads until this one can.
     parent: Option<Arc<ManagedReplica>>,
@@ -51,7 +55,18 @@ struct ManagedReplica {
 impl ManagedReplica {
     fn is_warm(&self) -> bool {
         let has_layers = self.replica.get_index().is_some_and(|index| index.is_warm());
-        self.parent.is_some() || self.catch_up == CatchUp::Complete && has_layers
+        self.parent.is_some()
+            || self.catch_up == CatchUp::Complete && has_layers && !self.is_stalled
+    }
+
+    /// Updates `is_stalled`, and returns whether the replica must start again from the committed
+    /// watermark. Only a loaded manifest trims a tail, and backpressure does not see that part of it.
+    fn detect_stall(&mut self, now: Instant) -> bool {
+        let Some(index) = self.replica.get_index() else { return false };
+        let is_late = index.get_load_start().is_some_and(|start| now - start > MANIFEST_TIMEOUT);
+        let has_manifest = index.get_load_start().is_none() && index.get_manifest_name().is_some();
+        self.is_stalled = is_late || self.is_stalled && !has_manifest;
+        is_late && index.has_full_flushed_tail()
     }
 
     fn get_serving_replica(&self) -> &Arc<Replica> {
@@ -90,6 +105,7 @@ struct Manager {
     view: Arc<ClusterView>,
     loads: LoadSchedule,
     collector: Option<Task>,
+    manifest_problem: Problem,
     report_instant: Instant,
     /// The busy time of the request threads at `report_instant`, and their utilization before it.
     busy_time: Duration,
@@ -106,11 +122,13 @@ pub(crate) async fn run_replica_manager(state: Arc<NodeState>) {
         view: Arc::default(),
         loads: LoadSchedule::default(),
         collector: None,
+        manifest_problem: environment.create_problem("manifest"),
         report_instant: environment.get_instant(),
         busy_time: environment.get_busy_time(),
         busy_percent: 0,
         tick_count: 0,
     };
+    let _bucket_monitor = environment.spawn_task(state.index_context.clone().run_bucket_monitor());
     let mut tick = environment.sleep(TICK_INTERVAL);
     loop {
         manager.update_replicas();
@@ -154,6 +172,11 @@ impl Manager {
                 }
                 _ => continue,
             };
+            if managed.detect_stall(now) {
+                let replacement = self.start_replica(route.id, None, managed.use_instant);
+                previous.insert(route.id, std::mem::replace(&mut managed, replacement));
+                managed.is_stalled = true;
+            }
             if is_needed {
                 managed.use_instant = now;
             }
@@ -230,6 +253,7 @@ impl Manager {
             use_instant: now,
             progress: (now, Txid::ZERO),
             catch_up: CatchUp::default(),
+            is_stalled: false,
             report: ShardReport::default(),
         }
     }
@@ -313,6 +337,7 @@ impl Manager {
             is_due |= std::mem::replace(&mut report.is_warm, is_warm) != is_warm;
         }
         if is_due {
+            self.report_stalled_replicas();
             let shards = self.replicas.iter().map(|(id, managed)| (*id, managed.report)).collect();
             let watch_count = self.state.admission.get_watch_count();
             let problems = self.state.environment.list_problems();
@@ -320,12 +345,23 @@ impl Manager {
             self.state.log.report_status(NodeReport {
                 shards,
                 busy_percent: self.busy_percent,
-                lacks_bucket: false,
+                lacks_bucket: self.state.index_context.lacks_bucket(),
                 watch_count,
                 problems,
                 tenants,
             });
         }
+    }
+
+    fn report_stalled_replicas(&self) {
+        let stalled = || self.replicas.iter().filter(|(_, managed)| managed.is_stalled);
+        let Some((id, _)) = stalled().next() else { return self.manifest_problem.clear_message() };
+        let indexes = stalled().filter_map(|(_, managed)| managed.replica.get_index());
+        let record_count: u64 = indexes.map(|index| index.measure_flushed_tail().0).sum();
+        self.manifest_problem.set_message(format_args!(
+            "cannot load the manifest of shard {id} within {MANIFEST_TIMEOUT:?}; indexed records \
+             in memory: {record_count}"
+        ));
     }
 
     /// Sends a share of the watches a progress mark, and ends those of a replica that has stalled.

@@ -44,8 +44,9 @@ impl LayerWriter {
         priority: Priority,
     ) {
         metrics::counter!("logkv_index_bytes_total").increment(bytes.len() as u64);
+        let bucket = self.context.bucket.with_priority(priority);
         let outcome =
-            self.context.bucket.with_priority(priority).create_until_resolved(&name, bytes).await;
+            self.context.monitor_request(bucket.create_until_resolved(&name, bytes)).await;
         assert!(outcome == CreateOutcome::Created, "{name} has 64 random bits, so it must be new");
     }
 

@@ -56,9 +56,11 @@ pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Recei
     while let Some(shard) = index.upgrade() {
         let (context, range) = (shard.context.clone(), shard.range);
         let name = states.borrow_and_update().manifest_name.clone();
+        shard.load_start.lock().get_or_insert(context.environment.get_instant());
         let outcome = shard
             .switch_manifest(name.clone(), allows_substitutes, &pinning, &mut closed_files)
             .await;
+        shard.load_start.lock().take_if(|_| outcome.is_ok());
         *shard.last_load.lock() = (name, outcome.as_ref().err().cloned());
         let (id, missing_object_signal) = (shard.id, shard.missing_object_signal.clone());
         // The task must not keep the shard alive while it waits.

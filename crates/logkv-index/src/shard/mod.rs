@@ -1,5 +1,6 @@
 //! One replica's index: the tail and the manifest.
 
+mod bucket_monitor;
 mod dead_ranges;
 mod loader;
 mod partitions;
@@ -15,17 +16,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use logkv_log::shard::{ShardId, ShardState};
 use logkv_protocol::{Error, HashRange, Result, Tenant, Txid};
-use logkv_runtime::Task;
+use logkv_runtime::{Instant, Task};
 use logkv_storage::{BucketError, Priority, Residency};
 use parking_lot::{Mutex, RwLockReadGuard};
 use tokio::sync::{Notify, watch};
 
+pub(crate) use self::bucket_monitor::BucketMonitor;
 pub(crate) use self::dead_ranges::{DeadRange, LiveSpan};
 use self::partitions::{Contents, Partitions};
 use self::progress::FeedProgress;
 pub(crate) use self::tail::VisibleVersion;
 pub(crate) use self::view::{ReadError, View, Window};
 use crate::IndexContext;
+use crate::indexer::planner::is_tail_full;
 use crate::manifest::Manifest;
 use crate::memory::RowKey;
 
@@ -49,6 +52,8 @@ pub struct ShardIndex {
     view_signal: watch::Sender<bool>,
     /// The manifest of the last attempt to load one, and why that failed.
     last_load: Mutex<(Option<String>, Option<BucketError>)>,
+    /// Since when the loader has been trying to load a manifest, while it is.
+    load_start: Mutex<Option<Instant>>,
     /// The manifest that this node's indexer is committing, which saves reading it back.
     pub(crate) own_manifest: Mutex<Option<(String, Manifest)>>,
     /// Tells the loader that an object of a substitute run may have been deleted.
@@ -78,6 +83,7 @@ impl ShardIndex {
             state: watch::Sender::new(state.clone()),
             view_signal: watch::Sender::new(false),
             last_load: Mutex::default(),
+            load_start: Mutex::default(),
             own_manifest: Mutex::default(),
             progress: FeedProgress::new(state.watermark),
             tasks: OnceLock::new(),
@@ -111,6 +117,29 @@ impl ShardIndex {
     /// may be deleted.
     pub fn get_manifest_name(&self) -> Option<String> {
         self.last_load.lock().0.clone()
+    }
+
+    /// Returns since when the replica has been waiting for a manifest, if it is.
+    pub fn get_load_start(&self) -> Option<Instant> {
+        *self.load_start.lock()
+    }
+
+    /// Returns the records and the bytes of the tail that the committed manifest would replace.
+    pub fn measure_flushed_tail(&self) -> (u64, u64) {
+        let (watermark, mut record_count, mut size_bytes) = (self.state.borrow().watermark, 0, 0);
+        for partition in self.partitions.iterate_partitions() {
+            for slice in partition.read_unindexed().tail.iterate_slices(Txid::ZERO, watermark) {
+                record_count += slice.record_count;
+                size_bytes += slice.bytes.len() as u64;
+            }
+        }
+        (record_count, size_bytes)
+    }
+
+    /// Returns whether that part of the tail is as large as a whole flush.
+    pub fn has_full_flushed_tail(&self) -> bool {
+        let (record_count, size_bytes) = self.measure_flushed_tail();
+        is_tail_full(record_count, size_bytes, self.range, &self.context.config)
     }
 
     /// Indexes a verified slice.
@@ -227,7 +256,8 @@ impl ShardIndex {
             (_, Some(view)) if view.name.as_deref() == name => Ok(view.manifest.clone()),
             (_, view) => {
                 let bucket = self.context.bucket.with_priority(Priority::Flush);
-                Manifest::read(&bucket, name, view.as_ref().map(|view| &view.manifest)).await
+                let read = Manifest::read(&bucket, name, view.as_ref().map(|view| &view.manifest));
+                self.context.monitor_request(read).await
             }
         }
     }

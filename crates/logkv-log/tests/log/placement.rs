@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use logkv_log::feed::{ClusterView, NodeReport, ShardReport};
-use logkv_log::shard::NodeId;
+use logkv_log::shard::{NodeId, ShardId};
 use logkv_runtime::testing::TestHost;
 
-use crate::support::{Node, Store, sleep_ms, wait_until};
+use crate::support::{Node, Replica, Store, sleep_ms, wait_until};
 
 async fn start_nodes(store: &Store, node_count: usize, hot_rate: &Arc<AtomicU64>) -> Vec<Node> {
     let mut nodes = Vec::new();
@@ -348,4 +348,38 @@ async fn restarted_sequencer_prefetches_the_tail_only_for_nodes_without_shards()
         [restarted.host, node.host].iter().for_each(TestHost::kill_process);
     }
     assert!(read_counts[1] > read_counts[0] + 200, "{read_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn flush_that_takes_longer_than_the_stall_timeout_commits() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let replica = Replica::start(&node, node.client.get_view().shards[0].id);
+    node.put_key("key").await;
+    for _ in 0..4 {
+        sleep_ms(500).await;
+        let (commit, start) = (replica.prepare_flush().unwrap(), tokio::time::Instant::now());
+        // As on a node, a new generation cancels the flush.
+        let is_replaced =
+            || node.client.get_view().shards[0].indexer.unwrap().1 != commit.generation;
+        wait_until(60, || is_replaced() || start.elapsed().as_secs() >= 50).await;
+        if node.client.commit_manifest(commit).await.is_ok() {
+            return;
+        }
+    }
+    panic!("every flush was replaced before its commit");
+}
+
+#[tokio::test(start_paused = true)]
+async fn subscription_that_precedes_its_split_gets_the_new_shard() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let replicas: Vec<_> = (0..20).map(|id| Replica::start(&node, ShardId(id))).collect();
+    sleep_ms(1000).await;
+    let _nodes = start_nodes(&store, 3, &Arc::default()).await;
+    wait_until(20, || node.client.get_view().shards.len() == 2).await;
+    let txid = node.put_key("key").await;
+    for route in &node.client.get_view().clone().shards {
+        wait_until(5, || replicas[route.id.0 as usize].get_committed_txid() == txid).await;
+    }
 }

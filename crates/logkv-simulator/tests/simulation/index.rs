@@ -1,5 +1,7 @@
 //! Indexers, garbage collection, backpressure and caches.
 
+mod lag;
+
 use std::time::Duration;
 
 use anyhow::ensure;

@@ -221,3 +221,19 @@ async fn bulk_uploads_are_spread_only_while_there_is_queueing_delay() {
     sleep(Duration::from_secs(100)).await;
     assert!(time_uploads_ms("after", Priority::Flush).await < 20);
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_flush_uploads_each_layer_once_and_few_at_a_time() {
+    let (client, bucket) = create_client(true);
+    let (client, layer) = (client.with_priority(Priority::Flush), Bytes::from(vec![0; 30 << 20]));
+    bucket.set_faults(|_| Some(Fault::Delay(Duration::from_secs(7))));
+    let names: Vec<_> = (0..12).map(|index| index.to_string()).collect();
+    let count_early_uploads = async {
+        sleep(Duration::from_secs(6)).await;
+        bucket.count_requests("PUT", "")
+    };
+    let uploads = join_all(names.iter().map(|name| client.create(name, layer.clone())));
+    let (outcomes, early_count) = futures::join!(uploads, count_early_uploads);
+    assert_eq!(outcomes, vec![Ok(CreateOutcome::Created); 12]);
+    assert_eq!((early_count, bucket.count_requests("PUT", "")), (4, 12));
+}

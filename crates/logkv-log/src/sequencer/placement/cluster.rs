@@ -45,6 +45,9 @@ pub struct Cluster {
     config: SequencerConfig,
     members: BTreeMap<NodeId, Member>,
     draining: BTreeSet<NodeId>,
+    /// The nodes that get no replica, because they held a shard that nobody could index.
+    /// Invariant: they cannot use the bucket, and are at most half of the nodes when one is added.
+    excluded: BTreeSet<NodeId>,
     /// The nodes that have started to drain since [`Self::take_roster_update`].
     drained_urls: BTreeSet<String>,
     /// By connection ID. A standby may have an abandoned connection beside its current one.
@@ -75,6 +78,7 @@ impl Cluster {
             config: process.config.clone(),
             members: BTreeMap::new(),
             draining: BTreeSet::new(),
+            excluded: BTreeSet::new(),
             drained_urls: BTreeSet::new(),
             standbys: BTreeMap::new(),
             placement: Placement::default(),
@@ -256,20 +260,42 @@ impl Cluster {
         }
         self.placement.replace_nodes(&self.find_restarted_nodes());
         let shard_ids: Vec<_> = self.control.shards.iter().map(|shard| shard.id).collect();
+        self.update_exclusions();
+        let unusable = &self.draining | &self.excluded;
         self.placement.rebalance_shards(
             &shard_ids,
             &self.reports,
-            &self.draining,
+            &unusable,
             self.absent_node_count,
             &self.config,
         );
-        self.placement.update_extra_replicas(&self.reports, &self.draining, now);
+        self.placement.update_extra_replicas(&self.reports, &unusable, now);
         let holders: BTreeSet<_> =
             shard_ids.iter().flat_map(|id| self.placement.get_assigned(*id)).collect();
         let nodes = self.reports.keys();
         let nodes = nodes.filter(|id| !self.draining.contains(id) || holders.contains(id));
         self.placed_nodes = Some(nodes.map(|id| (*id, self.members[id].url.clone())).collect());
         self.publish_view();
+    }
+
+    pub(super) fn list_nodes_without_bucket(&self) -> BTreeSet<NodeId> {
+        self.reports.iter().filter(|(_, report)| report.lacks_bucket).map(|(id, _)| *id).collect()
+    }
+
+    /// Excludes the replicas of each shard that has none with the bucket. If most nodes lack it, the
+    /// likely cause is the bucket, and moving shards would add to its load.
+    fn update_exclusions(&mut self) {
+        let failed = self.list_nodes_without_bucket();
+        self.excluded.retain(|id| failed.contains(id));
+        let staying = self.reports.keys().filter(|id| !self.draining.contains(id));
+        let healthy_count = staying.filter(|id| !failed.contains(id)).count();
+        if healthy_count == 0 {
+            self.excluded.clear();
+        } else if (1..=healthy_count).contains(&failed.len()) {
+            let replicas = self.view.shards.iter().map(|route| &route.assigned);
+            let stalled = replicas.filter(|nodes| nodes.iter().all(|id| failed.contains(id)));
+            self.excluded.extend(stalled.flatten());
+        }
     }
 
     /// Maps each lost node to the new one at its URL, which may have its disk cache.

@@ -5,6 +5,7 @@ mod churn;
 mod cluster;
 mod coordinator;
 mod extra_replicas;
+mod indexers;
 mod node_loss;
 mod roster_updates;
 

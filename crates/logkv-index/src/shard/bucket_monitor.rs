@@ -1,0 +1,66 @@
+//! Finds out whether this node can use the bucket, so that the sequencer gives its work to others.
+//!
+//! A slow request proves nothing, since it may be large or queued. It starts probes, which continue
+//! until one succeeds, also after the node has lost the work that made requests.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use logkv_storage::Priority;
+use tokio::sync::Notify;
+
+use crate::IndexContext;
+
+/// An empty object that every node creates and reads. It is never deleted.
+const PROBE_NAME: &str = "index/probe";
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct BucketMonitor {
+    probe_demand: Notify,
+    has_probe_failed: AtomicBool,
+}
+
+impl IndexContext {
+    /// Returns whether the last probe of the bucket failed.
+    pub fn lacks_bucket(&self) -> bool {
+        self.bucket_monitor.has_probe_failed.load(Relaxed)
+    }
+
+    /// Probes the bucket on demand, until the future is dropped.
+    pub async fn run_bucket_monitor(self: Arc<Self>) {
+        let problem = self.environment.create_problem("bucket_access");
+        let bucket = self.bucket.with_priority(Priority::Flush);
+        loop {
+            if !self.lacks_bucket() {
+                self.bucket_monitor.probe_demand.notified().await;
+            }
+            let probe = async {
+                bucket.create(PROBE_NAME, <_>::default()).await?;
+                bucket.get(PROBE_NAME, 0).await
+            };
+            let outcome = match self.environment.timeout(REQUEST_TIMEOUT, probe).await {
+                Ok(outcome) => outcome.map_err(|error| error.get_public_message()),
+                Err(_) => Err(format!("no answer within {REQUEST_TIMEOUT:?}")),
+            };
+            self.bucket_monitor.has_probe_failed.store(outcome.is_err(), Relaxed);
+            problem
+                .record_outcome("cannot use the bucket, so other nodes index the shards", &outcome);
+            self.environment.sleep(PROBE_INTERVAL).await;
+        }
+    }
+
+    /// Runs `request`, and demands a probe if that is slow.
+    pub(crate) async fn monitor_request<F: Future>(&self, request: F) -> F::Output {
+        let mut request = pin!(request);
+        loop {
+            match self.environment.timeout(REQUEST_TIMEOUT, &mut request).await {
+                Ok(output) => return output,
+                Err(_) => self.bucket_monitor.probe_demand.notify_one(),
+            }
+        }
+    }
+}
