@@ -69,7 +69,7 @@ impl IndexerPlanner {
                 None => {}
                 Some(_) if stalled_ids.contains(&shard.id) => assignment.stall_count += 1,
                 Some(_) if assignment.stall_count > 0 => return None,
-                Some(current) if get_faults(&best).0 < get_faults(&current).0 => {
+                Some(current) if get_faults(&current).0 && !get_faults(&best).0 => {
                     assignment.stall_count += 1;
                 }
                 Some(current)
