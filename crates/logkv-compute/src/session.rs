@@ -8,6 +8,7 @@ use logkv_client::Client;
 use logkv_log::activity::{ActivityKind, SampleCountdown};
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash};
+use logkv_runtime::Instant;
 
 use crate::access::tokens::{ALL_TENANTS, Claims, Principal, RELEASE_0_1_TOKENS_ID};
 use crate::memory::{MemoryAccount, MemoryPurpose, Reservation};
@@ -34,6 +35,10 @@ pub struct Session {
 
 fn create_denial(message: String) -> Error {
     Error::new(ErrorCode::PermissionDenied, message)
+}
+
+fn create_deadline_error() -> Error {
+    Error::unavailable("timeout_ms passed while the request was queued")
 }
 
 impl Session {
@@ -100,6 +105,31 @@ impl Session {
         }
         state.revocations.check_token(id, &view, now)?;
         self.find_incarnation(Tenant::from_stored_name(&claims.tenant)).map(drop)
+    }
+
+    /// Returns whether the token has expired or was revoked, which is final.
+    pub fn has_access_ended(&self) -> bool {
+        self.check_token().is_err_and(|error| error.get_code() == ErrorCode::Unauthenticated)
+    }
+
+    /// Fails if a request that has waited must not run any more. Its client stops waiting at `deadline`.
+    pub(crate) fn check_runnable(&self, deadline: Option<Instant>) -> Result<()> {
+        self.check_token()?;
+        match deadline.is_some_and(|end| self.get_state().environment.get_instant() >= end) {
+            true => Err(create_deadline_error()),
+            false => Ok(()),
+        }
+    }
+
+    /// Runs `read`, which changes nothing, until `deadline`.
+    pub(crate) async fn run_until<T>(
+        &self,
+        deadline: Option<Instant>,
+        read: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let Some(deadline) = deadline else { return read.await };
+        let outcome = self.get_state().environment.timeout_at(deadline, read).await;
+        outcome.map_err(|_| create_deadline_error())?
     }
 
     /// Fails if the token is of another generation, and so perhaps of another incarnation.
@@ -215,16 +245,22 @@ impl Session {
     }
 
     /// Returns the account of the token's tenant, or for the admin and for nodes that of `request_tenant`.
+    /// Each generation of tokens has its own, so a name's next tenant inherits no usage.
     pub fn get_memory_account(
         &self,
         purpose: MemoryPurpose,
         request_tenant: &str,
     ) -> MemoryAccount {
-        let tenant = self.get_token_tenant().unwrap_or(request_tenant);
-        self.get_state()
+        let state = self.get_state();
+        let tenant = Tenant::from_stored_name(self.get_token_tenant().unwrap_or(request_tenant));
+        let generation = match &self.principal {
+            Principal::Tenant(claims) => claims.generation,
+            _ => state.find_tenant_state(tenant).unwrap_or_default().token_generation,
+        };
+        state
             .admission
             .memory
-            .get_account(purpose, TenantHash::from_name(tenant.as_bytes()))
+            .get_account(purpose, TenantHash(tenant.hash.0.wrapping_add(generation)))
     }
 
     /// Returns an empty reservation for the queue of a bidirectional stream. The streams of the admin

@@ -3,6 +3,7 @@
 //! The keys of conditions and adds are read here, at the snapshot of a barrier. The sequencer knows the
 //! writes after that snapshot, so it evaluates them against each key's newest state.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use logkv_protocol::limits::{AVAILABILITY_TIMEOUT, PAGE_SIZE_BYTES};
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::validate_transaction;
 use logkv_protocol::{Error, ErrorCode, RequestId, Result, Tenant, TenantHash, Txid};
-use logkv_runtime::Backoff;
+use logkv_runtime::{Backoff, Instant};
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::sync::oneshot;
@@ -72,6 +73,20 @@ impl Write {
         !self.request.conditions.is_empty() || self.iterate_adds().next().is_some()
     }
 
+    /// Returns the number of its conditions and adds.
+    pub fn count_reads(&self) -> usize {
+        self.iterate_rules().count()
+    }
+
+    /// Returns about the bytes that a box of it holds.
+    pub fn get_heap_size(&self) -> usize {
+        let v1::TransactRequest { conditions, mutations, .. } = &self.request;
+        size_of::<Self>()
+            + size_of_val(&conditions[..])
+            + size_of_val(&mutations[..])
+            + self.request.encoded_len()
+    }
+
     fn iterate_adds(&self) -> impl Iterator<Item = &v1::Add> {
         self.request.mutations.iter().filter_map(|mutation| mutation.add.as_deref())
     }
@@ -96,7 +111,7 @@ impl Write {
         MUTATION_COST * self.request.mutations.len() + size_bytes / BYTES_PER_COST_UNIT
     }
 
-    fn get_tenant(&self) -> Tenant<'_> {
+    pub fn get_tenant(&self) -> Tenant<'_> {
         Tenant {
             hash: self.tenant_hash,
             name: self.stored_name.as_deref().unwrap_or(&self.request.tenant),
@@ -172,9 +187,9 @@ impl Session {
     pub(crate) async fn run_write(&self, write: Write) -> Result<v1::WriteResponse> {
         self.get_state().admission.admit_task(write.tenant_hash, write.get_cost())?;
         if write.has_reads() {
-            return Box::pin(self.run_conditional_write(write)).await;
+            return Box::pin(self.run_conditional_write(write, None)).await;
         }
-        convert_outcome(self.submit_write(&write, None).await)
+        convert_outcome(self.submit_write(&write, None, None).await)
     }
 
     pub(crate) fn prepare_write(&self, request: v1::TransactRequest) -> Result<Write> {
@@ -247,35 +262,54 @@ impl Session {
         outcome
     }
 
-    async fn submit_write(&self, write: &Write, read_set: Option<ReadSet>) -> WriteOutcome {
+    async fn submit_write(
+        &self,
+        write: &Write,
+        read_set: Option<ReadSet>,
+        deadline: Option<Instant>,
+    ) -> WriteOutcome {
         if let Some(replica) = self.find_pacing_replica(write)
             && let Err(error) = Box::pin(self.wait_for_pacer(&replica, vec![write])).await
         {
             return WriteOutcome::Failed(error);
         }
+        if let Err(error) = self.check_runnable(deadline) {
+            return WriteOutcome::Failed(error);
+        }
         let mut batch = WriteBatch::default();
+        batch.deadline = deadline;
         write.add_to_batch(&mut batch, 0, self.get_writer(), read_set);
         self.get_state().submit_write(batch, write.request_id).await
     }
 
-    pub(crate) async fn run_conditional_write(&self, write: Write) -> Result<v1::WriteResponse> {
+    /// Sends no attempt after `deadline`, at which the client stops waiting.
+    pub(crate) async fn run_conditional_write(
+        &self,
+        write: Write,
+        deadline: Option<Instant>,
+    ) -> Result<v1::WriteResponse> {
         let state = self.get_state();
-        let deadline = state.environment.get_instant() + AVAILABILITY_TIMEOUT;
+        state.admission.admit_task(write.tenant_hash, write.count_reads())?;
+        state.check_read_rate(write.get_tenant(), write.count_reads() as u64)?;
+        let retry_deadline = state.environment.get_instant() + AVAILABILITY_TIMEOUT;
         let mut backoff = SNAPSHOT_BACKOFF;
         let (commit, sums) = loop {
-            let snapshot_txid = state.request_barrier().await?;
-            let keys = write.iterate_rules().map(|(key, _)| key).collect();
-            let states = self.read_states(&write, keys, snapshot_txid).await?;
+            let read = async {
+                let snapshot_txid = state.request_barrier().await?;
+                let keys = write.iterate_rules().map(|(key, _)| key).collect();
+                Ok((snapshot_txid, self.read_states(&write, keys, snapshot_txid).await?))
+            };
+            let (snapshot_txid, states) = self.run_until(deadline, pin!(read)).await?;
             let reads = (write.iterate_rules().zip(states))
                 .map(|((key, rule), state)| KeyRead { key: key.into(), state, rule })
                 .collect();
             let read_set = ReadSet { snapshot_txid, reads, due_time: None };
-            match self.submit_write(&write, Some(read_set)).await {
+            match self.submit_write(&write, Some(read_set), deadline).await {
                 WriteOutcome::Added(commit, sums) => break (commit, sums),
                 WriteOutcome::Committed(commit) => {
                     break (commit, self.read_sums(&write, commit.txid, snapshot_txid).await?);
                 }
-                WriteOutcome::StaleSnapshot if state.environment.get_instant() < deadline => {
+                WriteOutcome::StaleSnapshot if state.environment.get_instant() < retry_deadline => {
                     backoff.wait_for_delay(&state.environment).await;
                 }
                 outcome => return convert_outcome(outcome),
@@ -318,7 +352,8 @@ impl Session {
     }
 
     async fn read_state(&self, write: &Write, key: &str, at: Txid) -> Result<KeyState> {
-        let read = self.prepare_get(&write.request.tenant, key, Some(at.into()))?;
+        let mut read = self.prepare_get(&write.request.tenant, key, Some(at.into()))?;
+        read.is_condition = true;
         let state = self.get_state();
         let _memory = state
             .limit_wait(async {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use logkv_protocol::{Error, Result, TenantHash, Txid, v1};
+use logkv_protocol::{Error, Result, Tenant, Txid, v1};
 use logkv_runtime::Instant;
 
 use super::multiplexer::Subscription;
@@ -153,7 +153,7 @@ impl ChangeStream {
         let is_open_watch =
             matches!(self.request, ChangeRequest::Watch(_)) && self.resume_txid.is_some();
         let deadline = (!is_open_watch).then(|| *self.deadline.get_or_insert(timeout_end));
-        let hash = TenantHash::from_name(self.request.get_tenant().as_bytes());
+        let hash = Tenant::from_stored_name(self.request.get_tenant()).hash;
         router.wait_for_topology().await;
         loop {
             let mut avoided = None;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use logkv_protocol::limits::{BATCH_SIZE_BYTES, MAX_MESSAGE_BYTES, MAX_REQUEST_ID_LEAD};
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
-use logkv_protocol::{Error, ErrorCode, RequestId, Result, TenantHash, Timestamp};
+use logkv_protocol::{Error, ErrorCode, RequestId, Result, Tenant, TenantHash, Timestamp};
 use logkv_runtime::Instant;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -78,7 +78,7 @@ impl PendingRequest {
             None => error,
         })?;
         Ok(Self {
-            tenant_hash: TenantHash::from_name(get_tenant(&operation).as_bytes()),
+            tenant_hash: Tenant::from_stored_name(get_tenant(&operation)).hash,
             operation,
             deadline,
             retry_count: 0,

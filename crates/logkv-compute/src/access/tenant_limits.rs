@@ -13,11 +13,11 @@ impl NodeState {
     /// Admits one read that this node serves in a task of its own.
     pub fn admit_read(&self, tenant: Tenant<'_>) -> Result<()> {
         self.admission.admit_task(tenant.hash, 1)?;
-        self.check_read_rate(tenant)
+        self.check_read_rate(tenant, 1)
     }
 
-    /// Counts one read against the `reads_per_s` of `tenant`, if it has one.
-    pub fn check_read_rate(&self, tenant: Tenant<'_>) -> Result<()> {
+    /// Counts `read_count` reads against the `reads_per_s` of `tenant`, if it has one. It admits all or none.
+    pub fn check_read_rate(&self, tenant: Tenant<'_>, read_count: u64) -> Result<()> {
         let view = self.log.get_view();
         if view.settings.tenant_limits.is_empty() {
             return Ok(());
@@ -28,21 +28,28 @@ impl NodeState {
             .get(tenant.get_public_name())
             .and_then(|limits| limits.reads_per_s)
         {
-            Some(reads_per_s) => self.apply_rate_limit(tenant, reads_per_s),
+            Some(reads_per_s) => self.apply_rate_limit(tenant, read_count, reads_per_s),
             None => Ok(()),
         }
     }
 
-    fn apply_rate_limit(&self, tenant: Tenant<'_>, reads_per_s: u64) -> Result<()> {
+    fn apply_rate_limit(
+        &self,
+        tenant: Tenant<'_>,
+        read_count: u64,
+        reads_per_s: u64,
+    ) -> Result<()> {
         let now = self.environment.get_instant();
         let mut limiters = self.admission.read_limiters.lock();
-        limiters.entry(tenant.hash).or_default().admit_request(1, reads_per_s, now).map_err(
-            |delay| {
+        limiters
+            .entry(tenant.hash)
+            .or_default()
+            .admit_request(read_count, reads_per_s, now)
+            .map_err(|delay| {
                 self.admission.activity.count_refusal(tenant);
                 let message = format!("tenant {tenant} is over its limit of {reads_per_s} reads/s");
                 Error::throttled(message, delay)
-            },
-        )
+            })
     }
 
     /// Admits one watch. A forwarded one was counted against its tenant by the first node.
@@ -50,7 +57,8 @@ impl NodeState {
         let view = self.log.get_view();
         let limits =
             view.settings.tenant_limits.get(tenant.get_public_name()).filter(|_| !is_forwarded);
-        let hash = if is_forwarded { TenantHash::default() } else { tenant.hash };
+        // The stored name's hash, so that the watches of a deleted tenant do not count for the next.
+        let hash = TenantHash::from_name(if is_forwarded { b"" } else { tenant.name.as_bytes() });
         let mut counts = self.admission.watch_counts.lock();
         let count = counts.by_tenant.get(&hash).copied().unwrap_or(0);
         let message = match limits.and_then(|limits| limits.watch_count) {

@@ -31,9 +31,11 @@ pub(super) fn authorize_topic(
 
 pub(super) async fn open_history(
     session: &Session,
-    request: v1::HistoryRequest,
+    mut request: v1::HistoryRequest,
 ) -> Result<BatchStream> {
+    let context = session.take_forwarded_context(&mut request.tenant);
     let topic = authorize_topic(session, &request.tenant, request.selector.clone())?;
+    context.check_incarnation(topic.get_tenant())?;
     let batches = start_history(session, topic.clone(), request);
     let batches = session.get_state().limit_wait(batches).await?;
     let (session, mut resume_txid) = (session.clone(), None);
@@ -64,6 +66,8 @@ async fn start_history(
         account.wait_for_capacity(&state.environment).await;
         let reservation = account.reserve_bytes(STREAM_WINDOW_BYTES as usize);
         let memory = session.get_memory_account(MemoryPurpose::Changes, &topic.tenant);
+        let tenant = session.format_forwarded_name(topic.get_tenant(), false);
+        let request = v1::HistoryRequest { tenant, ..request };
         let upstream =
             (state.routing.peers.history(request), state.environment.clone(), memory, reservation);
         let mut batches = stream::try_unfold(upstream, async |mut upstream| {

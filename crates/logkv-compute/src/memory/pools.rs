@@ -108,10 +108,7 @@ impl MemoryAccount {
     }
 
     pub(crate) async fn wait_for_capacity(&self, environment: &Environment) {
-        let mut backoff = Backoff::new(Duration::from_millis(1), RETRY_DELAY);
-        while !self.has_capacity() {
-            backoff.wait_for_delay(environment).await;
-        }
+        wait_for_memory(environment, || self.has_capacity()).await;
     }
 
     /// Counts `size_bytes`, whether or not the tenant has capacity.
@@ -124,6 +121,14 @@ impl MemoryAccount {
     /// Counts `bytes` until the last clone of the result is dropped.
     pub fn track_bytes(&self, bytes: Bytes) -> Bytes {
         Arc::new(self.reserve_bytes(bytes.len() + size_of::<ReservedBytes>())).attach_to(bytes)
+    }
+}
+
+/// Waits until `has_memory`, which depends on a pool.
+pub(crate) async fn wait_for_memory(environment: &Environment, has_memory: impl Fn() -> bool) {
+    let mut backoff = Backoff::new(Duration::from_millis(1), RETRY_DELAY);
+    while !has_memory() {
+        backoff.wait_for_delay(environment).await;
     }
 }
 

@@ -6,13 +6,14 @@ use std::mem;
 use std::sync::Arc;
 
 use logkv_index::ShardIndex;
+use logkv_protocol::Result;
 use logkv_runtime::interleave;
 
 use super::Pipeline;
 use super::lane::LaneAdmission;
 use super::outbox::Responses;
 use super::reads::{LocalRead, Schedule};
-use super::waiting_reads::WaitingRead;
+use super::waiting_requests::Work;
 use crate::read::Progress;
 use crate::statistics::OperationKind;
 
@@ -30,14 +31,14 @@ pub(super) struct ReadExecutor<'a> {
     responses: Responses,
     /// The next interleaved group.
     group: Vec<(&'a ShardIndex, LocalRead)>,
-    waiting_reads: Vec<WaitingRead>,
+    waiting_reads: Vec<(u64, Work)>,
     get_count: usize,
     scan_count: usize,
     /// Starts at a random value, so that each read is equally likely to be a sample.
     sample_phase: usize,
     schedule: Schedule,
     /// `None` once responses were queued, until the outbox has capacity again.
-    admission: Option<LaneAdmission<'a>>,
+    admission: Option<Result<LaneAdmission<'a>>>,
 }
 
 impl<'a> ReadExecutor<'a> {
@@ -72,15 +73,17 @@ impl<'a> ReadExecutor<'a> {
         }
         let (LocalRead { id, read, txid }, state) = (&local, self.pipeline.session.get_state());
         self.sample_phase = (self.sample_phase + 1) % READS_PER_USAGE_SAMPLE;
+        let lane = match self.admission.as_ref().expect("admission was just set") {
+            Ok(lane) => lane,
+            Err(error) => return self.responses.push(*id, Err(error.clone())),
+        };
         let cost = match self.sample_phase {
             // A few samples can raise a light tenant above the limit.
-            _ if self.admission.as_ref().is_some_and(LaneAdmission::has_limit) => 1,
+            _ if lane.has_limit() => 1,
             0 => READS_PER_USAGE_SAMPLE,
             _ => 0,
         };
-        if let Some(Err(error)) =
-            self.admission.as_ref().map(|lane| lane.admit_request(read.tenant_hash, cost))
-        {
+        if let Err(error) = lane.admit_request(read.tenant_hash, cost) {
             return self.responses.push(*id, Err(error));
         }
         if let Some(key) = read.get_key()
@@ -103,7 +106,7 @@ impl<'a> ReadExecutor<'a> {
 
     /// Repeats a read that is not cached after the next flush. Its fetches continue meanwhile.
     pub fn repeat_read(&mut self, LocalRead { id, read, txid }: LocalRead) {
-        self.waiting_reads.push(WaitingRead { id, read, progress: Progress::Admitted(txid) });
+        self.waiting_reads.push((id, Work::Read(read, Progress::Admitted(txid))));
     }
 
     pub async fn finish_reads(mut self) {
@@ -141,7 +144,7 @@ impl<'a> ReadExecutor<'a> {
 
     fn flush_responses(&mut self) {
         self.admission = None;
-        self.pipeline.start_waiting_reads(mem::take(&mut self.waiting_reads));
+        self.pipeline.start_waiting_requests(mem::take(&mut self.waiting_reads), self.schedule);
         self.pipeline.outbox.send_responses(mem::take(&mut self.responses));
         let counts = [
             (OperationKind::Get, &mut self.get_count),

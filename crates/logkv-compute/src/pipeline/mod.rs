@@ -13,7 +13,7 @@ mod lane;
 mod outbox;
 mod paced_writes;
 mod reads;
-mod waiting_reads;
+mod waiting_requests;
 mod wake_timer;
 
 use std::sync::Arc;
@@ -31,7 +31,7 @@ use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{Error, Result, v1};
 use logkv_runtime::Instant;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 
 use self::lane::{Lane, LaneAdmission};
 use self::outbox::{
@@ -39,10 +39,10 @@ use self::outbox::{
 };
 use self::paced_writes::PacedWrites;
 use self::reads::{LocalReads, Schedule};
-use self::waiting_reads::WaitingRead;
+use self::waiting_requests::{RequestQueues, Work};
 use self::wake_timer::WakeTimer;
 use crate::Session;
-use crate::read::{Progress, Read};
+use crate::read::Progress;
 use crate::routing::{Location, RoutingTable};
 use crate::statistics::OperationKind;
 use crate::write::{Write, convert_outcome};
@@ -64,6 +64,7 @@ struct Pipeline {
     large_read_lane: Lane,
     large_read_permits: Semaphore,
     backlog_permit: Semaphore,
+    queues: RequestQueues,
 }
 
 /// The requests of one batch, by the way that they are served.
@@ -74,8 +75,8 @@ struct SortedRequests {
     paced_writes: PacedWrites,
     local_reads: LocalReads,
     forwarded_reads: Vec<(u64, Operation)>,
-    /// Their shard is unassigned, or was forwarded to a node that is not its replica.
-    unrouted_reads: Vec<WaitingRead>,
+    /// Each needs a task of its own.
+    waiting_requests: Vec<(u64, Work)>,
 }
 
 impl Session {
@@ -95,6 +96,7 @@ impl Session {
             main_lane: Lane::new(MAX_QUEUED_BYTES),
             large_read_lane: Lane::new(MAX_QUEUED_BYTES_FOR_LARGE_READS),
             backlog_permit: Semaphore::new(1),
+            queues: RequestQueues::default(),
             large_read_permits: Semaphore::new(MAX_LARGE_READ_TASKS),
         });
         let reader = state.environment.spawn_task(async move {
@@ -135,18 +137,32 @@ impl Pipeline {
             self.session.record_contact();
             match decode_requests(&batch)? {
                 batch if batch.requests.is_empty() => self.outbox.answer_probe(),
-                batch => self.start_requests(batch, input_timer.get_wake_instant()),
+                batch => {
+                    // The tenant's other streams may have taken its memory while this one was idle.
+                    let start = environment.get_instant();
+                    self.outbox.wait_for_tenant_memory().await;
+                    self.start_requests(batch, start, input_timer.get_wake_instant());
+                }
             }
         }
+    }
+
+    /// Fails if a request with `deadline` must not run any more. It follows every wait.
+    fn check_runnable(&self, deadline: Option<Instant>) -> Result<()> {
+        if self.outbox.is_closed() {
+            return Err(Error::unavailable("the client has closed the stream"));
+        }
+        self.session.check_runnable(deadline)
     }
 
     fn start_requests(
         self: &Arc<Self>,
         RequestBatchView { requests, clock, clock_id, timeout, is_backlog }: RequestBatchView<'_>,
+        start: Instant,
         ready_instant: Instant,
     ) {
         let state = self.session.get_state();
-        let start = state.environment.get_instant();
+        let deadline = timeout.map(|timeout| start + timeout);
         let max_count = match state.admission.is_memory_exhausted.load(Relaxed) {
             true => MAX_IN_FLIGHT_REQUESTS_WITHOUT_MEMORY,
             false => MAX_IN_FLIGHT_REQUESTS,
@@ -155,7 +171,7 @@ impl Pipeline {
             let message = format!("the stream has {max_count} requests in flight");
             Err(Error::throttled(message, RETRY_DELAY))
         } else {
-            self.session.check_token()
+            self.check_runnable(deadline)
         };
         let (mut sorted, table) = (SortedRequests::default(), state.routing.get_table());
         let arrivals = self.main_lane.admit_arrivals(state, ready_instant);
@@ -176,7 +192,6 @@ impl Pipeline {
         if let Some(clock) = clock {
             state.log.record_client_clock(&mut self.clock_readings.lock(), clock.local_time_us);
         }
-        let deadline = timeout.map(|timeout| start + timeout);
         let schedule = Schedule { start, ready_instant, deadline, is_large: false, is_backlog };
         self.start_local_reads(sorted.local_reads, clock, schedule);
         if !sorted.forwarded_reads.is_empty() {
@@ -184,7 +199,7 @@ impl Pipeline {
                 .select_read_client(sorted.forwarded_reads.len())
                 .submit_requests(sorted.forwarded_reads, &(self.clone() as Arc<dyn ResponseSink>));
         }
-        self.start_waiting_reads(sorted.unrouted_reads);
+        self.start_waiting_requests(sorted.waiting_requests, schedule);
         self.submit_writes(&sorted.writes, schedule);
         self.start_paced_writes(sorted.paced_writes, schedule);
         self.outbox.send_responses(sorted.refusals);
@@ -220,14 +235,17 @@ impl Pipeline {
             },
         };
         match table.find_shard(read.tenant_hash).map(|shard| shard.location) {
-            Some(Location::Local) => sorted.local_reads.add_read(self, id, read),
+            Some(Location::Local) => {
+                sorted.local_reads.add_read(self, id, read, &mut sorted.waiting_requests)
+            }
             Some(Location::Remote) if !self.session.is_forwarded() => {
                 arrivals.admit_request(read.tenant_hash, 1)?;
-                sorted.forwarded_reads.push((id, read.into_operation()));
+                sorted.forwarded_reads.push((id, read.into_operation(&self.session)));
                 Ok(())
             }
             _ => {
-                sorted.unrouted_reads.push(WaitingRead { id, read, progress: Progress::New });
+                // Its shard is unassigned, or it was forwarded to a node that is not a replica.
+                sorted.waiting_requests.push((id, Work::Read(read, Progress::New)));
                 Ok(())
             }
         }
@@ -249,51 +267,8 @@ impl Pipeline {
             }
             return Ok(());
         }
-        let session = self.session.clone();
-        self.start_single_request(id, OperationKind::Write, async move {
-            session.run_conditional_write(write).await.map(Outcome::Write)
-        })
-    }
-
-    fn start_routed_read(self: &Arc<Self>, id: u64, read: Read) -> Result<()> {
-        let (session, kind) = (self.session.clone(), read.get_kind());
-        self.start_single_request(
-            id,
-            kind,
-            async move { session.serve_read(read, Progress::New).await },
-        )
-    }
-
-    /// Runs `request` as a task of its own.
-    fn start_single_request(
-        self: &Arc<Self>,
-        id: u64,
-        kind: OperationKind,
-        request: impl Future<Output = Result<Outcome>> + Send + 'static,
-    ) -> Result<()> {
-        let permits = self.session.get_state().admission.waiting_requests.clone();
-        let permit = permits.try_acquire_owned().map_err(|_| {
-            Error::throttled("too many requests wait for the bucket or the sequencer", RETRY_DELAY)
-        })?;
-        self.spawn_request(id, kind, permit, request);
+        sorted.waiting_requests.push((id, Work::Write(write.into())));
         Ok(())
-    }
-
-    fn spawn_request(
-        self: &Arc<Self>,
-        id: u64,
-        kind: OperationKind,
-        permit: OwnedSemaphorePermit,
-        request: impl Future<Output = Result<Outcome>> + Send + 'static,
-    ) {
-        let (pipeline, state) = (self.clone(), self.session.get_state());
-        let start = state.environment.get_instant();
-        state.environment.spawn(async move {
-            pipeline.outbox.wait_for_capacity(MAX_QUEUED_BYTES).await;
-            pipeline.outbox.send_response(id, request.await);
-            pipeline.record_requests(kind, 1, start);
-            drop(permit);
-        });
     }
 
     fn submit_writes(
@@ -325,7 +300,7 @@ impl Pipeline {
 
 impl ResponseSink for Pipeline {
     fn complete_request(&self, id: u64, result: Result<Outcome>) {
-        self.outbox.send_response(id, result);
+        self.outbox.send_response(id, self.session.check_token().and(result));
     }
 }
 

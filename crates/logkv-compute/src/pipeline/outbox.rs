@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::RETRY_DELAY;
+use crate::memory::wait_for_memory;
 use crate::statistics::record_error;
 use crate::{MemoryPurpose, Reservation, Session};
 
@@ -167,6 +168,22 @@ impl Outbox {
         self.update_state(|state| state.end = Some(result));
     }
 
+    /// Returns whether the connection has dropped the stream.
+    pub fn is_closed(&self) -> bool {
+        self.state.lock().is_closed
+    }
+
+    /// Returns whether [`Self::wait_for_capacity`] would return at once.
+    pub fn has_capacity(&self, max_bytes: usize) -> bool {
+        self.state.lock().size_bytes <= max_bytes && self.has_memory()
+    }
+
+    /// A closed stream queues nothing, so it needs none.
+    fn has_memory(&self) -> bool {
+        self.memory.iter().all(|(reservation, _)| reservation.get_account().has_capacity())
+            || self.is_closed()
+    }
+
     /// Waits until at most `max_bytes` are queued, which is one of the two limits, and the tenant has memory.
     pub async fn wait_for_capacity(&self, max_bytes: usize) {
         let has_capacity = || self.state.lock().size_bytes <= max_bytes;
@@ -180,8 +197,12 @@ impl Outbox {
                 }
             }
         }
-        if let Some((reservation, environment)) = &self.memory {
-            reservation.get_account().wait_for_capacity(environment).await;
+        self.wait_for_tenant_memory().await;
+    }
+
+    pub async fn wait_for_tenant_memory(&self) {
+        if let Some((_, environment)) = &self.memory {
+            wait_for_memory(environment, || self.has_memory()).await;
         }
     }
 }

@@ -27,11 +27,9 @@ impl Pipeline {
         for (replica, writes) in writes.0 {
             let pipeline = self.clone();
             self.session.get_state().environment.spawn(async move {
-                match pipeline
-                    .session
-                    .wait_for_pacer(&replica, writes.iter().map(|(_, write)| write).collect())
-                    .await
-                {
+                let paced_writes = writes.iter().map(|(_, write)| write).collect();
+                let outcome = pipeline.session.wait_for_pacer(&replica, paced_writes).await;
+                match outcome.and_then(|()| pipeline.check_runnable(schedule.deadline)) {
                     Ok(()) => pipeline.submit_writes(&writes, schedule),
                     Err(error) => pipeline.fail_reads(writes.iter().map(|(id, _)| *id), &error),
                 }

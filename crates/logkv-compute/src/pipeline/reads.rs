@@ -19,9 +19,10 @@ use super::Pipeline;
 use super::executor::ReadExecutor;
 use super::lane::LaneAdmission;
 use super::outbox::Responses;
+use super::waiting_requests::Work;
 use super::wake_timer::WakeTimer;
 use crate::node::NodeState;
-use crate::read::{Read, SnapshotSource};
+use crate::read::{Progress, Read, SnapshotSource};
 use crate::routing::RoutingTable;
 
 /// A batch that has waited this long for its barrier waits at most as long for all its replicas.
@@ -74,16 +75,26 @@ impl LocalReads {
         self.small.latest.reserve(read_count);
     }
 
-    pub fn add_read(&mut self, pipeline: &Arc<Pipeline>, id: u64, read: Read) -> Result<()> {
+    /// Adds `read` to `waiting_requests` instead if it cannot share its snapshot.
+    pub fn add_read(
+        &mut self,
+        pipeline: &Pipeline,
+        id: u64,
+        read: Read,
+        waiting_requests: &mut Vec<(u64, Work)>,
+    ) -> Result<()> {
         let state = pipeline.session.get_state();
         let is_large = read.get_max_row_count() > MAX_SMALL_READ_ROWS;
         let group = if is_large { &mut self.large } else { &mut self.small };
         let (reads, txid) = match read.find_snapshot(state) {
             SnapshotSource::Latest => (&mut group.latest, Txid::ZERO),
             SnapshotSource::Committed(txid) => (&mut group.committed, txid),
-            SnapshotSource::Points => return pipeline.start_routed_read(id, read),
+            SnapshotSource::Points => {
+                waiting_requests.push((id, Work::Read(read, Progress::New)));
+                return Ok(());
+            }
         };
-        state.check_read_rate(read.get_tenant())?;
+        read.check_rate(state)?;
         reads.push(LocalRead { id, read, txid });
         Ok(())
     }
@@ -137,17 +148,18 @@ impl Pipeline {
         }
     }
 
-    /// Waits until the outbox has capacity for the lane of `schedule`.
-    pub(super) async fn admit_reads(&self, schedule: Schedule) -> LaneAdmission<'_> {
+    /// Waits until the outbox has capacity for the lane of `schedule`. Fails if no read may run by then.
+    pub(super) async fn admit_reads(&self, schedule: Schedule) -> Result<LaneAdmission<'_>> {
         let state = self.session.get_state();
-        if schedule.is_backlog {
-            // Its own delay rises while it drains, which is not overload.
-            self.outbox.wait_for_capacity(self.large_read_lane.max_queued_bytes).await;
-            return self.main_lane.admit_arrivals(state, state.environment.get_instant());
-        }
-        let lane = if schedule.is_large { &self.large_read_lane } else { &self.main_lane };
+        let is_limited = schedule.is_large || schedule.is_backlog;
+        let lane = if is_limited { &self.large_read_lane } else { &self.main_lane };
         self.outbox.wait_for_capacity(lane.max_queued_bytes).await;
-        lane.admit_reads(state, schedule.ready_instant)
+        self.check_runnable(schedule.deadline)?;
+        Ok(match schedule.is_backlog {
+            // Its own delay rises while it drains, which is not overload.
+            true => self.main_lane.admit_arrivals(state, state.environment.get_instant()),
+            false => lane.admit_reads(state, schedule.ready_instant),
+        })
     }
 
     /// Waits until `count` reads that an outage has held may run, unless they were paced before.
@@ -160,7 +172,7 @@ impl Pipeline {
         }
     }
 
-    /// Waits in the queue of `schedule`, if it has one. Fails if the client has stopped waiting by then.
+    /// Waits in the queue of `schedule`, if it has one. Fails if no read may run by then.
     async fn wait_for_permit(&self, schedule: Schedule) -> Result<Option<SemaphorePermit<'_>>> {
         let permits = match schedule {
             Schedule { is_large: true, .. } => &self.large_read_permits,
@@ -172,11 +184,7 @@ impl Pipeline {
             // The task that the previous holder woke would otherwise run before all others.
             tokio::task::yield_now().await;
         }
-        let now = self.session.get_state().environment.get_instant();
-        match schedule.deadline.is_some_and(|deadline| now >= deadline) {
-            true => Err(Error::unavailable("timeout_ms passed while the read was queued")),
-            false => Ok(permit),
-        }
+        self.check_runnable(schedule.deadline).map(|()| permit)
     }
 
     /// Starts one task for an ordinary batch. Starting a second would wake another thread.

@@ -20,8 +20,8 @@ impl GetQuery {
         Self { tenant, key: SmallVec::from_slice(key.as_bytes()), as_of }
     }
 
-    pub fn into_request(self) -> v1::GetRequest {
+    pub fn into_request(self, tenant: String) -> v1::GetRequest {
         let key = String::from_utf8(self.key.into_vec()).expect("the key is a copy of a string");
-        v1::GetRequest { tenant: self.tenant.to_string(), key, as_of: self.as_of }
+        v1::GetRequest { tenant, key, as_of: self.as_of }
     }
 }

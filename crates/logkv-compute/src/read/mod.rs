@@ -4,6 +4,7 @@
 
 mod bounds;
 mod cursor;
+mod forwarding;
 mod get_query;
 mod orchestration;
 mod points;
@@ -18,9 +19,11 @@ use logkv_protocol::validation::{
     parse_page_limit, validate_batch_keys, validate_key, validate_key_part,
 };
 use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash, Txid};
+use prost::Message;
 
 use self::cursor::Continuation;
 pub use self::cursor::expand_scan_cursor;
+use self::forwarding::ForwardedContext;
 use self::get_query::GetQuery;
 pub(crate) use self::orchestration::{Progress, SnapshotSource};
 pub(crate) use self::points::get_point_kind;
@@ -33,6 +36,9 @@ pub(crate) struct Read {
     pub tenant_hash: TenantHash,
     /// See [`Session::find_stored_name`].
     stored_name: Option<Box<str>>,
+    /// Whether it reads the key of a condition or an add. Its transaction was admitted as a whole, so
+    /// neither `reads_per_s` nor a queue of the cache refuses it.
+    pub is_condition: bool,
     query: Query,
 }
 
@@ -87,12 +93,14 @@ impl Session {
         as_of: Option<v1::Point>,
     ) -> Result<Read> {
         validate_key(key)?;
+        let (tenant, context) = self.parse_forwarded_name(tenant);
         let tenant = self.authorize_keys(tenant, Scope::Read, [key])?;
         let query = Query::Get(GetQuery::new(tenant, key, as_of));
-        Ok(Read { tenant_hash: tenant.hash, stored_name: self.find_stored_name(tenant)?, query })
+        self.create_read(tenant.hash, query, context)
     }
 
     pub(crate) fn prepare_scan(&self, mut request: v1::ScanRequest) -> Result<Read> {
+        let context = self.take_forwarded_context(&mut request.tenant);
         let continuation = cursor::continue_scan(&mut request)?;
         validate_key_part("start_after", &request.start_after)?;
         validate_key_part("end_before", &request.end_before)?;
@@ -103,28 +111,39 @@ impl Session {
             first.start = bounds::get_start(&request);
             first
         });
-        self.create_read(tenant_hash, Query::Scan(Box::new((request, continuation))))
+        self.create_read(tenant_hash, Query::Scan(Box::new((request, continuation))), context)
     }
 
     pub(crate) fn prepare_diff(&self, mut request: v1::DiffRequest) -> Result<Read> {
+        let context = self.take_forwarded_context(&mut request.tenant);
         let continuation = cursor::continue_diff(&mut request)?.unwrap_or_default();
         let tenant_hash = self.authorize_page(&request.tenant, &request.prefix, request.limit)?;
         if get_point_kind(&request.from).is_none() {
             return Err(Error::invalid_argument("from is absent; expected a txid or a time"));
         }
-        self.create_read(tenant_hash, Query::Diff(Box::new((request, continuation))))
+        self.create_read(tenant_hash, Query::Diff(Box::new((request, continuation))), context)
     }
 
-    fn create_read(&self, tenant_hash: TenantHash, query: Query) -> Result<Read> {
-        let read = Read { tenant_hash, stored_name: None, query };
-        Ok(Read { stored_name: self.find_stored_name(read.get_tenant())?, ..read })
+    #[inline]
+    fn create_read(
+        &self,
+        tenant_hash: TenantHash,
+        query: Query,
+        context: ForwardedContext,
+    ) -> Result<Read> {
+        let mut read =
+            Read { tenant_hash, stored_name: None, is_condition: context.is_condition, query };
+        read.stored_name = self.find_stored_name(read.get_tenant())?;
+        context.check_incarnation(read.get_tenant())?;
+        Ok(read)
     }
 
-    pub(crate) fn prepare_batch_get(&self, request: v1::BatchGetRequest) -> Result<Read> {
+    pub(crate) fn prepare_batch_get(&self, mut request: v1::BatchGetRequest) -> Result<Read> {
+        let context = self.take_forwarded_context(&mut request.tenant);
         validate_batch_keys(&request.keys)?;
         let keys = request.keys.iter().map(String::as_str);
         let tenant_hash = self.authorize_keys(&request.tenant, Scope::Read, keys)?.hash;
-        self.create_read(tenant_hash, Query::BatchGet(Box::new(request)))
+        self.create_read(tenant_hash, Query::BatchGet(Box::new(request)), context)
     }
 
     fn authorize_page(&self, tenant: &str, prefix: &str, limit: Option<u32>) -> Result<TenantHash> {
@@ -192,14 +211,30 @@ impl Read {
         })
     }
 
-    /// Returns the request that another node serves in the same way.
-    pub fn into_operation(self) -> Operation {
-        match self.query {
-            Query::Get(get) => Operation::Get(get.into_request()),
-            Query::BatchGet(batch) => Operation::BatchGet(*batch),
-            Query::Scan(scan) => Operation::Scan(scan.0),
-            Query::Diff(diff) => Operation::Diff(diff.0),
+    /// Returns about the bytes that it holds outside of itself.
+    pub fn get_heap_size(&self) -> usize {
+        match &self.query {
+            Query::Get(get) => get.key.len() + get.as_of.as_ref().map_or(0, Message::encoded_len),
+            Query::BatchGet(batch) => size_of_val(&batch.keys[..]) + batch.encoded_len(),
+            Query::Scan(scan) => size_of_val(&**scan) + scan.0.encoded_len(),
+            Query::Diff(diff) => size_of_val(&**diff) + diff.0.encoded_len(),
         }
+    }
+
+    /// Returns the request that another node serves in the same way as this one would for `session`.
+    pub fn into_operation(self, session: &Session) -> Operation {
+        let tenant = session.format_forwarded_name(self.get_tenant(), self.is_condition);
+        match self.query {
+            Query::Get(get) => Operation::Get(get.into_request(tenant)),
+            Query::BatchGet(batch) => Operation::BatchGet(v1::BatchGetRequest { tenant, ..*batch }),
+            Query::Scan(scan) => Operation::Scan(v1::ScanRequest { tenant, ..scan.0 }),
+            Query::Diff(diff) => Operation::Diff(v1::DiffRequest { tenant, ..diff.0 }),
+        }
+    }
+
+    /// Counts it against its tenant's `reads_per_s`.
+    pub fn check_rate(&self, state: &NodeState) -> Result<()> {
+        if self.is_condition { Ok(()) } else { state.check_read_rate(self.get_tenant(), 1) }
     }
 
     /// Reads `index`, which has applied `snapshots`. It is ready at once if the data is cached.

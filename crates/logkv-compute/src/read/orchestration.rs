@@ -45,9 +45,11 @@ impl Session {
                 Progress::New => {
                     state.prepare_routes(read.get_point()).await?;
                     if self.should_forward(hash).await {
-                        return self.select_read_client(1).execute(read.into_operation()).await;
+                        return self.select_read_client(1).execute(read.into_operation(self)).await;
                     }
-                    state.admit_read(read.get_tenant())?;
+                    if !read.is_condition {
+                        state.admit_read(read.get_tenant())?;
+                    }
                     let snapshots = read.resolve_snapshots(state).await?;
                     match read.get_reserved_size() {
                         Some(size) => {
@@ -59,10 +61,13 @@ impl Session {
             };
             state.acquire_replica(hash).await.read_count.fetch_add(1, Relaxed);
             let index = state.acquire_index(hash, snapshots[0].max(snapshots[1])).await?;
-            charge_tenant(hash.0, pin!(read.execute(state, &index, snapshots))).await
+            let execution = pin!(read.execute(state, &index, snapshots));
+            if read.is_condition { execution.await } else { charge_tenant(hash.0, execution).await }
         };
         // Each async function that took the future by value would hold another copy of it.
-        state.limit_wait(pin!(steps)).await
+        let outcome = state.limit_wait(pin!(steps)).await;
+        // The snapshot may be from after a revocation that this node has seen meanwhile.
+        self.check_token().and(outcome)
     }
 }
 

@@ -1,0 +1,185 @@
+//! Requests that wait for the bucket, the sequencer or a replica, each in a task of its own.
+//!
+//! The node limits those tasks with permits. When a shard loses every replica, its successor gets seconds
+//! of reads before it is warm, so the requests beyond the limit wait in queues, which take far less memory.
+//! A pipeline has a queue for each tenant, and the node's queues get the permits in turns. A request waits
+//! for its client only in its queue, without a permit.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
+use logkv_protocol::v1::response::Outcome;
+use logkv_protocol::{Error, Result, Tenant, TenantHash};
+use logkv_runtime::Instant;
+use parking_lot::Mutex;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::Pipeline;
+use super::outbox::MAX_QUEUED_BYTES;
+use super::reads::Schedule;
+use crate::read::{Progress, Read};
+use crate::statistics::OperationKind;
+use crate::write::Write;
+use crate::{MemoryPurpose, Reservation};
+
+const ROWS_PER_PERMIT: usize = 4;
+/// A permit then stands for 16 KiB of a full page.
+const MAX_PERMITS_PER_REQUEST: usize = 64;
+
+#[allow(clippy::large_enum_variant, reason = "most are reads, which a box would allocate")]
+pub(super) enum Work {
+    Read(Read, Progress),
+    /// It has a condition or an add.
+    Write(Box<Write>),
+}
+
+impl Work {
+    fn get_tenant(&self) -> Tenant<'_> {
+        match self {
+            Self::Read(read, _) => read.get_tenant(),
+            Self::Write(write) => write.get_tenant(),
+        }
+    }
+
+    /// A request holds the values that it has read while it waits for the others.
+    fn count_permits(&self) -> u32 {
+        let row_count = match self {
+            Self::Read(read, _) => read.get_max_row_count(),
+            Self::Write(write) => write.count_reads(),
+        };
+        row_count.div_ceil(ROWS_PER_PERMIT).min(MAX_PERMITS_PER_REQUEST) as u32
+    }
+
+    fn get_heap_size(&self) -> usize {
+        match self {
+            Self::Read(read, _) => read.get_heap_size(),
+            Self::Write(write) => write.get_heap_size(),
+        }
+    }
+}
+
+pub(super) struct WaitingRequest {
+    id: u64,
+    work: Work,
+    /// When the client stops waiting.
+    deadline: Option<Instant>,
+    start: Instant,
+}
+
+/// Each queue has a task, which removes it once it is empty.
+pub(super) type RequestQueues =
+    Mutex<BTreeMap<TenantHash, VecDeque<(WaitingRequest, Reservation)>>>;
+
+impl Pipeline {
+    pub(super) fn start_waiting_requests(
+        self: &Arc<Self>,
+        requests: Vec<(u64, Work)>,
+        Schedule { deadline, .. }: Schedule,
+    ) {
+        let state = self.session.get_state();
+        for (id, work) in requests {
+            let permits = state.admission.waiting_requests.clone();
+            let permit = permits.try_acquire_many_owned(work.count_permits());
+            let request =
+                WaitingRequest { id, work, deadline, start: state.environment.get_instant() };
+            match permit {
+                Ok(permit) => self.spawn_request(request, permit),
+                Err(_) => self.queue_request(request),
+            }
+        }
+    }
+
+    fn queue_request(self: &Arc<Self>, request: WaitingRequest) {
+        let Tenant { hash, name } = request.work.get_tenant();
+        let account = self.session.get_memory_account(MemoryPurpose::Requests, name);
+        if let Err(error) = account.check_capacity() {
+            return self.outbox.send_response(request.id, Err(error));
+        }
+        let size_bytes = size_of::<(WaitingRequest, Reservation)>() + request.work.get_heap_size();
+        let entry = (request, account.reserve_bytes(size_bytes));
+        match self.queues.lock().entry(hash) {
+            Entry::Occupied(queue) => return queue.into_mut().push_back(entry),
+            Entry::Vacant(queue) => queue.insert([entry].into()),
+        };
+        self.session.get_state().environment.spawn(self.clone().run_queue(hash));
+    }
+
+    fn pop_request(&self, hash: TenantHash) -> Option<(WaitingRequest, Reservation)> {
+        let mut queues = self.queues.lock();
+        let entry = queues.get_mut(&hash)?.pop_front();
+        if entry.is_none() {
+            queues.remove(&hash);
+        }
+        entry
+    }
+
+    async fn run_queue(self: Arc<Self>, hash: TenantHash) {
+        let environment = &self.session.get_state().environment;
+        // The timeout for a permit does not run while the client is the cause.
+        let mut ready_instant = Instant::default();
+        while let Some((request, _memory)) = self.pop_request(hash) {
+            if !self.outbox.has_capacity(MAX_QUEUED_BYTES) {
+                self.outbox.wait_for_capacity(MAX_QUEUED_BYTES).await;
+                ready_instant = environment.get_instant();
+            }
+            match self.acquire_permit(&request, ready_instant.max(request.start)).await {
+                Ok(permit) => self.spawn_request(request, permit),
+                Err(error) => self.outbox.send_response(request.id, Err(error)),
+            }
+            // Lets the started requests fill the outbox before all others have a task.
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    async fn acquire_permit(
+        &self,
+        request: &WaitingRequest,
+        ready_instant: Instant,
+    ) -> Result<OwnedSemaphorePermit> {
+        self.check_runnable(request.deadline)?;
+        let state = self.session.get_state();
+        let permits = state.admission.waiting_requests.clone();
+        let permit = permits.acquire_many_owned(request.work.count_permits());
+        match state.environment.timeout_at(ready_instant + AVAILABILITY_TIMEOUT, permit).await {
+            Ok(permit) => Ok(permit.expect("the semaphore is never closed")),
+            Err(_) => Err(Error::unavailable(format!(
+                "the requests that wait for the bucket or the sequencer left no task for this one \
+                 within {AVAILABILITY_TIMEOUT:?}"
+            ))),
+        }
+    }
+
+    fn spawn_request(self: &Arc<Self>, request: WaitingRequest, permit: OwnedSemaphorePermit) {
+        let pipeline = self.clone();
+        self.session.get_state().environment.spawn(async move {
+            let _permit = permit;
+            if !pipeline.outbox.has_capacity(MAX_QUEUED_BYTES) {
+                return pipeline.queue_request(request);
+            }
+            let WaitingRequest { id, work, deadline, start } = request;
+            let kind = match &work {
+                Work::Read(read, _) => read.get_kind(),
+                Work::Write(_) => OperationKind::Write,
+            };
+            pipeline.outbox.send_response(id, pipeline.run_work(work, deadline).await);
+            pipeline.record_requests(kind, 1, start);
+        });
+    }
+
+    async fn run_work(&self, work: Work, deadline: Option<Instant>) -> Result<Outcome> {
+        self.check_runnable(deadline)?;
+        let session = &self.session;
+        match work {
+            Work::Read(read, progress) => {
+                session
+                    .run_until(deadline, std::pin::pin!(session.serve_read(read, progress)))
+                    .await
+            }
+            Work::Write(write) => {
+                Box::pin(session.run_conditional_write(*write, deadline)).await.map(Outcome::Write)
+            }
+        }
+    }
+}
