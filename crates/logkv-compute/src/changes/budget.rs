@@ -1,6 +1,6 @@
 //! The limits on the bytes that are queued for watches.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 /// A queue below this size does not count against the node's limit, so one that keeps up touches no
 /// shared counter and is not cut off because of others.
@@ -11,11 +11,16 @@ const NODE_BUFFER_MULTIPLE: usize = 64;
 pub(super) struct BufferBudget {
     pub mailbox_limit_bytes: usize,
     counted_bytes: AtomicUsize,
+    mailbox_count: AtomicU64,
 }
 
 impl BufferBudget {
     pub fn new(mailbox_limit_bytes: usize) -> Self {
-        Self { mailbox_limit_bytes, counted_bytes: 0.into() }
+        Self { mailbox_limit_bytes, counted_bytes: 0.into(), mailbox_count: 0.into() }
+    }
+
+    pub fn create_mailbox_id(&self) -> u64 {
+        self.mailbox_count.fetch_add(1, Relaxed)
     }
 
     /// Returns whether a queue of `size_bytes` must not grow.

@@ -4,7 +4,7 @@
 //! transaction. Concatenated protobuf fields form one message, so the subscribers of a topic share the
 //! encoded transactions, and each adds only its own fields.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use logkv_log::record::{ChangeView, TransactionView};
@@ -13,10 +13,11 @@ use logkv_protocol::fields::numbers::{
 };
 use logkv_protocol::fields::{Field, Fields, Repeated};
 use logkv_protocol::{Txid, v1};
+use parking_lot::Mutex;
 use prost::Message;
 use prost::encoding::{message, uint64};
 
-use crate::MemoryAccount;
+use crate::{MemoryAccount, Reservation};
 
 /// Below this size, a copy costs less than a second HTTP/2 frame.
 const MAX_COPIED_BYTES: usize = 16 << 10;
@@ -41,8 +42,24 @@ pub struct EncodedBatch<B = Bytes> {
 /// so it is encoded, and counted against the tenant's memory, once.
 #[derive(Debug, Default)]
 pub(super) struct SharedForms {
-    protobuf: OnceLock<Bytes>,
+    protobuf_reservation: SharedReservation,
+    text_reservation: SharedReservation,
     text: OnceLock<Bytes>,
+}
+
+/// Counts a form only while some connection buffers it. A mailbox must not keep it, because its watch
+/// waits for that memory before it empties the mailbox.
+#[derive(Debug, Default)]
+struct SharedReservation(Mutex<Weak<Reservation>>);
+
+impl SharedReservation {
+    fn track_bytes(&self, account: &MemoryAccount, bytes: Bytes) -> Bytes {
+        let mut shared = self.0.lock();
+        let reservation =
+            shared.upgrade().unwrap_or_else(|| account.reserve_bytes(bytes.len()).into());
+        *shared = Arc::downgrade(&reservation);
+        reservation.attach_to(bytes)
+    }
 }
 
 /// A batch under construction.
@@ -126,23 +143,27 @@ impl EncodedBatch {
             &rest.take_if(|bytes| bytes.len() <= MAX_COPIED_BYTES).unwrap_or_default(),
         );
         let rest = rest.map(|bytes| match &self.shared_forms {
-            Some(forms) => forms.protobuf.get_or_init(|| account.track_bytes(bytes)).clone(),
+            Some(forms) => forms.protobuf_reservation.track_bytes(account, bytes),
             None => account.track_bytes(bytes),
         });
         std::iter::once(account.track_bytes(head.into())).chain(rest)
     }
 
     /// Returns the transactions as `encode` writes them, counted against `account`. All watches must
-    /// pass the same function.
+    /// pass the same function. They share the text if `cache_account` has capacity for keeping it.
     pub fn encode_text(
         &self,
         account: &MemoryAccount,
+        cache_account: &MemoryAccount,
         encode: impl FnOnce(&v1::ChangeBatch) -> Vec<u8>,
     ) -> Bytes {
-        let create_text = || account.track_bytes(encode(&self.clone().decode_batch()).into());
+        let create_text = || Bytes::from(encode(&self.clone().decode_batch()));
         match &self.shared_forms {
-            Some(forms) => forms.text.get_or_init(create_text).clone(),
-            None => create_text(),
+            Some(forms) if forms.text.get().is_some() || cache_account.has_capacity() => {
+                let text = forms.text.get_or_init(|| cache_account.track_bytes(create_text()));
+                forms.text_reservation.track_bytes(account, text.clone())
+            }
+            _ => account.track_bytes(create_text()),
         }
     }
 

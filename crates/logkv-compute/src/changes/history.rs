@@ -102,7 +102,7 @@ async fn start_history(
     }
     state.check_retention(topic.get_tenant(), through)?;
     let first = EncodedBatch::create_progress_mark(after);
-    let batches = replay_locally(state, &topic, (after, through), ThreadPool::Background);
+    let batches = replay_locally(session, &topic, (after, through), ThreadPool::Background);
     Ok((stream::iter([Ok(first)]).chain(batches))
         .map_ok(move |batch| EncodedBatch { through_txid: Some(through), ..batch })
         .boxed())

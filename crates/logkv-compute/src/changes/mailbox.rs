@@ -41,6 +41,8 @@ struct MailboxState {
 }
 
 pub(super) struct Mailbox {
+    /// Unique on the node.
+    pub id: u64,
     state: Mutex<MailboxState>,
     budget: Arc<BufferBudget>,
     /// The stream of a multiplexed watch, and the watch's ID on it.
@@ -51,7 +53,7 @@ impl Mailbox {
     pub fn new(budget: Arc<BufferBudget>, destination: Option<(Arc<Outbox>, u64)>) -> Arc<Self> {
         let credit_bytes = INITIAL_WATCH_CREDIT_BYTES as i64;
         let state = Mutex::new(MailboxState { credit_bytes, ..MailboxState::default() });
-        Arc::new(Self { state, budget, destination })
+        Arc::new(Self { id: budget.create_mailbox_id(), state, budget, destination })
     }
 
     fn update_state(&self, update: impl FnOnce(&mut MailboxState)) {

@@ -18,16 +18,17 @@ use logkv_protocol::v1::watch_command::Action;
 use logkv_protocol::{Error, Result, v1};
 use logkv_runtime::{HashMap, ThreadPool};
 use parking_lot::Mutex;
+use prost::Message;
 
 use super::mailbox::Mailbox;
 use super::outbox::{Outbox, OutboxContext};
 use super::replay::BatchStream;
 use super::watch::open_watch;
 use crate::statistics::record_error;
-use crate::{MemoryPurpose, Session};
+use crate::{MemoryPurpose, Reservation, Session};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// The watches that are polled before the task yields its thread.
+/// The commands that are applied, and the watches that are polled, before the task yields its thread.
 const MAX_POLLS_PER_TURN: usize = 128;
 
 /// The IDs of the watches that may have a batch, oldest first.
@@ -63,6 +64,12 @@ struct Multiplexer {
     session: Session,
     /// `None` once the client has ended its side, which leaves the watches open.
     commands: Option<BoxStream<'static, Result<v1::WatchCommandBatch>>>,
+    /// The rest of the last batch of commands. The next is read only once this is empty.
+    pending_commands: VecDeque<v1::WatchCommand>,
+    /// Counts `pending_commands` against the stream's tenant, if it has one.
+    command_memory: Option<Reservation>,
+    /// Whether the token has expired or was revoked. Each watch then reports that without credit.
+    has_access_ended: bool,
     watches: HashMap<u64, OpenWatch>,
     ready: Arc<ReadyQueue>,
     outbox: Arc<Outbox>,
@@ -77,6 +84,9 @@ pub(super) fn multiplex_watches(
     let multiplexer = Multiplexer {
         session: session.clone(),
         commands: Some(commands),
+        pending_commands: VecDeque::new(),
+        command_memory: session.reserve_for_stream(MemoryPurpose::Requests),
+        has_access_ended: false,
         watches: HashMap::with_hasher(environment.create_hasher()),
         ready: Arc::default(),
         outbox: outbox.clone(),
@@ -122,18 +132,50 @@ impl Multiplexer {
         let had_commands = self.poll_commands(context)?.is_ready();
         let has_more_watches = self.poll_watches(context).is_ready();
         let is_draining = self.session.get_state().shutdown.is_cancelled();
-        if self.watches.is_empty() && (self.commands.is_none() || is_draining) {
+        if self.watches.is_empty()
+            && self.pending_commands.is_empty()
+            && (self.commands.is_none() || is_draining)
+        {
             return Poll::Ready(Ok(false));
         }
         while self.heartbeat.poll_unpin(context).is_ready() {
             self.outbox.lock_writer().write_heartbeat();
+            if !self.has_access_ended && self.session.has_access_ended() {
+                self.has_access_ended = true;
+                self.watches.values().for_each(|watch| watch.waker.wake_by_ref());
+            }
             self.heartbeat = self.session.get_state().environment.sleep(HEARTBEAT_INTERVAL);
         }
         if had_commands || has_more_watches { Poll::Ready(Ok(true)) } else { Poll::Pending }
     }
 
-    /// Handles one batch of commands per call, so that commands do not starve updates.
+    /// Applies a limited number of commands per call, so that commands do not starve updates. A watch
+    /// opens only once the outbox has capacity for its refusal, so none exists without its admission.
     fn poll_commands(&mut self, context: &mut Context<'_>) -> Poll<Result<()>> {
+        if self.pending_commands.is_empty() {
+            std::task::ready!(self.poll_command_batch(context)?);
+        }
+        for _ in 0..MAX_POLLS_PER_TURN {
+            let Some(command) = self.pending_commands.front() else { break };
+            if matches!(command.action, Some(Action::Open(_))) {
+                std::task::ready!(self.outbox.poll_capacity(context));
+            }
+            let command = self.pending_commands.pop_front().expect("the queue has a front");
+            self.apply_command(command)?;
+        }
+        if self.pending_commands.is_empty() {
+            self.set_pending_commands(Vec::new());
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn set_pending_commands(&mut self, commands: Vec<v1::WatchCommand>) {
+        let size_bytes = commands.iter().map(|each| size_of_val(each) + each.encoded_len()).sum();
+        self.command_memory.iter().for_each(|reservation| reservation.set_size(size_bytes));
+        self.pending_commands = commands.into();
+    }
+
+    fn poll_command_batch(&mut self, context: &mut Context<'_>) -> Poll<Result<()>> {
         let Some(commands) = &mut self.commands else { return Poll::Pending };
         let Some(batch) = std::task::ready!(commands.poll_next_unpin(context)?) else {
             self.commands = None;
@@ -142,7 +184,8 @@ impl Multiplexer {
         if batch.accepts_shared_updates {
             self.outbox.lock_writer().accept_shared_updates();
         }
-        Poll::Ready(batch.commands.into_iter().try_for_each(|command| self.apply_command(command)))
+        self.set_pending_commands(batch.commands);
+        Poll::Ready(Ok(()))
     }
 
     fn apply_command(
@@ -157,7 +200,9 @@ impl Multiplexer {
             }
             (Some(Action::Open(request)), None) => self.open_watch(watch_id, request),
             (Some(Action::CreditBytes(credit_bytes)), Some(watch)) => {
-                if !watch.mailbox.add_credit(credit_bytes.try_into().unwrap_or(i64::MAX)) {
+                if !watch.mailbox.add_credit(credit_bytes.try_into().unwrap_or(i64::MAX))
+                    && watch.mailbox.has_credit()
+                {
                     watch.waker.wake_by_ref();
                 }
             }
@@ -177,9 +222,9 @@ impl Multiplexer {
         let watch_mailbox = mailbox.clone();
         let open = Box::pin(async move { open_watch(&session, request, watch_mailbox).await });
         let waker = Waker::from(Arc::new(WatchWaker { watch_id, queue: self.ready.clone() }));
-        waker.wake_by_ref();
         let batches = stream::once(open).try_flatten().boxed();
         self.watches.insert(watch_id, OpenWatch { batches, mailbox, waker });
+        self.poll_watch(watch_id);
     }
 
     /// Is ready if the turn ended while more watches may have a batch.
@@ -196,7 +241,10 @@ impl Multiplexer {
     }
 
     fn poll_watch(&mut self, watch_id: u64) {
-        let watch = self.watches.get_mut(&watch_id).filter(|watch| watch.mailbox.has_credit());
+        let watch = self
+            .watches
+            .get_mut(&watch_id)
+            .filter(|watch| self.has_access_ended || watch.mailbox.has_credit());
         let Some(OpenWatch { batches, mailbox, waker }) = watch else { return };
         let Poll::Ready(item) = batches.poll_next_unpin(&mut Context::from_waker(waker)) else {
             return;

@@ -117,13 +117,20 @@ impl Outbox {
         (self.context.is_token_valid)().then(|| self.lock_writer())
     }
 
-    /// Is ready while the multiplexer may write.
+    /// Is ready while the multiplexer may write. Without memory, that is only into an empty outbox.
     pub fn poll_capacity(&self, context: &Context<'_>) -> Poll<()> {
-        if self.get_size() < MAX_POLLED_BYTES {
+        let has_memory =
+            |reservation: &Reservation| reservation.get_account().has_capacity_for_small_items();
+        let has_capacity = || match self.get_size() {
+            0 => true,
+            1..MAX_POLLED_BYTES => self.context.reservation.iter().all(has_memory),
+            _ => false,
+        };
+        if has_capacity() {
             return Poll::Ready(());
         }
         self.multiplexer_waker.register(context.waker());
-        if self.get_size() < MAX_POLLED_BYTES { Poll::Ready(()) } else { Poll::Pending }
+        if has_capacity() { Poll::Ready(()) } else { Poll::Pending }
     }
 
     /// Returns the messages in gRPC's framing.

@@ -12,8 +12,8 @@ use logkv_runtime::ThreadPool;
 use super::encoding::{BatchBuilder, EncodedBatch};
 use super::read_ahead::{Page, PageSource, ReadAhead, TxidRange};
 use super::topics::Topic;
-use crate::MemoryPurpose;
 use crate::node::NodeState;
+use crate::{MemoryAccount, MemoryPurpose, Session};
 
 /// A page of the index can be small: it also ends with its window, or after a number of files or
 /// matches. One read joins this many, while they hold less than [`MAX_JOINED_BYTES`].
@@ -114,14 +114,15 @@ impl PageSource for LocalSource {
 /// Replays `txids`, which are committed, from this node's replica. Each batch advances `resume_txid`,
 /// and the last one reaches the end. The first page is read in `pool`.
 pub(super) fn replay_locally(
-    state: &Arc<NodeState>,
+    session: &Session,
     topic: &Arc<Topic>,
     txids: TxidRange,
     pool: ThreadPool,
 ) -> BatchStream {
-    let source = LocalSource { state: state.clone(), topic: topic.clone() };
+    let source = LocalSource { state: session.get_state().clone(), topic: topic.clone() };
+    let memory = session.get_memory_account(MemoryPurpose::Changes, &topic.tenant);
     let pages = source.start_reading(txids, pool);
-    let replay = LocalReplay { source, pages, page: None, remaining: txids };
+    let replay = LocalReplay { source, pages, page: None, remaining: txids, memory };
     let batches = stream::try_unfold(replay, async |mut replay| {
         Ok(replay.read_batch().await?.map(|batch| (batch, replay)))
     });
@@ -135,15 +136,16 @@ struct LocalReplay {
     page: Option<Page>,
     /// The txids that have not been returned.
     remaining: TxidRange,
+    /// The account that the returned batches count against.
+    memory: MemoryAccount,
 }
 
 impl LocalReplay {
     async fn read_batch(&mut self) -> Result<Option<EncodedBatch>> {
         let LocalSource { state, topic } = &self.source;
-        let memory = state.admission.memory.get_account(MemoryPurpose::Changes, topic.tenant_hash);
         loop {
             if self.remaining.0 < self.remaining.1 {
-                memory.wait_for_capacity(&state.environment).await;
+                self.memory.wait_for_capacity(&state.environment).await;
             }
             if let Some(page) = &mut self.page {
                 if let Some(batch) = page.batches.take_batch(state.environment.get_instant()) {

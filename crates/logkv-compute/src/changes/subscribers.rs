@@ -1,5 +1,6 @@
 //! The mailboxes of one topic.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use logkv_runtime::prefetch_value;
@@ -13,8 +14,12 @@ const PREFETCH_DISTANCE: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Subscribers {
-    /// Sorted by the ID of the watch's outbox, which is 0 without one.
-    mailboxes: SmallVec<[(u64, Arc<Mailbox>); 1]>,
+    /// By the ID of the watch's outbox, which is 0 without one, and then by their own.
+    mailboxes: BTreeMap<(u64, u64), Arc<Mailbox>>,
+}
+
+fn get_key(mailbox: &Mailbox) -> (u64, u64) {
+    (mailbox.destination.as_ref().map_or(0, |(outbox, _)| outbox.id), mailbox.id)
 }
 
 impl Subscribers {
@@ -22,22 +27,12 @@ impl Subscribers {
         self.mailboxes.is_empty()
     }
 
-    /// Returns the outbox ID of `mailbox`, and the index after the last mailbox with that ID.
-    fn find_group_end(&self, mailbox: &Mailbox) -> (u64, usize) {
-        let id = mailbox.destination.as_ref().map_or(0, |(outbox, _)| outbox.id);
-        (id, self.mailboxes.partition_point(|(other_id, _)| *other_id <= id))
-    }
-
     pub fn add_mailbox(&mut self, mailbox: Arc<Mailbox>) {
-        let (id, end) = self.find_group_end(&mailbox);
-        self.mailboxes.insert(end, (id, mailbox));
+        self.mailboxes.insert(get_key(&mailbox), mailbox);
     }
 
     pub fn remove_mailbox(&mut self, mailbox: &Arc<Mailbox>) {
-        let candidates = &self.mailboxes[..self.find_group_end(mailbox).1];
-        if let Some(index) = candidates.iter().rposition(|(_, other)| Arc::ptr_eq(other, mailbox)) {
-            self.mailboxes.remove(index);
-        }
+        self.mailboxes.remove(&get_key(mailbox));
     }
 
     pub fn end_subscriptions(&self, end: &SubscriptionEnd) {
@@ -54,11 +49,12 @@ impl Subscribers {
     pub fn publish_batch(&self, batch: &BatchBuilder, shared_batch: &mut EncodedBatch) {
         let (size_bytes, mut copy) = (batch.get_size(), None);
         let mut upcoming = self.mailboxes.iter().skip(PREFETCH_DISTANCE);
-        for group in self.mailboxes.chunk_by(|a, b| a.0 == b.0) {
-            let outbox = group[0].1.destination.as_ref().map(|(outbox, _)| outbox);
+        let mut mailboxes = self.mailboxes.iter().peekable();
+        while let Some(&(&(outbox_id, _), first)) = mailboxes.peek() {
+            let outbox = first.destination.as_ref().map(|(outbox, _)| outbox);
             let mut writer = outbox.and_then(|outbox| outbox.lock_for_publisher());
             let mut watch_ids = SmallVec::<[u64; 4]>::new();
-            for (_, mailbox) in group {
+            while let Some((_, mailbox)) = mailboxes.next_if(|(key, _)| key.0 == outbox_id) {
                 upcoming.next().into_iter().for_each(|(_, next)| prefetch_value(&**next));
                 let is_direct = writer
                     .as_ref()

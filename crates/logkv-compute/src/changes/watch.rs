@@ -18,6 +18,7 @@ use super::replay::{BatchStream, replay_locally};
 use super::topics::Topic;
 use super::upstream::acquire_relay;
 use crate::access::WatchPermit;
+use crate::memory::wait_for_memory;
 use crate::read::get_point_kind;
 use crate::routing::Location;
 use crate::{MemoryAccount, MemoryPurpose, Session};
@@ -108,12 +109,15 @@ impl WatchCursor {
                     .await
                     {
                         Ok(batch) => {
-                            if batch.transactions.len() > UNCOUNTED_BYTES {
-                                Box::pin(
-                                    self.memory
-                                        .wait_for_capacity(&self.session.get_state().environment),
-                                )
-                                .await;
+                            let (memory, size_bytes) = (&self.memory, batch.transactions.len());
+                            let has_memory = || match size_bytes {
+                                0 => true,
+                                1..=UNCOUNTED_BYTES => memory.has_capacity_for_small_items(),
+                                _ => memory.has_capacity(),
+                            };
+                            if !has_memory() {
+                                let environment = &self.session.get_state().environment;
+                                Box::pin(wait_for_memory(environment, has_memory)).await;
                             }
                             Some(batch.skip_transactions(self.position))
                         }
@@ -185,7 +189,9 @@ impl WatchCursor {
         let txids = (self.position, start_txid);
         self.catch_up = (self.position < start_txid).then(|| match subscription.source {
             // The catch-up is usually one small page, so that page has the normal priority.
-            Source::Local(..) => replay_locally(&state, &self.topic, txids, ThreadPool::Request),
+            Source::Local(..) => {
+                replay_locally(&self.session, &self.topic, txids, ThreadPool::Request)
+            }
             Source::Remote(_) => replay_remotely(&self.session, &self.topic, txids),
         });
         self.subscription = Some(subscription);

@@ -15,6 +15,8 @@ use logkv_runtime::{Backoff, Environment};
 use parking_lot::Mutex;
 
 const LOCK_COUNT: usize = 64;
+/// With small items, a tenant gets three quarters of what the others leave.
+const SMALL_ITEM_MULTIPLE: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// What a pool's memory holds.
@@ -30,10 +32,13 @@ pub enum MemoryPurpose {
     Changes,
     /// What a replica may send ahead for a replay that this node forwards.
     Forwarding,
+    /// The text of queued batches, which watches share. Nothing waits for it: without it, each encodes its own.
+    Encodings,
 }
 
 /// In the order of [`MemoryPurpose`].
-const POOL_NAMES: [&str; 5] = ["requests", "reads", "responses", "changes", "forwarding"];
+const POOL_NAMES: [&str; 6] =
+    ["requests", "reads", "responses", "changes", "forwarding", "encodings"];
 
 struct MemoryPool {
     name: &'static str,
@@ -87,11 +92,23 @@ impl MemoryAccount {
         &self.pool.usages[self.tenant_hash.0 as usize % LOCK_COUNT]
     }
 
-    pub(crate) fn has_capacity(&self) -> bool {
+    /// Returns whether the tenant holds less than `multiple` times what is free.
+    fn is_below_multiple(&self, multiple: usize) -> bool {
         let used_bytes = self.pool.used_bytes.load(Relaxed);
         let free_bytes = self.pool.limit_bytes.load(Relaxed).saturating_sub(used_bytes);
-        used_bytes < free_bytes
-            || self.get_usages().lock().get(&self.tenant_hash).copied().unwrap_or(0) < free_bytes
+        let limit_bytes = free_bytes.saturating_mul(multiple);
+        used_bytes < limit_bytes
+            || self.get_usages().lock().get(&self.tenant_hash).copied().unwrap_or(0) < limit_bytes
+    }
+
+    /// Returns whether the tenant holds less than its share.
+    pub fn has_capacity(&self) -> bool {
+        self.is_below_multiple(1)
+    }
+
+    /// Like [`Self::has_capacity`], with a larger share, so that small items pass those that wait.
+    pub(crate) fn has_capacity_for_small_items(&self) -> bool {
+        self.is_below_multiple(SMALL_ITEM_MULTIPLE)
     }
 
     /// Fails with `throttled` if the tenant holds its share.

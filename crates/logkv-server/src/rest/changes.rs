@@ -11,7 +11,7 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
 use http::HeaderName;
 use http::header::CONTENT_TYPE;
-use logkv_compute::{EncodedBatch, MemoryAccount, MemoryPurpose};
+use logkv_compute::{EncodedBatch, MemoryAccount, MemoryPurpose, Session};
 use logkv_protocol::json::AppendJson;
 use logkv_protocol::{Error, Result, Txid, json, v1};
 use logkv_runtime::Environment;
@@ -38,8 +38,8 @@ pub(super) async fn replay_history(
         through: query.take_point("through")?,
     };
     query.reject_unknown()?;
-    let account = session.get_memory_account(MemoryPurpose::Changes, &request.tenant);
-    let chunks = encode_batches::<HistoryEncoder>(account, session.history(request).await?);
+    let accounts = get_accounts(&session, &request.tenant);
+    let chunks = encode_batches::<HistoryEncoder>(accounts, session.history(request).await?);
     Ok(create_stream_response("application/x-ndjson", chunks))
 }
 
@@ -49,11 +49,18 @@ pub(super) async fn watch_changes(mut call: Call) -> Result<Response> {
     if let Some(text) = call.headers.get_text(&LAST_EVENT_ID)?.filter(|text| !text.is_empty()) {
         after = Some(Txid(parse_integer("Last-Event-ID", text)?).into());
     }
-    let account = call.session.get_memory_account(MemoryPurpose::Changes, &call.tenant);
+    let accounts = get_accounts(&call.session, &call.tenant);
     let batches =
         call.session.watch(v1::WatchRequest { tenant: call.tenant, selector, after }).await?;
-    let chunks = encode_batches::<EventEncoder>(account, add_heartbeats(call.environment, batches));
+    let chunks =
+        encode_batches::<EventEncoder>(accounts, add_heartbeats(call.environment, batches));
     Ok(create_stream_response("text/event-stream", chunks))
+}
+
+/// Returns the accounts for [`EncodedBatch::encode_text`].
+fn get_accounts(session: &Session, tenant: &str) -> [MemoryAccount; 2] {
+    [MemoryPurpose::Changes, MemoryPurpose::Encodings]
+        .map(|purpose| session.get_memory_account(purpose, tenant))
 }
 
 fn create_stream_response(
@@ -83,19 +90,19 @@ trait Encoder {
 /// Encodes each batch as its transactions, which watches share, and a trailer. A stream that is not
 /// complete ends with an error.
 fn encode_batches<E: Encoder>(
-    account: MemoryAccount,
+    accounts: [MemoryAccount; 2],
     batches: Batches,
 ) -> impl Stream<Item = Bytes> {
-    let chunks = stream::unfold(Some((batches, account, None)), |state| async move {
-        let (mut batches, account, resume_txid) = state?;
+    let chunks = stream::unfold(Some((batches, accounts, None)), |state| async move {
+        let (mut batches, accounts, resume_txid) = state?;
         let mut trailer = Vec::new();
         let create_end_error = || Err(Error::unavailable("the node ended the stream; resume it"));
         let (text, next_state) = match batches.next().await.unwrap_or_else(create_end_error) {
             Ok(batch) => {
                 let resume_txid = Some(batch.get_txid_fields().resume_txid);
-                let text = batch.encode_text(&account, E::encode_transactions);
+                let text = batch.encode_text(&accounts[0], &accounts[1], E::encode_transactions);
                 let is_complete = E::append_trailer(&mut trailer, &batch);
-                (text, (!is_complete).then_some((batches, account, resume_txid)))
+                (text, (!is_complete).then_some((batches, accounts, resume_txid)))
             }
             Err(mut error) => {
                 error.resume_txid = error.resume_txid.or(resume_txid);
