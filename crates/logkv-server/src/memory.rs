@@ -1,24 +1,26 @@
 //! Counts what a request holds against its tenant's memory, from its head to its last written byte.
 
-use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::time::Duration;
 
 use axum::body::Body;
-use bytes::Bytes;
 use http::{Request, Response};
-use hyper::body::{Frame, SizeHint};
 use logkv_compute::{MemoryAccount, MemoryPurpose, Reservation, Session};
 use logkv_protocol::Result;
 use logkv_protocol::fields::GRPC_HEADER_BYTES;
 use logkv_protocol::limits::MAX_MESSAGE_BYTES;
 
+use crate::connections::ResponseOwner;
+
+/// How long a client whose token is no longer valid may leave its last responses and errors unread.
+const ENDED_ACCESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// Covers a request's task and stream, and then a response of up to this size.
-const BASE_REQUEST_BYTES: usize = 4 << 10;
+pub(crate) const BASE_REQUEST_BYTES: usize = 4 << 10;
 
 /// The memory of one request and its response.
 #[derive(Clone)]
 pub(crate) struct CallMemory {
+    session: Session,
     request: Arc<Reservation>,
     response: Arc<Reservation>,
 }
@@ -35,7 +37,7 @@ impl CallMemory {
             account.reserve_bytes(BASE_REQUEST_BYTES + headers.chain(target).sum::<usize>());
         let response =
             session.get_memory_account(MemoryPurpose::Responses, tenant).reserve_bytes(0);
-        Ok(Self { request: request.into(), response: response.into() })
+        Ok(Self { session: session.clone(), request: request.into(), response: response.into() })
     }
 
     /// Counts `size_bytes` more of the request's body.
@@ -59,39 +61,45 @@ impl CallMemory {
     }
 
     /// Keeps the memory counted until the connection has written or dropped `response`.
-    pub fn attach_to(self, response: Response<Body>) -> Response<Body> {
-        let reservation = if self.response.get_size() > 0 { self.response } else { self.request };
-        response.map(|body| Body::new(ReservedBody { body, reservation }))
+    pub fn attach_to(self, mut response: Response<Body>) -> Response<Body> {
+        let Self { session, request, response: body } = self;
+        let reservation = if body.get_size() > 0 { body } else { request };
+        let accounts = response.extensions_mut().remove();
+        let owner: Arc<dyn ResponseOwner> = Arc::new(CallOwner { session, reservation, accounts });
+        response.extensions_mut().insert(owner);
+        response
     }
 }
 
-struct ReservedBody {
-    body: Body,
+/// An extension of the response to a watch or a replay, which its client can resume.
+#[derive(Clone)]
+pub(crate) struct StreamAccounts([MemoryAccount; 2]);
+
+impl StreamAccounts {
+    pub fn new(session: &Session, tenant: &str) -> Self {
+        let purposes = [MemoryPurpose::Changes, MemoryPurpose::Forwarding];
+        Self(purposes.map(|purpose| session.get_memory_account(purpose, tenant)))
+    }
+}
+
+struct CallOwner {
+    session: Session,
     reservation: Arc<Reservation>,
+    accounts: Option<StreamAccounts>,
 }
 
-impl hyper::body::Body for ReservedBody {
-    type Data = Bytes;
-    type Error = axum::Error;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
-        let frame = Pin::new(&mut self.body).poll_frame(context);
-        frame.map_ok(|frame| frame.map_data(|data| self.reservation.clone().attach_to(data)))
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream()
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        self.body.size_hint()
+impl ResponseOwner for CallOwner {
+    fn should_abort(&self, duration: Duration) -> bool {
+        // The client may wait for another of its streams, which waits for this one's memory.
+        let mut accounts = self.accounts.iter().flat_map(|accounts| &accounts.0);
+        let is_blocking = accounts.any(|account| !account.has_capacity());
+        let is_overdue =
+            duration >= ENDED_ACCESS_TIMEOUT || !self.reservation.get_account().has_capacity();
+        is_blocking || is_overdue && self.session.has_access_ended()
     }
 }
 
-/// Counts the latest message of a gRPC request by its declared length, which the decoder allocates at once.
+/// Counts the message of a unary gRPC request by its declared length, which the decoder allocates at once.
 pub(crate) struct MessageMeter {
     memory: CallMemory,
     head_size_bytes: usize,

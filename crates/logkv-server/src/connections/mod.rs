@@ -3,18 +3,21 @@
 //! A connection is released when its first request is late, when it stops answering pings, or on
 //! shutdown. [`table`] decides which connections stay open at the limit.
 
+mod anonymous;
+mod stalls;
 mod table;
 
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::response::Response;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use hyper::body::Incoming;
+use hyper::body::{Body as _, Incoming};
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
 use logkv_compute::{Node, PEER_PREFACE};
@@ -24,6 +27,9 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use self::anonymous::{AnonymousAccount, Route};
+pub(crate) use self::stalls::ResponseOwner;
+use self::stalls::{MonitoredBody, StreamExecutor, abort_when_stalled};
 pub(crate) use self::table::ConnectionSlot;
 use self::table::{ConnectionHandle, ConnectionTable};
 use crate::ServerConfig;
@@ -42,10 +48,12 @@ pub(crate) type Request = http::Request<RequestBody>;
 struct Server<H> {
     environment: Environment,
     config: ServerConfig,
-    builder: Builder<Environment>,
+    builder: Builder<StreamExecutor>,
     /// Takes the connections of other nodes.
     node: Option<Node>,
     handle_request: H,
+    /// See [`AnonymousAccount`].
+    anonymous_bytes: Arc<AtomicUsize>,
     /// Cancelled when connections must take no new request.
     closing: CancellationToken,
 }
@@ -68,6 +76,7 @@ pub(crate) async fn serve_connections<H, F>(
         builder: create_builder(environment, config),
         node,
         handle_request,
+        anonymous_bytes: Arc::default(),
         closing: CancellationToken::new(),
     });
     let (connections, abort) = (TaskTracker::new(), CancellationToken::new());
@@ -84,8 +93,8 @@ pub(crate) async fn serve_connections<H, F>(
     }
 }
 
-fn create_builder(environment: &Environment, config: &ServerConfig) -> Builder<Environment> {
-    let mut builder = Builder::new(environment.clone());
+fn create_builder(environment: &Environment, config: &ServerConfig) -> Builder<StreamExecutor> {
+    let mut builder = Builder::new(StreamExecutor(environment.clone()));
     builder
         .http1()
         .timer(HyperTimer::new(environment.clone()))
@@ -167,8 +176,40 @@ where
                     self.closing.run_until_cancelled(serve_peer).await.unwrap_or(Ok(())),
                 );
             }
-            (Some(Ok(Ok(_))), _) => self.serve_http(connection, slot, deadline).boxed().await,
+            (Some(Ok(Ok(_))), _) => {
+                abort_when_stalled(self.serve_http(connection, slot, deadline)).boxed().await
+            }
             _ => {}
+        }
+    }
+
+    /// Counts the response against the [`ResponseOwner`] among its extensions, or else against `account`.
+    fn serve_request(
+        &self,
+        request: Request,
+        account: Arc<AnonymousAccount>,
+    ) -> impl Future<Output = Response> + Send + use<H, F> {
+        let (environment, route) =
+            (self.environment.clone(), Route::from_path(request.uri().path()));
+        let permit = route.is_admitted_early().then(|| account.acquire_permit(route, 0));
+        // Boxed, so that the task of a refused request is small.
+        let response =
+            (!matches!(permit, Some(None))).then(|| Box::pin((self.handle_request)(request)));
+        async move {
+            let Some(response) = response else { return route.create_refusal() };
+            let mut response = response.await;
+            let owner = response.extensions_mut().remove::<Arc<dyn ResponseOwner>>();
+            if response.is_end_stream() {
+                return response;
+            }
+            let acquire_permit =
+                || account.acquire_permit(route, response.size_hint().lower() as usize);
+            match owner.or(permit.flatten()).or_else(acquire_permit) {
+                Some(owner) => {
+                    response.map(|body| Body::new(MonitoredBody::new(&environment, body, owner)))
+                }
+                None => route.remove_body(response),
+            }
         }
     }
 
@@ -181,6 +222,7 @@ where
     ) {
         let Self { environment, config, .. } = self;
         let (has_request, closing) = (AtomicBool::new(false), self.closing.child_token());
+        let account = AnonymousAccount::new(self.anonymous_bytes.clone());
         let service = hyper::service::service_fn(|request: http::Request<Incoming>| {
             has_request.store(true, Relaxed);
             let mut request =
@@ -188,7 +230,7 @@ where
             if !slot.has_owner() {
                 request.extensions_mut().insert(slot.clone());
             }
-            (self.handle_request)(request).map(Ok::<_, Infallible>)
+            self.serve_request(request, account.clone()).map(Ok::<_, Infallible>)
         });
         let stream = TokioIo::new(connection);
         let mut served = pin!(self.builder.serve_connection(stream, service));

@@ -1,6 +1,7 @@
 //! The gRPC interface: dispatches each call to its service.
 
 mod health;
+mod request_messages;
 mod services;
 mod streams;
 
@@ -154,11 +155,7 @@ impl Services {
         reject_unsupported_headers(request.headers(), Resource::GrpcMethod)?;
         let memory = CallMemory::reserve(&session, "", &request)?;
         let request = request.map(|body| match operation {
-            // Such a stream carries many tenants, and a refusal would end it for all.
-            "pipeline" | "multiplex_watches" if session.get_token_tenant().is_none() => {
-                body.into_stream()
-            }
-            "pipeline" | "multiplex_watches" => meter_messages(body.into_stream(), &memory),
+            "pipeline" | "multiplex_watches" => body.into_stream(),
             _ => meter_messages(body.map_err(Status::from), &memory),
         });
         let service = SessionService(session, memory.clone());

@@ -17,12 +17,13 @@ use logkv_protocol::{BoundedCodec, Error, Result, v1};
 use logkv_runtime::{Environment, ThreadPool};
 use prost::Message;
 use tonic::body::Body;
-use tonic::codec::Decoder;
 use tonic::metadata::GRPC_CONTENT_TYPE;
 use tonic::{Status, Streaming};
 
 use super::convert_status;
+use super::request_messages::receive_messages;
 use super::services::SessionService;
+use crate::memory::StreamAccounts;
 
 pub(super) const OPERATIONS: [&str; 4] = ["pipeline", "multiplex_watches", "watch", "history"];
 
@@ -42,41 +43,45 @@ pub(super) async fn serve_stream(
             Some(_) => messages.map_ok(move |message| account.track_bytes(message)).boxed(),
             None => messages,
         };
-    Ok(create_response(match operation {
+    // A stream of the admin or of a node carries many tenants, and a refusal would end it for all.
+    let request_account = session
+        .get_token_tenant()
+        .map(|tenant| session.get_memory_account(MemoryPurpose::Requests, tenant));
+    let (messages, tenant) = match operation {
         "pipeline" => {
-            let responses = session.run_pipeline(receive_messages(FrameDecoder, body));
-            track_messages(responses, memory.get_response_account().clone())
+            let responses =
+                session.run_pipeline(receive_messages(|| FrameDecoder, body, request_account));
+            return Ok(create_response(track_messages(
+                responses,
+                memory.get_response_account().clone(),
+            )));
         }
         "multiplex_watches" => {
-            track_messages(session.multiplex_watches(decode_requests(body)), get_account(""))
+            let commands = receive_messages(BoundedCodec::<(), _>::default, body, request_account);
+            let updates = session.multiplex_watches(commands);
+            (track_messages(updates, get_account("")), String::new())
         }
         "watch" => {
             let request: v1::WatchRequest = decode_request(body).await?;
-            frame_batches(get_account(&request.tenant), session.watch(request).await?)
+            let tenant = request.tenant.clone();
+            (frame_batches(get_account(&tenant), session.watch(request).await?), tenant)
         }
         _ => {
             let request: v1::HistoryRequest = decode_request(body).await?;
-            let messages =
-                frame_batches(get_account(&request.tenant), session.history(request).await?);
-            poll_in_background(environment, messages)
+            let tenant = request.tenant.clone();
+            let messages = frame_batches(get_account(&tenant), session.history(request).await?);
+            (poll_in_background(environment, messages), tenant)
         }
-    }))
-}
-
-fn decode_requests<T: Message + Default + 'static>(body: Body) -> BoxStream<'static, Result<T>> {
-    receive_messages(BoundedCodec::<(), T>::default(), body)
-}
-
-fn receive_messages<T: 'static>(
-    decoder: impl Decoder<Item = T, Error = Status> + Send + 'static,
-    body: Body,
-) -> BoxStream<'static, Result<T>> {
-    let requests = Streaming::new_request(decoder, body, None, Some(MAX_MESSAGE_BYTES));
-    requests.map_err(convert_status).boxed()
+    };
+    let mut response = create_response(messages);
+    response.extensions_mut().insert(StreamAccounts::new(session, &tenant));
+    Ok(response)
 }
 
 async fn decode_request<T: Message + Default + 'static>(body: Body) -> Result<T> {
-    let mut requests = decode_requests(body);
+    let decoder = BoundedCodec::<(), T>::default();
+    let mut requests = Streaming::new_request(decoder, body, None, Some(MAX_MESSAGE_BYTES))
+        .map_err(convert_status);
     let request = requests.try_next().await?;
     // A body that is dropped before its end would reset the call.
     while requests.try_next().await?.is_some() {}

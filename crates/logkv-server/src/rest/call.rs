@@ -56,21 +56,25 @@ where
         let is_read = request.method() == Method::GET || *name == "batch_get";
         let may_be_repeat =
             !request.method().is_safe() && !is_read && context.addresses.is_from_proxy(&request);
-        let result = match parse_call(context, request) {
+        let (result, memory) = match parse_call(context, request) {
             Ok(call) => {
                 let memory = call.payload.1.clone();
-                handle_call(call).await.and_then(|response| {
+                let result = handle_call(call).await.and_then(|response| {
                     if is_read {
                         memory.admit_response(response.size_hint().lower() as usize)?;
                     }
-                    Ok(memory.attach_to(response))
-                })
+                    Ok(response)
+                });
+                (result, Some(memory))
             }
-            Err(error) => Err(error),
+            Err(error) => (Err(error), None),
         };
         let result = if may_be_repeat { result.map_err(convert_proxied_error) } else { result };
         count_call("http", name, &result);
         let mut response = result.unwrap_or_else(|error| create_error_response(&error));
+        if let Some(memory) = memory {
+            response = memory.attach_to(response);
+        }
         let headers = response.headers_mut();
         headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
         headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));

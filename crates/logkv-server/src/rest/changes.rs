@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::io::Write;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
@@ -20,6 +21,7 @@ use super::call::Call;
 use super::query::parse_integer;
 use super::response::{append_json_line, estimate_json_size};
 use crate::headers::LAST_EVENT_ID;
+use crate::memory::StreamAccounts;
 
 /// Turns off the response buffer of nginx and of proxies that follow it.
 const PROXY_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
@@ -39,8 +41,9 @@ pub(super) async fn replay_history(
     };
     query.reject_unknown()?;
     let accounts = get_accounts(&session, &request.tenant);
+    let stream_accounts = StreamAccounts::new(&session, &request.tenant);
     let chunks = encode_batches::<HistoryEncoder>(accounts, session.history(request).await?);
-    Ok(create_stream_response("application/x-ndjson", chunks))
+    Ok(create_stream_response("application/x-ndjson", stream_accounts, chunks))
 }
 
 pub(super) async fn watch_changes(mut call: Call) -> Result<Response> {
@@ -50,11 +53,12 @@ pub(super) async fn watch_changes(mut call: Call) -> Result<Response> {
         after = Some(Txid(parse_integer("Last-Event-ID", text)?).into());
     }
     let accounts = get_accounts(&call.session, &call.tenant);
+    let stream_accounts = StreamAccounts::new(&call.session, &call.tenant);
     let batches =
         call.session.watch(v1::WatchRequest { tenant: call.tenant, selector, after }).await?;
     let chunks =
         encode_batches::<EventEncoder>(accounts, add_heartbeats(call.environment, batches));
-    Ok(create_stream_response("text/event-stream", chunks))
+    Ok(create_stream_response("text/event-stream", stream_accounts, chunks))
 }
 
 /// Returns the accounts for [`EncodedBatch::encode_text`].
@@ -65,10 +69,12 @@ fn get_accounts(session: &Session, tenant: &str) -> [MemoryAccount; 2] {
 
 fn create_stream_response(
     content_type: &'static str,
+    accounts: StreamAccounts,
     chunks: impl Stream<Item = Bytes> + Send + 'static,
 ) -> Response {
     let body = Body::from_stream(chunks.map(Ok::<_, Infallible>));
-    ([(CONTENT_TYPE, content_type), (PROXY_BUFFERING, "no")], body).into_response()
+    ([(CONTENT_TYPE, content_type), (PROXY_BUFFERING, "no")], Extension(accounts), body)
+        .into_response()
 }
 
 /// The text form of a stream of changes.
