@@ -92,7 +92,10 @@ async fn handle_request(
 ) -> axum::response::Response {
     let (grpc, routes) = &*services;
     let content_type = request.headers().get(CONTENT_TYPE);
+    // The content type of a request to the HTTP interface is that of its value, and may be any.
     let is_grpc = request.version() == http::Version::HTTP_2
+        && request.method() == http::Method::POST
+        && !request.uri().path().starts_with("/v1/")
         && content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"));
     let mut response = if is_grpc {
         grpc.handle_call(request).await
