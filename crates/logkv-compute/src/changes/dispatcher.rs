@@ -257,6 +257,43 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn commit_that_nested_prefixes_would_multiply_is_left_to_replays() {
+        let (dispatcher, key) = (create_dispatcher(), "a".repeat(100));
+        let subscribe =
+            |length| subscribe_mailbox(&dispatcher, KeySelector::Prefix(key[..length].into()));
+        let mailboxes = Vec::from_iter((0..=key.len()).map(subscribe));
+        dispatcher
+            .append_slice(create_record(ACME, 1, &[Mutation::put(&key, vec![0; 1 << 20])]).into());
+        dispatcher.commit_through(Txid(1));
+        dispatcher.publish_progress(0, 1);
+        assert_eq!(read_changes(&mailboxes[0]), format!("1:{key} 1"));
+        for mailbox in &mailboxes[1..] {
+            let (context, mut position) = (Context::from_waker(Waker::noop()), Txid::ZERO);
+            let batch = mailbox.poll_batch(&context, &mut position, true);
+            assert!(matches!(batch, Poll::Ready(Err(SubscriptionEnd::Detached))));
+            assert_eq!(position, Txid::ZERO);
+        }
+    }
+
+    /// With a search for each removal, it takes many minutes instead of a second.
+    #[tokio::test]
+    async fn removing_many_watches_of_one_topic_is_not_quadratic() {
+        let (dispatcher, budget) = (create_dispatcher(), Arc::new(BufferBudget::new(1 << 20)));
+        let selector = KeySelector::Key("a".into());
+        let topic = Topic { tenant_hash: ACME.hash, tenant: ACME.name.into(), selector };
+        let mailboxes = Vec::from_iter((0..300_000).map(|_| Mailbox::new(budget.clone(), None)));
+        for mailbox in &mailboxes {
+            dispatcher.add_subscriber(&topic, mailbox.clone());
+        }
+        let start = std::time::Instant::now();
+        for mailbox in &mailboxes {
+            dispatcher.remove_subscriber(&topic, mailbox);
+            assert!(start.elapsed().as_secs() < 60, "the test hangs");
+        }
+        assert!(dispatcher.state.lock().tenants.is_empty());
+    }
+
+    #[tokio::test]
     async fn batch_replaces_one_progress_mark() {
         let dispatcher = create_dispatcher();
         let mailbox = subscribe_mailbox(&dispatcher, KeySelector::Prefix(String::new()));

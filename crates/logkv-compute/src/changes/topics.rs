@@ -17,6 +17,13 @@ use super::encoding::{BatchBuilder, EncodedBatch};
 use super::mailbox::{Mailbox, SubscriptionEnd};
 use super::subscribers::Subscribers;
 
+/// The bytes that one commit may hash and copy for the narrow topics of one tenant, besides a multiple
+/// of the size of that tenant's transactions. The commits of all tenants wait for that work.
+const BASE_DISPATCH_BYTES: usize = 16 << 20;
+const DISPATCH_MULTIPLE: usize = 8;
+/// What a lookup or a match costs besides its bytes.
+const MATCH_BYTES: usize = 32;
+
 /// The transactions that a watch or a replay follows.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Topic {
@@ -113,6 +120,37 @@ pub(super) struct TenantTopics {
     narrow: Option<Box<NarrowTopics>>,
 }
 
+/// A selector's text, its topics, and a transaction with a change that it matches.
+type Match<'a, 't> = (&'a [u8], &'a TextTopics, TransactionView<'t>);
+
+impl NarrowTopics {
+    /// Returns a match for each change of `transactions` and each text that starts its key, unless
+    /// finding and publishing them exceeds the limit.
+    fn find_matches<'t>(
+        &self,
+        transactions: impl Iterator<Item = TransactionView<'t>> + Clone,
+    ) -> Option<Vec<Match<'_, 't>>> {
+        let size_bytes: usize = transactions.clone().map(|each| each.as_bytes().len()).sum();
+        let (mut matches, mut remaining_bytes) =
+            (Vec::new(), BASE_DISPATCH_BYTES + DISPATCH_MULTIPLE * size_bytes);
+        for transaction in transactions {
+            for change in transaction.iterate_changes() {
+                for text in
+                    self.text_lengths.iter().map_while(|(length, _)| change.key.get(..*length))
+                {
+                    let mut cost_bytes = MATCH_BYTES + text.len();
+                    if let Some((text, topics)) = self.by_text.get_key_value(text) {
+                        cost_bytes += change.key.len() + change.value.map_or(0, <[u8]>::len);
+                        matches.push((&**text, topics, transaction));
+                    }
+                    remaining_bytes = remaining_bytes.checked_sub(cost_bytes)?;
+                }
+            }
+        }
+        Some(matches)
+    }
+}
+
 impl TenantTopics {
     pub fn new(name: &str) -> Self {
         let name = ArrayString::from(name).expect("a tenant's name has been validated");
@@ -188,15 +226,12 @@ impl TenantTopics {
         }
         self.whole.publish_transactions(transactions.clone(), |_| true, commit);
         let Some(narrow) = &self.narrow else { return };
-        let mut matches = Vec::new();
-        for transaction in transactions {
-            for change in transaction.iterate_changes() {
-                let lengths = narrow.text_lengths.iter();
-                let texts = lengths.map_while(|(length, _)| change.key.get(..*length));
-                let entries = texts.filter_map(|text| narrow.by_text.get_key_value(text));
-                matches.extend(entries.map(|(text, topics)| (&**text, topics, transaction)));
-            }
-        }
+        let Some(mut matches) = narrow.find_matches(transactions) else {
+            // Each watch replays the commit instead, in the background and within its tenant's shares.
+            let topics = narrow.by_text.values().flat_map(|topics| [&topics.prefix, &topics.key]);
+            return topics
+                .for_each(|topic| topic.subscribers.end_subscriptions(&SubscriptionEnd::Detached));
+        };
         // The sort is stable, and sorting by text instead of by address keeps it deterministic.
         matches.sort_by_key(|(text, ..)| *text);
         matches.dedup_by_key(|(text, _, transaction)| (*text, transaction.get_txid()));
