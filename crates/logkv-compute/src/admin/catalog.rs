@@ -10,11 +10,12 @@ use logkv_log::feed::SettingsRequest;
 use logkv_log::state::SettingsChange;
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::validate_key_part;
-use logkv_protocol::{Error, ErrorCode, Result, Tenant};
+use logkv_protocol::{Error, ErrorCode, Result, Tenant, Txid};
 use logkv_storage::envelope::FormatVersion;
 use prost::Message;
 
 use crate::access::tokens::{ALL_TENANTS, Claims, MAX_TOKEN_TTL, Principal, RELEASE_0_1_TOKENS_ID};
+use crate::read::create_cursor_after;
 use crate::session::{CATALOG_TENANT, Session};
 
 const DEFAULT_TOKEN_TTL: Duration = Duration::from_secs(90 * 24 * 3600);
@@ -136,10 +137,36 @@ impl Session {
         };
         // A cursor is refused unless it has this prefix, or the prefix is empty.
         let (tenant, limit, cursor) = (CATALOG_TENANT.into(), request.limit, request.cursor);
-        let scan = v1::ScanRequest { tenant, prefix, limit, cursor, ..Default::default() };
-        let page = self.open_catalog().scan(scan).boxed().await?;
+        let mut scan = v1::ScanRequest { tenant, prefix, limit, cursor, ..Default::default() };
+        loop {
+            let page = self.open_catalog().scan(scan.clone()).boxed().await?;
+            let tokens = self.select_tokens(page.items, request.token_id.as_deref()).await?;
+            // The page's own cursor may hold the ID of a token that the caller must not see.
+            let next_cursor = match tokens.last() {
+                _ if page.next_cursor.is_empty() => None,
+                Some(last) => {
+                    let key = format!("{}/{}", last.tenant, last.token_id);
+                    Some(create_cursor_after(scan, Txid(page.read_txid), &key)?)
+                }
+                None => {
+                    scan.cursor = page.next_cursor;
+                    continue;
+                }
+            };
+            return Ok(v1::ListTokensResponse { tokens, next_cursor });
+        }
+    }
+
+    /// Returns the descriptions among `items` that the caller may see, and that have `token_id` if it is given.
+    async fn select_tokens(
+        &self,
+        items: Vec<v1::Entry>,
+        token_id: Option<&str>,
+    ) -> Result<Vec<v1::TokenSummary>> {
         let (settings, mut tokens) = (self.read_latest_settings().await?, Vec::new());
-        for item in page.items {
+        // The node may only now have seen the deletion of the caller's tenant.
+        self.check_token()?;
+        for item in items {
             let CatalogEntry { mut summary, generation } = CatalogEntry::decode(item.value)
                 .map_err(|error| {
                     Error::new(ErrorCode::DataCorrupt, format!("token {}: {error}", item.key))
@@ -151,12 +178,11 @@ impl Session {
             }
             summary.is_revoked = generation < state.token_generation
                 || settings.revoked_tokens.contains_key(&summary.token_id);
-            if request.token_id.as_ref().is_none_or(|id| *id == summary.token_id) {
+            if token_id.is_none_or(|id| id == summary.token_id) {
                 tokens.push(summary);
             }
         }
-        let next_cursor = Some(page.next_cursor).filter(|cursor| !cursor.is_empty());
-        Ok(v1::ListTokensResponse { tokens, next_cursor })
+        Ok(tokens)
     }
 
     /// Revokes a token, which is named by itself or by its ID, on every node.

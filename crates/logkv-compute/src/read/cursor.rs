@@ -191,6 +191,16 @@ pub(super) fn create_scan_cursor(
     })
 }
 
+/// Returns a cursor that continues the forward scan of `request` at `txid` after `key`, and holds no later key.
+pub(crate) fn create_cursor_after(
+    mut request: ScanRequest,
+    txid: Txid,
+    key: &str,
+) -> Result<String> {
+    let previous = continue_scan(&mut request)?.unwrap_or_default();
+    Ok(create_scan_cursor(&request, &previous, txid, [key.as_bytes(), &[0]].concat()))
+}
+
 /// Like [`create_scan_cursor`].
 pub(super) fn create_diff_cursor(
     request: &DiffRequest,

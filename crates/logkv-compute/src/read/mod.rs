@@ -22,6 +22,7 @@ use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash, Txid};
 use prost::Message;
 
 use self::cursor::Continuation;
+pub(crate) use self::cursor::create_cursor_after;
 pub use self::cursor::expand_scan_cursor;
 use self::forwarding::ForwardedContext;
 use self::get_query::GetQuery;
