@@ -12,8 +12,8 @@ use crate::{ErrorCode, RequestId, Timestamp, Txid, v1};
 
 /// Identifies a [`v1::Error`] among the details of a gRPC status.
 const TYPE_URL: &str = "type.googleapis.com/logkv.v1.Error";
-/// gRPC libraries accept 8 KiB of metadata, and a status holds a key, and its message three times.
-const MAX_STATUS_MESSAGE_BYTES: usize = 768;
+/// nginx accepts 4 KiB of response headers, and a status holds a key, and its message three times.
+const MAX_STATUS_MESSAGE_BYTES: usize = 320;
 
 /// The result of a public operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -101,7 +101,9 @@ impl Error {
 
     /// The version of `key` is `txid`, which is 0 if it is absent, and not as `expectation` says.
     pub fn condition_failed(key: &str, txid: u64, expectation: impl fmt::Display) -> Self {
-        let message = format!("key {key:?} is {}; expected {expectation}", describe_version(txid));
+        let mut message =
+            format!("key {key:?} is {}; expected {expectation}", describe_version(txid));
+        shorten_message(&mut message);
         let mut error = Self::new(ErrorCode::ConditionFailed, message);
         (error.key, error.txid) = (Some(key.into()), Some(txid));
         error
@@ -218,3 +220,23 @@ impl fmt::Display for Error {
 }
 
 impl std::error::Error for Error {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::limits::MAX_KEY_BYTES;
+
+    #[test]
+    fn failed_condition_on_the_longest_key_fits_the_headers_that_nginx_accepts() {
+        for character in ["\u{44f}", "\u{1}", "%"] {
+            let key = character.repeat(MAX_KEY_BYTES / character.len());
+            let error = Error::condition_failed(&key, 1, "absent");
+            assert!(error.encoded_len() < 2 * MAX_KEY_BYTES);
+            let (status, mut headers) = (Status::from(error), Default::default());
+            status.add_header(&mut headers).unwrap();
+            let size_bytes: usize = headers.values().map(|value| value.len()).sum();
+            assert!(size_bytes < 3500, "{character:?} takes {size_bytes} bytes");
+            assert_eq!(Error::from_status(&status).unwrap().key, Some(key));
+        }
+    }
+}

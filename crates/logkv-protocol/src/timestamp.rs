@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result, contain_panic, parse_duration};
 
+/// Cursors and errors repeat the text of a time.
+const MAX_TEXT_BYTES: usize = 128;
+
 /// Microseconds since the Unix epoch. Arithmetic saturates.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -23,6 +26,12 @@ impl Timestamp {
                 "time {excerpt:?} is neither RFC 3339 (2027-01-31T12:00:00Z) nor relative (-24h): {cause:.400}"
             ))
         };
+        if text.len() > MAX_TEXT_BYTES {
+            return Err(create_error(&format_args!(
+                "it has {} bytes; the limit is {MAX_TEXT_BYTES}",
+                text.len()
+            )));
+        }
         contain_panic("time", || {
             if let Some(age) = text.trim().strip_prefix('-') {
                 return Ok(now - parse_duration(age).map_err(|error| create_error(&error.message))?);
@@ -85,6 +94,12 @@ mod tests {
             assert_eq!(Timestamp::parse(text, NOW).unwrap(), expected, "{text}");
         }
         assert_eq!(expected.to_string(), "2023-11-14T21:13:20.000000Z");
+    }
+
+    #[test]
+    fn time_that_white_space_makes_long_is_refused() {
+        assert!(Timestamp::parse(" -1h ", NOW).is_ok());
+        assert!(Timestamp::parse(&format!("{:1000}", "-1h"), NOW).is_err());
     }
 
     #[test]

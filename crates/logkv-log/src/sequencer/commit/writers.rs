@@ -18,6 +18,9 @@ use crate::wire::{Receiver, Sender, WriteHeader, WriteOutcome, WriteReply};
 /// Beyond this, TCP holds the nodes back.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 
+/// A refusal can have kilobytes, and a frame above the receiver's limit ends the connection.
+const MAX_REPLIES_PER_MESSAGE: usize = 4096;
+
 /// The ID of the connection that a write came from, and the write's ID on it.
 pub(super) type Waiter = (u64, u64);
 
@@ -101,7 +104,7 @@ impl WriteServer {
         }
     }
 
-    /// Sends each connection's replies in one message.
+    /// Sends each connection's replies in few messages.
     pub(super) fn send_replies(&self, replies: Vec<(Waiter, WriteOutcome)>) {
         if replies.is_empty() {
             return;
@@ -122,7 +125,10 @@ impl WriteServer {
         }
         for (connection_id, message) in messages {
             let Some(sender) = self.senders.lock().get(&connection_id).cloned() else { continue };
-            sender.send(&message);
+            let mut replies = message.into_iter().peekable();
+            while replies.peek().is_some() {
+                sender.send(&replies.by_ref().take(MAX_REPLIES_PER_MESSAGE).collect());
+            }
         }
     }
 }
