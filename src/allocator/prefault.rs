@@ -14,12 +14,12 @@ use rustix::mm::{Advice, madvise};
 use tikv_jemalloc_ctl::raw;
 use tikv_jemalloc_sys::{MALLOCX_ARENA, MALLOCX_TCACHE_NONE, dallocx, mallocx};
 
-use super::heap::get_purge_count;
+use super::heap::{get_heap_size, get_purge_count};
 use super::huge_pages::{HUGE_PAGE_BYTES, install_purge_hook};
 
 const RESERVE_BYTES: std::ops::RangeInclusive<usize> = 32 << 20..=256 << 20;
-/// The reserve is this share of the resident memory, so a small process has none.
-const RESIDENT_BYTES_PER_RESERVED_BYTE: usize = 8;
+/// The reserve is this share of the allocated memory, so a small process has none.
+const ALLOCATED_BYTES_PER_RESERVED_BYTE: usize = 8;
 const INTERVAL: Duration = Duration::from_millis(100);
 /// For a process without a reserve, of which a machine may run hundreds.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -73,11 +73,7 @@ struct Reserves {
 impl Reserves {
     /// Touches the next pages of `arenas`, which share one reserve.
     fn prefault_arenas(&mut self, arenas: &[c_uint]) -> Option<()> {
-        let statistics = std::fs::read_to_string("/proc/self/statm").ok()?;
-        let page_count: usize = statistics.split_whitespace().nth(1)?.parse().ok()?;
-        let size_bytes = page_count * rustix::param::page_size() / RESIDENT_BYTES_PER_RESERVED_BYTE;
-        let size_bytes = Some(size_bytes.min(*RESERVE_BYTES.end()))
-            .filter(|size_bytes| RESERVE_BYTES.contains(size_bytes))?;
+        let size_bytes = compute_reserve_size()?;
         rustix::thread::disable_transparent_huge_pages(false).ok();
         if std::mem::replace(&mut self.purge_count, get_purge_count()) != self.purge_count {
             self.touched.clear();
@@ -90,6 +86,13 @@ impl Reserves {
         }
         Some(())
     }
+}
+
+/// It does not follow the resident size, which each reserve raises.
+fn compute_reserve_size() -> Option<usize> {
+    let size_bytes = get_heap_size()?.allocated_bytes as usize / ALLOCATED_BYTES_PER_RESERVED_BYTE;
+    Some(size_bytes.min(*RESERVE_BYTES.end()))
+        .filter(|size_bytes| RESERVE_BYTES.contains(size_bytes))
 }
 
 /// Returns the addresses of the huge pages from which `arena` would allocate `size_bytes`.
@@ -108,4 +111,20 @@ fn touch_huge_page(address: usize) {
     let page = std::ptr::without_provenance_mut(address);
     // SAFETY: this advice changes no byte, and fails on a range that is not mapped.
     unsafe { madvise(page, HUGE_PAGE_BYTES, Advice::LinuxPopulateWrite) }.ok();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::allocator::heap::{HEAP_TEST_LOCK, purge_dirty_pages};
+
+    #[test]
+    fn resident_pages_that_are_free_cause_no_reserve() {
+        let _guard = HEAP_TEST_LOCK.lock();
+        let block = std::hint::black_box(vec![1_u8; 320 << 20]);
+        assert!(compute_reserve_size().is_some());
+        drop(block);
+        assert_eq!(compute_reserve_size(), None);
+        purge_dirty_pages();
+    }
 }
