@@ -1,0 +1,7 @@
+//! What one caller's waiting requests and unread responses may cost others, in virtual time.
+
+mod access;
+mod conditions;
+mod streams;
+mod support;
+mod unread_responses;
