@@ -18,7 +18,6 @@ use super::replay::{BatchStream, replay_locally};
 use super::topics::Topic;
 use super::upstream::acquire_relay;
 use crate::access::WatchPermit;
-use crate::memory::wait_for_memory;
 use crate::read::get_point_kind;
 use crate::routing::Location;
 use crate::{MemoryAccount, MemoryPurpose, Session};
@@ -117,7 +116,7 @@ impl WatchCursor {
                             };
                             if !has_memory() {
                                 let environment = &self.session.get_state().environment;
-                                Box::pin(wait_for_memory(environment, has_memory)).await;
+                                Box::pin(memory.wait_until(environment, has_memory)).await;
                             }
                             Some(batch.skip_transactions(self.position))
                         }

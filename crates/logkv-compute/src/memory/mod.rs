@@ -6,8 +6,8 @@
 
 mod pools;
 
+pub(crate) use self::pools::MemoryPools;
 pub use self::pools::{MemoryAccount, MemoryPurpose, Reservation};
-pub(crate) use self::pools::{MemoryPools, wait_for_memory};
 
 const MIN_MARGIN_BYTES: u64 = 1 << 30;
 

@@ -47,6 +47,8 @@ struct MemoryPool {
     used_bytes: AtomicUsize,
     /// The bytes of each tenant that holds any.
     usages: [Mutex<BTreeMap<TenantHash, usize>>; LOCK_COUNT],
+    /// The tasks that wait for memory, for each tenant that has any.
+    waiter_counts: Mutex<BTreeMap<TenantHash, usize>>,
 }
 
 pub(crate) struct MemoryPools([Arc<MemoryPool>; POOL_NAMES.len()]);
@@ -60,6 +62,7 @@ impl MemoryPools {
                 limit_bytes: limit_bytes.into(),
                 used_bytes: 0.into(),
                 usages,
+                waiter_counts: Mutex::default(),
             })
         }))
     }
@@ -125,7 +128,25 @@ impl MemoryAccount {
     }
 
     pub(crate) async fn wait_for_capacity(&self, environment: &Environment) {
-        wait_for_memory(environment, || self.has_capacity()).await;
+        self.wait_until(environment, || self.has_capacity()).await;
+    }
+
+    /// Waits until `has_memory`, which depends on this account.
+    pub(crate) async fn wait_until(
+        &self,
+        environment: &Environment,
+        has_memory: impl Fn() -> bool,
+    ) {
+        let (mut backoff, mut waiter) = (Backoff::new(Duration::from_millis(1), RETRY_DELAY), None);
+        while !has_memory() {
+            waiter.get_or_insert_with(|| Waiter::new(self));
+            backoff.wait_for_delay(environment).await;
+        }
+    }
+
+    /// Returns whether some task waits for this account's capacity.
+    pub fn has_waiters(&self) -> bool {
+        self.pool.waiter_counts.lock().contains_key(&self.tenant_hash)
     }
 
     /// Counts `size_bytes`, whether or not the tenant has capacity.
@@ -141,11 +162,22 @@ impl MemoryAccount {
     }
 }
 
-/// Waits until `has_memory`, which depends on a pool.
-pub(crate) async fn wait_for_memory(environment: &Environment, has_memory: impl Fn() -> bool) {
-    let mut backoff = Backoff::new(Duration::from_millis(1), RETRY_DELAY);
-    while !has_memory() {
-        backoff.wait_for_delay(environment).await;
+/// Counts among an account's waiters until it is dropped.
+struct Waiter<'a>(&'a MemoryAccount);
+
+impl<'a> Waiter<'a> {
+    fn new(account: &'a MemoryAccount) -> Self {
+        *account.pool.waiter_counts.lock().entry(account.tenant_hash).or_default() += 1;
+        Self(account)
+    }
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        let (mut counts, hash) = (self.0.pool.waiter_counts.lock(), self.0.tenant_hash);
+        if *counts.entry(hash).and_modify(|count| *count -= 1).or_default() == 0 {
+            counts.remove(&hash);
+        }
     }
 }
 

@@ -14,7 +14,6 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::RETRY_DELAY;
-use crate::memory::wait_for_memory;
 use crate::statistics::record_error;
 use crate::{MemoryPurpose, Reservation, Session};
 
@@ -201,8 +200,8 @@ impl Outbox {
     }
 
     pub async fn wait_for_tenant_memory(&self) {
-        if let Some((_, environment)) = &self.memory {
-            wait_for_memory(environment, || self.has_memory()).await;
+        if let Some((reservation, environment)) = &self.memory {
+            reservation.get_account().wait_until(environment, || self.has_memory()).await;
         }
     }
 }

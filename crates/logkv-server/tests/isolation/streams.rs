@@ -111,7 +111,7 @@ async fn replay_completes_while_its_client_leaves_others_unread() {
         frame_message(&v1::HistoryRequest { tenant: "acme".into(), ..Default::default() });
     let open_replay =
         |_| client.call_method("/logkv.v1.KeyValue/History", create_body(request.clone()));
-    let _unread = join_all((0..8).map(&open_replay)).await;
+    let _unread = join_all((0..12).map(&open_replay)).await;
     sleep_s(1).await;
     assert!(!cluster.has_capacity(MemoryPurpose::Changes, "acme"));
     assert!(read_body(open_replay(0).await).await.unwrap().len() > VALUE_BYTES);
