@@ -1,0 +1,15 @@
+# I8: backlog reads and conditional writes escaped overload control
+
+Status: partly fixed
+
+- **Found by** an independent test of access control and shared resources.
+- **Symptom.** Reads with `is_backlog` saturated a node for minutes after their client had gone. Conditional writes on 100 pipelines were never
+  throttled.
+- **Cause.** Nothing cancelled the queued reads of a closed stream. Pipelined conditional writes were judged only by their own pipeline's delay, which
+  does not cover them.
+- **Fix.** Queued requests end with their stream or token. A conditional write passes the node's limit for tasks, at the cost of its reads, and takes
+  a permit for every four of them.
+- **Remains.** While its client stays connected, a read with `is_backlog` does not count as queue delay. It runs one batch at a time for each
+  pipeline.
+- **Tests.** `queued_write_does_not_run_after_its_client_has_gone` in `crates/logkv-server/tests/isolation`. The overload itself needs real processor
+  time, and has no test in the project.
