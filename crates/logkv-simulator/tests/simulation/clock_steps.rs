@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use logkv_protocol::Timestamp;
 use logkv_simulator::cluster::DiskState;
 use logkv_simulator::faults::WallClocks;
-use logkv_simulator::run_takeover_seed;
+use logkv_simulator::{Settings, run_takeover_seed};
 use logkv_simulator::workload::Snapshot;
 
 use crate::support::{Scenario, run_scenario, use_short_retention};
@@ -102,4 +102,21 @@ fn moves_pauses_and_idle_periods_misdate_no_commit() {
     for seed in 0..12 {
         run_takeover_seed(seed).unwrap_or_else(|error| panic!("{error:#}"));
     }
+}
+
+#[test]
+fn move_of_an_idle_store_extends_a_time_to_live_by_seconds() {
+    let configure = |settings: &mut Settings| (settings.watch_count, settings.tenant_count) = (0, 1);
+    run_scenario(configure, |scenario| async move {
+        let (workload, world) = (&scenario.workload, &scenario.cluster.world);
+        workload.stop_requests().await;
+        let (start_time, put) = (world.get_time(), workload.create_put("c/session", 1));
+        scenario.send_write(Vec::new(), put.with_ttl(Duration::from_secs(100))).await?;
+        scenario.sleep_ms(90_000).await;
+        reboot_servers(&scenario).await;
+        scenario.wait_for_timers().await?;
+        let lifetime = world.get_time() - start_time;
+        ensure!(lifetime < Duration::from_secs(125), "the key expired after {lifetime:?}");
+        Ok(())
+    });
 }
