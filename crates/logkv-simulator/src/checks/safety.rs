@@ -168,10 +168,7 @@ fn check_records(records: &[Record], is_complete: bool) -> Result<()> {
                 | Rule::NotLinearizable
         )
     };
-    // A node that reaches neither a sequencer nor the bucket may serve the admin below a floor, so the
-    // scenarios check that rule themselves.
-    let mut violations =
-        report.violations.iter().filter(|violation| violation.rule != Rule::ReadBelowFloor);
+    let mut violations = report.violations.iter();
     if let Some(violation) =
         violations.find(|violation| is_complete || !needs_every_write(violation.rule))
     {
