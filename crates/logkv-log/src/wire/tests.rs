@@ -127,7 +127,7 @@ fn only_a_peer_of_the_same_store_is_accepted() {
 #[test]
 fn peer_of_another_protocol_version_is_refused_with_the_upgrade_order() {
     // The bytes after the fields that every release sends.
-    for (suffix, expected) in [(&[][..], "an older release"), (&[3, 7, 7], "a newer release")] {
+    for (suffix, expected) in [(&[][..], "an older release"), (&[99, 7, 7], "a newer release")] {
         run_test(async |environment| {
             let bucket = std::sync::Arc::new(MemoryBucket::new(environment.clone()));
             let bucket = BucketClient::new(environment.clone(), bucket);
