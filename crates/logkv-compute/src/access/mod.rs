@@ -1,6 +1,7 @@
 //! Who may do what, and how much of it.
 
 mod admission;
+mod copy_signatures;
 mod lease_renewal;
 mod overload;
 mod revocations;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blake3::Hash;
+use jsonwebtoken::dangerous::insecure_decode;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use logkv_log::ProtocolVersion;
 use logkv_log::format::StoreDescriptor;
@@ -12,6 +13,7 @@ use logkv_protocol::{Error, ErrorCode, Result, Timestamp, contain_panic};
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
+use super::copy_signatures::CopySignatures;
 use crate::config::NodeConfig;
 
 /// Bounds how long a revocation must be remembered.
@@ -104,6 +106,7 @@ fn create_refusal(message: impl Into<String>) -> Error {
 pub(crate) struct TokenAuthority {
     /// The first signs, and each verifies. Invariant: not empty.
     signing_keys: Vec<[u8; 32]>,
+    copy_signatures: CopySignatures,
     issuer_ids: Vec<String>,
     accepted_issuer_ids: Vec<String>,
     /// Tokens are compared by their hashes, whose equality takes constant time.
@@ -127,6 +130,7 @@ impl TokenAuthority {
                 [] => vec![store_key],
                 secrets => secrets.iter().map(derive_key).collect(),
             },
+            copy_signatures: CopySignatures::new(store, &config.token_secrets),
             issuer_ids,
             accepted_issuer_ids: config.accepted_token_issuers.clone(),
             admin_token_hashes: config.iterate_admin_tokens().map(hash_token).collect(),
@@ -138,13 +142,20 @@ impl TokenAuthority {
     /// Returns the token of a [`Principal::Node`].
     pub fn create_node_token(&self) -> String {
         let protocol_version = ProtocolVersion::CURRENT;
-        self.sign_claims(&NodeClaims { protocol_version })
+        self.encode_token(&NodeClaims { protocol_version }, None)
     }
 
-    pub fn sign_claims(&self, claims: &impl Serialize) -> String {
+    pub fn sign_claims(&self, claims: &Claims) -> String {
+        let signature = self.copy_signatures.sign_payload(&self.encode_token(claims, None));
+        self.encode_token(claims, Some(signature))
+    }
+
+    fn encode_token(&self, claims: &impl Serialize, copy_signature: Option<String>) -> String {
+        let mut header = Header::new(Algorithm::HS256);
+        header.kid = copy_signature;
         let payload = Payload { claims, issuers: self.issuer_ids.clone() };
         EncodingKey::from_secret(&self.signing_keys[0])
-            .and_then(|key| jsonwebtoken::encode(&Header::new(Algorithm::HS256), &payload, &key))
+            .and_then(|key| jsonwebtoken::encode(&header, &payload, &key))
             .expect("claims are serializable and the key suits the algorithm")
     }
 
@@ -167,12 +178,20 @@ impl TokenAuthority {
         let decode_with = |key: &[u8; 32]| {
             jsonwebtoken::decode(token, &DecodingKey::from_secret(key).ok()?, &validation).ok()
         };
-        let signing_keys = &self.signing_keys;
+        let Self { signing_keys, copy_signatures, .. } = self;
+        let decode_ancestor_token = || {
+            let key = copy_signatures.find_signer(token)?;
+            let Payload { claims, issuers } = insecure_decode(token).ok()?.claims;
+            let issuers = issuers.iter().map(|issuer| key.qualify_issuer_id(issuer)).collect();
+            // Without an issuer, it would be valid everywhere.
+            Some(Payload { claims: AnyClaims::Tenant(claims), issuers })
+                .filter(|payload| !payload.issuers.is_empty())
+        };
         let Payload { claims, issuers } = contain_panic("token", || {
-            (signing_keys.iter().find_map(decode_with))
+            (signing_keys.iter().find_map(decode_with).map(|data| data.claims))
+                .or_else(decode_ancestor_token)
                 .ok_or_else(|| create_refusal("the token is not valid for this store"))
-        })?
-        .claims;
+        })?;
         let is_issued_by = |ids: &[String]| issuers.iter().any(|issuer| ids.contains(issuer));
         let is_own = is_issued_by(&self.issuer_ids);
         match (claims, issuers.first()) {

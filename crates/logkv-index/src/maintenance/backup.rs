@@ -16,7 +16,7 @@ use logkv_log::format::{
     StoreLocation, TIME_INDEX_PREFIX, is_log_object,
 };
 use logkv_log::state::{Checkpoint, TimeChunk};
-use logkv_storage::envelope::Stored;
+use logkv_storage::envelope::{FormatVersion, Stored};
 use logkv_storage::{BucketClient, BucketError, CreateOutcome};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -72,7 +72,12 @@ pub async fn back_up_store(
         source.get(StoreDescriptor::OBJECT_NAME, 0),
         StoreDescriptor::require_complete(source),
     )?;
-    let destination = &copy.bucket;
+    let (destination, log) = (&copy.bucket, RetainedLog::new(source.clone(), store.store_id));
+    // An earlier release cannot read the new descriptor, and its tokens need the source's secret.
+    let descriptor = match log.read_state().await?.get_format_version() >= FormatVersion::V3 {
+        true => store.create_copy(source.get_environment()).encode().into(),
+        false => descriptor,
+    };
     let mut run =
         BackupRun::start(destination, location.compute_identity(&store), descriptor).await?;
     let (copied_names, missing_names, report) = Default::default();
@@ -86,7 +91,6 @@ pub async fn back_up_store(
         report,
         progress,
     };
-    let log = RetainedLog::new(source.clone(), store.store_id);
     loop {
         let state = backup.run_rounds(&log, &mut run).await?;
         if !run.confirm_ownership().await? {

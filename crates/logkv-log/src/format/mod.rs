@@ -2,6 +2,7 @@
 
 mod builder;
 mod claim;
+mod issuer_key;
 mod location;
 mod names;
 mod position;
@@ -12,6 +13,7 @@ mod store;
 pub use builder::PendingTransaction;
 pub(crate) use builder::{SegmentPlan, SummarizedTransaction, WriteSource};
 pub use claim::EpochClaim;
+pub use issuer_key::{IssuerKey, PublicIssuerKey};
 pub use location::StoreLocation;
 pub use names::is_log_object;
 pub(crate) use names::{find_log_object, get_terminator_name};

@@ -1,22 +1,26 @@
 //! The object that identifies a store.
 
 use logkv_protocol::Timestamp;
-use logkv_storage::envelope::{FormatVersion, Stored};
+use logkv_runtime::Environment;
+use logkv_storage::envelope::{FormatVersion, Stored, decode_postcard};
 use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    BACKUP_COMPLETION_NAME, BACKUP_MARKER_PREFIX, IGNORED_CONDITION_MESSAGE, find_log_object,
-    has_atomic_create,
+    BACKUP_COMPLETION_NAME, BACKUP_MARKER_PREFIX, IGNORED_CONDITION_MESSAGE, IssuerKey,
+    PublicIssuerKey, find_log_object, has_atomic_create,
 };
 
 /// The object `store`, which the first sequencer creates. It has no `Debug`, to keep it out of logs.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct StoreDescriptor {
-    /// Random.
+    /// Random. Every copy has it, since the segments do.
     pub store_id: u128,
     /// Random. Whoever can read the bucket can already read every tenant's data.
     secret: [u128; 2],
+    /// Of the stores that this one is a backup of, from the first original on. Since format 3.
+    pub ancestor_keys: Vec<PublicIssuerKey>,
     /// Where this object was read, and when it was stored there. It tells a store from its copies.
     #[serde(skip)]
     location: String,
@@ -25,9 +29,17 @@ pub struct StoreDescriptor {
 impl Stored for StoreDescriptor {
     const MAGIC: [u8; 4] = *b"LKST";
 
-    /// It is written only for a new store, which an older release then refuses at its start.
+    /// It is written only for a new store or a new secret, which an older release then refuses at its start.
     fn get_format_version(&self) -> FormatVersion {
         FormatVersion::NEWEST
+    }
+
+    fn decode_body(version: FormatVersion, body: &[u8]) -> Result<Self, String> {
+        if version >= FormatVersion::V3 {
+            return decode_postcard(body);
+        }
+        let (store_id, secret) = decode_postcard(body)?;
+        Ok(Self { store_id, secret, ancestor_keys: Vec::new(), location: String::new() })
     }
 }
 
@@ -68,7 +80,8 @@ impl StoreDescriptor {
         if existing_name.is_none() {
             let [store_id, secret @ ..] =
                 [(); 3].map(|()| bucket.get_environment().get_random_u128());
-            let descriptor = Self { store_id, secret, location: String::new() };
+            let descriptor =
+                Self { store_id, secret, ancestor_keys: Vec::new(), location: String::new() };
             bucket.create(Self::OBJECT_NAME, descriptor.encode().into()).await?;
         }
         // Another process may have created the store since the first read.
@@ -94,6 +107,24 @@ impl StoreDescriptor {
             ))),
             (Err(error), _) | (_, Err(error)) => Err(error),
         }
+    }
+
+    /// Returns the descriptor of a backup, from which nothing of this store's secret can be derived.
+    pub fn create_copy(&self, environment: &Environment) -> Self {
+        let mut ancestor_keys = self.ancestor_keys.clone();
+        ancestor_keys.push(self.derive_issuer_key().get_public_key());
+        let secret = [(); 2].map(|()| environment.get_random_u128());
+        Self { store_id: self.store_id, secret, ancestor_keys, location: String::new() }
+    }
+
+    /// Returns an ID that only this backup has, or `None` if the store is no backup of format 3.
+    pub fn get_backup_id(&self) -> Option<u64> {
+        (!self.ancestor_keys.is_empty()).then(|| xxh3_64(&self.derive_key("logkv backup ID")))
+    }
+
+    /// Returns the key with which the store signs tokens for its backups.
+    pub fn derive_issuer_key(&self) -> IssuerKey {
+        IssuerKey::from_seed(self.derive_key("logkv issuer key"))
     }
 
     /// Returns the key for one `purpose`, such as signing tokens.
