@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use logkv_compute::{Node, NodeConfig, Session};
+use logkv_index::{IndexContext, back_up_store};
+use logkv_log::format::StoreDescriptor;
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
 use logkv_protocol::ErrorCode::{self, Unauthenticated, Unavailable};
 use logkv_protocol::{Txid, v1};
 use logkv_runtime::testing::{TestHost, TestNetwork};
 use logkv_storage::testing::{Fault, TestBucket};
-use logkv_storage::{Bucket, BucketClient, CacheConfig, MemoryBucket};
+use logkv_storage::{Bucket, BucketClient, CacheConfig, MemoryBucket, ObjectCache};
 use tempfile::TempDir;
 
 const ADMIN_TOKEN: &str = "admin-token-of-the-token-tests";
@@ -46,6 +48,44 @@ impl Store {
         store
     }
 
+    /// Starts a sequencer on the result of `logkv backup`.
+    async fn start_backup(&self, name: &str) -> Self {
+        let (network, sequencer) = (self.network.clone(), self.network.create_host(name));
+        let objects = Arc::new(MemoryBucket::new(sequencer.get_environment()));
+        let copy = Self { network, objects, directory: TempDir::new().unwrap(), sequencer };
+        let cache = ObjectCache::open(copy.get_client(), copy.create_cache_config("backup"));
+        let context = IndexContext::new(copy.get_client(), cache, Default::default());
+        back_up_store(&self.get_client(), &context, &|_, _, _| {}).await.unwrap();
+        copy.start_sequencer(&copy.sequencer, name).await;
+        copy
+    }
+
+    fn get_client(&self) -> BucketClient {
+        BucketClient::new(self.sequencer.get_environment(), self.objects.clone())
+    }
+
+    fn create_cache_config(&self, name: &str) -> CacheConfig {
+        CacheConfig {
+            directory: self.directory.path().join(name),
+            capacity_bytes: 16 << 20,
+            memory_capacity_bytes: 1 << 20,
+            chunk_size_bytes: 4 << 10,
+        }
+    }
+
+    /// Starts a node that accepts the issuer of `token`, and no other.
+    async fn start_replacement(&self, name: &str, token: &str, secrets: &[String]) -> Node {
+        let configure = |config: &mut NodeConfig| config.token_secrets = secrets.into();
+        let (node, _) = self.start_node(&format!("{name}-before"), configure).await;
+        let error = node.open_session(token).err().unwrap();
+        let (_, issuer) = error.message.split_once("LOGKV_ACCEPTED_TOKEN_ISSUERS=").unwrap();
+        let configure = |config: &mut NodeConfig| {
+            (config.accepted_token_issuers, config.token_secrets) =
+                (vec![issuer.into()], secrets.into())
+        };
+        self.start_node(name, configure).await.0
+    }
+
     async fn start_sequencer(&self, host: &TestHost, name: &str) {
         let (environment, config) = (host.get_environment(), SequencerConfig::new(name.into()));
         let listener = environment.get_network().listen(name).await.unwrap();
@@ -62,12 +102,7 @@ impl Store {
     ) -> (Node, Arc<TestBucket>) {
         let environment = self.network.create_host(name).get_environment();
         let bucket = Arc::new(TestBucket::new(environment.clone(), self.objects.clone(), true));
-        let cache = CacheConfig {
-            directory: self.directory.path().join(name),
-            capacity_bytes: 16 << 20,
-            memory_capacity_bytes: 1 << 20,
-            chunk_size_bytes: 4 << 10,
-        };
+        let cache = self.create_cache_config(name);
         let mut config = NodeConfig::new(format!("http://{name}:1"), cache);
         config.admin_token = Some(ADMIN_TOKEN.into());
         configure(&mut config);
@@ -210,4 +245,67 @@ async fn node_that_has_missed_a_deletion_refuses_a_later_token() {
     store.network.heal_partitions();
     sleep_s(10).await;
     assert_eq!(cut_off.open_session(&token).err(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_lacks_the_secret_of_its_original_and_still_verifies_its_tokens() {
+    for secrets in [vec![], vec!["token-secret-of-the-operator".to_owned()]] {
+        let original_store = Store::start(None).await;
+        let configure = |config: &mut NodeConfig| config.token_secrets = secrets.clone();
+        let (original, _) = original_store.start_node("original", configure).await;
+        let token = create_token(&original).await;
+        let backup_store = original_store.start_backup("backup").await;
+        let restored_store = backup_store.start_backup("restored").await;
+        let mut keys = std::collections::BTreeSet::new();
+        for store in [&original_store, &backup_store, &restored_store] {
+            assert!(keys.insert(
+                StoreDescriptor::read(&store.get_client()).await.unwrap().derive_key("any")
+            ));
+        }
+        let restored = restored_store.start_replacement("replacement", &token, &secrets).await;
+        assert_eq!(use_token(&restored, &token).await, Ok(()));
+
+        let (backup, _) = backup_store.start_node("reader", configure).await;
+        let backup_token = create_token(&backup).await;
+        let (parts, other_parts): (Vec<_>, Vec<_>) =
+            (token.split('.').collect(), backup_token.split('.').collect());
+        let changed_token = [parts[0], other_parts[1], parts[2]].join(".");
+        for (node, token) in
+            [(&original, &backup_token), (&restored, &backup_token), (&restored, &changed_token)]
+        {
+            assert_eq!(use_token(node, token).await, Err(Unauthenticated));
+        }
+        let rotate =
+            |config: &mut NodeConfig| config.token_secrets = vec!["the-next-token-secret".into()];
+        let (rotated, _) = restored_store.start_node("rotated", rotate).await;
+        assert_eq!(
+            rotated.open_session(&token).err().unwrap().message,
+            "the token is not valid for this store"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn revocation_on_a_copy_ends_a_token_of_a_generation_that_the_copy_has_missed() {
+    for is_deletion in [false, true] {
+        let end_generation = async |node: &Node| {
+            let (session, tenant) = (node.open_session(ADMIN_TOKEN).unwrap(), "acme".into());
+            if is_deletion {
+                let request =
+                    v1::DeleteTenantRequest { tenant, destroy_history: true, ..Default::default() };
+                session.delete_tenant(request).await.unwrap();
+            } else {
+                let request = v1::RevokeTenantTokensRequest { tenant, ..Default::default() };
+                session.revoke_tenant_tokens(request).await.unwrap();
+            }
+        };
+        let original_store = Store::start(None).await;
+        let (original, _) = original_store.start_node("original", |_| {}).await;
+        let copied_store = original_store.start_backup("copy").await;
+        end_generation(&original).await;
+        let token = create_token(&original).await;
+        let copy = copied_store.start_replacement("replacement", &token, &[]).await;
+        end_generation(&copy).await;
+        assert_eq!(use_token(&copy, &token).await, Err(Unauthenticated));
+    }
 }

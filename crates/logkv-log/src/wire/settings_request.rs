@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use logkv_protocol::v1::TenantLimits;
-use logkv_protocol::{Error, Result, Tenant};
+use logkv_protocol::{Error, Result, Tenant, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::state::{Setting, SettingsChange, StoreSettings, TenantChange};
@@ -81,8 +81,12 @@ impl SettingsRequest {
         }
     }
 
-    /// Returns the record that makes the change directly after `settings`.
-    pub(crate) fn create_change(&self, settings: &StoreSettings) -> Result<SettingsChange> {
+    /// Returns the record that makes the change directly after `settings`, at about `time`.
+    pub(crate) fn create_change(
+        &self,
+        settings: &StoreSettings,
+        time: Timestamp,
+    ) -> Result<SettingsChange> {
         Ok(match self.clone() {
             Self::SetRetention { retention, destroy_history } => {
                 let change = (settings.retention, retention);
@@ -109,7 +113,8 @@ impl SettingsRequest {
             }
             Self::RevokeTenantTokens { tenant } => {
                 let state = settings.get_tenant_state(Tenant::from_stored_name(&tenant));
-                let change = TenantChange::RevokeTokens(state.token_generation + 1);
+                // A count could equal the generation of a token that the original of a copy has issued.
+                let change = TenantChange::RevokeTokens(time.0.max(state.token_generation + 1));
                 SettingsChange::ChangeTenant(tenant, change)
             }
         })

@@ -40,8 +40,13 @@ impl<R> Appender<R> {
         let tenant = transaction.get_view().get_tenant().get_public_name().to_owned();
         let setting = Setting::TenantIncarnation(tenant.clone());
         self.settings_history.proposed_times.record_change(setting, self.min_commit_time);
-        let change = SettingsChange::ChangeTenant(tenant, TenantChange::Delete(txid));
-        self.propose_record(ControlRecord::ChangeSettings(change))
-            .expect("check_tenant has verified the format version");
+        // A deletion only adds 1 to the token generation, which the original of a copy may have done too.
+        for change in
+            [TenantChange::Delete(txid), TenantChange::RevokeTokens(self.min_commit_time.0)]
+        {
+            let change = SettingsChange::ChangeTenant(tenant.clone(), change);
+            self.propose_record(ControlRecord::ChangeSettings(change))
+                .expect("check_tenant has verified the format version");
+        }
     }
 }

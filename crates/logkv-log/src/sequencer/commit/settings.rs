@@ -102,7 +102,8 @@ impl<R> Appender<R> {
             return Err(Error::new(ErrorCode::RequestIdExpired, message));
         }
         history.check_order(setting.clone(), creation_time)?;
-        let record = ControlRecord::ChangeSettings(request.create_change(&settings)?);
+        let record =
+            ControlRecord::ChangeSettings(request.create_change(&settings, self.min_commit_time)?);
         self.propose_record(record).map_err(Error::invalid_argument)?;
         // A caller whose clock lags does not make its change older than those that it replaces.
         let change_time = creation_time.max(now - CONCURRENT_CHANGE_WINDOW);
