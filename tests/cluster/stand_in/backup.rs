@@ -1,8 +1,11 @@
 //! A backup of a running store is a prefix of its log, and a cluster serves it after a restore.
 
+use logkv_client::v1::ErrorCode;
 use serde_json::{Value, json};
 
-use crate::support::{Cluster, Process, read_history, read_snapshot, wait_until};
+use crate::support::{
+    Cluster, Process, create_get_request, read_history, read_snapshot, wait_until,
+};
 
 async fn run_backup(cluster: &Cluster, arguments: &[&str]) -> Value {
     let output = cluster.check_command(&[&["backup", "--json"], arguments].concat()).await;
@@ -118,4 +121,44 @@ async fn cluster_counts_as_stopped_while_a_command_reads_its_directory() {
     let marker_path = destination.get_path("bucket/objects/copy/backup-run-0.object");
     wait_until("the backup has started", async || marker_path.exists()).await;
     cluster.assert_failure(&mut cluster.create_command(&["get", "key"]), "is not running").await;
+}
+
+#[tokio::test]
+async fn restored_store_assigns_no_txid_of_its_original_or_of_an_earlier_restore() {
+    let (original, mut restored) = tokio::join!(Cluster::start(&[]), Cluster::start(&[]));
+    let copied_txid = original.create_client().put("acme", "key", "copied").await.unwrap().txid;
+    run_backup(&original, &["backup"]).await;
+    let mut lost_txids =
+        vec![original.create_client().put("acme", "key", "lost").await.unwrap().txid];
+    for _ in 0..2 {
+        restored.stop_processes().await;
+        std::fs::remove_dir_all(restored.get_path("bucket")).unwrap();
+        run_backup(&original, &[restored.get_path("").to_str().unwrap(), "--data-dir=backup"])
+            .await;
+        restored.restart_processes().await;
+        let txid = restored.create_client().put("acme", "key", "first").await.unwrap().txid;
+        restored.wait_until_indexed().await;
+        restored.restart_cold().await;
+        assert_eq!(
+            restored.create_client().put("acme", "key", "second").await.unwrap().txid,
+            txid + 1
+        );
+        for client in restored.create_node_clients() {
+            let read_value =
+                async |txid| client.get(create_get_request("acme", "key", Some(txid))).await;
+            for (txid, expected) in [(copied_txid, "copied"), (txid - 1, "copied"), (txid, "first")]
+            {
+                assert_eq!(read_value(txid).await.unwrap().value.unwrap(), expected);
+            }
+            for lost_txid in &lost_txids {
+                let replay = read_history(&client, "acme", "", *lost_txid).await;
+                for error in [read_value(*lost_txid).await.unwrap_err(), replay.unwrap_err()] {
+                    assert_eq!(error.get_code(), ErrorCode::HistoryExpired, "{error}");
+                }
+            }
+            assert_eq!(read_history(&client, "acme", "", 0).await.unwrap().len(), 3);
+        }
+        restored.check_command(&["verify"]).await;
+        lost_txids.extend([txid, txid + 1]);
+    }
 }

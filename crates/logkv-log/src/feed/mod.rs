@@ -152,6 +152,12 @@ impl LogClient {
         if self.is_committed(txid) {
             return Ok(());
         }
+        self.get_view().settings.require_own_txid(txid)?;
+        self.wait_until_log_reaches(txid).await?;
+        self.get_view().settings.require_own_txid(txid)
+    }
+
+    async fn wait_until_log_reaches(&self, txid: Txid) -> Result<()> {
         let ask_sequencer = async {
             if self.request_barrier().await < txid {
                 // Another node may have read it from a segment whose upload the sequencer still waits for.
@@ -168,7 +174,10 @@ impl LogClient {
 
     /// Returns whether [`Self::confirm_txid`] would succeed without a message.
     pub fn is_committed(&self, txid: Txid) -> bool {
-        txid <= self.get_settings_txid() && !self.get_view().shards.is_empty()
+        txid <= self.get_settings_txid() && {
+            let view = self.get_view();
+            !view.shards.is_empty() && view.settings.require_own_txid(txid).is_ok()
+        }
     }
 
     /// Returns the time on the sequencer's clock, against which the age of request IDs is checked.

@@ -174,7 +174,7 @@ impl SegmentHeader {
             slot => previous.end == position && slot < u64::MAX,
         };
         is_continuation
-            && previous.last_txid.0 <= MAX_TXID
+            && (previous.last_txid.0..=MAX_TXID).contains(&self.get_base_txid().0)
             && self.directory.len().is_multiple_of(ENTRY_BYTES)
             && entries().all(|entry| (entry.txid_offset as usize) < self.get_entries().len())
             && entries()
@@ -197,14 +197,19 @@ impl SegmentHeader {
 
     /// Returns the log's end after this segment.
     pub fn get_link(&self) -> SegmentLink {
-        let last_txid = Txid(self.previous.last_txid.0 + self.get_entries().len() as u64);
+        let last_txid = Txid(self.get_base_txid().0 + self.get_entries().len() as u64);
         let (commit_time, checksum) = (self.commit_time, self.checksum);
         SegmentLink { end: self.position.get_next(), last_txid, commit_time, checksum }
     }
 
+    /// Returns the txid before the segment's first. It is the last of `previous`, except after a restore.
+    pub fn get_base_txid(&self) -> Txid {
+        ControlRecord::find_base_txid(&self.control_records, self.previous.last_txid)
+    }
+
     /// Returns the txid of the transaction that `entry` describes.
     pub fn get_txid(&self, entry: &DirectoryEntry) -> Txid {
-        Txid(self.previous.last_txid.0 + 1 + u64::from(entry.txid_offset))
+        Txid(self.get_base_txid().0 + 1 + u64::from(entry.txid_offset))
     }
 
     /// Returns the entries of the tenants in `range`.

@@ -29,6 +29,8 @@ pub struct Process {
     pub bucket: BucketClient,
     pub reader: LogReader,
     pub store_id: u128,
+    /// See [`StoreDescriptor::get_backup_id`].
+    pub backup_id: Option<u64>,
     pub credentials: Credentials,
     /// The furthest end of the log that this process has seen committed. It extends no log without it.
     known_head: Mutex<SegmentLink>,
@@ -70,6 +72,7 @@ impl Process {
             reader: LogReader::new(bucket.clone(), store.store_id),
             bucket: bucket.clone(),
             store_id: store.store_id,
+            backup_id: store.get_backup_id(),
             credentials: Credentials::new(&bucket, &store),
             known_head: Mutex::default(),
             log_damage: watch::Sender::new(None),

@@ -44,10 +44,21 @@ pub enum ControlRecord {
 }
 
 impl ControlRecord {
+    /// Returns the txid that precedes the first of a segment with `records`, which follows `previous_txid`.
+    pub(crate) fn find_base_txid(records: &[Self], previous_txid: Txid) -> Txid {
+        match records.first() {
+            Some(Self::ChangeSettings(SettingsChange::SkipTxids(gap))) => gap.end_txid,
+            _ => previous_txid,
+        }
+    }
+
     /// Returns the format version that the store must have before this record.
     fn get_required_format(&self) -> FormatVersion {
         use SettingsChange::{RevokeToken, SetRetention, SetTenantLimits, UpgradeFormat};
-        if matches!(self, Self::RefuseRequest(..)) {
+        if matches!(
+            self,
+            Self::RefuseRequest(..) | Self::ChangeSettings(SettingsChange::SkipTxids(_))
+        ) {
             return FormatVersion::V3;
         }
         let is_allowed_in_format_1 = matches!(

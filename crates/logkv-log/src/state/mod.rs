@@ -13,6 +13,7 @@ mod settings;
 mod tail;
 mod tenants;
 mod times;
+mod txid_gaps;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -36,6 +37,7 @@ pub use self::settings::{SettingsChange, StoreSettings};
 pub use self::tail::{ShardTail, TailSize};
 pub use self::tenants::{RetentionClass, TenantChange, TenantState};
 pub use self::times::{TimeChunk, TimeEntry};
+pub use self::txid_gaps::TxidGap;
 use crate::format::{Position, SegmentHeader, SegmentLink};
 use crate::shard::{ShardId, ShardState};
 use crate::wire::Head;

@@ -30,23 +30,22 @@ pub enum RequestMatch {
 /// The txid and the content hash of each recent write, and the recent refusals that are final.
 #[derive(Debug, Default)]
 pub struct RequestTable {
-    groups: BTreeMap<u64, HashMap<u64, Entry>>,
+    /// Each has a map for each high half of its txids, which is almost always one.
+    groups: BTreeMap<u64, BTreeMap<u32, HashMap<u64, Entry>>>,
     /// In the same groups, by the key and the content hash.
     refusals: BTreeMap<u64, HashMap<(u64, u64), FailedRead>>,
-    /// Invariant: less than 2^32 above every txid in the table, which would otherwise take 64 GiB.
-    last_txid: Txid,
 }
 
 impl RequestTable {
     /// Looks up the write with this tenant and request ID.
     pub fn find_request(&self, request: &RequestIdentity) -> RequestMatch {
         let group = self.groups.get(&(request.creation_time.0 / GROUP_WIDTH_US));
-        match group.and_then(|group| group.get(&request.key)) {
+        let mut maps = group.into_iter().flatten();
+        match maps.find_map(|(high_half, map)| Some((high_half, map.get(&request.key)?))) {
             None => RequestMatch::Absent,
-            Some((_, hash)) if *hash != request.content_hash as u32 => RequestMatch::Different,
-            Some((txid, _)) => {
-                let distance = (self.last_txid.0 as u32).wrapping_sub(*txid);
-                RequestMatch::Same(Txid(self.last_txid.0 - u64::from(distance)))
+            Some((_, (_, hash))) if *hash != request.content_hash as u32 => RequestMatch::Different,
+            Some((high_half, (low_half, _))) => {
+                RequestMatch::Same(Txid(u64::from(*high_half) << 32 | u64::from(*low_half)))
             }
         }
     }
@@ -54,8 +53,8 @@ impl RequestTable {
     /// Records a write.
     pub fn insert_request(&mut self, request: &RequestIdentity, txid: Txid) {
         let group = self.groups.entry(request.creation_time.0 / GROUP_WIDTH_US).or_default();
-        group.insert(request.key, (txid.0 as u32, request.content_hash as u32));
-        self.last_txid = self.last_txid.max(txid);
+        let map = group.entry((txid.0 >> 32) as u32).or_default();
+        map.insert(request.key, (txid.0 as u32, request.content_hash as u32));
     }
 
     /// Returns why an earlier attempt with this tenant, request ID and content was refused.

@@ -12,7 +12,7 @@ use logkv_protocol::{TenantHash, Timestamp, Txid};
 use logkv_storage::envelope::FormatVersion;
 use serde::{Deserialize, Serialize};
 
-use super::{RetentionClass, TenantChange, TenantState};
+use super::{RetentionClass, TenantChange, TenantState, TxidGap};
 
 /// A revocation removes the expired ones among this many that follow it. IDs are random, so about one
 /// entry in this many remains after its expiry.
@@ -46,6 +46,8 @@ pub struct StoreSettings {
     pub retention_classes: OrdMap<Duration, RetentionClass>,
     /// When a tenant was last deleted.
     pub last_deletion_time: Option<Timestamp>,
+    /// One for each backup in this store's ancestry that has taken a write, in order.
+    pub txid_gaps: Vec<TxidGap>,
 }
 
 impl StoreSettings {
@@ -67,6 +69,7 @@ impl StoreSettings {
         match change.clone() {
             SettingsChange::SetRetention(retention) => settings.retention = retention,
             SettingsChange::UpgradeFormat(version) => settings.format_version = version,
+            SettingsChange::SkipTxids(gap) => settings.txid_gaps.push(gap),
             SettingsChange::RecordFirstTimer => settings.has_timers = true,
             SettingsChange::ChangeTenant(name, change) => {
                 settings.change_tenant(&name, change, commit_time)
@@ -102,6 +105,7 @@ pub enum SettingsChange {
     RecordFirstTimer,
     ChangeTenant(String, TenantChange),
     AdvanceClassFloors(Vec<(Duration, Txid)>),
+    SkipTxids(TxidGap),
 }
 
 /// `OrdMap` itself allocates the declared length at once, and panics if that is corrupt.

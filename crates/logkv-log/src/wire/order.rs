@@ -13,6 +13,8 @@ use crate::record::{iterate_transactions, stamp_transaction};
 pub struct SliceOrder {
     /// The last txid before the segment.
     pub previous_txid: Txid,
+    /// See [`crate::format::SegmentHeader::get_base_txid`].
+    base_txid: Txid,
     commit_time: Timestamp,
     size_bytes: u32,
     /// The wrapping sum of the transactions' checksums in the segment.
@@ -45,6 +47,7 @@ impl SliceOrder {
             (header.find_slice(range), header.find_slice(HashRange::ALL).start);
         let mut order = Self {
             previous_txid: header.previous.last_txid,
+            base_txid: header.get_base_txid(),
             commit_time: header.commit_time,
             size_bytes: slice.len() as u32,
             checksum: 0,
@@ -105,7 +108,7 @@ impl SliceOrder {
                 }
                 OrderEntry::Shared { txid_offset, .. } => {
                     slice.extend_from_slice(records.next()?);
-                    let txid = Txid(self.previous_txid.0 + 1 + u64::from(txid_offset));
+                    let txid = Txid(self.base_txid.0 + 1 + u64::from(txid_offset));
                     stamp_transaction(&mut slice[start..], txid, self.commit_time)
                 }
             });

@@ -29,7 +29,9 @@ use crate::format::{
     SummarizedTransaction,
 };
 use crate::sequencer::config::SequencerConfig;
-use crate::state::{ControlRecord, ControlState, LogState, RequestMatch, SettingsChange, TailSize};
+use crate::state::{
+    ControlRecord, ControlState, LogState, RequestMatch, SettingsChange, TailSize, TxidGap,
+};
 use crate::wire::{Commit, ReadSet, WriteOutcome};
 
 const MAX_SEGMENTS_IN_FLIGHT: usize = 384;
@@ -103,6 +105,8 @@ pub struct Appender<R> {
     /// The oldest creation time of the IDs that were not loaded at their lookup, until the driver takes it.
     pub required_request_time: Option<Timestamp>,
     pub(super) settings_history: SettingsHistory,
+    /// Set if the store is a backup, until this epoch's first write.
+    pub backup_id: Option<u64>,
     config: SequencerConfig,
     store_id: u128,
     next_position: Position,
@@ -154,6 +158,7 @@ impl<R> Appender<R> {
             is_clock_suspect: false,
             is_bucket_full: false,
             required_request_time: None,
+            backup_id: None,
             settings_history: SettingsHistory::new(state.change_times.clone()),
             store_id,
             next_position: epoch.get_position(0),
@@ -341,6 +346,9 @@ impl<R> Appender<R> {
             }
         }
         let Some((write, sums)) = self.apply_read_set(write, now, stage) else { return };
+        if let Some(backup_id) = self.backup_id.take() {
+            self.skip_original_txids(backup_id);
+        }
         let (txid, size) = (Txid(self.get_last_txid().0 + 1), write.get_size());
         if write.transaction.is_tenant_deletion {
             self.propose_deletion(&write.transaction, txid);
@@ -459,7 +467,18 @@ impl<R> Appender<R> {
 
     /// Returns the highest txid that is assigned.
     fn get_last_txid(&self) -> Txid {
-        Txid(self.cut_head.last_txid.0 + self.batch.len() as u64)
+        let base_txid = ControlRecord::find_base_txid(&self.batch_records, self.cut_head.last_txid);
+        Txid(base_txid.0 + self.batch.len() as u64)
+    }
+
+    /// Starts the open batch, which has no transaction, with a gap, unless the backup has one.
+    fn skip_original_txids(&mut self, backup_id: u64) {
+        if self.proposed_control.settings.txid_gaps.iter().all(|gap| gap.backup_id != backup_id) {
+            let gap = TxidGap::new(backup_id, self.get_last_txid(), self.min_commit_time);
+            self.propose_record(ControlRecord::ChangeSettings(SettingsChange::SkipTxids(gap)))
+                .expect("only a backup of format 3 has an ID");
+            self.batch_records.rotate_right(1);
+        }
     }
 
     fn has_batch(&self) -> bool {
@@ -509,8 +528,8 @@ impl<R> Appender<R> {
         );
         header.committed_end = self.state.committed.head.end;
         header.format_version = self.proposed_control.settings.format_version;
-        header.control_records = std::mem::take(&mut self.batch_records);
         let last_txid = self.get_last_txid();
+        header.control_records = std::mem::take(&mut self.batch_records);
         let next_batch = Vec::with_capacity(self.batch.len() + self.batch.len() / 4);
         let plan = SegmentPlan::new(header, std::mem::replace(&mut self.batch, next_batch));
         let (header, header_bytes) = (plan.header.clone(), plan.header_bytes.clone());
