@@ -13,7 +13,8 @@ use tokio::io::{AsyncReadExt, ReadHalf};
 
 use super::sender::{LENGTHS_BYTES, Outbox, Sender};
 
-const MAX_FRAME_BYTES: usize = 64 << 20;
+/// The most that a length field holds. A welcome has all settings, which grow with each deleted tenant.
+const MAX_FRAME_BYTES: usize = u32::MAX as usize;
 /// The limit until the peer is authenticated.
 const MAX_HANDSHAKE_FRAME_BYTES: usize = 4096;
 const READ_BUFFER_BYTES: usize = 16 << 10;

@@ -6,7 +6,7 @@ use logkv_log::feed::{LimitsUpdate, SettingsRequest};
 use logkv_log::state::SettingsChange;
 use logkv_protocol::{ErrorCode, RequestId, Timestamp};
 
-use crate::support::{Node, Store, sleep_ms};
+use crate::support::{Node, Store, sleep_ms, wait_until};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
@@ -144,4 +144,21 @@ async fn concurrent_changes_of_different_limits_are_both_kept() {
     assert_eq!(outcomes, (Ok(()), Ok(())));
     let limits = node.client.get_control_state().await.unwrap().settings.tenant_limits["acme"];
     assert_eq!((limits.writes_per_s, limits.watch_count), (Some(100), Some(10)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_joins_a_store_whose_settings_exceed_64_mib() {
+    let store = Store::new(1);
+    let (_sequencer, node) = (store.start_sequencer("a"), store.start_node("node").await);
+    // A few large entries stand for the 900,000 deleted tenants that have the same size.
+    for index in 0..66 {
+        let (token_id, expiry_time) =
+            (format!("{index}{}", "x".repeat(1 << 20)), node.get_time() + DAY);
+        node.client
+            .change_settings(SettingsChange::RevokeToken { token_id, expiry_time })
+            .await
+            .unwrap();
+    }
+    let new_node = store.start_node("new").await;
+    wait_until(10, || new_node.client.get_view().settings.revoked_tokens.len() == 66).await;
 }
