@@ -29,13 +29,21 @@ impl Router {
         let deadline = environment.get_instant() + self.config.timeout;
         let mut node = first_node.unwrap_or_else(|| self.select_node(None, None));
         let (mut may_be_applied, mut retry_count) = (false, 0);
+        let mut previous_error = None::<Error>;
         let error = loop {
             let mut is_outcome_unknown = false;
             let result = tokio::select! {
                 biased;
                 result = self.attempt_call(&node, &call, &mut is_outcome_unknown) => result,
                 error = self.wait_for_failure(&node) => Err(error),
-                () = environment.sleep_until(deadline) => Err(self.create_timeout_error(&node)),
+                () = environment.sleep_until(deadline) => {
+                    // A node that waits for a sequencer names the cause only after seconds.
+                    let mut error = self.create_timeout_error(&node);
+                    if let Some(previous) = &previous_error {
+                        error.message += &format!("; the previous attempt failed: {}", previous.message);
+                    }
+                    Err(error)
+                }
             };
             let Err(error) = result else { return result };
             may_be_applied |= is_outcome_unknown && effect != Effect::None;
@@ -44,6 +52,7 @@ impl Router {
             if !retry::is_transient(&error) || retry_time >= deadline {
                 break error;
             }
+            previous_error = Some(error);
             self.request_probe(&node);
             environment.sleep_until(retry_time).await;
             node = self.select_node(None, Some(&node));

@@ -6,9 +6,12 @@ use std::path::PathBuf;
 use futures::StreamExt;
 use futures::future::join_all;
 use logkv_client::{Client, ErrorCode, Txid, v1};
+use rustix::process::Signal;
 use serde_json::json;
 
-use crate::support::{Cluster, create_get_request, read_history, read_snapshot, wait_until};
+use crate::support::{
+    Cluster, create_get_request, read_history, read_snapshot, send_signal, wait_until,
+};
 
 const VALUE: &str =
     "a value that is too long for the index to store in its entry, and that is stored as it is";
@@ -158,4 +161,20 @@ async fn index_proves_the_loss_of_the_last_segments() {
     let has_refused =
         async || cluster.read_logs().values().any(|log| log.contains("has indexed txid 1"));
     wait_until("a sequencer refuses the store", has_refused).await;
+}
+
+#[tokio::test]
+async fn status_names_the_segment_whose_loss_stops_recovery() {
+    let cluster = Cluster::start(&[]).await;
+    cluster.wait_for_standby().await;
+    cluster.create_client().put("acme", "key", VALUE).await.unwrap();
+    let active_id = cluster.get_active_sequencer().await.pid;
+    send_signal(active_id, Signal::STOP);
+    cluster.delete_objects("log").await;
+    send_signal(active_id, Signal::KILL);
+    let names_segment = async || {
+        let output = cluster.run_command(&["status", "--check"]).await;
+        String::from_utf8_lossy(&output.stderr).contains("bucket object log/")
+    };
+    wait_until("status names a segment", names_segment).await;
 }
