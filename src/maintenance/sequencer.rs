@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use logkv_log::audit::is_foreign_sequencer;
 use logkv_log::feed::LogClient;
 use logkv_log::format::{CHECKPOINT_PREFIX, Epoch, EpochClaim, StoreDescriptor, is_log_object};
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
@@ -39,6 +40,8 @@ impl SequencerLink {
                 .await
             {
                 Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => {}
+                // The last claim of a copy names the sequencer of its original.
+                Ok(Ok(_)) if is_foreign_sequencer(bucket, store, &address).await => {}
                 // It is still recovering the log. Each call has its own timeout.
                 Ok(Ok(_)) => return Ok(link),
                 _ => bail!(

@@ -53,3 +53,13 @@ async fn verify_reads_a_copied_directory_although_its_cluster_file_names_the_ori
     let mut command = cluster.create_command(&["verify", "--data-dir=copy"]);
     cluster.assert_failure(&mut command, "the bucket holds no store").await;
 }
+
+#[tokio::test]
+async fn index_of_a_backup_is_rebuilt_beside_its_original() {
+    let cluster = Cluster::start(&[]).await;
+    cluster.create_client().put("acme", "key", "value").await.unwrap();
+    cluster.wait_until_indexed().await;
+    cluster.check_command(&["backup", "copy"]).await;
+    cluster.check_command(&["rebuild-index", "--data-dir=copy"]).await;
+    cluster.check_command(&["verify", "--data-dir=copy"]).await;
+}

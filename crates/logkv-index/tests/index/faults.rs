@@ -337,3 +337,16 @@ fn error_of_a_read_does_not_name_the_bucket() {
         }
     });
 }
+
+#[test]
+fn verify_does_not_take_a_hidden_directory_for_an_empty_one() {
+    for name in ["epochs", "log/0000000001"] {
+        run_on_virtual_time(8, async |environment| {
+            let fixture = Fixture::start(&environment, create_small_config()).await;
+            fixture.store.commit_writes(&[create_put(TENANT, "key", "value")]);
+            fixture.store.objects.create(name, "foreign bytes".into()).await.unwrap();
+            let problems = list_problems(&fixture).await.concat();
+            assert!(problems.contains(&format!("the listing of {name}/ omits it")), "{problems}");
+        });
+    }
+}

@@ -2,6 +2,8 @@
 
 mod time_index;
 
+use std::io::ErrorKind;
+
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use logkv_storage::{BucketClient, BucketError};
@@ -12,6 +14,7 @@ use crate::format::{
 };
 use crate::reader::LogReader;
 use crate::state::{Checkpoint, LogState};
+use crate::wire::{Credentials, Purpose, open_connection};
 
 const CONCURRENT_SEGMENT_READS: usize = 64;
 /// A running sequencer deletes a checkpoint when it writes the next.
@@ -64,7 +67,38 @@ impl RetainedLog {
     /// Returns the end of the durable log, which is known to reach `start`.
     pub async fn find_end(&self, start: Position) -> Result<Position, BucketError> {
         let claim = EpochClaim::find_newest(&self.bucket, Epoch(0)).await?;
-        self.reader.find_verified_end(start, claim.map_or(start.epoch, |claim| claim.epoch)).await
+        let claimed_epoch = claim.as_ref().map_or(Epoch(0), |claim| claim.epoch);
+        let newest_epoch = claim.map_or(start.epoch, |claim| claim.epoch);
+        let end = self.reader.find_verified_end(start, newest_epoch).await?;
+        futures::try_join!(
+            self.require_listed(EpochClaim::get_object_name(claimed_epoch.get_next())),
+            self.require_listed(end.max(newest_epoch.get_position(0)).get_object_name()),
+            self.require_listed(end.get_object_name()),
+        )?;
+        Ok(end)
+    }
+
+    /// Fails if `name` exists but the listing of its directory omits it. MinIO lists nothing under
+    /// `a/` while the object `a` exists, which would pass for the end of the log.
+    async fn require_listed(&self, name: String) -> Result<(), BucketError> {
+        let is_stored = async || match self.bucket.head(&name).await {
+            Err(BucketError::NotFound(_)) => Ok(false),
+            outcome => outcome.map(|_| true),
+        };
+        let directory = name.trim_end_matches(|character: char| character.is_ascii_digit());
+        let start_after = &name[..name.len() - 1];
+        // It may be deleted between the first two requests.
+        if is_stored().await?
+            && self.bucket.find_first(directory, start_after, is_log_object).await?.is_none()
+            && is_stored().await?
+        {
+            let cause = format!(
+                "the listing of {directory} omits it; on MinIO, move the object {} elsewhere",
+                directory.trim_end_matches('/')
+            );
+            return Err(BucketError::corrupt(&name, cause));
+        }
+        Ok(())
     }
 
     /// Returns the positions from `start` on of the segments that `state` needs or retains.
@@ -158,6 +192,8 @@ impl RetainedLog {
             BucketError::Corrupt { name, .. } => Some(name),
             _ => None,
         };
+        // A chunk of a newer format ends the repair before it has changed anything.
+        self.read_archive().await?;
         let errors = self.find_corrupt_checkpoints(CHECKPOINT_PREFIX).await?;
         let mut names: Vec<_> = errors.into_iter().flat_map(get_name).collect();
         names.extend(self.list_superseded_checkpoints().await?);
@@ -187,6 +223,20 @@ impl RetainedLog {
             .filter(|name| is_log_object(name))
             .collect())
     }
+}
+
+/// Returns whether the process at `address` proves to be a sequencer of another store, such as the
+/// original of a copy.
+pub async fn is_foreign_sequencer(
+    bucket: &BucketClient,
+    store: &StoreDescriptor,
+    address: &str,
+) -> bool {
+    // No sequencer holds epoch 0, so this store's own closes the connection after the handshake.
+    let (credentials, purpose) = (Credentials::new(bucket, store), Purpose::Heartbeats(Epoch(0)));
+    let connection =
+        open_connection::<()>(bucket.get_environment(), &credentials, address, purpose);
+    connection.await.is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)
 }
 
 async fn retry_replaced_checkpoint<T, F: Future<Output = Result<T, BucketError>>>(

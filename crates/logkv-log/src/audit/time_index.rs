@@ -15,7 +15,7 @@ const RESTORED_CHUNK_ENTRY_COUNT: usize = 8192;
 
 /// The chunks in the bucket.
 #[derive(Default)]
-struct Archive {
+pub(super) struct Archive {
     /// The first and the last entry of each intact chunk, in name order.
     spans: Vec<(TimeEntry, TimeEntry)>,
     /// Of all chunks.
@@ -41,7 +41,7 @@ impl Archive {
 }
 
 impl RetainedLog {
-    async fn read_archive(&self) -> Result<Archive, BucketError> {
+    pub(super) async fn read_archive(&self) -> Result<Archive, BucketError> {
         let objects = self.bucket.list_while(TIME_INDEX_PREFIX, "", |_| true).await?;
         let mut names: Vec<_> = objects.into_iter().map(|object| object.name).collect();
         names.retain(|name| is_log_object(name));

@@ -112,6 +112,12 @@ impl Bucket for CountingBucket {
         limit: usize,
     ) -> Result<Vec<ObjectInfo>, BucketError> {
         self.wait_for_latency().await;
+        // As on MinIO, an object hides the directory of the same name.
+        if let Some(name) = prefix.strip_suffix('/')
+            && self.objects.head(name).await.is_ok()
+        {
+            return Ok(Vec::new());
+        }
         self.objects.list(prefix, start_after, limit).await
     }
 
