@@ -13,7 +13,7 @@ use super::create_progress;
 use super::journal::Journal;
 use super::row_format::FormatArguments;
 use super::rows::RowReader;
-use super::writer::{BulkWriter, WriteSummary};
+use super::writer::{BulkWriter, WriteSummary, mark_incomplete};
 use crate::commands::connection::Connection;
 use crate::commands::input::Input;
 use crate::commands::output::print_notice;
@@ -113,25 +113,33 @@ async fn write_rows(
 ) -> Result<ImportResult> {
     let mut batches = plan_batches(chunk, arguments.keep_versions);
     let Some(first_batch) = batches.first() else { return Ok(ImportResult::default()) };
-    let mut journal = start_journal(connection, arguments, first_batch, progress).await?;
-    let mut writer = BulkWriter::new(connection, progress.clone(), journal.as_mut());
+    // This read also sets the clock from which the client creates request IDs.
+    let (tenant, key) = (connection.tenant.clone(), first_batch.mutations[0].key.clone());
+    let start_txid =
+        connection.client.get(v1::GetRequest { tenant, key, as_of: None }).await?.read_txid;
+    let mut journal =
+        start_journal(connection, arguments, first_batch, start_txid, progress).await?;
+    let mut writer = BulkWriter::new(connection, progress.clone(), journal.as_mut(), start_txid);
+    let explain_failure = |error| mark_incomplete(error).context("the import is incomplete");
     while !batches.is_empty() {
         for batch in batches {
-            writer.write_batch(batch).await.context("the import is incomplete")?;
+            writer.write_batch(batch).await.map_err(explain_failure)?;
         }
         let (position, unit) = (reader.objects.position, reader.objects.get_position_unit());
         batches = match reader.read_chunk() {
             Ok(chunk) => plan_batches(chunk, arguments.keep_versions),
             Err(error) => {
-                writer.flush_batches().await.context("the import is incomplete")?;
+                writer.flush_batches().await.map_err(explain_failure)?;
                 return Err(error.context(format!(
                     "only the first {position} {unit}s were imported; a new run resumes there"
                 )));
             }
         };
     }
-    let written = writer.flush_batches().await.context("the import is incomplete")?;
-    journal.as_mut().map(Journal::finish_run).transpose()?;
+    let written = writer.flush_batches().await.map_err(explain_failure)?;
+    if let Some(journal) = &mut journal {
+        journal.finish_run().await?;
+    }
     let resumed_count = journal.map_or(0, |journal| journal.skipped_key_count);
     Ok(ImportResult { written, resumed_count, ..Default::default() })
 }
@@ -141,13 +149,11 @@ async fn start_journal(
     connection: &Connection,
     arguments: &ImportArguments,
     first_batch: &Batch,
+    latest_txid: u64,
     progress: &ProgressBar,
 ) -> Result<Option<Journal>> {
-    // This read also sets the clock from which the client creates request IDs.
-    let (tenant, key) = (connection.tenant.clone(), first_batch.mutations[0].key.clone());
-    let latest = connection.client.get(v1::GetRequest { tenant, key, as_of: None }).await?;
     let journal = find_state_directory(arguments)
-        .and_then(|directory| Journal::open(&directory, &connection.tenant, first_batch));
+        .and_then(|directory| Journal::open(&directory, connection, first_batch));
     let mut journal = match journal {
         Ok(journal) => journal,
         Err(error) => {
@@ -156,13 +162,14 @@ async fn start_journal(
             return Ok(None);
         }
     };
+    journal.fence_other_imports().await?;
     if arguments.restart {
-        journal.clear_records()?;
+        journal.clear_records().await?;
     }
     if journal.has_attempts() {
         progress.suspend(|| connection.print_notice("resuming an interrupted import"));
     }
-    journal.start_run(connection, latest.read_txid).await?;
+    journal.start_run(connection, latest_txid).await?;
     Ok(Some(journal))
 }
 

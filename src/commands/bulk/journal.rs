@@ -8,19 +8,22 @@
 //! - Not committed: it is sent with the same request ID, since the old request may still arrive.
 //! - Somebody else has changed one of its keys: it and all later batches are written again.
 //!
-//! The result is therefore that of an uninterrupted import, even into a store that was emptied.
+//! The result is therefore that of an uninterrupted import, even into a store that was emptied. The
+//! attempts that a run does not resume, also those of other inputs, are [fenced](super::fence) first.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use foldhash::HashMap;
 use futures::TryStreamExt;
 use logkv_client::{ErrorCode, KeySelector, RequestId, Txid, v1};
+use logkv_protocol::StoreIdentity;
 use serde::{Deserialize, Serialize};
 
 use super::batch::{Batch, hash_key};
+use super::fence::{RequestFence, is_fence};
 use crate::commands::connection::Connection;
 use crate::commands::output::encode_json_line;
 
@@ -29,7 +32,7 @@ use crate::commands::output::encode_json_line;
 #[serde(rename_all = "snake_case")]
 enum Record {
     /// Every attempt commits after this txid.
-    Start { txid: u64 },
+    Start { txid: u64, store: Option<StoreIdentity> },
     /// Replaces an earlier attempt with the same `batch_index`.
     Attempt { batch_index: usize, digest: String, request_id: String, key_prefix: String },
     /// Discards the attempts from `batch_index` on.
@@ -48,6 +51,7 @@ pub struct Attempt {
 #[derive(Default)]
 struct EarlierRuns {
     start_txid: Option<u64>,
+    store: Option<StoreIdentity>,
     /// The digest and the attempt of each batch, by index.
     attempts: Vec<(String, Attempt)>,
     /// Common to all attempted keys, so that a token that is limited to a prefix can replay them.
@@ -71,7 +75,7 @@ impl EarlierRuns {
 
     fn apply_record(&mut self, line: &str) -> Option<()> {
         match serde_json::from_str(line).ok()? {
-            Record::Start { txid } => self.start_txid = Some(txid),
+            Record::Start { txid, store } => (self.start_txid, self.store) = (Some(txid), store),
             Record::Truncate { batch_index } => self.attempts.truncate(batch_index),
             Record::Attempt { batch_index, digest, request_id, key_prefix } => {
                 let entry = (digest, Attempt { request_id: request_id.parse().ok()?, txid: None });
@@ -107,16 +111,31 @@ impl EarlierRuns {
                 Ok(None) => return Ok(true),
                 Err(error) => match error.get_code() {
                     ErrorCode::HistoryExpired | ErrorCode::FutureTxid => return Ok(false),
+                    // An attempt had a key outside the token's prefix.
+                    ErrorCode::PermissionDenied => return Ok(false),
                     _ => return Err(error.into()),
                 },
             };
-            for v1::Transaction { txid, request_id, changes, .. } in transactions {
-                match attempts.get_mut(&request_id) {
-                    Some(attempt) => attempt.txid = Some(txid),
-                    None => self.foreign_txids.extend(changes.iter().map(|c| (hash_key(c), txid))),
+            for transaction @ v1::Transaction { txid, request_id, changes, .. } in &transactions {
+                match attempts.get_mut(request_id).filter(|_| !is_fence(transaction)) {
+                    Some(attempt) => attempt.txid = Some(*txid),
+                    None => self.foreign_txids.extend(changes.iter().map(|c| (hash_key(c), *txid))),
                 }
             }
         }
+    }
+
+    /// Fences the attempts from `batch_index` on that are not known to be committed.
+    async fn fence_attempts(&self, fence: &RequestFence, batch_index: usize) -> Result<()> {
+        if let (Some(store), Some(current)) = (&self.store, fence.client.get_store_identity())
+            && !store.is_same_store(current)
+        {
+            return Ok(());
+        }
+        let attempts = self.attempts.iter().skip(batch_index).map(|(_, attempt)| attempt);
+        let request_ids = attempts.filter(|each| each.txid.is_none()).map(|each| each.request_id);
+        let outcome = fence.fence_requests(request_ids.collect()).await;
+        outcome.context("cannot end the transactions of an interrupted import")
     }
 
     /// Returns whether another writer changed a key of `batch` after `attempt`.
@@ -137,6 +156,7 @@ pub struct Journal {
     /// Locked, so that concurrent imports of one input do not share it.
     file: File,
     earlier_runs: EarlierRuns,
+    fence: RequestFence,
     /// The batches of the input that [`Self::find_attempt`] has seen.
     batch_count: usize,
     /// The keys that earlier runs committed, and that this run has skipped.
@@ -146,7 +166,8 @@ pub struct Journal {
 impl Journal {
     /// Opens the journal of the input that starts with `first_batch`. It is named by content, so
     /// that standard input and a renamed file resume too.
-    pub fn open(directory: &Path, tenant: &str, first_batch: &Batch) -> Result<Self> {
+    pub fn open(directory: &Path, connection: &Connection, first_batch: &Batch) -> Result<Self> {
+        let tenant = connection.tenant.clone();
         let path =
             directory.join(format!("import-{tenant}-{}.jsonl", first_batch.compute_digest()));
         let file = fs::create_dir_all(directory)
@@ -157,7 +178,37 @@ impl Journal {
         }
         let mut earlier_runs = EarlierRuns::default();
         file.set_len(earlier_runs.read_records(&file))?;
-        Ok(Self { path, file, earlier_runs, batch_count: 0, skipped_key_count: 0 })
+        File::open(directory)?.sync_all()?;
+        let (client, key_prefix) =
+            (connection.client.clone(), first_batch.mutations[0].key.clone());
+        let fence = RequestFence { client, tenant, key_prefix };
+        Ok(Self { path, file, earlier_runs, fence, batch_count: 0, skipped_key_count: 0 })
+    }
+
+    /// Fences the attempts of the tenant's interrupted imports of other inputs.
+    pub async fn fence_other_imports(&self) -> Result<()> {
+        let directory = self.path.parent().expect("the path ends with a file name");
+        let get_tenant_part =
+            |path: &Path| Some(path.file_name()?.to_str()?.rsplit_once('-')?.0.to_owned());
+        for entry in fs::read_dir(directory)? {
+            let path = entry?.path();
+            if path == self.path || get_tenant_part(&path) != get_tenant_part(&self.path) {
+                continue;
+            }
+            let mut other_runs = EarlierRuns::default();
+            match File::open(&path) {
+                // Its import is running, or has completed.
+                Ok(file) if matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)) => {
+                    continue;
+                }
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                file => other_runs.read_records(
+                    &file.with_context(|| format!("cannot read {}", path.display()))?,
+                ),
+            };
+            other_runs.fence_attempts(&self.fence, 0).await?;
+        }
+        Ok(())
     }
 
     pub fn has_attempts(&self) -> bool {
@@ -170,26 +221,33 @@ impl Journal {
         if self.has_attempts() && self.earlier_runs.replay_history(connection).await? {
             return Ok(());
         }
-        self.clear_records()?;
-        self.append_record(&Record::Start { txid: latest_txid })
+        self.clear_records().await?;
+        let store = connection.client.get_store_identity().cloned();
+        self.append_record(&Record::Start { txid: latest_txid, store })
     }
 
-    pub fn clear_records(&mut self) -> Result<()> {
+    pub async fn clear_records(&mut self) -> Result<()> {
+        self.earlier_runs.fence_attempts(&self.fence, 0).await?;
         self.earlier_runs = EarlierRuns::default();
         Ok(self.file.set_len(0)?)
     }
 
     /// Returns the earlier attempt at `batch` if it still stands. Call it for each batch in order.
-    pub fn find_attempt(&mut self, batch_index: usize, batch: &Batch) -> Result<Option<Attempt>> {
+    pub async fn find_attempt(
+        &mut self,
+        batch_index: usize,
+        batch: &Batch,
+    ) -> Result<Option<Attempt>> {
         self.batch_count = batch_index + 1;
         let Some((digest, attempt)) = self.earlier_runs.attempts.get(batch_index) else {
             return Ok(None);
         };
         let attempt = *attempt;
         if *digest != batch.compute_digest() {
-            return Err(self.reject_input());
+            return self.reject_input().await;
         }
         if self.earlier_runs.is_overwritten(batch, attempt) {
+            self.earlier_runs.fence_attempts(&self.fence, batch_index).await?;
             self.earlier_runs.attempts.truncate(batch_index);
             self.append_record(&Record::Truncate { batch_index })?;
             return Ok(None);
@@ -211,9 +269,9 @@ impl Journal {
     }
 
     /// Deletes the journal of an import whose batches have all committed.
-    pub fn finish_run(&mut self) -> Result<()> {
+    pub async fn finish_run(&mut self) -> Result<()> {
         if self.batch_count < self.earlier_runs.attempts.len() {
-            return Err(self.reject_input());
+            return self.reject_input().await;
         }
         fs::remove_file(&self.path)
             .with_context(|| format!("cannot delete {}", self.path.display()))
@@ -221,20 +279,19 @@ impl Journal {
 
     /// The earlier input's later batches may have overwritten keys that this run has skipped, and
     /// standard input cannot be read again, so the import fails and the next one starts afresh.
-    fn reject_input(&mut self) -> anyhow::Error {
-        fs::remove_file(&self.path).err().map_or_else(
-            || {
-                anyhow::anyhow!(
-                    "the input differs from that of the interrupted import; \
-                     run the command again to import it from the first line"
-                )
-            },
-            Into::into,
+    async fn reject_input<T>(&mut self) -> Result<T> {
+        self.earlier_runs.fence_attempts(&self.fence, 0).await?;
+        fs::remove_file(&self.path)?;
+        bail!(
+            "the input differs from that of the interrupted import; \
+             run the command again to import it from the first line"
         )
     }
 
+    /// The record is durable before its request is sent, so it survives a crash of the host too.
     fn append_record(&mut self, record: &Record) -> Result<()> {
-        let result = self.file.write_all(&encode_json_line(record)?);
+        let result =
+            self.file.write_all(&encode_json_line(record)?).and_then(|()| self.file.sync_data());
         result.with_context(|| format!("cannot write {}", self.path.display()))
     }
 }

@@ -2,10 +2,12 @@
 
 pub mod audit;
 mod batch;
+mod commit;
 mod conflicts;
 mod deletions;
 pub mod export;
 mod export_file;
+mod fence;
 pub mod import;
 mod journal;
 mod manifest;

@@ -15,7 +15,7 @@ use serde::Serialize;
 
 use super::batch::{Change, split_batches};
 use super::deletions::DeletionTracker;
-use super::writer::{BulkWriter, WriteSummary};
+use super::writer::{BulkWriter, WriteSummary, mark_incomplete};
 use super::{create_progress, prefetch_items};
 use crate::commands::changes::append_mutation;
 use crate::commands::connection::Connection;
@@ -176,7 +176,7 @@ async fn write_changes(
         "{target}restore --as-of {read_txid} undoes this and every later write to the prefix"
     ));
     let progress = create_progress(None, "{msg}").with_message("0 keys");
-    let mut writer = BulkWriter::new(connection, progress, None);
+    let mut writer = BulkWriter::new(connection, progress, None, read_txid);
     let mut deletions = DeletionTracker::new(connection, prefix, read_txid);
     let (mut conflicts, mut has_absent_keys) = (Vec::new(), false);
     let write_pages = async {
@@ -208,7 +208,8 @@ async fn write_changes(
         }
         writer.flush_batches().await
     };
-    let written = write_pages.await.context("the change is incomplete; a new run continues it")?;
+    let written = write_pages.await.map_err(mark_incomplete);
+    let written = written.context("the change is incomplete; a new run continues it")?;
     conflicts.extend(writer.conflicting_keys);
     conflicts.sort_unstable();
     conflicts.dedup();

@@ -5,11 +5,12 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use foldhash::HashSet;
 use indicatif::{HumanCount, ProgressBar};
-use logkv_client::{Client, ErrorCode, RequestId, v1};
+use logkv_client::{Client, Error, ErrorCode, RequestId, v1};
 use serde::Serialize;
 use tokio::task::JoinSet;
 
 use super::batch::{Batch, hash_key};
+use super::commit::{Request, commit_batch};
 use super::conflicts::remove_conflicts;
 use super::journal::Journal;
 use super::window::SendWindow;
@@ -18,6 +19,8 @@ use crate::commands::connection::Connection;
 /// The requests, each with the client's own retries, before an unavailable cluster is an error.
 const MAX_FAILED_REQUEST_COUNT: u32 = 3;
 const MIN_THROTTLE_DELAY: Duration = Duration::from_millis(100);
+/// A low limit asks a large batch to wait for minutes, during which an operator may raise that limit.
+const MAX_THROTTLE_DELAY: Duration = Duration::from_secs(5);
 
 /// What has been committed.
 #[derive(Clone, Copy, Default, Serialize)]
@@ -57,6 +60,8 @@ struct PendingBatch {
     /// Of the batch as it was first sent, like `size_bytes`.
     key_hashes: Vec<u64>,
     size_bytes: usize,
+    /// Whether it has the request ID of an earlier run.
+    is_resumed: bool,
 }
 
 struct Response {
@@ -77,6 +82,8 @@ pub struct BulkWriter<'a> {
     /// Invariant: no two batches in flight share a key hash.
     in_flight_key_hashes: HashSet<u64>,
     batch_count: usize,
+    /// No batch of this run commits at or below this txid, nor a resumed one that is not skipped.
+    start_txid: u64,
     summary: WriteSummary,
     /// The keys of conditional batches that were not written, because another writer changed them.
     pub conflicting_keys: Vec<String>,
@@ -88,6 +95,7 @@ impl<'a> BulkWriter<'a> {
         connection: &'a Connection,
         progress: ProgressBar,
         journal: Option<&'a mut Journal>,
+        start_txid: u64,
     ) -> Self {
         Self {
             connection,
@@ -97,6 +105,7 @@ impl<'a> BulkWriter<'a> {
             window: SendWindow::default(),
             in_flight_key_hashes: HashSet::default(),
             batch_count: 0,
+            start_txid,
             summary: WriteSummary::default(),
             conflicting_keys: Vec::new(),
             committed_txids: Vec::new(),
@@ -109,7 +118,7 @@ impl<'a> BulkWriter<'a> {
         let index = self.batch_count;
         self.batch_count += 1;
         let attempt = match &mut self.journal {
-            Some(journal) => journal.find_attempt(index, &batch)?,
+            Some(journal) => journal.find_attempt(index, &batch).await?,
             None => None,
         };
         if let Some(txid) = attempt.and_then(|attempt| attempt.txid) {
@@ -124,7 +133,13 @@ impl<'a> BulkWriter<'a> {
         }
         self.window.add_batch(batch.size_bytes);
         self.in_flight_key_hashes.extend(&key_hashes);
-        let pending = PendingBatch { index, size_bytes: batch.size_bytes, batch, key_hashes };
+        let pending = PendingBatch {
+            index,
+            size_bytes: batch.size_bytes,
+            batch,
+            key_hashes,
+            is_resumed: false,
+        };
         self.send_batch(pending, attempt.map(|attempt| attempt.request_id))
     }
 
@@ -142,7 +157,10 @@ impl<'a> BulkWriter<'a> {
         request_id: Option<RequestId>,
     ) -> Result<()> {
         let client = self.connection.client.clone();
+        pending.is_resumed = request_id.is_some();
+        let latest_txid = self.summary.last_txid.filter(|_| !pending.is_resumed).unwrap_or(0);
         let request_id = request_id.unwrap_or_else(|| client.create_request_id());
+        let request = Request { id: request_id, after_txid: self.start_txid.max(latest_txid) };
         if let Some(journal) = &mut self.journal {
             journal.record_attempt(pending.index, &pending.batch, request_id)?;
         }
@@ -151,7 +169,7 @@ impl<'a> BulkWriter<'a> {
             let (start, mut conflicting_keys) = (Instant::now(), Vec::new());
             let batch = &mut pending.batch;
             let result =
-                commit_unchanged_keys(&client, &tenant, batch, request_id, &mut conflicting_keys)
+                commit_unchanged_keys(&client, &tenant, batch, request, &mut conflicting_keys)
                     .await;
             Response { pending, result, conflicting_keys, latency: start.elapsed() }
         });
@@ -163,9 +181,12 @@ impl<'a> BulkWriter<'a> {
             self.in_flight.join_next().await.expect("a batch is in flight")?;
         self.conflicting_keys.extend(conflicting_keys);
         let txid = match result {
-            // No attempt with the old ID can commit any more, and later versions of these keys are
-            // still waiting, so a new ID at worst writes the same values twice in a row.
+            // No attempt with the old ID has committed or can, and later versions of these keys still wait.
             Err(error) if error.get_code() == ErrorCode::RequestIdExpired => {
+                return self.send_batch(pending, None);
+            }
+            // Another import has used the ID for a fence.
+            Err(error) if error.get_code() == ErrorCode::InvalidArgument && pending.is_resumed => {
                 return self.send_batch(pending, None);
             }
             result => result?,
@@ -193,35 +214,33 @@ async fn commit_unchanged_keys(
     client: &Client,
     tenant: &str,
     batch: &mut Batch,
-    mut request_id: RequestId,
+    mut request: Request,
     conflicting_keys: &mut Vec<String>,
 ) -> logkv_client::Result<Option<u64>> {
     while !batch.mutations.is_empty() {
-        match commit_batch(client, tenant, batch, request_id).await {
+        match commit_batch(client, tenant, batch, request).await {
             Err(error) if error.get_code() == ErrorCode::ConditionFailed => {
                 *batch = remove_conflicts(client, tenant, std::mem::take(batch), conflicting_keys)
                     .await?;
-                request_id = client.create_request_id();
+                request.id = client.create_request_id();
             }
-            result => return Ok(Some(result?.txid)),
+            result => return result.map(Some),
         }
     }
     Ok(None)
 }
 
-async fn commit_batch(
-    client: &Client,
-    tenant: &str,
-    batch: &Batch,
-    request_id: RequestId,
-) -> logkv_client::Result<v1::WriteResponse> {
-    let create_request = || v1::TransactRequest {
-        tenant: tenant.to_owned(),
-        conditions: batch.conditions.clone(),
-        mutations: batch.mutations.clone(),
-        request_id: request_id.to_bytes(),
-    };
-    retry_request(|| client.transact(create_request())).await
+/// Replaces a code that means "not applied", for a command that has sent a transaction.
+pub fn mark_incomplete(mut error: anyhow::Error) -> anyhow::Error {
+    if let Some(cause) = error.downcast_mut::<Error>()
+        && matches!(
+            cause.get_code(),
+            ErrorCode::Unavailable | ErrorCode::Throttled | ErrorCode::SlowSubscriber
+        )
+    {
+        *cause = Error::new(ErrorCode::OutcomeUnknown, &cause.message);
+    }
+    error
 }
 
 /// Waits for as long as the cluster answers `throttled`.
@@ -238,7 +257,7 @@ pub async fn retry_request<T, F: Future<Output = logkv_client::Result<T>>>(
             // The client reports a throttled write with the caller's ID as `outcome_unknown`.
             _ if error.retry_after_ms.is_some() => {
                 let delay = Duration::from_millis(error.retry_after_ms.unwrap_or(0));
-                tokio::time::sleep(delay.max(MIN_THROTTLE_DELAY)).await;
+                tokio::time::sleep(delay.clamp(MIN_THROTTLE_DELAY, MAX_THROTTLE_DELAY)).await;
                 failure_count = 0;
             }
             ErrorCode::Unavailable | ErrorCode::OutcomeUnknown => failure_count += 1,
@@ -247,5 +266,21 @@ pub async fn retry_request<T, F: Future<Output = logkv_client::Result<T>>>(
         if failure_count == MAX_FAILED_REQUEST_COUNT {
             return Err(error);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failed_read_after_a_write_does_not_mean_not_applied() {
+        let get_code = |cause: Error| {
+            let error =
+                mark_incomplete(anyhow::Error::from(cause).context("reading the next page"));
+            error.downcast_ref::<Error>().unwrap().get_code()
+        };
+        assert_eq!(get_code(Error::unavailable("no node")), ErrorCode::OutcomeUnknown);
+        assert_eq!(get_code(Error::invalid_argument("key")), ErrorCode::InvalidArgument);
     }
 }
