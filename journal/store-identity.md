@@ -34,3 +34,24 @@ so that a completion and a start exclude each other. If both runs are alive, the
 
 The first version deleted the markers at the end, as release 0.2 did. In 1 of the test's 72 schedules both runs then succeeded, with different txids: a hedged PUT had landed after the deletion,
 and recreated the first marker. That could also have closed a verified copy again. Markers now stay, which removed three checks as well.
+
+## A backup's secret
+
+A copy of a store in format 3 gets a new secret, which also changes its identity and its handshake key. It must still accept the original's tokens on request, and an HMAC key that verifies also signs.
+
+| Option | Why not, or why |
+|---|---|
+| A second HMAC, under a key that only copies use | A reader of the backup could sign for the restored store, which is then the live one |
+| A hash of each token in the log | A token that is newer than the backup would stop working |
+| Ed25519 instead of the HMAC | Release 0.2 would refuse every new token after a rollback |
+| An Ed25519 signature beside the HMAC | Chosen. The copy's `store` lists the public keys of its ancestors |
+
+The ID that an operator accepts hashes the public key with the token's issuer ID. Otherwise the backup's own key could sign a token that names the original.
+
+## Txids
+
+The first write to a backup of format 3 skips to the microseconds since 2025, and nodes refuse the txids in between. A fixed distance would give two restores of one backup the same txids.
+The gap waits for a write, so that a restored store's committed txid is the one that `backup` printed. Its upper end stays readable, because programs subtract 1 from a txid.
+The error is `history_expired`, after which every documented program takes a new snapshot, and the console reads from the floor.
+
+Another tool's copy could be recognized by its modification times, and skip too. That was not built: it needs a record of the location in every store's log.

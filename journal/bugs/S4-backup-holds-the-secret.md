@@ -1,0 +1,16 @@
+# S4: a reader of a backup can sign tokens for the live store
+
+Status: fixed
+
+**Found by** a review of [token-issuers.md](../token-issuers.md), which recorded it as a limit.
+
+**Cause.** A backup copied `store`, from whose secret the keys of tokens and of the sequencers' handshake derive.
+
+**Fix.** A backup of a store in format 3 gets a new secret, and the original's public key with which it verifies a second signature in each tenant token.
+[store-identity.md](../store-identity.md#a-backups-secret) has the options. A running process whose bucket is replaced by such a copy does not adopt its secret, and reports `log_damage`.
+
+**Cost.** A tenant token has about 125 more characters. Tokens that an earlier release created do not work on such a backup. The accepted issuer's ID differs from that of a plain copy.
+
+**Limit.** Backups in formats 1 and 2 keep the secret, since the earlier releases must be able to open them and their tokens. So do other tools' copies. The secret cannot be rotated, so those remain a risk.
+
+**Test.** `backup_lacks_the_secret_of_its_original_and_still_verifies_its_tokens` in `crates/logkv-compute/tests/tokens.rs`.
