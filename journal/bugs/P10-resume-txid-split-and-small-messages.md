@@ -1,0 +1,8 @@
+# P10: three small broken promises
+
+Status: open
+
+- **Found by** independent testing of release 0.2 on the running programs.
+- **Symptom.** A pipeline with about 70,000 small unread messages is closed instead of slowed. With a tenant retention of 3 s or less, a watch's newest resume txid can be below the floor. A shard does not split if its tenants' boundary is inside one values file.
+- **Cause.** The `h2` crate sends GOAWAY after that many small DATA frames (`logkv-server/src/connections/mod.rs`). For the other two, see `logkv-compute/src/replica/manager.rs` and `logkv-index/src/indexer/edit.rs`.
+- **Test.** `test_pipeline_with_small_unread_messages_stays_open` in `tests/known_issues/test_client_transport.py`, an expected failure. It shows the pipeline.

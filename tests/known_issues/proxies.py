@@ -1,0 +1,131 @@
+"""TCP proxies, and nginx with the configuration of docs/api.md."""
+
+import itertools
+import re
+import socket
+import subprocess
+import threading
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from store import PORTS, start_thread, wait_until
+
+
+def create_socket():
+    """Small buffers and segments keep an abandoned transfer from using a slow link."""
+    connection = socket.socket()
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1460)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return connection
+
+
+class TcpProxy:
+    """Forwards connections to `target_port`. Subclasses choose the target or change the bytes."""
+
+    def __init__(self, target_port):
+        self.target_port, self.listener = target_port, create_socket()
+        self.listener.bind(("127.0.0.1", 0))
+        self.listener.listen(1024)
+        self.port = self.listener.getsockname()[1]
+        self.url = f"http://127.0.0.1:{self.port}"
+        start_thread(self.accept_connections)
+
+    def select_target(self):
+        return "127.0.0.1", self.target_port
+
+    def read_chunks(self, source, is_request):
+        return iter(lambda: source.recv(32768), b"")
+
+    def forward_bytes(self, data, destination, is_request):
+        destination.sendall(data)
+
+    def accept_connections(self):
+        while True:
+            client, server = self.listener.accept()[0], create_socket()
+            if server.connect_ex(self.select_target()) != 0:
+                client.close()
+                continue
+            start_thread(self.copy_bytes, client, server, True)
+            start_thread(self.copy_bytes, server, client, False)
+
+    def copy_bytes(self, source, destination, is_request):
+        with suppress(OSError):
+            for data in self.read_chunks(source, is_request):
+                self.forward_bytes(data, destination, is_request)
+        for connection in (source, destination):
+            with suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
+
+
+class SlowLink(TcpProxy):
+    """All connections share `bytes_per_s` in each direction."""
+
+    def __init__(self, target_port, bytes_per_s):
+        self.bytes_per_s, self.lock = bytes_per_s, threading.Lock()
+        self.end_times, self.response_bytes = {True: 0, False: 0}, 0
+        super().__init__(target_port)
+
+    def forward_bytes(self, data, destination, is_request):
+        with self.lock:
+            self.response_bytes += 0 if is_request else len(data)
+            start_time = max(self.end_times[is_request], time.monotonic() - 0.02)
+            self.end_times[is_request] = end_time = start_time + len(data) / self.bytes_per_s
+        time.sleep(max(0, end_time - time.monotonic()))
+        destination.sendall(data)
+
+
+class HttpProxy(TcpProxy):
+    """Forwards the HTTP/1.1 requests that `filter_request` does not answer itself."""
+
+    def filter_request(self, head, body):
+        """Returns the bytes of a response, or None to forward the request."""
+        raise NotImplementedError
+
+    def read_chunks(self, source, is_request):
+        if not is_request:
+            yield from super().read_chunks(source, is_request)
+            return
+        reader = source.makefile("rb")
+        while head := b"".join(itertools.takewhile(bytes.strip, reader)):
+            length = re.search(rb"(?im)^content-length: *(\d+)", head)
+            body = reader.read(int(length[1])) if length else b""
+            if response := self.filter_request(head, body):
+                source.sendall(response)
+            else:
+                yield head + b"\r\n" + body
+
+
+def start_nginx(nodes, tls_paths=None):
+    """Returns the ports of HTTP/1 and gRPC. With a certificate and its key, gRPC uses TLS."""
+    directory, http_port, grpc_port = Path("nginx").resolve(), next(PORTS), next(PORTS)
+    directory.mkdir()
+    tls = "ssl; ssl_certificate {}; ssl_certificate_key {}".format(*tls_paths) if tls_paths else ""
+    modules = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
+    (directory / "nginx.conf").write_text(f"""
+        daemon off; user root; pid {directory}/pid; error_log {directory}/error.log;
+        events {{ worker_connections 4096; }}
+        http {{
+            {" ".join(f"{name}_temp_path {directory}/{name};" for name in modules)}
+            access_log off;
+            upstream nodes {{ {" ".join(f"server {node.address};" for node in nodes)} }}
+            server {{
+                listen 127.0.0.1:{http_port};
+                listen 127.0.0.1:{grpc_port} http2 {tls};
+                client_max_body_size 0;
+                location /logkv.v1. {{ grpc_pass nodes; }}
+                location / {{
+                    proxy_pass http://nodes;
+                    proxy_set_header X-Forwarded-For $remote_addr;
+                }}
+            }}
+        }}""")
+    subprocess.Popen(["nginx", "-p", directory, "-e", "error.log", "-c", "nginx.conf"])
+
+    def is_listening():
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", grpc_port)) == 0
+
+    assert wait_until(is_listening, 20), "nginx does not listen"
+    return http_port, grpc_port
