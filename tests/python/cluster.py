@@ -116,6 +116,16 @@ class Cluster:
         body = {"tenant": tenant, "scope": scope} | ({"prefix": prefix} if prefix else {})
         return json.loads(self.send_request("POST", "/v1/tokens", body))["token"]
 
+    def wait_for_floor(self, tenant, txid):
+        """Waits until the tenant's floor has reached `txid` on every node, which each learns it."""
+
+        def has_every_floor():
+            path = f"/v1/tenants/{tenant}/retention"
+            bodies = (json.loads(self.send_request("GET", path, url=url)) for url in self.urls)
+            return all(body["retention_floor_txid"] >= txid for body in bodies)
+
+        wait_until(has_every_floor, f"the floor reaches txid {txid}")
+
     def kill_node(self, index):
         os.kill(self.get_node_pid(index), signal.SIGKILL)
 

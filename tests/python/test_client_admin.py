@@ -11,12 +11,12 @@ import logkv
 from cluster import send_request, wait_until
 
 
-def test_tenant_retention_needs_confirmation_and_expires_history(client):
+def test_tenant_retention_needs_confirmation_and_expires_history(cluster, client):
     old, new = client.put("a", "old"), client.put("a", "new")
     with pytest.raises(logkv.InvalidArgumentError, match="destroy_history"):
         client.set_tenant_retention(timedelta(seconds=1))
     client.set_tenant_retention(timedelta(seconds=1), destroy_history=True)
-    wait_until(lambda: client.get_tenant_retention().floor_txid >= new.txid, "the floor advances")
+    cluster.wait_for_floor(client.tenant, new.txid)
     client.set_tenant_retention(None)
     assert client.get_tenant_retention().duration == timedelta(days=90)
     with pytest.raises(logkv.HistoryExpiredError):

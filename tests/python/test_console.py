@@ -3,68 +3,16 @@
 import json
 import os
 import re
-import shutil
 import signal
 import urllib.error
 
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
-from cluster import TIMEOUT_S, send_request, start_cluster, wait_until
+from cluster import send_request, start_cluster, wait_until
+from console import download_file, export_values, get_key_links, sign_in, submit_field
 
-CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
 MARKUP = '<img src="x" onerror="document.title=1"><b>'
-
-pytestmark = pytest.mark.skipif(
-    not CHROMIUM,
-    reason="the console tests need `chromium` on PATH (apt-get install chromium)",
-)
-expect.set_options(timeout=TIMEOUT_S * 1000)
-
-
-@pytest.fixture(scope="module")
-def browser():
-    with sync_playwright() as playwright:
-        arguments = ["--disable-gpu", "--disable-quic"]
-        arguments += ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
-        yield playwright.chromium.launch(executable_path=CHROMIUM, args=arguments)
-
-
-@pytest.fixture
-def page(browser):
-    """A page that fails its test on an uncaught error or a violation of the security policy."""
-    with browser.new_context(viewport={"width": 1440, "height": 900}) as context:
-        page, errors = context.new_page(), []
-        page.on("pageerror", lambda error: errors.append(error))
-        page.on("console", lambda each: "Security Policy" in each.text and errors.append(each.text))
-        yield page
-        assert errors == []
-
-
-def sign_in(page, cluster, route, token=None):
-    page.goto(f"{cluster.urls[0]}/#{route}")
-    page.get_by_label("Token").fill(token or cluster.admin_token)
-    page.get_by_role("button", name="Sign in").click()
-
-
-def get_key_links(page):
-    return page.locator("#key-rows a")
-
-
-def submit_field(page, selector, text):
-    page.locator(selector).fill(text)
-    page.get_by_role("button", name="Show").click()
-
-
-def download_file(page, button_name):
-    with page.expect_download() as download:
-        page.get_by_role("button", name=button_name).click()
-    return download.value.path().read_bytes()
-
-
-def export_values(page):
-    rows = map(json.loads, download_file(page, "Export snapshot").splitlines())
-    return {row["key"]: row["value"] for row in rows if "key" in row}
 
 
 def test_wrong_token_returns_to_sign_in(page, cluster):

@@ -1,5 +1,6 @@
 //! Nodes behind a real nginx with its default settings.
 
+use std::io::Write;
 use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
@@ -38,7 +39,9 @@ impl Nginx {
         command.args(["-e", "stderr", "-c", "nginx.conf", "-p"]).arg(directory.path());
         let process = command.stdin(Stdio::null()).kill_on_drop(true).spawn();
         assert!(process.is_ok() || std::env::var_os("CI").is_none(), "nginx: {process:?}");
-        let _process = process.inspect_err(|error| eprintln!("skipped: nginx: {error}")).ok()?;
+        // The test harness would discard the output of `eprintln!`, since the test passes.
+        let report_skip = |error: &_| drop(writeln!(std::io::stderr(), "skipped: nginx: {error}"));
+        let _process = process.inspect_err(report_skip).ok()?;
         wait_until(async || TcpStream::connect(address).await.is_ok()).await;
         Some(Self { url: format!("http://{address}"), _process, _directory: directory })
     }
