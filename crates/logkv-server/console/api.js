@@ -6,13 +6,15 @@ function getTenantPath(tenant, resource) {
   return `/v1/tenants/${encodeURIComponent(tenant)}/${resource}`;
 }
 
+export function readScanPage(tenant, parameters, signal) {
+  return retryOperation(() => fetchJson(getTenantPath(tenant, "keys"), parameters, signal), signal);
+}
+
 /** Yields the pages of a scan, all from one snapshot. */
 export async function* readScanPages(tenant, parameters, signal) {
-  const path = getTenantPath(tenant, "keys");
   let cursor = null;
   do {
-    const query = cursor ? { ...parameters, cursor } : parameters;
-    const page = await retryOperation(() => fetchJson(path, query, signal), signal);
+    const page = await readScanPage(tenant, { ...parameters, cursor }, signal);
     yield page;
     cursor = page.next_cursor;
   } while (cursor);
@@ -47,6 +49,14 @@ export async function* readHistory(tenant, parameters, signal) {
     yield record;
   }
   throw createUnavailableError("the history ended before its through_txid");
+}
+
+/** Returns the first transaction of a replay, or null. */
+export function readFirstTransaction(tenant, parameters, signal) {
+  return retryOperation(async () => {
+    for await (const transaction of readHistory(tenant, parameters, signal)) return transaction;
+    return null;
+  }, signal);
 }
 
 /** Yields the `progress` and `transaction` events of one watch connection, and always throws. */

@@ -1,6 +1,15 @@
 // Connects the route to the key table, the versions, the timeline and the live changes.
+//
+// Invariant: the label, the key table and the versions show one snapshot. A refresh loads new lists
+// without showing them, and then replaces all three at once. Any action of the user aborts it.
 
-import { createElement, createVisibleText, getElement, showError } from "./dom.js";
+import {
+  createElement,
+  createVisibleText,
+  getElement,
+  isClickInProgress,
+  showError,
+} from "./dom.js";
 import { exportHistory, exportSnapshot } from "./export.js";
 import { formatTime } from "./format.js";
 import { fetchJson, getServerTime, retryOperation } from "./http.js";
@@ -8,44 +17,49 @@ import { KeyList, renderBreadcrumbs, showKeyRows } from "./keys.js";
 import { ChangeFeed } from "./live.js";
 import { isRelativeTime, isTxid, parsePoint } from "./points.js";
 import { createLink, replaceRoute } from "./route.js";
-import { TaskSlot, throttleCalls } from "./tasks.js";
+import { TaskSlot, sleepUnlessAborted, throttleCalls } from "./tasks.js";
 import { extendTimeline, loadTimeline, locateSnapshot } from "./timeline.js";
 import { getTokenScope } from "./token.js";
 import { VersionList, showVersionItems } from "./versions.js";
+import { hasWatchSlot } from "./tab-slots.js";
 
 const REFRESH_INTERVAL_MS = 1000;
+const CLICK_POLL_INTERVAL_MS = 50;
 const SUGGESTED_TENANT_COUNT = 1000;
+/** The tasks that fill the key table or the versions. */
+const PANEL_TASKS = ["snapshot", "refresh", "keys", "versions"];
 
 const slots = Object.fromEntries(
-  ["keys", "versions", "timeline", "live", "tenants"].map((name) => [name, new TaskSlot()]),
+  [...PANEL_TASKS, "timeline", "slider", "live", "tenants"].map((name) => [name, new TaskSlot()]),
 );
+/** The failure of each task, until that task starts again. */
+const errorsByTask = new Map();
 /** The route that is shown, or null while the page is hidden. */
 let route = null;
-let keyList = null;
-/** The snapshot whose rows are shown, which `keyList` replaces once it has loaded a page. */
+/** The shown snapshot and its lists. `versionList` is null without a key, or after a failure. */
 let snapshot = null;
-/** Settles when `snapshot` is that of `route`, or cannot be loaded. */
-let snapshotLoad = null;
+let keyList = null;
 let versionList = null;
+/** Resolves when the last task `snapshot` ends, with whether it was not aborted. */
+let snapshotLoad = null;
 let feed = null;
-let hasSelectedKeyChanged = false;
 
 export function showDataPage(nextRoute) {
   const previous = route;
   const differs = (...names) => names.some((name) => previous?.[name] !== nextRoute[name]);
   if (!previous && applyTokenScope(nextRoute)) return;
-  route = nextRoute;
-  showError("data-error", null);
-  if (!previous) reportFailure(loadTenants(slots.tenants.restartTask()));
-  renderQuery();
-  if (differs("tenant", "prefix")) resetPrefix();
-  if (!route.tenant) return;
-  if (differs("tenant", "prefix", "asOf")) {
-    reportFailure(loadSnapshot(true));
-  } else if (snapshot) {
-    keyList.selectKey(route.key);
-    reportFailure(loadVersions());
+  // The feed reports only the changes under the prefix, so another key could not stay current.
+  if (nextRoute.key && !nextRoute.key.startsWith(nextRoute.prefix)) {
+    history.replaceState(null, "", createLink({ key: "" }));
+    nextRoute = { ...nextRoute, key: "" };
   }
+  route = nextRoute;
+  if (differs("tenant", "prefix")) resetPrefix();
+  if (!previous) runTask("tenants", loadTenants);
+  renderQuery();
+  if (!route.tenant) return;
+  if (differs("tenant", "prefix", "asOf")) loadSnapshot();
+  else reloadVersions();
 }
 
 export function hideDataPage() {
@@ -61,8 +75,33 @@ function applyTokenScope({ tenant, prefix }) {
   return isIncomplete;
 }
 
-function reportFailure(promise) {
-  return promise.catch((error) => showError("data-error", error));
+function setError(name, error) {
+  if (error) errorsByTask.set(name, error);
+  else errorsByTask.delete(name);
+  const messages = new Set([...errorsByTask.values()].map(({ message }) => message));
+  showError("data-error", messages.size ? new Error([...messages].join(" · ")) : null);
+}
+
+/** Replaces the task `name` and shows its failure. Resolves with whether it was not aborted. */
+async function runTask(name, task) {
+  let taskSignal;
+  setError(name, null);
+  try {
+    const completion = slots[name].runTask((signal) => task((taskSignal = signal)));
+    renderSnapshotLabel();
+    await completion;
+  } catch (error) {
+    if (!taskSignal.aborted) setError(name, error);
+  }
+  handleProgress();
+  return !taskSignal.aborted;
+}
+
+function abortTasks(...names) {
+  for (const name of names) {
+    slots[name].abortTask();
+    setError(name, null);
+  }
 }
 
 function renderQuery() {
@@ -91,18 +130,23 @@ function applyQuery() {
 }
 
 function resetPrefix() {
-  [slots.keys, slots.timeline, slots.live].forEach((slot) => slot.abortTask());
-  feed = new ChangeFeed(route, handleTransaction, renderSnapshotLabel);
+  abortTasks(...PANEL_TASKS, "timeline", "slider", "live");
+  setError("export", null);
+  feed = new ChangeFeed(route, handleTransaction, handleProgress);
   clearSnapshot(route.tenant ? "Loading" : "Enter a tenant.");
-  if (route.tenant) reportFailure(loadTimeline(route, slots.timeline.restartTask()));
+  if (route.tenant) runTask("timeline", (signal) => loadTimeline(route, signal));
 }
 
 function clearSnapshot(message) {
-  slots.versions.abortTask();
   keyList = versionList = snapshot = null;
   showKeyRows([], message);
   showVersionItems([], "");
   renderSnapshotLabel();
+}
+
+function clearVersions() {
+  versionList = null;
+  showVersionItems([], route.key ? "Loading" : "Select a key to see its versions.");
 }
 
 /** Suggests tenants, which only the admin token may list. */
@@ -119,40 +163,90 @@ async function loadTenants(signal) {
   }
 }
 
-async function loadSnapshot(shouldLoadVersions) {
-  const signal = slots.keys.restartTask();
-  await (snapshotLoad = loadKeys(signal));
-  // The same link would otherwise open another snapshot later.
-  if (isRelativeTime(route.asOf)) return replaceRoute({ asOf: String(snapshot.txid) });
-  showError("data-error", null);
-  reportFailure(locateSnapshot(route, signal));
-  startFollowing();
-  renderSnapshotLabel();
-  if (shouldLoadVersions || versionList?.key !== route.key) await loadVersions();
+/** Shows the keys of the route's snapshot, and then starts to load its versions. */
+function loadSnapshot() {
+  abortTasks(...PANEL_TASKS, "slider");
+  clearVersions();
+  getElement("more-keys").hidden = true;
+  snapshotLoad = runTask("snapshot", async (signal) => {
+    showKeyList(await loadKeyList(signal));
+    // The same link would otherwise open another snapshot later.
+    if (isRelativeTime(route.asOf)) return replaceRoute({ asOf: String(snapshot.txid) });
+    runTask("slider", (signal) => locateSnapshot(route, signal));
+    startFollowing();
+    loadVersions();
+  });
 }
 
-async function loadKeys(signal) {
-  const list = (keyList = new KeyList(route, signal));
+async function loadKeyList(signal) {
+  const list = new KeyList(route);
   try {
-    await list.loadPage();
+    await list.loadPage(signal);
   } catch (error) {
     // The rows of the previous snapshot must not appear under the new query.
     if (!signal.aborted) clearSnapshot("");
     throw error;
   }
-  list.selectKey(route.key);
-  snapshot = { ...route, txid: list.readTxid };
+  return list;
 }
 
-async function loadVersions() {
-  const signal = slots.versions.restartTask();
-  if (versionList?.key !== route.key) {
-    showVersionItems([], route.key ? "Loading" : "Select a key to see its versions.");
+function showKeyList(list) {
+  [keyList, snapshot] = [list, { ...route, txid: list.readTxid }];
+  list.showPage();
+  list.selectKey(route.key);
+}
+
+/** Shows the versions of the route's key from their first page. */
+function reloadVersions() {
+  abortTasks("refresh", "versions");
+  clearVersions();
+  // That task continues with the route's key.
+  if (slots.snapshot.isRunning) return;
+  keyList?.selectKey(route.key);
+  // The latest snapshot may have changed or expired since it was loaded.
+  if (!snapshot || (shouldRefresh() && feed.isFollowing)) loadSnapshot();
+  else loadVersions();
+}
+
+function loadVersions() {
+  if (!route.key) return;
+  runTask("versions", async (signal) => {
+    try {
+      showVersionList(await loadVersionList(snapshot.txid, signal));
+    } catch (error) {
+      if (!signal.aborted) showVersionList(null);
+      throw error;
+    }
+  });
+}
+
+async function loadVersionList(txid, signal) {
+  const list = new VersionList(route.tenant, route.key, txid);
+  await list.loadPage(signal);
+  return list;
+}
+
+function showVersionList(list) {
+  versionList = list;
+  if (list) list.showVersions();
+  else showVersionItems([], "The versions could not be loaded.");
+}
+
+async function refreshSnapshot(signal) {
+  const nextKeyList = await loadKeyList(signal);
+  let [nextVersionList, versionError] = [versionList, null];
+  try {
+    if (route.key && !(await versionList?.isCurrentAt(nextKeyList.readTxid, signal))) {
+      nextVersionList = await loadVersionList(nextKeyList.readTxid, signal);
+    }
+  } catch (error) {
+    [nextVersionList, versionError] = [null, error];
   }
-  versionList = route.key ? new VersionList(route.tenant, route.key, snapshot.txid, signal) : null;
-  // The previous list may have had several pages, which suspends the refreshes.
-  scheduleRefresh();
-  await versionList?.loadPage();
+  while (isClickInProgress() && (await sleepUnlessAborted(CLICK_POLL_INTERVAL_MS, signal)));
+  signal.throwIfAborted();
+  showKeyList(nextKeyList);
+  if (route.key) showVersionList(nextVersionList);
+  setError("versions", versionError);
 }
 
 /** Whether a change reloads the panels. It does not discard pages that the user has loaded. */
@@ -178,21 +272,32 @@ function renderSnapshotLabel() {
 }
 
 const scheduleRefresh = throttleCalls(REFRESH_INTERVAL_MS, () => {
-  if (!shouldRefresh() || !(hasNewerChanges() || hasSelectedKeyChanged)) return;
-  if (keyList.readTxid === null || versionList?.isLoading) return scheduleRefresh();
-  reportFailure(loadSnapshot(hasSelectedKeyChanged));
-  hasSelectedKeyChanged = false;
+  if (isRefreshDue()) runTask("refresh", refreshSnapshot);
 });
 
-function handleTransaction({ commit_time: commitTime, changes }) {
-  hasSelectedKeyChanged ||= changes.some(({ key }) => key === route.key);
+function isRefreshDue() {
+  return shouldRefresh() && hasNewerChanges() && !PANEL_TASKS.some((name) => slots[name].isRunning);
+}
+
+/** Follows the end of each task, and each change of the feed. */
+function handleProgress() {
+  renderSnapshotLabel();
+  if (isRefreshDue()) scheduleRefresh();
+}
+
+function handleTransaction({ commit_time: commitTime }) {
   extendTimeline(commitTime);
-  scheduleRefresh();
+  if (isRefreshDue()) scheduleRefresh();
 }
 
 function startFollowing() {
-  if (feed.isFollowing || !getElement("follow").checked) return;
-  reportFailure(feed.followChanges(route.asOf ? null : snapshot.txid, slots.live.restartTask()));
+  if (feed.isFollowing || !getElement("follow").checked || !hasWatchSlot()) return;
+  runTask("live", (signal) => feed.followChanges(route.asOf ? null : snapshot.txid, signal));
+}
+
+function restartFollowing() {
+  slots.live.abortTask();
+  if (route && snapshot) startFollowing();
 }
 
 /** Disables the button `id` while `runAction` runs. */
@@ -200,36 +305,54 @@ function addButtonAction(id, runAction) {
   const button = getElement(id);
   button.addEventListener("click", async () => {
     button.disabled = true;
-    await reportFailure(runAction());
+    await runAction();
     button.disabled = false;
-    renderSnapshotLabel();
+  });
+}
+
+/** Adds a page to a list that is shown, which a refresh in progress would replace. */
+function loadNextPage(name, list, showPage) {
+  abortTasks("refresh");
+  return runTask(name, async (signal) => {
+    await list.loadPage(signal);
+    showPage();
   });
 }
 
 /** Shows what the form names, with every change that is visible as the latest, and exports that. */
 async function runExport(exportRows) {
-  if (!applyQuery() && shouldRefresh() && hasNewerChanges()) reportFailure(loadSnapshot(true));
-  await snapshotLoad;
-  if (!snapshot) throw new Error("no snapshot is loaded; enter a tenant first");
-  // An export continues after the user has left its snapshot.
-  await exportRows(snapshot, new AbortController().signal);
+  setError("export", null);
+  try {
+    const isOutdated = shouldRefresh() && (feed.isFollowing || hasNewerChanges());
+    if (!applyQuery() && isOutdated) loadSnapshot();
+    if (slots.snapshot.isRunning && !(await snapshotLoad)) {
+      throw new Error("another snapshot was selected before it started");
+    }
+    if (!snapshot) throw new Error("no snapshot is loaded");
+    // An export continues after the user has left its snapshot.
+    await exportRows(snapshot, new AbortController().signal);
+  } catch (error) {
+    setError("export", new Error(`The export failed: ${error.message}`));
+  }
 }
 
-addButtonAction("more-keys", async () => keyList.loadPage());
-addButtonAction("more-versions", async () => versionList.loadPage());
+addButtonAction("more-keys", () =>
+  loadNextPage("keys", keyList, () => {
+    keyList.showPage();
+    keyList.selectKey(route.key);
+  }),
+);
+addButtonAction("more-versions", () =>
+  loadNextPage("versions", versionList, () => versionList.showVersions()),
+);
 addButtonAction("export-snapshot", () => runExport(exportSnapshot));
 addButtonAction("export-history", () => runExport(exportHistory));
-getElement("indent-json").addEventListener(
-  "change",
-  () => snapshot && reportFailure(loadVersions()),
-);
-
-getElement("follow").addEventListener("change", () => {
-  slots.live.abortTask();
-  if (snapshot) startFollowing();
-});
+getElement("indent-json").addEventListener("change", () => snapshot && reloadVersions());
+getElement("follow").addEventListener("change", restartFollowing);
+addEventListener("watchslotchange", restartFollowing);
 
 getElement("query-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  if (!applyQuery()) reportFailure(loadSnapshot(true));
+  setError("export", null);
+  if (!applyQuery()) loadSnapshot();
 });

@@ -9,13 +9,18 @@ const MAX_RUN_LINES = 100;
 const MAX_LINES = 400;
 const DIFF_TIMEOUT_MS = 500;
 
-/** Returns `{kind, text}` for each line, where `kind` is `same`, `removed`, `added` or `omitted`. */
+/**
+ * Returns `{kind, text, counterparts}` for each line, where `kind` is `same`, `removed`, `added` or
+ * `omitted`, and `counterparts` are the lines that the line's run replaces or is replaced by.
+ */
 export function diffLines(oldLines, newLines) {
   const runs = diffArrays(oldLines, newLines, { timeout: DIFF_TIMEOUT_MS });
   if (!runs) return [{ kind: "omitted", text: "⋯ too many differences to compare" }];
   const lines = runs.flatMap(({ added, removed, value }, index) => {
     const kind = (added && "added") || (removed && "removed") || "same";
-    const runLines = value.map((text) => ({ kind, text }));
+    const otherRun = [runs[index - 1], runs[index + 1]].find((run) => run?.added || run?.removed);
+    const counterparts = kind === "same" ? [] : otherRun?.value.slice(0, MAX_RUN_LINES);
+    const runLines = value.map((text) => ({ kind, text, counterparts }));
     if (kind !== "same") return omitMiddleLines(runLines, MAX_RUN_LINES, 0);
     const headCount = index > 0 ? CONTEXT_LINE_COUNT : 0;
     return omitMiddleLines(runLines, headCount, index < runs.length - 1 ? CONTEXT_LINE_COUNT : 0);

@@ -80,6 +80,11 @@ export function updateChildren(parent, children) {
   });
 }
 
+/** Returns whether a click is in progress, which is lost if its target moves or is replaced. */
+export function isClickInProgress() {
+  return document.querySelector("a:active, button:active") !== null;
+}
+
 export function downloadBlob(fileName, blob) {
   const url = URL.createObjectURL(blob);
   createElement("a", { href: url, download: fileName }).click();

@@ -39,6 +39,13 @@ export function formatTime(text) {
   return text.replace("T", " ").replace("Z", " UTC");
 }
 
+/** Counts UTF-16 units. */
+export function getCommonPrefixLength(left, right) {
+  let length = 0;
+  while (length < left.length && left[length] === right[length]) length++;
+  return length;
+}
+
 export function decodeBase64(text) {
   return Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
 }

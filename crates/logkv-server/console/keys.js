@@ -1,8 +1,8 @@
 // The key table and its breadcrumbs.
 
-import { readScanPages } from "./api.js";
+import { readScanPage } from "./api.js";
 import { createElement, createVisibleText, getElement, updateChildren } from "./dom.js";
-import { formatPreview } from "./format.js";
+import { formatPreview, getCommonPrefixLength } from "./format.js";
 import { encodePoint } from "./points.js";
 import { createLink } from "./route.js";
 
@@ -11,38 +11,46 @@ const DELIMITER = "/";
 /** It has one body for each page. */
 const table = getElement("key-rows");
 
-/** The rows of one snapshot under a prefix, loaded a page at a time. */
+/** The rows of one snapshot under a prefix, loaded a page at a time. Loading shows nothing. */
 export class KeyList {
   /** The snapshot, once a page is loaded. */
   readTxid = null;
+  /** Includes a page that is loading. */
   pageCount = 0;
   #route;
-  #pages;
-  /** The key of each row, or null for a prefix. */
+  #cursor = null;
+  /** The items of the last loaded page. */
+  #items = [];
+  /** The key of each shown row, or null for a prefix. */
   #keys = [];
   #hasMore = true;
 
-  constructor(route, signal) {
-    const parameters = { prefix: route.prefix, delimiter: DELIMITER, limit: PAGE_ROWS };
-    const asOf = encodePoint("as_of", route.asOf);
+  constructor(route) {
     this.#route = route;
-    this.#pages = readScanPages(route.tenant, { ...parameters, ...asOf }, signal);
   }
 
-  /** Loads and shows the next page that has rows. */
-  async loadPage() {
+  /** Loads the next page that has rows. */
+  async loadPage(signal) {
+    const { tenant, prefix, asOf } = this.#route;
+    const parameters = { prefix, delimiter: DELIMITER, limit: PAGE_ROWS };
+    Object.assign(parameters, encodePoint("as_of", asOf));
     this.pageCount++;
     let items = [];
-    const isFirstPage = this.readTxid === null;
     while (this.#hasMore && items.length === 0) {
-      const { value: page, done } = await this.#pages.next();
-      if (done) throw new Error("the scan has failed; select Show to restart it");
+      const page = await readScanPage(tenant, { ...parameters, cursor: this.#cursor }, signal);
       items = [...page.prefixes.map((key) => ({ key, isPrefix: true })), ...page.items];
-      [this.readTxid, this.#hasMore] = [page.read_txid, page.next_cursor !== null];
+      [this.readTxid, this.#cursor] = [page.read_txid, page.next_cursor];
+      this.#hasMore = page.next_cursor !== null;
     }
-    items.sort((left, right) => compareKeys(left.key, right.key));
-    this.#keys.push(...items.map(({ key, isPrefix }) => (isPrefix ? null : key)));
-    const rows = items.map(({ key, isPrefix, txid, ...value }) =>
+    signal.throwIfAborted();
+    this.#items = items.sort((left, right) => compareKeys(left.key, right.key));
+  }
+
+  /** Shows the last loaded page. The first replaces the rows of the previous list. */
+  showPage() {
+    const isFirstPage = this.#keys.length === 0;
+    this.#keys.push(...this.#items.map(({ key, isPrefix }) => (isPrefix ? null : key)));
+    const rows = this.#items.map(({ key, isPrefix, txid, ...value }) =>
       isPrefix
         ? this.#createRow(key, { prefix: key, key: "" }, "prefix", "", "")
         : this.#createRow(key, { key }, "", formatPreview(value), txid),
@@ -76,8 +84,7 @@ export class KeyList {
 
 /** Orders by code points, like the store's UTF-8 bytes. The operator `<` orders by UTF-16 units. */
 function compareKeys(left, right) {
-  let index = 0;
-  while (index < left.length && left[index] === right[index]) index++;
+  const index = getCommonPrefixLength(left, right);
   return (left.codePointAt(index) ?? -1) - (right.codePointAt(index) ?? -1);
 }
 

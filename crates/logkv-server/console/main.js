@@ -7,6 +7,8 @@ import { monitorNode } from "./http.js";
 import { createLink, getRoute } from "./route.js";
 import { getToken, setToken } from "./token.js";
 
+/** Holds the refusal of a token while the page loads again. */
+const ERROR_ITEM = "logkv-sign-in-error";
 const PAGES = {
   data: { showPage: showDataPage, hidePage: hideDataPage },
   cluster: { showPage: showClusterPage, hidePage: hideClusterPage },
@@ -49,7 +51,17 @@ getElement("sign-out").addEventListener("click", () => {
   location.replace("/");
 });
 
-addEventListener("unauthenticated", (event) => changeToken(null, event.detail));
+addEventListener("unauthenticated", (event) => {
+  if (getToken() === null) return;
+  setToken(null);
+  // The next token must not see what this one could read.
+  sessionStorage.setItem(ERROR_ITEM, event.detail.message);
+  location.reload();
+});
+
+const signInError = sessionStorage.getItem(ERROR_ITEM);
+sessionStorage.removeItem(ERROR_ITEM);
+showError("sign-in-error", signInError && new Error(signInError));
 addEventListener("hashchange", renderRoute);
 renderRoute();
 monitorNode();

@@ -3,6 +3,23 @@
 /** Holds at most one running task: starting a task aborts the previous one. */
 export class TaskSlot {
   #controller = new AbortController();
+  /** The signal of the last call of `runTask`, until that call ends. */
+  #runningSignal = null;
+
+  /** Whether a call of `runTask` is neither complete nor aborted. */
+  get isRunning() {
+    return this.#runningSignal?.aborted === false;
+  }
+
+  /** Aborts the running task, and calls `task` with the signal of the next. */
+  async runTask(task) {
+    const signal = (this.#runningSignal = this.restartTask());
+    try {
+      await task(signal);
+    } finally {
+      if (this.#runningSignal === signal) this.#runningSignal = null;
+    }
+  }
 
   /** Aborts the running task, and returns the signal of the next. */
   restartTask() {

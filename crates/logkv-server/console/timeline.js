@@ -1,9 +1,9 @@
 // The time slider, which spans from the oldest retained transaction under the prefix to now.
 
-import { readHistory } from "./api.js";
+import { readFirstTransaction } from "./api.js";
 import { getElement } from "./dom.js";
 import { formatTime } from "./format.js";
-import { getServerTime, retryOperation } from "./http.js";
+import { getServerTime } from "./http.js";
 import { isTxid } from "./points.js";
 import { replaceRoute } from "./route.js";
 import { throttleCalls } from "./tasks.js";
@@ -44,13 +44,8 @@ function findTxidTime(route, signal) {
 }
 
 /** Returns the time of the first transaction above `after`, or above the floor if it is null. */
-function findFirstCommitTime({ tenant, prefix }, after, signal) {
-  return retryOperation(async () => {
-    for await (const transaction of readHistory(tenant, { prefix, after }, signal)) {
-      return transaction.commit_time;
-    }
-    return null;
-  }, signal);
+async function findFirstCommitTime({ tenant, prefix }, after, signal) {
+  return (await readFirstTransaction(tenant, { prefix, after }, signal))?.commit_time ?? null;
 }
 
 function setStartTime(commitTime) {

@@ -1,6 +1,6 @@
 // The versions of one key, newest first, each with its difference from the previous one.
 
-import { readEntry, readHistory } from "./api.js";
+import { readEntry, readFirstTransaction, readHistory } from "./api.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatTime, hasValue } from "./format.js";
 import { fetchJson, retryOperation } from "./http.js";
@@ -12,11 +12,13 @@ const PAGE_VERSIONS = 20;
 const INITIAL_WINDOW_TXIDS = 4096;
 const WINDOW_GROWTH_FACTOR = 16;
 
+/** The versions up to one snapshot, loaded a page at a time. Loading shows nothing. */
 export class VersionList {
+  /** Includes a page that is loading. */
   pageCount = 0;
-  isLoading = false;
   #tenant;
-  key;
+  #key;
+  /** That of the last call of `loadPage`. */
   #signal;
   /** Newest first. */
   #versions = [];
@@ -25,23 +27,44 @@ export class VersionList {
   #predecessor;
   /** The highest txid that has not been searched, or 0 once the retention floor is reached. */
   #throughTxid;
-  #snapshotTxid;
+  /** The newest snapshot that is known to have these versions. */
+  #confirmedTxid;
   #labelsByWriter = new Map();
 
-  constructor(tenant, key, snapshotTxid, signal) {
-    [this.#tenant, this.key, this.#signal] = [tenant, key, signal];
-    this.#throughTxid = this.#snapshotTxid = snapshotTxid;
+  constructor(tenant, key, snapshotTxid) {
+    [this.#tenant, this.#key] = [tenant, key];
+    this.#throughTxid = this.#confirmedTxid = snapshotTxid;
   }
 
-  async loadPage() {
-    this.isLoading = true;
+  async loadPage(signal) {
+    this.#signal = signal;
+    await this.#loadVersions();
+    await this.#loadLabels();
+    await this.#createItems();
+    signal.throwIfAborted();
+  }
+
+  /** Returns whether the store confirms that the key has no further version up to `txid`. */
+  async isCurrentAt(txid, signal) {
+    const parameters = { key: this.#key, after: this.#confirmedTxid, through: txid };
     try {
-      await this.#loadVersions();
-      await this.#loadLabels();
-      await this.#renderVersions();
-    } finally {
-      this.isLoading = false;
+      if (await readFirstTransaction(this.#tenant, parameters, signal)) return false;
+    } catch (error) {
+      if (error.code === "history_expired") return false;
+      throw error;
     }
+    this.#confirmedTxid = txid;
+    return true;
+  }
+
+  showVersions() {
+    const isComplete = this.#throughTxid === 0;
+    const hasExpired = isComplete && this.#predecessor === undefined;
+    const message = this.#items.length
+      ? ""
+      : `The key has no version at txid ${this.#confirmedTxid}.`;
+    showVersionItems(this.#items, hasExpired ? "Older versions have expired." : message);
+    getElement("more-versions").hidden = isComplete;
   }
 
   /** A replay runs oldest first, so this searches backward in growing windows of txids. */
@@ -54,17 +77,18 @@ export class VersionList {
       await retryOperation(() => this.#loadWindow(after, limit), this.#signal);
       windowTxids *= WINDOW_GROWTH_FACTOR;
     }
-    const txid = this.#versions.length ? this.#versions.at(-1).txid - 1 : this.#snapshotTxid;
-    this.#predecessor = await readEntry(this.#tenant, this.key, txid, this.#signal).catch(
+    const txid = this.#versions.length ? this.#versions.at(-1).txid - 1 : this.#confirmedTxid;
+    this.#predecessor = await readEntry(this.#tenant, this.#key, txid, this.#signal).catch(
       (error) => {
-        if (error.code !== "history_expired") throw error;
+        // Without a version, the snapshot itself has expired.
+        if (error.code !== "history_expired" || !this.#versions.length) throw error;
       },
     );
   }
 
   /** Adds the newest `limit` versions above `after`, or above the floor if `after` is null. */
   async #loadWindow(after, limit) {
-    const parameters = { key: this.key, after, through: this.#throughTxid };
+    const parameters = { key: this.#key, after, through: this.#throughTxid };
     const versions = [];
     try {
       for await (const { changes, ...details } of readHistory(
@@ -95,7 +119,7 @@ export class VersionList {
     for (const version of this.#versions) version.label = this.#labelsByWriter.get(version.writer);
   }
 
-  async #renderVersions() {
+  async #createItems() {
     const isComplete = this.#throughTxid === 0;
     const versions = [...this.#versions, this.#predecessor];
     // A version from before the retention floor is readable, but it is not in the history.
@@ -106,11 +130,6 @@ export class VersionList {
       // The browser handles input between two comparisons of large values.
       if (!(await sleepUnlessAborted(0, this.#signal))) return;
     }
-    showVersionItems(
-      items,
-      items.length ? "" : `The key has no version at txid ${this.#snapshotTxid}.`,
-    );
-    getElement("more-versions").hidden = isComplete;
   }
 }
 
