@@ -23,9 +23,10 @@ def decode_change(change: dict[str, Any]) -> logkv.Change:
     """Converts a put, a delete or a snapshot's row."""
     if change.get("op") == "delete":
         return logkv.Change(change["key"], None)
+    ttl = change["ttl_ms"] / 1000 if "ttl_ms" in change else None
     if "value" in change:
-        return logkv.Change(change["key"], change["value"].encode())
-    return logkv.Change(change["key"], base64.b64decode(change["value_base64"]))
+        return logkv.Change(change["key"], change["value"].encode(), ttl)
+    return logkv.Change(change["key"], base64.b64decode(change["value_base64"]), ttl)
 
 
 def decode_transaction(row: dict[str, Any]) -> logkv.Transaction:

@@ -14,14 +14,17 @@
 //! | `commit` | The commit's ID |
 //!
 //! A commit above the transaction limits takes several transactions, and the last one writes
-//! `commit`. A new run continues after the commit that this key names.
+//! `commit`. A new run continues after the commit that this key names. Its first commit also undoes
+//! what an incomplete run has left, so the import owns every key under `files/` and `objects/`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
+use futures::TryStreamExt;
 use logkv_client::{Client, ClientConfig, Environment, v1};
 use logkv_protocol::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS, MAX_VALUE_BYTES};
 
@@ -65,7 +68,8 @@ pub async fn import_repository(
     let mut repository = Repository::open(directory)?;
     let commits = repository.list_commits(revision)?;
     let request = v1::GetRequest { tenant: tenant.into(), key: COMMIT_KEY.into(), as_of: None };
-    let imported_count = match client.get(request).await?.value {
+    let v1::GetResponse { value, txid: imported_txid, .. } = client.get(request).await?;
+    let imported_count = match value {
         None => 0,
         Some(last) => {
             let index = commits.iter().position(|commit| last == *commit);
@@ -75,9 +79,14 @@ pub async fn import_repository(
     for (index, commit) in commits.iter().enumerate().skip(imported_count) {
         let parent = commits[..index].last().map(String::as_str);
         let mut writer = CommitWriter { client, tenant, mutations: Vec::new(), size_bytes: 0 };
-        for change in repository.list_changes(parent, commit)? {
-            for mutation in convert_change(&mut repository, change)? {
-                writer.add_mutation(mutation).await?;
+        let changes = repository.list_changes(parent, commit)?;
+        if index == imported_count {
+            write_tree(&mut writer, &mut repository, commit, &changes, imported_txid).await?;
+        } else {
+            for change in changes {
+                for mutation in convert_change(&mut repository, change)? {
+                    writer.add_mutation(mutation).await?;
+                }
             }
         }
         writer.add_mutation(v1::Mutation::put(COMMIT_KEY, commit.clone())).await?;
@@ -86,21 +95,62 @@ pub async fn import_repository(
     Ok(())
 }
 
+/// Makes the stored tree that of `commit`, whose `changes` are relative to the commit that was
+/// imported at `imported_txid`. An incomplete run may have written or deleted any key since then.
+async fn write_tree(
+    writer: &mut CommitWriter<'_>,
+    repository: &mut Repository,
+    commit: &str,
+    changes: &[Change],
+    imported_txid: u64,
+) -> Result<()> {
+    let mut txids_by_key = BTreeMap::new();
+    for prefix in ["files/", "objects/"] {
+        let (tenant, prefix) = (writer.tenant.into(), prefix.into());
+        let request = v1::ScanRequest { tenant, prefix, keys_only: true, ..Default::default() };
+        let mut pages = writer.client.scan_all(request);
+        while let Some(page) = pages.try_next().await? {
+            txids_by_key.extend(page.items.into_iter().map(|item| (item.key, item.txid)));
+        }
+    }
+    let changed_paths: BTreeSet<_> = changes.iter().map(|change| &change.path).collect();
+    let empty_tree = repository.run_git(&["hash-object", "-t", "tree", "--stdin"])?;
+    for change in repository.list_changes(Some(empty_tree.trim()), commit)? {
+        let object = change.new.context("git diff-tree deleted a path of the empty tree")?;
+        let key = select_key(repository, &change.path, &object)?;
+        let is_intact = txids_by_key.remove(&key).is_some_and(|txid| txid <= imported_txid);
+        if !is_intact || changed_paths.contains(&change.path) {
+            writer.add_mutation(create_put(repository, key, object)?).await?;
+        }
+    }
+    for key in txids_by_key.into_keys() {
+        writer.add_mutation(v1::Mutation::delete(key)).await?;
+    }
+    Ok(())
+}
+
 /// Writes the path's new key, and deletes its old key if that is another.
 fn convert_change(repository: &mut Repository, change: Change) -> Result<Vec<v1::Mutation>> {
-    let mut get_key = |object: &Object| {
-        let is_stored = !object.is_submodule && repository.get_size(&object.id)? <= MAX_VALUE_BYTES;
-        anyhow::Ok(format!("{}/{}", if is_stored { "files" } else { "objects" }, change.path))
-    };
+    let mut get_key = |object: &Object| select_key(repository, &change.path, object);
     let old_key = change.old.as_ref().map(&mut get_key).transpose()?;
     let new_key = change.new.as_ref().map(&mut get_key).transpose()?;
     let deleted_key = old_key.filter(|key| Some(key) != new_key.as_ref());
     let mut mutations = Vec::from_iter(deleted_key.map(v1::Mutation::delete));
-    if let Some((key, Object { id, .. })) = new_key.zip(change.new) {
-        let value = if key.starts_with("files/") { repository.read_blob(&id)? } else { id.into() };
-        mutations.push(v1::Mutation::put(key, value));
+    if let Some((key, object)) = new_key.zip(change.new) {
+        mutations.push(create_put(repository, key, object)?);
     }
     Ok(mutations)
+}
+
+fn select_key(repository: &mut Repository, path: &str, object: &Object) -> Result<String> {
+    let is_stored = !object.is_submodule && repository.get_size(&object.id)? <= MAX_VALUE_BYTES;
+    Ok(format!("{}/{path}", if is_stored { "files" } else { "objects" }))
+}
+
+fn create_put(repository: &mut Repository, key: String, object: Object) -> Result<v1::Mutation> {
+    let Object { id, .. } = object;
+    let value = if key.starts_with("files/") { repository.read_blob(&id)? } else { id.into() };
+    Ok(v1::Mutation::put(key, value))
 }
 
 /// Collects one commit's mutations, and commits them whenever a transaction is full.

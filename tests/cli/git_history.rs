@@ -85,9 +85,14 @@ impl Repository {
     }
 }
 
-fn create_repository() -> Repository {
+fn create_empty_repository() -> Repository {
     let repository = Repository(TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
     repository.run_steps(&["init --initial-branch main"]);
+    repository
+}
+
+fn create_repository() -> Repository {
+    let repository = create_empty_repository();
     for name in ["a b/größe\t\n.txt", "replaced", "empty", "grows"] {
         repository.write_file(name, name.replace("empty", ""));
     }
@@ -184,4 +189,30 @@ async fn scans_equal_the_commits_before_and_after_indexing() {
     verify_nodes(&cluster, &trees).await;
     cluster.restart_cold().await;
     verify_nodes(&cluster, &trees).await;
+}
+
+#[tokio::test]
+async fn import_removes_the_changes_of_an_incomplete_commit_that_was_replaced() {
+    let (repository, cluster) = (create_empty_repository(), Cluster::start(&[]).await);
+    let (client, directory) = (cluster.create_client(), repository.0.path());
+    ["deleted", "edited", "kept"].iter().for_each(|name| repository.write_file(name, name));
+    repository.commit_all();
+    // The import fails at the last path, which is above the key limit, after one transaction.
+    repository.run_steps(&["rm deleted"]);
+    repository.write_file("edited", "incomplete");
+    (0..1500).for_each(|index| repository.write_file(&format!("many/{index}"), ""));
+    repository.write_file(&vec!["z".repeat(200); 6].join("/"), "");
+    repository.commit_all();
+    git_import::import_repository(&client, TENANT, directory, "HEAD", |_, _| ()).await.unwrap_err();
+
+    repository.run_steps(&["reset --hard HEAD~1"]);
+    repository.write_file("replacement", "");
+    repository.commit_all();
+    let mut trees = Vec::new();
+    let add_tree = |commit: &str, txid| trees.push((txid, repository.read_tree(commit)));
+    git_import::import_repository(&client, TENANT, directory, "HEAD", add_tree).await.unwrap();
+    assert_eq!(trees.len(), 1);
+    verify_nodes(&cluster, &trees).await;
+    let history = read_history(&client, TENANT, "files/kept", 0).await.unwrap();
+    assert_eq!(history.len(), 1, "an unchanged file was written again");
 }

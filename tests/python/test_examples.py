@@ -66,3 +66,13 @@ def test_audit_accepts_an_export_and_detects_an_edited_one(cluster, client, tmp_
     history.write_text(history.read_text().splitlines()[0])
     result = run_example(cluster, client.tenant, "audit_export.py", history)
     assert (result.returncode, result.stdout) == (1, "")
+
+
+def test_audit_compares_the_time_to_live(cluster, client, tmp_path):
+    history = tmp_path / "history"
+    client.transact({"text": "value", "binary": b"\xff"}, ttl=3600.001)
+    cluster.run_command(client.tenant, "export", "--history", "--output", history)
+    assert run_example(cluster, client.tenant, "audit_export.py", history).returncode == 0
+    history.write_text(history.read_text().replace('"ttl_ms":3600001', '"ttl_ms":3600002'))
+    result = run_example(cluster, client.tenant, "audit_export.py", history)
+    assert (result.returncode, result.stdout.count("mismatch: ")) == (1, 1)
