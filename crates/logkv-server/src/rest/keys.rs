@@ -2,7 +2,9 @@
 
 use axum::response::Response;
 use bytes::Bytes;
-use http::header::{CONTENT_TYPE, ETAG, IF_MATCH, IF_NONE_MATCH};
+use http::header::{
+    CONTENT_LENGTH, CONTENT_TYPE, ETAG, IF_MATCH, IF_NONE_MATCH, TRANSFER_ENCODING,
+};
 use http::{HeaderName, HeaderValue, StatusCode};
 use logkv_compute::{Session, expand_scan_cursor};
 use logkv_protocol::limits::{
@@ -72,6 +74,17 @@ pub(super) async fn put_key(mut call: Call) -> Result<Response> {
     if content_type.split('/').next().is_some_and(|name| name.eq_ignore_ascii_case("multipart")) {
         return Err(Error::invalid_argument(
             "Content-Type is multipart; send the value itself as the body, as curl --data-binary does",
+        ));
+    }
+    // Both headers are absent only in HTTP/2, where HAProxy ends the body of an aborted upload
+    // normally before it resets the stream.
+    let is_delimited = call.payload.is_empty()
+        || call.headers.get_text(&CONTENT_LENGTH)?.is_some()
+        || call.headers.get_text(&TRANSFER_ENCODING)?.is_some();
+    if call.session.may_be_proxied && !is_delimited {
+        return Err(Error::invalid_argument(
+            "header Content-Length is missing; a put that may have passed through a proxy needs it \
+             in HTTP/2, because the proxy may forward an aborted upload as a complete value",
         ));
     }
     let value = call.payload.read_bytes("value", MAX_VALUE_BYTES).await?;
