@@ -8,6 +8,7 @@
 mod background_output;
 mod backlog;
 mod backoff;
+mod connect;
 mod core_wait;
 mod cores;
 mod environment;

@@ -12,6 +12,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Handle, Runtime};
 
+use crate::connect::connect_to_any_address;
 use crate::{Connection, Instant, Listener, Network, Platform, ThreadPool};
 
 /// Leases depend on a clock that counts suspended time. On macOS, `CLOCK_MONOTONIC` does.
@@ -111,7 +112,8 @@ pub struct TcpNetwork;
 #[async_trait]
 impl Network for TcpNetwork {
     async fn connect(&self, address: &str) -> io::Result<Connection> {
-        configure_stream(TcpStream::connect(address).await?)
+        let addresses: Vec<_> = tokio::net::lookup_host(address).await?.collect();
+        configure_stream(connect_to_any_address(&addresses).await?)
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
