@@ -9,7 +9,7 @@ from grpclib.events import RecvInitialMetadata, SendRequest, listen
 
 from logkv._errors import UnavailableError
 
-_STORE_HEADER = "logkv-store"
+STORE_HEADER = "logkv-store"
 
 
 class StoreBinding:
@@ -28,8 +28,8 @@ class StoreBinding:
 
     async def _check_identity(self, event: RecvInitialMetadata) -> None:
         """Fails a call that started before the first response, and has reached another store."""
-        actual = event.metadata.get(_STORE_HEADER)
+        actual = event.metadata.get(STORE_HEADER)
         if isinstance(actual, str):
-            expected = self._metadata.setdefault(_STORE_HEADER, actual)
+            expected = self._metadata.setdefault(STORE_HEADER, actual)
             if set(actual.split(",")).isdisjoint(expected.split(",")):
                 raise UnavailableError("the node belongs to another store than the first response")

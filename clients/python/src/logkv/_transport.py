@@ -15,8 +15,15 @@ from grpclib.exceptions import GRPCError, StreamTerminatedError
 from grpclib.protocol import H2Protocol
 
 from logkv._config import Config
-from logkv._errors import LogkvError, TlsMismatchError, UnavailableError, decode_status
+from logkv._errors import (
+    LogkvError,
+    TlsMismatchError,
+    UnauthenticatedError,
+    UnavailableError,
+    decode_status,
+)
 from logkv._sockets import connect_socket
+from logkv._store_binding import STORE_HEADER
 from logkv._tls import describe_tls_mismatch
 from logkv.v1 import logkv_pb2 as v1
 
@@ -65,6 +72,7 @@ class Transport:
 
     def __init__(self, url: str, config: Config) -> None:
         self._url, self._url_parts = url, urlsplit(url)
+        self._is_seed = url in config.endpoints
         self._uses_tls = self._url_parts.scheme == "https"
         self._metadata = {"authorization": f"Bearer {config.token}"}
         self._channel = _Channel(
@@ -97,12 +105,22 @@ class Transport:
                 await call.send_request()
                 yield call
         except GRPCError as status:
-            raise decode_status(status, self._url) from None
+            # grpclib keeps no metadata of a call that the node has refused and reset.
+            names_store = STORE_HEADER in dict(call._stream.headers or ())
+            raise self._convert_status(status, names_store) from None
         except Exception as error:
             raise await self._convert_error(error, call.initial_metadata is not None) from None
 
     def close(self) -> None:
         self._channel.close()
+
+    def _convert_status(self, status: GRPCError, names_store: bool) -> LogkvError:
+        error = decode_status(status, self._url)
+        # From the client's network, an advertised URL may lead to another server. A node of the
+        # client's own store names that store in its refusal.
+        if isinstance(error, UnauthenticatedError) and not (self._is_seed or names_store):
+            return UnavailableError(f"{self._url} refused the token: {error}")
+        return error
 
     async def _convert_error(self, error: Exception, has_response: bool) -> LogkvError:
         mismatch = describe_tls_mismatch(error)

@@ -94,7 +94,8 @@ impl Driver {
             self.unary_calls.clear();
             self.blocked_instant = None;
             self.unsent.extend(self.in_flight.abandon_requests(|_| true));
-            if !retry::is_transient(&error) && self.node.is_seed {
+            let is_token_refused = error.get_code() == ErrorCode::Unauthenticated;
+            if is_token_refused || (!retry::is_transient(&error) && self.node.is_seed) {
                 self.refuse_requests(&error);
                 if self.node.queue.try_release_driver() {
                     return;

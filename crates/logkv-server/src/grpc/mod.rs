@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use http::{HeaderMap, Response};
+use http::{HeaderMap, HeaderValue, Response};
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use logkv_protocol::limits::MAX_MESSAGE_BYTES;
 use logkv_protocol::v1::admin_server::{self, AdminServer};
@@ -137,10 +137,20 @@ impl Services {
         };
         let may_be_repeat = CHANGING_OPERATIONS.contains(operation)
             && self.context.addresses.is_from_proxy(&request);
+        let expected_store = request.headers().get(STORE_HEADER).cloned();
         let result = self.call_service(is_admin, operation, request).await;
         let result = if may_be_repeat { result.map_err(convert_proxied_error) } else { result };
         count_call("grpc", operation, &result);
-        result.unwrap_or_else(|error| Status::from(error).into_http())
+        result.unwrap_or_else(|error| {
+            let mut response = Status::from(error).into_http();
+            // This tells a refusal of the token from that of another store's node. It reveals no
+            // identity to a caller without a token.
+            let identity = self.context.node.get_store_identity();
+            if let Some(value) = expected_store.filter(|value| names_store(value, identity)) {
+                response.headers_mut().insert(STORE_HEADER, value);
+            }
+            response
+        })
     }
 
     async fn call_service(
@@ -193,13 +203,16 @@ impl Services {
 
 /// Refuses a call whose client has used another store than `actual`.
 fn require_same_store(headers: &HeaderMap, actual: &StoreIdentity) -> Result<()> {
-    let Some(expected) = headers.get(STORE_HEADER) else { return Ok(()) };
-    if StoreIdentity(expected.to_str().unwrap_or_default().into()).is_same_store(actual) {
+    if headers.get(STORE_HEADER).is_none_or(|expected| names_store(expected, actual)) {
         return Ok(());
     }
     let message = "the client has used another store, or another copy of this one; if this store \
                    replaces that one, create a new client and discard the saved txids";
     Err(Error::new(ErrorCode::Unauthenticated, message))
+}
+
+fn names_store(header: &HeaderValue, identity: &StoreIdentity) -> bool {
+    StoreIdentity(header.to_str().unwrap_or_default().into()).is_same_store(identity)
 }
 
 fn meter_messages(
