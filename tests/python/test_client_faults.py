@@ -49,12 +49,7 @@ def check_continuous_writes(cluster, tenant):
 
 
 def wait_for_topology(client):
-    def has_other_nodes():
-        # A new cluster's first topology may list one node. Only a response announces the next.
-        client.get("key")
-        return len(get_router(client)._table.urls) > 1
-
-    wait_until(has_other_nodes, "the topology is loaded")
+    wait_until(lambda: len(get_router(client)._table.urls) > 1, "the topology is loaded")
 
 
 def test_killing_each_node_loses_and_repeats_nothing(own_cluster, tenant):
@@ -178,3 +173,34 @@ def test_read_below_the_retention_floor_is_refused(own_cluster, tenant):
 
         assert wait_until(get_refusal, "the floor advances").retention_floor_txid >= second.txid
         assert client.get("key").txid == second.txid
+
+
+def test_refused_token_is_reported_while_the_endpoint_is_down(own_cluster, tenant):
+    seed, *other_urls = own_cluster.urls
+    options = {"endpoint": seed, "token": own_cluster.create_token(tenant, "read")}
+    with (
+        own_cluster.create_client(tenant, endpoint=other_urls) as admin_client,
+        own_cluster.create_client(tenant, **options) as client,
+    ):
+        watch = client.watch()
+        wait_for_topology(client)
+        with own_cluster.pause_node(0):
+            admin_client.revoke_tenant_tokens()
+
+            def write_and_read():
+                # A node ends a watch before its next message.
+                admin_client.put("key", "")
+                watch.read_batch(timeout=1)
+
+            with pytest.raises(logkv.UnauthenticatedError):
+                wait_until(write_and_read, "the watch ends")
+
+            def is_refused():
+                try:
+                    client.get("key")
+                except logkv.UnauthenticatedError:
+                    return True
+
+            wait_until(is_refused, "the revocation reaches the node")
+            # The first refusal may have ended an open connection. This one is that of a new one.
+            wait_until(is_refused, "a new connection is refused")

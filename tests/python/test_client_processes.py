@@ -59,3 +59,21 @@ def test_lazy_arguments_run_on_the_callers_thread(client):
     assert list(client.get_many(row[0] for row in cursor)) == ["a"]
     client.transact(deletes=(entry.key for entry in client.scan(page_size=1)))
     assert list(client.scan()) == []
+
+
+def test_first_call_succeeds_at_exit_if_no_thread_can_start(cluster, tenant):
+    source = """
+import _thread, atexit, logkv, threading
+def refuse_thread(*arguments):
+    raise RuntimeError("can't create new thread at interpreter shutdown")
+def write_key(key):
+    threading.main_thread().join()
+    _thread.start_new_thread = refuse_thread  # As Python 3.12.1 does.
+    client.put(key, "")
+client = logkv.Client()
+for key in "ab":
+    threading.Thread(target=write_key, args=[key]).start()
+atexit.register(lambda: print(*(entry.key for entry in client.scan())))
+"""
+    url = cluster.urls[0].replace("127.0.0.1", "localhost")
+    assert cluster.run_program(tenant, source, LOGKV_ENDPOINT=url) == ["a b"]

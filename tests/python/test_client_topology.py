@@ -122,3 +122,16 @@ def test_each_attempt_carries_the_remaining_timeout(nodes):
         partitioned.is_partitioned, healthy.topology = True, create_topology(2, [healthy])
         client.put("second", "value")
         assert 0 < healthy.timeouts_ms[-1] < partitioned.timeouts_ms[-1] <= 60_000
+
+
+def test_idle_client_learns_of_a_new_node(nodes):
+    old, new = nodes
+    old.topology = create_topology(1, [old])
+    with logkv.Client(old.url, "token", tenant="tenant") as client:
+        client.put("first", "value")
+        router = get_router(client)
+        wait_until(lambda: router._table.listed_urls, "the topology is loaded")
+        old.topology = new.topology = create_topology(2, nodes)
+        wait_until(lambda: new.url in router._table.listed_urls, "the new node is known")
+        old.server.stop(None).wait()
+        assert client.put("second", "value").txid == TXID

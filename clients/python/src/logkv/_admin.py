@@ -18,6 +18,7 @@ from logkv._errors import (
     ClientClosedError,
     LogkvError,
     OutcomeUnknownError,
+    SilentNodeError,
 )
 from logkv._routing import Router, get_retry_delay
 from logkv._types import Commit, decode_time
@@ -166,13 +167,14 @@ class AdminCalls(abc.ABC):
         change = request if isinstance(request, _OrderedChange) else None
         is_id_given = change is not None and bool(change.request_id)
         has_effect = change is not None or isinstance(request, admin.RevokeTokenRequest)
+        silence_count = 0
         for retry_count in itertools.count():
             url, is_sent = router.select_url(self.tenant, url), False
             try:
-                connection = await router.open_connection(url, deadline, retry_count)
+                connection = await router.open_connection(url, deadline, silence_count)
                 if change is not None and not change.request_id:
                     change.request_id, id_time = connection.create_request_id(), time.monotonic()
-                call = connection.stream_responses(method, request, response_type, retry_count)
+                call = connection.stream_responses(method, request, response_type, silence_count)
                 is_sent = True
                 async with contextlib.aclosing(call):
                     return await anext(call)
@@ -184,6 +186,7 @@ class AdminCalls(abc.ABC):
                 if change and new_id and is_concurrent and not (is_id_given or may_be_applied):
                     change.request_id, id_time = new_id.bytes, now
                     continue
+                silence_count += isinstance(error, SilentNodeError)
                 delay = get_retry_delay(retry_count, error)
                 if not is_transient or now + delay >= deadline:
                     # The caller's ID may repeat an earlier call.

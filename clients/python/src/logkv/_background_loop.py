@@ -16,9 +16,13 @@ from logkv._process import ProcessKey, get_process_key
 T = TypeVar("T")
 
 _STALL_CHECK_INTERVAL_S = 1.0
+_TURN_DURATION_S = 0.01
 
 _loops_by_process: dict[ProcessKey, asyncio.AbstractEventLoop] = {}
 """A forked child keeps its parent's loop, whose finalizers would unregister the shared sockets."""
+_locks_by_threadless_loop: dict[asyncio.AbstractEventLoop, _thread.LockType] = {}
+"""Python 3.12.0 to 3.12.2 start no thread once `__main__` has ended. The callers then take turns
+to run the loop, each while it holds the lock."""
 
 
 def run_coroutine(create_coroutine: Callable[[], Coroutine[Any, Any, T]], timeout: float) -> T:
@@ -43,7 +47,10 @@ def run_coroutine(create_coroutine: Callable[[], Coroutine[Any, Any, T]], timeou
 
     try:
         loop.call_soon_threadsafe(start_task)
-        _wait_for_completion(loop, completion, timeout)
+        if loop in _locks_by_threadless_loop:
+            _run_until_completion(loop, completion)
+        else:
+            _wait_for_completion(loop, completion, timeout)
     except BaseException:
         # Stops the retries, as after a KeyboardInterrupt.
         loop.call_soon_threadsafe(lambda: tasks and tasks[0].cancel())
@@ -80,6 +87,17 @@ def _wait_for_completion(
             )
         unanswered_checks.append(None)
         loop.call_soon_threadsafe(unanswered_checks.clear)
+
+
+def _run_until_completion(loop: asyncio.AbstractEventLoop, completion: _thread.LockType) -> None:
+    lock = _locks_by_threadless_loop[loop]
+    while not completion.acquire(blocking=False):
+        if lock.acquire(timeout=_TURN_DURATION_S):
+            try:
+                loop.call_later(_TURN_DURATION_S, loop.stop)
+                loop.run_forever()
+            finally:
+                lock.release()
 
 
 def _create_held_lock() -> _thread.LockType:
@@ -120,7 +138,16 @@ def _start_loop(process_key: ProcessKey) -> None:
         # The first hub imports modules, and waiting for a patched import lock needs a hub. So two
         # threads that create their hubs at once can deadlock.
         sys.modules["gevent"].get_hub()
-    start_thread(run_loop, ())
+    try:
+        start_thread(run_loop, ())
+    except RuntimeError:
+        if threading.main_thread().is_alive():
+            raise
+        loop = asyncio.SelectorEventLoop()
+        _locks_by_threadless_loop[loop] = threading.Lock()
+        if _loops_by_process.setdefault(process_key, loop) is not loop:
+            loop.close()
+        return
     while not completion.acquire(timeout=_STALL_CHECK_INTERVAL_S):
         pass
     if errors:

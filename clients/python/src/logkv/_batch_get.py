@@ -19,7 +19,7 @@ async def read_entries(
         nonlocal as_of
         messages = [v1.BatchGetRequest(tenant=tenant, keys=batch, as_of=as_of) for batch in batches]
         requests = (v1.Request(batch_get=message) for message in messages)
-        outcomes = await execute_requests(router, tenant, requests)
+        outcomes = await execute_requests(router, tenant, requests, (TooLargeError,))
         for batch, outcome in zip(batches, outcomes, strict=True):
             if isinstance(outcome, TooLargeError) and len(batch) > 1:
                 await read_batches([batch[: len(batch) // 2]])

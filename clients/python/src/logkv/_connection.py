@@ -22,7 +22,7 @@ from google.protobuf.message import Message
 from grpclib.client import Stream
 
 from logkv._config import Config
-from logkv._errors import LogkvError, ThrottledError, UnavailableError
+from logkv._errors import LogkvError, SilentNodeError, ThrottledError, UnavailableError
 from logkv._transport import Transport
 from logkv.v1 import logkv_pb2 as v1
 
@@ -39,17 +39,18 @@ _SLOW_REQUEST_INTERVAL_S = 1.0
 _IDLE_TIMEOUT_S = 60.0
 """Releases the connections to nodes that have left, and those of a client that is never closed."""
 _FAILOVER_TICK_COUNT = 10
-"""Doubles with each retry, so that a large request on a slow link is not abandoned forever."""
+"""Doubles with a call's `silence_count`, which is how many of its attempts ended at this limit, so
+that a large request on a slow link is not abandoned forever."""
 _MAX_FAILOVER_DOUBLINGS = 4
 
 
 class Exchange:
     """Requests in flight. With no requests it is a probe, which any response completes."""
 
-    def __init__(self, ids: range, deadline: float, retry_count: int) -> None:
+    def __init__(self, ids: range, deadline: float, silence_count: int) -> None:
         self.ids = ids
         self.deadline = deadline
-        self.silent_tick_limit = _FAILOVER_TICK_COUNT << min(retry_count, _MAX_FAILOVER_DOUBLINGS)
+        self.silent_tick_limit = _FAILOVER_TICK_COUNT << min(silence_count, _MAX_FAILOVER_DOUBLINGS)
         self.responses: dict[int, v1.Response] = {}
         self.completion: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self.error: LogkvError | None = None
@@ -127,7 +128,7 @@ class Connection:
         self._probes: list[Exchange] = []
         self._call_tasks: set[asyncio.Task[None]] = set()
         """The tasks of the open calls beside the pipeline."""
-        self._retry_counts_by_waiting_call: dict[object, int] = {}
+        self._silence_counts_by_waiting_call: dict[object, int] = {}
         self._silent_tick_count = 0
         self._timer: asyncio.TimerHandle | None = None
         self.task = asyncio.create_task(self._run_tasks())
@@ -144,21 +145,21 @@ class Connection:
         return bytes(request_id)
 
     async def exchange_requests(
-        self, requests: Sequence[v1.Request], deadline: float, retry_count: int
+        self, requests: Sequence[v1.Request], deadline: float, silence_count: int
     ) -> list[v1.Response | LogkvError]:
         """Returns each request's response, or why it has none although it may have been sent."""
-        exchange = await self._run_exchange(requests, deadline, retry_count)
+        exchange = await self._run_exchange(requests, deadline, silence_count)
         if exchange.error is None:
             return [exchange.responses[id_] for id_ in exchange.ids]
         return [exchange.responses.get(id_, exchange.error) for id_ in exchange.ids]
 
-    async def probe_node(self, deadline: float, retry_count: int) -> None:
+    async def probe_node(self, deadline: float, silence_count: int) -> None:
         """Returns when the node responds."""
-        if error := (await self._run_exchange((), deadline, retry_count)).error:
+        if error := (await self._run_exchange((), deadline, silence_count)).error:
             raise error
 
     async def stream_responses(
-        self, method: str, request: Message, response_type: type[M], retry_count: int
+        self, method: str, request: Message, response_type: type[M], silence_count: int
     ) -> AsyncGenerator[M, None]:
         """Yields the responses of a call beside the pipeline, and raises when the call ends.
 
@@ -171,12 +172,12 @@ class Connection:
         call.task.add_done_callback(self._call_tasks.discard)
         try:
             async with asyncio.timeout(self._timeout):
-                first_response = await self._receive_response(call, retry_count)
+                first_response = await self._receive_response(call, silence_count)
             yield first_response
             # A watch's first response is empty, so only the second shows that a large one arrives.
-            yield await self._receive_response(call, retry_count)
+            yield await self._receive_response(call, silence_count)
             while True:
-                yield await self._receive_response(call, retry_count=0)
+                yield await self._receive_response(call, silence_count=0)
         except TimeoutError:
             if call.has_started:
                 raise self._create_timeout_error() from None
@@ -188,14 +189,14 @@ class Connection:
         finally:
             call.task.cancel()
 
-    async def _receive_response(self, call: StreamingCall[M], retry_count: int) -> M:
+    async def _receive_response(self, call: StreamingCall[M], silence_count: int) -> M:
         self.is_idle = False
-        self._retry_counts_by_waiting_call[call] = retry_count
+        self._silence_counts_by_waiting_call[call] = silence_count
         try:
             if (response := await call.receive_response()) is not None:
                 return response
         finally:
-            del self._retry_counts_by_waiting_call[call]
+            del self._silence_counts_by_waiting_call[call]
         raise self.error or UnavailableError(f"{self.url} closed the stream")
 
     def close_with(self, error: LogkvError) -> None:
@@ -215,10 +216,10 @@ class Connection:
                 exchange.complete_with(error)
 
     async def _run_exchange(
-        self, requests: Sequence[v1.Request], deadline: float, retry_count: int
+        self, requests: Sequence[v1.Request], deadline: float, silence_count: int
     ) -> Exchange:
         ids = range(self._next_id, self._next_id + len(requests))
-        exchange = Exchange(ids, deadline, retry_count)
+        exchange = Exchange(ids, deadline, silence_count)
         if self.error is not None:
             exchange.complete_with(self.error)
             return exchange
@@ -300,8 +301,8 @@ class Connection:
         """Detects a silent node on behalf of the calls beside the pipeline."""
         while True:
             await asyncio.sleep(_STREAM_PROBE_INTERVAL_S)
-            if retry_counts := self._retry_counts_by_waiting_call.values():
-                await self.probe_node(math.inf, max(retry_counts))
+            if silence_counts := self._silence_counts_by_waiting_call.values():
+                await self.probe_node(math.inf, max(silence_counts))
 
     def _handle_batch(self, batch: v1.ResponseBatch) -> None:
         self.is_open, self._silent_tick_count = True, 0
@@ -327,7 +328,7 @@ class Connection:
             return
         self._silent_tick_count += 1
         if self._silent_tick_count > max(each.silent_tick_limit for each in self._exchanges):
-            self.close_with(UnavailableError(f"{self.url} does not respond"))
+            self.close_with(SilentNodeError(f"{self.url} does not respond"))
             return
         if self._silent_tick_count > 1:
             self._is_write_due.set()

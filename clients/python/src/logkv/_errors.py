@@ -92,6 +92,10 @@ class TlsMismatchError(UnavailableError):
     """A node's certificate or scheme does not match the client's settings."""
 
 
+class SilentNodeError(UnavailableError):
+    """A node did not respond, even to probes."""
+
+
 class OutcomeUnknownError(LogkvError):
     """The write may have been applied. Repeat it with `request_id` to apply it at most once."""
 

@@ -7,7 +7,7 @@ import time
 from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
-from logkv._errors import NODE_FAILURES, TRANSIENT_ERRORS, LogkvError
+from logkv._errors import NODE_FAILURES, TRANSIENT_ERRORS, LogkvError, SilentNodeError
 from logkv._requests import execute_request
 from logkv._routing import Router, get_retry_delay
 from logkv._streams import Page
@@ -27,7 +27,7 @@ def generate_scan_pages(
         page = (await execute_request(router, request.tenant, v1.Request(scan=scan))).scan
         return Page(decode_items(page), page.read_txid, not page.next_cursor), page.next_cursor
 
-    return _follow_cursors(read_page)
+    return _follow_cursors(read_page, router.config.timeout)
 
 
 def generate_diff_pages(
@@ -41,11 +41,11 @@ def generate_diff_pages(
         items = map(decode_difference, page.items)
         return Page(items, page.to_txid, not page.next_cursor), page.next_cursor
 
-    return _follow_cursors(read_page)
+    return _follow_cursors(read_page, router.config.timeout)
 
 
 async def _follow_cursors(
-    read_page: Callable[[str], Coroutine[Any, Any, tuple[Page[T], str]]],
+    read_page: Callable[[str], Coroutine[Any, Any, tuple[Page[T], str]]], timeout: float
 ) -> AsyncGenerator[Page[T], None]:
     """Yields pages. From the second on, the node reads the next while the caller decodes one.
 
@@ -57,8 +57,16 @@ async def _follow_cursors(
     while cursor:
         next_read = asyncio.create_task(read_page(cursor))
         try:
+            yield_time = time.monotonic()
             yield page
-            page, cursor = await next_read
+            # The caller may have blocked the event loop, or outlasted an outage, with this page.
+            is_timeout_spent = time.monotonic() - yield_time > timeout / 2
+            try:
+                page, cursor = await next_read
+            except TRANSIENT_ERRORS:
+                if not is_timeout_spent:
+                    raise
+                page, cursor = await read_page(cursor)
         finally:
             # Cancelling a task that has failed keeps asyncio from logging its exception.
             next_read.cancel()
@@ -78,16 +86,16 @@ async def generate_change_pages(
     method = "Watch" if is_watch else "History"
     resume_txid: int | None = None
     deadline: float | None = time.monotonic() + router.config.timeout
-    retry_count, avoided_url = 0, None
+    retry_count, silence_count, avoided_url = 0, 0, None
     while True:
         url = router.select_url(request.tenant, avoided_url)
         try:
-            connection = await router.open_connection(url, deadline or math.inf, retry_count)
-            batches = connection.stream_responses(method, request, v1.ChangeBatch, retry_count)
+            connection = await router.open_connection(url, deadline or math.inf, silence_count)
+            batches = connection.stream_responses(method, request, v1.ChangeBatch, silence_count)
             async with contextlib.aclosing(batches):
                 async for batch in batches:
                     if batch.resume_txid != resume_txid:
-                        resume_txid, retry_count = batch.resume_txid, 0
+                        resume_txid, retry_count, silence_count = batch.resume_txid, 0, 0
                         deadline = math.inf if is_watch else None
                     yield _advance_request(request, batch)
         except LogkvError as error:
@@ -100,6 +108,7 @@ async def generate_change_pages(
                 stream_error.resume_txid = after if resume_txid is None else resume_txid
                 raise stream_error from None
             retry_count += 1
+            silence_count += isinstance(error, SilentNodeError)
             avoided_url = url if isinstance(error, NODE_FAILURES) else None
             await asyncio.sleep(delay)
 

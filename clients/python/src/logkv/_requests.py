@@ -14,6 +14,7 @@ from logkv._errors import (
     LogkvError,
     OutcomeUnknownError,
     RequestIdExpiredError,
+    SilentNodeError,
     TooLargeError,
     UnavailableError,
     decode_error,
@@ -26,6 +27,8 @@ Write = v1.PutRequest | v1.TransactRequest
 
 _MAX_REQUEST_BYTES = MAX_MESSAGE_BYTES - 2 * BATCH_SIZE_BYTES
 """A larger request could end the stream for all requests. The node checks the lower limits."""
+_MAX_TRANSACTION_OPERATIONS = 1000
+"""The node's limit. Far more, even of short keys, would end the stream as well."""
 _EARLY_ID_LEAD_MS = 2500
 """Half of the lead from which the cluster refuses a request ID."""
 _GROUP_REQUEST_COUNT = 1000
@@ -49,6 +52,13 @@ class PendingRequest:
             )
         self.message = message
         operation = message.WhichOneof("operation")
+        if operation == "transact":
+            operation_count = len(message.transact.mutations) + len(message.transact.conditions)
+            if operation_count > _MAX_TRANSACTION_OPERATIONS:
+                raise TooLargeError(
+                    f"transaction has {operation_count} mutations and conditions; "
+                    f"the limit is {_MAX_TRANSACTION_OPERATIONS}"
+                )
         is_write = operation in ("put", "transact")
         self.write: Write | None = getattr(message, operation) if operation and is_write else None
         self.is_id_generated = self.write is not None and not self.write.request_id
@@ -107,9 +117,15 @@ def require_response(outcome: Outcome) -> v1.Response:
 
 
 async def execute_requests(
-    router: Router, tenant: str, messages: Iterable[v1.Request]
+    router: Router,
+    tenant: str,
+    messages: Iterable[v1.Request],
+    expected_errors: tuple[type[LogkvError], ...] = (),
 ) -> list[Outcome]:
-    """Runs independent requests in concurrent groups. No group starts after a failure."""
+    """Runs independent requests in concurrent groups.
+
+    No group starts after a failure, unless that is one of `expected_errors`.
+    """
     requests = [PendingRequest(message) for message in messages]
     groups = _split_into_groups(requests)
     has_failed = False
@@ -123,7 +139,8 @@ async def execute_requests(
                     request.outcome = error
                 continue
             await _execute_group(router, tenant, group)
-            has_failed |= any(isinstance(request.outcome, LogkvError) for request in group)
+            errors = (each.outcome for each in group if isinstance(each.outcome, LogkvError))
+            has_failed |= not all(isinstance(error, expected_errors) for error in errors)
 
     await asyncio.gather(*(execute_groups() for _ in range(_CONCURRENT_GROUP_COUNT)))
     return [request.get_final_outcome() for request in requests]
@@ -157,16 +174,16 @@ async def _repeat_attempts(
     start, budget = time.monotonic(), router.retry_budget
     budget.record_requests(len(requests), start)
     deadline = start + router.config.timeout
-    avoided_url = None
+    avoided_url, silence_count = None, 0
     for retry_count in itertools.count():
         url = router.select_url(tenant, avoided_url)
         try:
-            connection = await router.open_connection(url, deadline, retry_count)
+            connection = await router.open_connection(url, deadline, silence_count)
         except LogkvError as error:
             for request in requests:
                 request.outcome = error
         else:
-            await _send_attempt(connection, requests, deadline, retry_count)
+            await _send_attempt(connection, requests, deadline, silence_count)
         requests = [each for each in requests if isinstance(each.outcome, TRANSIENT_ERRORS)]
         errors = [each.outcome for each in requests if isinstance(each.outcome, LogkvError)]
         if not errors:
@@ -177,17 +194,18 @@ async def _repeat_attempts(
         if retry_time >= deadline or not budget.try_take_retries(call, len(requests), is_late):
             return
         avoided_url = url if any(isinstance(error, NODE_FAILURES) for error in errors) else None
+        silence_count += any(isinstance(error, SilentNodeError) for error in errors)
         await asyncio.sleep(delay)
 
 
 async def _send_attempt(
-    connection: Connection, requests: list[PendingRequest], deadline: float, retry_count: int
+    connection: Connection, requests: list[PendingRequest], deadline: float, silence_count: int
 ) -> None:
     for request in requests:
         if request.write and not request.write.request_id:
             request.write.request_id = connection.create_request_id()
     messages = [request.message for request in requests]
-    outcomes = await connection.exchange_requests(messages, deadline, retry_count)
+    outcomes = await connection.exchange_requests(messages, deadline, silence_count)
     cluster_time_ms = connection.get_time_ms()
     for request, outcome in zip(requests, outcomes, strict=True):
         request.record_outcome(outcome)

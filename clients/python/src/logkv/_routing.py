@@ -7,6 +7,7 @@ import itertools
 import math
 import random
 import time
+import weakref
 from collections.abc import Coroutine, Set
 from typing import Any
 
@@ -31,6 +32,7 @@ from logkv.v1 import logkv_pb2 as v1
 _INITIAL_RETRY_DELAY_S = 0.01
 _MAX_RETRY_DELAY_S = 1.0
 _MIN_TOPOLOGY_INTERVAL_S = 0.2
+_TOPOLOGY_PROBE_INTERVAL_S = 5.0
 
 
 def get_retry_delay(retry_count: int, error: LogkvError) -> float:
@@ -105,13 +107,27 @@ class Router:
         which shows that the client's settings are right."""
         self._topology_version: int | None = None
         self._is_fetching_topology = False
+        self._last_tenant = ""
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_closed = False
 
     def select_url(self, tenant: str, avoided_url: str | None) -> str:
+        self._last_tenant = tenant
         return self._table.select_url(tenant, self._unavailable_urls, avoided_url)
 
-    async def open_connection(self, url: str, deadline: float, retry_count: int) -> Connection:
+    def probe_topology(self) -> None:
+        """Requests a response, which names the topology's version, on behalf of an idle client."""
+
+        async def send_probe() -> None:
+            url = self.select_url(self._last_tenant, None)
+            deadline = time.monotonic() + self.config.timeout
+            with contextlib.suppress(LogkvError):
+                connection = await self.open_connection(url, deadline, silence_count=0)
+                await connection.probe_node(deadline, silence_count=0)
+
+        self._spawn_task(send_probe())
+
+    async def open_connection(self, url: str, deadline: float, silence_count: int) -> Connection:
         """Returns a connection to `url` on which the node has responded."""
         if self._is_closed:
             raise ClientClosedError("the client is closed")
@@ -120,12 +136,7 @@ class Router:
             connection = self._connections[url] = self._create_connection(url)
         if not connection.is_open:
             try:
-                await connection.probe_node(deadline, retry_count)
-            except UnauthenticatedError as error:
-                if url in self._table.seeds:
-                    raise
-                # From the client's network, an advertised URL may lead to another server.
-                raise UnavailableError(f"{url} refused the token: {error}") from None
+                await connection.probe_node(deadline, silence_count)
             except TlsMismatchError as error:
                 if self._record_mismatch(url):
                     raise InvalidArgumentError(*error.args) from None
@@ -203,9 +214,9 @@ class Router:
         """Replaces the table. After a failure, the next response starts another fetch."""
         try:
             deadline = time.monotonic() + self.config.timeout
-            connection = await self.open_connection(url, deadline, retry_count=0)
+            connection = await self.open_connection(url, deadline, silence_count=0)
             call = connection.stream_responses(
-                "GetTopology", v1.GetTopologyRequest(), v1.Topology, retry_count=0
+                "GetTopology", v1.GetTopologyRequest(), v1.Topology, silence_count=0
             )
             async with contextlib.aclosing(call):
                 self._apply_topology(await anext(call))
@@ -243,6 +254,8 @@ class RouterPool:
         router = self._routers_by_loop.get(key)
         if router is None:
             router = self._routers_by_loop[key] = Router(self._config)
+            if not self._config.is_direct:
+                self._schedule_topology_probe(key)
             for loop, process_key in self._routers_by_loop.copy():
                 if loop.is_closed():
                     self._routers_by_loop.pop((loop, process_key), None)
@@ -256,3 +269,15 @@ class RouterPool:
         for (loop, _), router in self._routers_by_loop.copy().items():
             schedule_callback(loop, router.close)
         await asyncio.gather(*self.get_router().close(), return_exceptions=True)
+
+    def _schedule_topology_probe(self, key: tuple[asyncio.AbstractEventLoop, ProcessKey]) -> None:
+        """The probes end with the pool, also that of a client which is dropped and never closed."""
+        (loop, process_key), get_pool = key, weakref.ref(self)
+
+        def handle_timer() -> None:
+            pool = get_pool()
+            if pool is not None and not pool._is_closed and process_key == get_process_key():
+                pool._routers_by_loop[key].probe_topology()
+                pool._schedule_topology_probe(key)
+
+        loop.call_later(_TOPOLOGY_PROBE_INTERVAL_S, handle_timer)

@@ -64,7 +64,11 @@ async def _resolve_host(host: str, port: int) -> Sequence[_Address]:
             loop, lambda: None if completion.done() else completion.set_result(outcome)
         )
 
-    _thread.start_new_thread(resolve_on_thread, ())
+    try:
+        _thread.start_new_thread(resolve_on_thread, ())
+    except RuntimeError:
+        # Python 3.12.0 to 3.12.2 start no thread once `__main__` has ended.
+        resolve_on_thread()
     if isinstance(outcome := await completion, Exception):
         raise outcome
     return outcome
