@@ -117,7 +117,7 @@ class Cluster:
         return json.loads(self.send_request("POST", "/v1/tokens", body))["token"]
 
     def wait_for_floor(self, tenant, txid):
-        """Waits until the tenant's floor has reached `txid` on every node, which each learns it."""
+        """Waits until the tenant's floor has reached `txid` on every node."""
 
         def has_every_floor():
             path = f"/v1/tenants/{tenant}/retention"

@@ -6,9 +6,7 @@ use logkv_protocol::{ErrorCode, v1};
 use logkv_runtime::Environment;
 use logkv_server::ServerConfig;
 
-use crate::support::{
-    ADMIN_TOKEN, Cluster, expect_error, limit_time, read_until_error, select_prefix,
-};
+use crate::support::{ADMIN_TOKEN, Cluster, expect_error, limit_time, select_prefix, wait_for};
 
 #[tokio::test]
 async fn client_does_not_follow_an_address_into_another_store_that_accepts_its_token() {
@@ -35,25 +33,26 @@ async fn refusal_of_the_token_by_an_advertised_node_of_the_same_store_is_reporte
     let mut request = v1::CreateTokenRequest { tenant: "acme".into(), ..Default::default() };
     request.set_scope(v1::Scope::Read);
     let token = cluster.admin.create_token(request).await.unwrap().token;
-    let config = ClientConfig::new(vec![cluster.get_url(0)], token);
-    let config = ClientConfig { is_direct: true, ..config };
-    let client = Client::connect(Environment::from_system(), config).unwrap();
+    let connect_client = |node_index| {
+        let config = ClientConfig::new(vec![cluster.get_url(node_index)], token.clone());
+        let config = ClientConfig { is_direct: true, ..config };
+        Client::connect(Environment::from_system(), config).unwrap()
+    };
+    let (client, other_client) = (connect_client(0), connect_client(1));
     let request = v1::GetRequest { tenant: "acme".into(), key: "key".into(), ..Default::default() };
     client.get(request.clone()).await.unwrap();
+    cluster.admin.revoke_tenant_tokens("acme").await.unwrap();
+    wait_for(async || other_client.get(request.clone()).await.err()).await;
+
+    // An open connection would carry the refusal in a response, and not in the call's status.
     client.set_topology(v1::Topology {
         node_urls: vec![cluster.get_url(1)],
         routes: vec![v1::Route { first_hash: 0, node_indexes: vec![0] }],
         ..Default::default()
     });
-    cluster.nodes[0].kill_process();
+    cluster.nodes[0].stop_gracefully().await;
+    expect_error(client.get(request).await, ErrorCode::Unauthenticated, "get");
     let (tenant, selector) = ("acme".into(), select_prefix(""));
-    let mut watch = client.watch(v1::WatchRequest { tenant, selector, after: None }).boxed();
-    limit_time(watch.next()).await.unwrap().unwrap();
-
-    cluster.admin.revoke_tenant_tokens("acme").await.unwrap();
-    let (_, error) = limit_time(read_until_error(watch)).await;
-    assert_eq!(error.get_code(), ErrorCode::Unauthenticated, "{error}");
-    for attempt in ["on an open connection", "on a new connection"] {
-        expect_error(client.get(request.clone()).await, ErrorCode::Unauthenticated, attempt);
-    }
+    let mut watch = client.watch(v1::WatchRequest { tenant, selector, after: None });
+    expect_error(limit_time(watch.next()).await.unwrap(), ErrorCode::Unauthenticated, "watch");
 }
