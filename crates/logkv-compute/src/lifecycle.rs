@@ -5,13 +5,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use logkv_index::IndexContext;
-use logkv_log::audit::RetainedLog;
 use logkv_log::feed::LogClient;
 use logkv_log::format::{StoreDescriptor, StoreLocation};
 use logkv_protocol::pipeline::compute_clock_id;
 use logkv_protocol::{Error, Result, StoreIdentity, Timestamp};
 use logkv_runtime::{BacklogPacer, Backoff, Connection, Environment, Task, ThreadPool};
-use logkv_storage::{BucketClient, BucketError, ObjectCache, Priority};
+use logkv_storage::{BucketClient, BucketError, ObjectCache};
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
@@ -52,8 +51,6 @@ impl Node {
         config.cache.directory.push(format!("{:032x}", store.store_id));
         let cache = ObjectCache::open(bucket.clone(), config.cache.clone());
         let tokens = TokenAuthority::new(&store, location.list_issuer_ids(), &config);
-        let retained_log =
-            RetainedLog::new(bucket.with_priority(Priority::CatchUp), store.store_id);
         let routing = Routing::new(&environment, &config, &tokens)?;
         let log = Arc::new(LogClient::start(bucket.clone(), &store, config.url));
         let state = Arc::new(NodeState {
@@ -61,7 +58,7 @@ impl Node {
             admission: Admission::new(config.max_waiting_requests, log.get_activity().clone()),
             backlog: BacklogPacer::new(environment.clone()),
             changes: ChangeResources::new(config.watch_buffer_bytes),
-            revocations: RevocationLease::new(environment.get_instant()),
+            revocations: RevocationLease::default(),
             clock_id: compute_clock_id(&environment.get_clock_id()),
             statistics: Statistics::default(),
             expiry_permits: Arc::new(Semaphore::new(MAX_TIMERS_IN_FLIGHT)),
@@ -81,9 +78,7 @@ impl Node {
                 async move { run_admission_controller(&state.environment, &state.admission).await }
             }),
             environment.spawn_task(run_cache_erasure(state.clone())),
-            environment
-                .with_pool(ThreadPool::Stream)
-                .spawn_task(run_lease_renewal(state.clone(), retained_log)),
+            environment.with_pool(ThreadPool::Stream).spawn_task(run_lease_renewal(state.clone())),
         ];
         Ok(Self(Arc::new(RunningNode { state, _tasks }), location.compute_identity(&store).into()))
     }

@@ -99,11 +99,11 @@ impl Session {
             let message = format!("token {id} expired at {expiry_time}");
             return Err(Error::new(ErrorCode::Unauthenticated, message));
         }
-        let (now, view) = (state.environment.get_instant(), state.log.get_view());
+        let now = state.environment.get_instant();
         if !claims.has_issuer {
-            state.revocations.check_token(RELEASE_0_1_TOKENS_ID, &view, now)?;
+            state.revocations.check_token(RELEASE_0_1_TOKENS_ID, &state.log, now)?;
         }
-        state.revocations.check_token(id, &view, now)?;
+        state.revocations.check_token(id, &state.log, now)?;
         self.find_incarnation(Tenant::from_stored_name(&claims.tenant)).map(drop)
     }
 

@@ -1,11 +1,8 @@
-//! The task that renews the node's [`super::RevocationLease`].
+//! The task that renews the lease of the node's view, with barriers or else from the bucket.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
-
-use logkv_log::audit::RetainedLog;
-use logkv_log::state::LogState;
 
 use crate::node::NodeState;
 
@@ -17,46 +14,27 @@ const BARRIER_TIMEOUT: Duration = Duration::from_secs(8);
 const DEMAND_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Renews the node's lease for as long as it runs.
-pub(crate) async fn run_lease_renewal(state: Arc<NodeState>, log: RetainedLog) {
-    let (environment, lease) = (&state.environment, &state.revocations);
+pub(crate) async fn run_lease_renewal(state: Arc<NodeState>) {
     loop {
-        let start = environment.get_instant();
+        let start = state.environment.get_instant();
         tokio::select! {
             biased;
             _ = state.log.request_barrier() => {}
-            never = renew_from_bucket(&state, &log) => match never {},
+            never = renew_from_bucket(&state) => match never {},
         }
-        lease.renew_lease(start);
-        // A barrier that was answered late may precede what the bucket showed meanwhile.
-        if environment.get_instant() < start + BARRIER_TIMEOUT {
-            lease.durable_settings.store(None);
-        }
-        environment.sleep_until(start + RENEWAL_INTERVAL).await;
+        state.environment.sleep_until(start + RENEWAL_INTERVAL).await;
     }
 }
 
-async fn renew_from_bucket(state: &NodeState, log: &RetainedLog) -> std::convert::Infallible {
+async fn renew_from_bucket(state: &NodeState) -> std::convert::Infallible {
     let (environment, lease) = (&state.environment, &state.revocations);
     environment.sleep(BARRIER_TIMEOUT).await;
     // A node without a view does not know how many others share the bucket's request rate.
     while state.log.get_view().shards.is_empty() && !lease.has_demand.load(Ordering::Relaxed) {
         environment.sleep(DEMAND_POLL_INTERVAL).await;
     }
-    let mut known_state = None::<LogState>;
     loop {
-        let start = environment.get_instant();
-        match log.update_state(known_state.take()).await {
-            Ok(durable_state) => {
-                let settings = &known_state.insert(durable_state).committed.control.settings;
-                state
-                    .log
-                    .get_tenant_filter()
-                    .add_settings(&state.log.get_view().settings, settings);
-                lease.durable_settings.store(Some(settings.clone()));
-                lease.renew_lease(start);
-            }
-            Err(error) => tracing::warn!(%error, "cannot read the revoked tokens from the bucket"),
-        }
-        environment.sleep_until(start + RENEWAL_INTERVAL).await;
+        state.log.request_log_reading();
+        environment.sleep(RENEWAL_INTERVAL).await;
     }
 }

@@ -375,8 +375,10 @@ impl Manager {
                 (managed.get_serving_replica().clone(), &mut managed.progress);
             let applied_txid =
                 replica.get_index().map_or(Txid::ZERO, |index| index.get_applied_txid());
-            let is_current = log.is_connected() && applied_txid >= log.get_committed_txid();
-            if is_current || applied_txid > progress.1 {
+            // What a replica reads from the bucket reaches no watch.
+            let is_advancing =
+                applied_txid >= log.get_committed_txid() || applied_txid > progress.1;
+            if log.is_connected() && is_advancing {
                 *progress = (now, applied_txid);
             }
             let message = if self.state.shutdown.is_cancelled() {

@@ -6,33 +6,24 @@
 
 mod erasure;
 
-use logkv_log::state::{StoreSettings, TenantState};
+use logkv_log::state::TenantState;
 use logkv_protocol::{Error, Result, Tenant, Txid};
 
 pub(crate) use self::erasure::run_cache_erasure;
 use crate::node::NodeState;
 
 impl NodeState {
-    /// Returns the output of `read` for the view, and for the bucket's log if the node has read that.
-    fn read_settings<T>(&self, read: impl Fn(&StoreSettings) -> T) -> (T, Option<T>) {
-        let durable_settings = self.revocations.durable_settings.load();
-        (read(&self.log.get_view().settings), durable_settings.as_deref().map(read))
-    }
-
-    /// Returns the newest known state of `tenant`, if it may have been deleted or lost its tokens.
+    /// Returns the state of `tenant`, if it may have been deleted or lost its tokens.
     #[inline]
     pub fn find_tenant_state(&self, tenant: Tenant<'_>) -> Option<TenantState> {
-        self.log.get_tenant_filter().may_have_generation(tenant.hash).then(|| {
-            let (state, durable) = self.read_settings(|settings| settings.get_tenant_state(tenant));
-            durable.filter(|other| other.token_generation > state.token_generation).unwrap_or(state)
-        })
+        let may_have_state = self.log.get_tenant_filter().may_have_generation(tenant.hash);
+        may_have_state.then(|| self.log.get_view().settings.get_tenant_state(tenant))
     }
 
     /// Returns the lowest txid that a read of `tenant` may name.
     pub fn get_floor_txid(&self, tenant: Tenant<'_>) -> Txid {
-        let (floor_txid, durable_txid) = self
-            .read_settings(|settings| settings.get_tenant_floor(settings.get_tenant_state(tenant)));
-        self.log.get_floor_txid().max(floor_txid).max(durable_txid.unwrap_or_default())
+        let settings = &self.log.get_view().settings;
+        self.log.get_floor_txid().max(settings.get_tenant_floor(settings.get_tenant_state(tenant)))
     }
 
     /// Fails if the stored `tenant` was deleted. `txid` is the position of the request.
@@ -55,6 +46,7 @@ impl NodeState {
     /// Fails unless the stored `tenant` may be read at `txid`, which the log has confirmed.
     #[inline]
     pub fn check_retention(&self, tenant: Tenant<'_>, txid: Txid) -> Result<()> {
+        self.log.check_view_lease(self.environment.get_instant())?;
         let filter = self.log.get_tenant_filter();
         if filter.may_have_generation(tenant.hash) {
             self.check_incarnation(tenant, txid)?;

@@ -188,6 +188,9 @@ async fn wait_for_sequencer(
             clock_id: shared.environment.get_clock_id(),
             send_time,
         };
+        let get_knowledge =
+            || (shared.view.load().settings.clone(), shared.floor_txid.load(Ordering::Acquire));
+        let earlier_knowledge = get_knowledge();
         let connect = async {
             let (sender, mut receiver) =
                 open_connection(&shared.environment, &shared.credentials, &address, purpose)
@@ -215,6 +218,13 @@ async fn wait_for_sequencer(
             let SequencerMessage::Welcome(view, time) = receiver.receive().await?.0 else {
                 return Err(io::Error::other("expected a welcome"));
             };
+            // The view replaces what the node has read from the bucket, so it must not be older.
+            let durable_head = *shared.fallback.head.lock();
+            if durable_head.is_some_and(|head| {
+                head.end.epoch > origin.epoch || get_knowledge() != earlier_knowledge
+            }) {
+                return Err(io::Error::other("the bucket's log may be newer than the view"));
+            }
             shared.record_store_time(time, send_time);
             Ok(Ok((sender, receiver, view, origin)))
         };

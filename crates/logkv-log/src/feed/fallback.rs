@@ -4,12 +4,13 @@
 //! the log, but a sequencer that this node cannot reach may not have committed it yet. So what is read
 //! here never raises the committed txid, and never reaches a watch.
 //!
-//! Every node reads the segments itself, so this starts only on demand and after a takeover would have
-//! ended.
+//! Every node reads the segments itself, so this starts only after a takeover would have ended, and on
+//! demand: of a request, or for the view's lease.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use logkv_runtime::Instant;
 use logkv_storage::{BucketError, Priority};
 
 use super::durable_log::{DurableLog, REFRESH_INTERVAL};
@@ -47,13 +48,16 @@ pub(super) async fn follow_bucket(
     let mut known_state = None;
     loop {
         fallback.demand.notified().await;
+        let start = environment.get_instant();
         match read_durable_state(shared, &reader, known_state.take(), known_log).await {
             Ok(Err(LostLog(cause))) => {
                 shared.channel.lock().log_damage.get_or_insert(cause);
                 // Later segments would assign the lost txids to other transactions.
                 return std::future::pending().await;
             }
-            Ok(Ok(state)) => publish_state(shared, known_state.insert(state), segments.clone()),
+            Ok(Ok(state)) => {
+                publish_state(shared, known_state.insert(state), segments.clone(), start)
+            }
             Err(error) => tracing::warn!(%error, "cannot read the log from the bucket"),
         }
         environment.sleep(REFRESH_INTERVAL).await;
@@ -80,7 +84,13 @@ async fn read_durable_state(
     Ok(loss.map_or(Ok(state), Err))
 }
 
-fn publish_state(shared: &LogClientState, state: &LogState, segments: Arc<SegmentCache>) {
+/// Publishes a reading of the log that began at `start`.
+fn publish_state(
+    shared: &LogClientState,
+    state: &LogState,
+    segments: Arc<SegmentCache>,
+    start: Instant,
+) {
     let (control, previous) = (state.committed.control.clone(), shared.view.load_full());
     // A floor is the end of a segment that was committed before the floor's record was written.
     let floor_txid = control.get_floor().last_txid;
@@ -104,5 +114,6 @@ fn publish_state(shared: &LogClientState, state: &LogState, segments: Arc<Segmen
     // A read that the log confirms must find the deletions up to its txid in the view.
     shared.publish_view(Arc::new(view));
     shared.record_ordered_head(head);
+    shared.renew_view_lease(start);
     shared.fallback.log.send_replace(Some(Arc::new(log)));
 }

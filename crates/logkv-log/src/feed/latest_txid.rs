@@ -40,6 +40,7 @@ impl LatestTxid {
             let poll =
                 |barriers: &mut Barriers, now, settings| barriers.poll_read(&read, now, settings);
             if let Some(txid) = shared.update_barriers(poll) {
+                shared.renew_view_lease(read.arrival);
                 return txid;
             }
             reply.await;
@@ -64,7 +65,10 @@ impl LogClient {
             let read =
                 LatestRead { arrival: now, barrier_id: barriers.get_next_id(), client_clock };
             match barriers.poll_read(&read, now, settings) {
-                Some(txid) => LatestTxid::Known(txid),
+                Some(txid) => {
+                    self.shared.renew_view_lease(now);
+                    LatestTxid::Known(txid)
+                }
                 None => LatestTxid::Pending(PendingTxid(self.shared.clone(), read)),
             }
         })

@@ -75,6 +75,8 @@ pub(super) struct LogClientState {
     pub committed_end: Mutex<Position>,
     /// A committed txid up to which the view has every change of the settings.
     pub settings_txid: AtomicU64,
+    /// When the view's lease was last renewed, since the monotonic clock's origin.
+    pub view_lease_start_ms: AtomicU64,
     pub tenant_filter: TenantFilter,
     /// The last write that a sequencer acknowledged, which may be above `committed_txid`.
     pub last_acknowledgement: Mutex<(Epoch, Txid)>,
@@ -110,6 +112,9 @@ impl LogClientState {
             floor_txid: 0.into(),
             committed_end: Mutex::default(),
             settings_txid: 0.into(),
+            // Any view that arrives later holds the settings up to now.
+            view_lease_start_ms: (environment.get_instant().since_origin().as_millis() as u64)
+                .into(),
             tenant_filter: TenantFilter::default(),
             last_acknowledgement: Mutex::default(),
             activity: Arc::new(ActivitySampler::new(environment.clone())),

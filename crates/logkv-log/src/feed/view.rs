@@ -1,5 +1,7 @@
 //! What a node knows of the cluster and of the sequencer's clock.
 
+mod lease;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;

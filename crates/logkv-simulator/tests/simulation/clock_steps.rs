@@ -6,8 +6,8 @@ use anyhow::{Result, ensure};
 use logkv_protocol::Timestamp;
 use logkv_simulator::cluster::DiskState;
 use logkv_simulator::faults::WallClocks;
-use logkv_simulator::{Settings, run_takeover_seed};
 use logkv_simulator::workload::Snapshot;
+use logkv_simulator::{Settings, run_takeover_seed};
 
 use crate::support::{Scenario, run_scenario, use_short_retention};
 
@@ -106,7 +106,8 @@ fn moves_pauses_and_idle_periods_misdate_no_commit() {
 
 #[test]
 fn move_of_an_idle_store_extends_a_time_to_live_by_seconds() {
-    let configure = |settings: &mut Settings| (settings.watch_count, settings.tenant_count) = (0, 1);
+    let configure =
+        |settings: &mut Settings| (settings.watch_count, settings.tenant_count) = (0, 1);
     run_scenario(configure, |scenario| async move {
         let (workload, world) = (&scenario.workload, &scenario.cluster.world);
         workload.stop_requests().await;

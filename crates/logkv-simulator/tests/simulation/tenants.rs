@@ -1,5 +1,7 @@
 //! A tenant's deletion and retention hold on every node, across handoffs, repeats and splits.
 
+mod stale_views;
+
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
