@@ -309,3 +309,30 @@ async fn revocation_on_a_copy_ends_a_token_of_a_generation_that_the_copy_has_mis
         assert_eq!(use_token(&copy, &token).await, Err(Unauthenticated));
     }
 }
+
+/// The readings that confirm the revocations also advance the replica, but reach no watch.
+#[tokio::test(start_paused = true)]
+async fn watch_ends_on_a_node_that_follows_the_log_only_in_the_bucket() {
+    let store = Store::start(None).await;
+    // A flush would reset the replica, which also ends its watches.
+    let configure =
+        |config: &mut NodeConfig| config.index.flush_interval = Duration::from_secs(600);
+    let (connected, _) = store.start_node("connected", configure).await;
+    let (cut_off, _) = store.start_node("cut-off", configure).await;
+    let request = v1::WatchRequest { tenant: "acme".into(), ..Default::default() };
+    let mut watch = cut_off.open_session(ADMIN_TOKEN).unwrap().watch(request).await.unwrap();
+    store.network.partition_hosts("cut-off", "sequencer");
+    let write_keys = async {
+        for _ in 0..15 {
+            let (tenant, mutations) = ("acme".into(), vec![v1::Mutation::put("key", "")]);
+            let request = v1::TransactRequest { tenant, mutations, ..Default::default() };
+            connected.open_session(ADMIN_TOKEN).unwrap().transact(request).await.unwrap();
+            cut_off.is_ready();
+            sleep_s(1).await;
+        }
+    };
+    tokio::select! {
+        () = write_keys => panic!("the watch is still open"),
+        () = async { while watch.next().await.unwrap().is_ok() {} } => {}
+    }
+}
