@@ -15,4 +15,5 @@ mod runner;
 mod streams;
 #[path = "../support/mod.rs"]
 mod support;
+mod tenant_floor;
 mod usage;

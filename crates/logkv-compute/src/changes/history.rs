@@ -83,7 +83,9 @@ async fn start_history(
     state.admit_read(topic.get_tenant())?;
     // `after` is resolved first, so that a time or a txid up to the present is not above `through`.
     let after = match get_point_kind(&request.after) {
-        Some(kind) => Some(state.resolve_point("after", Some(kind)).await?),
+        Some(kind) => {
+            Some(state.resolve_tenant_point(topic.get_tenant(), "after", Some(kind)).await?)
+        }
         None => None,
     };
     let through = state.resolve_point("through", get_point_kind(&request.through)).await?;

@@ -84,11 +84,13 @@ impl Read {
     }
 
     async fn resolve_snapshots(&self, state: &NodeState) -> Result<Snapshots> {
+        let tenant = self.get_tenant();
         let Query::Diff(diff) = &self.query else {
-            return Ok([state.resolve_point("as_of", self.get_point()).await?; 2]);
+            return Ok([state.resolve_tenant_point(tenant, "as_of", self.get_point()).await?; 2]);
         };
-        let from_txid = state.resolve_point("from", get_point_kind(&diff.0.from)).await?;
-        Ok([from_txid, state.resolve_point("to", self.get_point()).await?])
+        let from_txid =
+            state.resolve_tenant_point(tenant, "from", get_point_kind(&diff.0.from)).await?;
+        Ok([from_txid, state.resolve_tenant_point(tenant, "to", self.get_point()).await?])
     }
 
     /// Returns the bytes that it takes from its tenant's memory while it runs.

@@ -2,7 +2,7 @@
 
 use logkv_protocol::v1::{Point, point};
 use logkv_protocol::validation::parse_txid;
-use logkv_protocol::{Result, Timestamp, Txid};
+use logkv_protocol::{Error, Result, Tenant, Timestamp, Txid};
 
 use crate::node::NodeState;
 
@@ -26,6 +26,27 @@ impl NodeState {
                 Ok(txid)
             }
         }
+    }
+
+    /// Like [`Self::resolve_point`], but refuses a time below the floor of `tenant` with that floor and
+    /// its time. The sequencer compares a time only with the store's floor.
+    pub async fn resolve_tenant_point(
+        &self,
+        tenant: Tenant<'_>,
+        name: &str,
+        kind: Option<&point::Kind>,
+    ) -> Result<Txid> {
+        let outcome = self.resolve_point(name, kind).await;
+        let Some(point::Kind::Time(time)) = kind else { return outcome };
+        let txid =
+            outcome.as_ref().map_or_else(|error| error.retention_floor_txid, |txid| Some(txid.0));
+        let floor_txid = self.get_floor_txid(tenant);
+        if txid.is_none_or(|txid| txid >= floor_txid.0) {
+            return outcome;
+        }
+        let earliest_time = self.log.find_commit_time(floor_txid).await?;
+        Err(Error::history_expired(format_args!("time {time}"), floor_txid)
+            .with_earliest_time(earliest_time))
     }
 
     /// Without a sequencer, loads the shards from the bucket if `upper_point` is a txid, so that the

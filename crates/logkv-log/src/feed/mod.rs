@@ -286,6 +286,12 @@ impl LogClient {
         Ok(txid)
     }
 
+    /// Returns the earliest retained time that resolves to `txid`, which is committed, or to a higher one.
+    pub async fn find_commit_time(&self, txid: Txid) -> Result<Timestamp> {
+        let unpack = |reply| if let Reply::Time(time) = reply { Some(time) } else { None };
+        self.call_sequencer(Call::FindCommitTime(txid), unpack).await
+    }
+
     /// Returns the control state at one committed position.
     pub async fn get_control_state(&self) -> Result<ControlState> {
         let unpack =

@@ -37,6 +37,9 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
             active.log.commit_settings_request(request_id, request).await?
         }
         Call::ResolveTime(time) => return active.times.resolve_time(time).await.map(Reply::Txid),
+        Call::FindCommitTime(txid) => {
+            return active.times.find_commit_time(txid).await.map(Reply::Time);
+        }
         Call::WaitForUploads => {
             // A successor uploads segments before this epoch's lease has expired.
             futures::join!(

@@ -242,6 +242,8 @@ pub enum Call {
     ChangeSettings(SettingsChange),
     CommitSettingsRequest(RequestId, SettingsRequest),
     ResolveTime(Timestamp),
+    /// Answered with the earliest retained time that resolves to this txid or a higher one.
+    FindCommitTime(Txid),
     /// Answered once everything that has a txid is committed.
     WaitForUploads,
     /// Answered once the bucket has been found to hold the end of the log.
@@ -268,6 +270,7 @@ impl Call {
 pub enum Reply {
     Done,
     Txid(Txid),
+    Time(Timestamp),
     ControlState(ControlState),
     Status(Box<Status>),
 }

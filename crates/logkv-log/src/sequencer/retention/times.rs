@@ -100,17 +100,24 @@ impl TimeResolver {
                 Err(Error::history_expired(format_args!("time {time}"), floor.last_txid)
                     .with_earliest_time(floor.commit_time))
             }
-            Err(error) => {
-                tracing::warn!(%error, "cannot read the time index");
-                let code = match error {
-                    BucketError::NotFound(_) | BucketError::Corrupt { .. } => {
-                        ErrorCode::DataCorrupt
-                    }
-                    _ => ErrorCode::Unavailable,
-                };
-                Err(Error::new(code, error.get_public_message()))
+            Err(error) => Err(convert_bucket_error(error)),
+        }
+    }
+
+    /// Returns the earliest retained time that resolves to `txid` or a higher one, by binary search.
+    pub async fn find_commit_time(&self, txid: Txid) -> Result<Timestamp> {
+        let (mut low, mut high) = self.log.read_state(|view| {
+            let committed = &view.state.committed;
+            (committed.control.get_floor().commit_time, committed.head.commit_time)
+        });
+        while low < high {
+            let middle = Timestamp(low.0.midpoint(high.0));
+            match self.find_entry(middle).await.map_err(convert_bucket_error)? {
+                Some(entry) if entry.last_txid >= txid => high = entry.commit_time,
+                _ => low = Timestamp(middle.0 + 1),
             }
         }
+        Ok(high)
     }
 
     /// Returns the last committed segment at or before `time`, or `None` if it has expired.
@@ -136,6 +143,15 @@ impl TimeResolver {
         }
         outcome
     }
+}
+
+fn convert_bucket_error(error: BucketError) -> Error {
+    tracing::warn!(%error, "cannot read the time index");
+    let code = match error {
+        BucketError::NotFound(_) | BucketError::Corrupt { .. } => ErrorCode::DataCorrupt,
+        _ => ErrorCode::Unavailable,
+    };
+    Error::new(code, error.get_public_message())
 }
 
 /// Refuses a `time` that is too far ahead of the store's time `now` to wait for.
