@@ -281,7 +281,7 @@ mod tests {
         let (dispatcher, budget) = (create_dispatcher(), Arc::new(BufferBudget::new(1 << 20)));
         let selector = KeySelector::Key("a".into());
         let topic = Topic { tenant_hash: ACME.hash, tenant: ACME.name.into(), selector };
-        let mailboxes = Vec::from_iter((0..300_000).map(|_| Mailbox::new(budget.clone(), None)));
+        let mailboxes = Vec::from_iter((0..1_000_000).map(|_| Mailbox::new(budget.clone(), None)));
         for mailbox in &mailboxes {
             dispatcher.add_subscriber(&topic, mailbox.clone());
         }

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt};
 use logkv_protocol::limits::STREAM_WINDOW_BYTES;
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::validate_selector;
-use logkv_protocol::{Error, KeySelector, Result, Txid};
+use logkv_protocol::{Error, ErrorCode, KeySelector, Result, Txid};
 use logkv_runtime::ThreadPool;
 
 use super::encoding::EncodedBatch;
@@ -35,7 +35,10 @@ pub(super) async fn open_history(
 ) -> Result<BatchStream> {
     let context = session.take_forwarded_context(&mut request.tenant);
     let topic = authorize_topic(session, &request.tenant, request.selector.clone())?;
-    context.check_incarnation(topic.get_tenant())?;
+    // The forwarding node's client takes an `unauthenticated` call for a failure of this node.
+    context.check_incarnation(topic.get_tenant()).map_err(|error| {
+        replace_code(error, ErrorCode::Unauthenticated, ErrorCode::PermissionDenied)
+    })?;
     let batches = start_history(session, topic.clone(), request);
     let batches = session.get_state().limit_wait(batches).await?;
     let (session, mut resume_txid) = (session.clone(), None);
@@ -72,7 +75,9 @@ async fn start_history(
             (state.routing.peers.history(request), state.environment.clone(), memory, reservation);
         let mut batches = stream::try_unfold(upstream, async |mut upstream| {
             let (batches, environment, memory, _) = &mut upstream;
-            let batch = batches.try_next().await?;
+            let batch = batches.try_next().await.map_err(|error| {
+                replace_code(error, ErrorCode::PermissionDenied, ErrorCode::Unauthenticated)
+            })?;
             memory.wait_for_capacity(environment).await;
             Ok(batch.map(|batch| (batch.into(), upstream)))
         })
@@ -108,6 +113,13 @@ async fn start_history(
     Ok((stream::iter([Ok(first)]).chain(batches))
         .map_ok(move |batch| EncodedBatch { through_txid: Some(through), ..batch })
         .boxed())
+}
+
+fn replace_code(mut error: Error, old_code: ErrorCode, new_code: ErrorCode) -> Error {
+    if error.get_code() == old_code {
+        error.set_code(new_code);
+    }
+    error
 }
 
 fn end_after_error(

@@ -49,7 +49,7 @@ async fn node_that_has_not_seen_a_deletion_forwards_no_read_to_the_next_tenant()
             pipeline.send_batch(batch)
         );
         assert_eq!(get.map_err(|error| error.get_code()), Err(Unauthenticated));
-        assert!(replay.is_err(), "{replay:?}");
+        assert_eq!(replay.map(drop).map_err(|error| error.get_code()), Err(Unauthenticated));
         assert_eq!(pipeline.read_errors().await, [Some(Unauthenticated); 3]);
         cluster.network.heal_partitions();
     }

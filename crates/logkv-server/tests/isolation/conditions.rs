@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
+use logkv_compute::MemoryLimits;
 use logkv_protocol::{ErrorCode, v1};
 use logkv_storage::testing::Fault;
 
@@ -31,26 +33,31 @@ async fn queue_of_bucket_reads_does_not_refuse_conditions() {
         (config.index.inline_value_bytes, config.index.memory_size_bytes) = (0, 0);
     })
     .await;
-    for (round, node) in cluster.nodes.iter().enumerate() {
-        let (tenant, mut conditions) = (cluster.find_remote_tenant(0).await, Vec::new());
-        for group in 0..4 {
-            let keys = Vec::from_iter((0..240).map(|index| format!("{round}/{group}/{index}")));
-            let puts = keys.iter().map(|key| v1::Mutation::put(key, vec![b'v'; 16 << 10]));
-            let txid = cluster
-                .admin
-                .transact(create_transaction(&tenant, puts.collect()))
-                .await
-                .unwrap()
-                .txid;
-            conditions.extend(keys.into_iter().map(|key| v1::Condition { key, txid }));
-        }
-        // The flush moves the values to the bucket.
-        sleep_s(30).await;
-        for bucket in &cluster.buckets {
-            bucket.set_faults(|_| Some(Fault::Delay(Duration::from_millis(300))));
-        }
+    // The default pool would limit the reads in flight to what the queue accepts.
+    let limits = MemoryLimits { pool_size_bytes: 1 << 40, ..MemoryLimits::new(0) };
+    let (tenant, mut requests) = (cluster.find_remote_tenant(0).await, Vec::new());
+    for group in 0..4 {
+        let keys = Vec::from_iter((0..900).map(|index| format!("{group}/{index}")));
+        let puts = keys.iter().map(|key| v1::Mutation::put(key, vec![b'v'; 4 << 10]));
+        let request = create_transaction(&tenant, puts.collect());
+        let txid = cluster.admin.transact(request).await.unwrap().txid;
+        let conditions = keys.into_iter().map(|key| v1::Condition { key, txid }).collect();
         let request = create_transaction(&tenant, vec![v1::Mutation::delete("key")]);
+        requests.push(v1::TransactRequest { conditions, ..request });
+    }
+    // The flush moves the values to the bucket.
+    sleep_s(30).await;
+    for bucket in &cluster.buckets {
+        bucket.set_faults(|_| Some(Fault::Delay(Duration::from_millis(300))));
+    }
+    for node in &cluster.nodes {
+        node.enforce_memory_limits(limits, 0);
         let session = node.open_session(ADMIN_TOKEN).unwrap();
-        session.transact(v1::TransactRequest { conditions, ..request }).await.unwrap();
+        // The queue accepts any burst, but would refuse what arrives behind one.
+        let send_request = async |(index, request): (u64, &v1::TransactRequest)| {
+            tokio::time::sleep(Duration::from_millis(50 * index)).await;
+            session.transact(request.clone()).await.unwrap();
+        };
+        join_all((0..).zip(&requests).map(send_request)).await;
     }
 }
