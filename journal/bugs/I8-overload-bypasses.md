@@ -11,5 +11,7 @@ Status: partly fixed
   a permit for every four of them.
 - **Remains.** While its client stays connected, a read with `is_backlog` does not count as queue delay. It runs one batch at a time for each
   pipeline.
+- **Remains.** With conditional writes on 100 pipelines, the heavy tenant is now throttled, and another had no failure. But its slowest put took 7.8 s,
+  and the node lost its sequencer 7 times in a minute. That is one run of a debug build on a loaded machine.
 - **Tests.** `queued_write_does_not_run_after_its_client_has_gone` in `crates/logkv-server/tests/isolation`. The overload itself needs real processor
   time, and has no test in the project.

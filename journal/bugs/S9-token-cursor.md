@@ -1,6 +1,6 @@
 # S9: a token listing's cursor held the IDs of the name's previous tenant
 
-Status: partly fixed
+Status: fixed
 
 - **Found by** an independent test of access control and shared resources.
 - **Symptom.** The Base64 of each `next_cursor` held the ID of a token that the listing had omitted.

@@ -97,6 +97,8 @@ async def generate_change_pages(
                     if batch.resume_txid != resume_txid:
                         resume_txid, retry_count, silence_count = batch.resume_txid, 0, 0
                         deadline = math.inf if is_watch else None
+                    elif not is_watch:
+                        continue  # The first batch of a new connection repeats the position.
                     yield _advance_request(request, batch)
         except LogkvError as error:
             deadline = deadline or time.monotonic() + router.config.timeout
