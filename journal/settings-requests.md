@@ -27,6 +27,8 @@ sequencer also keeps the IDs, and answers a repeat with success. A tenant's sett
 - Every answer waits for a segment, so a deposed sequencer refuses nothing that its successor may apply.
 - Within an epoch, a change counts from its ID's time, but from at most 1 s before its record. Counting from the record would refuse the second of two
   consecutive calls whenever the caller's clock lags. Counting from the ID alone would let an old attempt pass a change whose caller's clock lags.
+- A request whose ID is ahead waits for that time, and later requests wait behind it. At first they did not. Simulator seed 753 slowed the sequencer's
+  clock, so that a waiting request outlasted its caller and replaced the next change.
 - A refusal carries a new ID. Whoever generated the first ID sends the change again if the refusal came within 1 s, so concurrent calls all succeed.
 - A request that shows a proxy must have an ID. Requiring it on every address beyond loopback, as for writes, would have refused every
   direct admin call of release 0.2.

@@ -10,3 +10,4 @@ Status: fixed
 - **Cost.** A client reads once before each change. Through a proxy a change needs a request ID, so clients of 0.2 must be upgraded or call a node directly.
 - **Tests.** `settings::*` of the log and of the simulator, and `proxied_change_of_a_setting_needs_a_request_id_and_its_repeat_undoes_nothing`.
   The simulator's random workload now changes a limit to distinct values, and checks their number and order in the log.
+  With the fix removed, seeds 9 and 40 were the first of their ranges to fail.

@@ -162,3 +162,16 @@ async fn node_joins_a_store_whose_settings_exceed_64_mib() {
     let new_node = store.start_node("new").await;
     wait_until(10, || new_node.client.get_view().settings.revoked_tokens.len() == 66).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn change_that_waits_for_the_time_of_its_id_does_not_replace_a_later_one() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let leading_id = RequestId::new(node.get_time() + Duration::from_secs(4), 1);
+    let outcomes = tokio::join!(force_retention(&node, leading_id, DAY), async {
+        sleep_ms(2000).await;
+        force_retention(&node, create_request_id(&node), 2 * DAY).await
+    });
+    assert_eq!(outcomes, (Ok(()), Err(ErrorCode::ConditionFailed)));
+    assert_eq!(read_retention(&node).await, DAY);
+}

@@ -4,6 +4,7 @@
 //! that creation time, so the log itself makes every later epoch refuse a repeat (journal/settings-requests.md).
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_protocol::limits::{CONCURRENT_CHANGE_WINDOW, MAX_REQUEST_ID_AGE, MAX_REQUEST_ID_LEAD};
@@ -22,12 +23,14 @@ pub(super) struct SettingsHistory {
     pub proposed_times: ChangeTimes,
     /// This epoch's accepted requests. The IDs sort by their creation time.
     accepted_requests: BTreeMap<RequestId, SettingsRequest>,
+    /// Requests are decided in the order of their arrival, also while one waits for its creation time.
+    decision_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl SettingsHistory {
     pub fn new(inherited_times: ChangeTimes) -> Self {
-        let (proposed_times, accepted_requests) = Default::default();
-        Self { inherited_times, proposed_times, accepted_requests }
+        let (proposed_times, accepted_requests, decision_lock) = Default::default();
+        Self { inherited_times, proposed_times, accepted_requests, decision_lock }
     }
 
     fn is_changed_in_earlier_epoch(&self, setting: &Setting, since: Timestamp) -> bool {
@@ -122,17 +125,19 @@ impl ActiveLog {
         request: SettingsRequest,
     ) -> Result<()> {
         let (creation_time, now) = (request_id.get_creation_time(), self.get_store_time());
-        let lead = creation_time - now;
-        if lead > MAX_REQUEST_ID_LEAD {
+        if creation_time - now > MAX_REQUEST_ID_LEAD {
             let error = Error::invalid_argument(format!(
                 "request_id was created at {creation_time}, over {MAX_REQUEST_ID_LEAD:?} after {now}"
             ));
             return Err(add_new_request_id(error, request_id, now));
         }
+        let decision_lock = self.appender.lock().settings_history.decision_lock.clone();
+        let decision_guard = decision_lock.lock().await;
         // The commit time must reach the creation time, and must not advance faster than time passes.
-        self.process.environment.sleep(lead).await;
+        self.process.environment.sleep(creation_time - self.get_store_time()).await;
         let now = self.get_store_time();
         let outcome = self.appender.lock().propose_settings_request(request_id, request, now);
+        drop(decision_guard);
         self.signal.notify_one();
         self.wait_until_accepted_is_committed().await;
         outcome.map_err(|error| match error.get_code() {
