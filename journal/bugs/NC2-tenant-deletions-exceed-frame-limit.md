@@ -1,8 +1,10 @@
-# NC2: no node can join after about 870,000 deleted tenant names
+# NC2: after about 870,000 deleted tenants, no node could join
 
-Status: open
+Status: fixed
 
-- **Found by** independent testing of release 0.2 on the running programs.
-- **Symptom.** After 900,000 deletions of names of 63 bytes, a restarted node never becomes ready and logs no cause. Gets are `unavailable`, also after a restart of every process. With 800,000 it is ready within 3 s. By reading, tenant limits and revoked tokens count toward the same size.
-- **Cause.** `SequencerMessage::Welcome` holds all settings in one frame, and the receiver refuses a frame above 64 MiB (`logkv-log/src/wire/channel.rs`). `StoreSettings::tenants` keeps 77 bytes for each such name forever, and the sequencer accepts a change at any size. `Reply::ControlState` has the same limit.
-- **Test.** `test_node_joins_after_many_tenant_deletions` in `tests/known_issues/test_administration.py`, an expected failure.
+- **Found by** an independent test of the core.
+- **Symptom.** A restarted node never became ready, and every read was `unavailable`.
+- **Cause.** The welcome holds all settings in one frame, a deleted name stays in them for good, and a frame was limited to 64 MiB.
+- **Fix.** An authenticated peer's frame may be as large as its length field allows, 4 GiB. With 900,000 deleted names of 63 bytes, a restarted node served its key.
+- **Limit.** The settings still grow by each deleted name, and every new connection gets all of them. Nothing larger was measured.
+- **Test.** `node_joins_a_store_whose_settings_exceed_64_mib`.
