@@ -20,6 +20,8 @@ use crate::state::{Checkpoint, LogState};
 
 /// Holds the header of a full segment of 1 KiB values.
 const HEADER_READ_BYTES: u64 = 64 << 10;
+/// The size of a full segment, for the timeout and the window of a read that precedes its header.
+pub const SEGMENT_SIZE_HINT_BYTES: u64 = 1 << 20;
 const CONCURRENT_HEADER_READS: usize = 512;
 
 /// Reads one store's segments and checkpoints.
@@ -61,7 +63,7 @@ impl LogReader {
 
     /// Reads and verifies the segment at `position`, with one request.
     pub async fn read_segment_at(&self, position: Position) -> Result<Segment, BucketError> {
-        let bytes = self.bucket.get(&position.get_object_name(), 0).await?;
+        let bytes = self.bucket.get(&position.get_object_name(), SEGMENT_SIZE_HINT_BYTES).await?;
         Segment::verify_bytes(self.parse_header(position, &bytes)?, bytes)
     }
 

@@ -28,3 +28,4 @@ pub use limiter::Priority;
 pub use memory::MemoryBucket;
 pub use s3::S3Bucket;
 pub use striped::StripedBucket;
+pub use transfer_window::TransferWindow;

@@ -30,15 +30,25 @@ struct WindowState {
     decrease_instant: Option<Instant>,
 }
 
-pub(super) struct TransferWindow {
+/// Limits the bytes of the transfers that run through it.
+pub struct TransferWindow {
     environment: Environment,
     free_bytes: Semaphore,
     state: Mutex<WindowState>,
 }
 
 impl TransferWindow {
-    pub fn new(environment: &Environment) -> Self {
-        let (size_bytes, permit_count) = (INITIAL_BYTES, INITIAL_BYTES);
+    pub(super) fn new(environment: &Environment) -> Self {
+        Self::with_size(environment, INITIAL_BYTES)
+    }
+
+    /// Starts at the minimum, for a caller that fills the window at once, on a link of unknown rate.
+    pub fn with_minimum_size(environment: &Environment) -> Self {
+        Self::with_size(environment, MIN_BYTES)
+    }
+
+    fn with_size(environment: &Environment, size_bytes: usize) -> Self {
+        let permit_count = size_bytes;
         Self {
             environment: environment.clone(),
             free_bytes: Semaphore::new(permit_count),

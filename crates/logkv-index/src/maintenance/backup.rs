@@ -15,12 +15,12 @@ use logkv_log::format::{
     BOUNDARY_PREFIX, CHECKPOINT_PREFIX, CLAIM_PREFIX, EpochClaim, Position, StoreDescriptor,
     StoreLocation, TIME_INDEX_PREFIX, is_log_object,
 };
+use logkv_log::reader::SEGMENT_SIZE_HINT_BYTES;
 use logkv_log::state::{Checkpoint, TimeChunk};
 use logkv_storage::envelope::{FormatVersion, Stored};
-use logkv_storage::{BucketClient, BucketError, CreateOutcome};
+use logkv_storage::{BucketClient, BucketError, CreateOutcome, Priority, TransferWindow};
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::sync::Semaphore;
 
 use super::backup_runs::BackupRun;
 use super::{Progress, verify_store};
@@ -28,9 +28,7 @@ use crate::IndexContext;
 use crate::manifest::{ClosedWindow, Manifest, RunMeta, WindowMeta};
 
 const MAX_ROUNDS: u64 = 50;
-/// A copy takes one permit, and one more for each of these bytes.
-const BYTES_PER_PERMIT: u64 = 2 << 20;
-const PERMIT_COUNT: usize = 512;
+const CONCURRENT_COPY_COUNT: usize = 512;
 
 /// The result of [`back_up_store`].
 #[derive(Debug, Default, Serialize)]
@@ -50,7 +48,8 @@ struct Backup<'a> {
     destination: &'a BucketClient,
     /// Whether an earlier run has left objects in `destination`.
     is_resumed: bool,
-    permits: Semaphore,
+    /// Counts each object as at least a full segment, and so also limits the requests.
+    window: TransferWindow,
     /// Except for segments. A window or a list of them is here only with all that it references.
     copied_names: Mutex<BTreeSet<String>>,
     /// The objects that this round needed and did not find.
@@ -85,7 +84,7 @@ pub async fn back_up_store(
         source,
         destination,
         is_resumed: run.is_resumed(),
-        permits: Semaphore::new(PERMIT_COUNT),
+        window: TransferWindow::with_minimum_size(source.get_environment()),
         copied_names,
         missing_names,
         report,
@@ -253,7 +252,7 @@ impl Backup<'_> {
             self.copy_object(position.get_object_name(), 0).await.map(|()| position.get_next())
         };
         let positions = stream::iter(log.list_retained_positions(state, *copied_end).await?);
-        let mut ends = positions.map(copy_segment).buffered(PERMIT_COUNT);
+        let mut ends = positions.map(copy_segment).buffered(CONCURRENT_COPY_COUNT);
         while let Some(end) = ends.try_next().await? {
             *copied_end = end;
         }
@@ -266,7 +265,7 @@ impl Backup<'_> {
     ) -> Result<(), BucketError> {
         let copies =
             stream::iter(objects).map(|(name, size_bytes)| self.copy_once(name, size_bytes));
-        copies.buffer_unordered(PERMIT_COUNT).try_collect().await
+        copies.buffer_unordered(CONCURRENT_COPY_COUNT).try_collect().await
     }
 
     async fn copy_once(&self, name: &str, size_bytes: u64) -> Result<(), BucketError> {
@@ -278,12 +277,17 @@ impl Backup<'_> {
     }
 
     async fn copy_object(&self, name: String, size_bytes: u64) -> Result<(), BucketError> {
-        let permit_count = (1 + size_bytes / BYTES_PER_PERMIT).min(PERMIT_COUNT as u64);
-        let _permits = self.permits.acquire_many(permit_count as u32).await;
+        let size_bytes = size_bytes.max(SEGMENT_SIZE_HINT_BYTES);
+        self.window.run_transfer(size_bytes as usize, self.transfer_object(name, size_bytes)).await
+    }
+
+    async fn transfer_object(&self, name: String, size_bytes: u64) -> Result<(), BucketError> {
         if self.is_resumed && self.destination.head(&name).await.is_ok() {
             return Ok(());
         }
-        let (source, destination) = (self.source.clone(), self.destination.clone());
+        // The highest priority would duplicate each slow transfer, on a link that is already full.
+        let [source, destination] = [self.source, self.destination]
+            .map(|bucket| bucket.with_priority(Priority::Foreground));
         let copy = self.source.get_environment().spawn_task(async move {
             let bytes = source.get(&name, size_bytes).await?;
             create_object(&destination, &name, bytes.clone()).await.map(|()| bytes.len() as u64)

@@ -1,17 +1,20 @@
 //! Interrupted and overlapping backups.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use logkv_index::{IndexContext, back_up_store, verify_store};
 use logkv_log::audit::RetainedLog;
 use logkv_log::format::StoreDescriptor;
 use logkv_runtime::Environment;
 use logkv_storage::testing::{Fault, TestBucket};
-use logkv_storage::{Bucket, BucketClient, BucketError, MemoryBucket, ObjectCache};
+use logkv_storage::{Bucket, BucketClient, BucketError, MemoryBucket, ObjectCache, ObjectInfo};
 use tempfile::TempDir;
 
-use crate::fixture::{Fixture, TENANT, create_put, create_small_config};
+use crate::fixture::{Fixture, TENANT, create_put, create_small_config, create_value};
 use crate::support::node::create_cache_config;
 use crate::support::platform::run_on_virtual_time;
 
@@ -175,4 +178,72 @@ fn overlapping_backups_leave_exactly_the_txid_that_one_of_them_reports() {
             copy.assert_intact(*txids[0]).await;
         });
     }
+}
+
+/// Its downloads share a link of 100 Mbit/s equally.
+struct SlowBucket {
+    environment: Environment,
+    objects: Arc<dyn Bucket>,
+    link: tokio::sync::Mutex<()>,
+}
+
+#[async_trait]
+impl Bucket for SlowBucket {
+    async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError> {
+        self.objects.create(name, payload).await
+    }
+
+    async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        let bytes = self.objects.get(name, range).await?;
+        for _ in 0..bytes.len() / 50_000 {
+            let _turn = self.link.lock().await;
+            self.environment.sleep(Duration::from_millis(4)).await;
+        }
+        Ok(bytes)
+    }
+
+    async fn head(&self, name: &str) -> Result<ObjectInfo, BucketError> {
+        self.objects.head(name).await
+    }
+
+    async fn list(
+        &self,
+        prefix: &str,
+        start_after: &str,
+        limit: usize,
+    ) -> Result<Vec<ObjectInfo>, BucketError> {
+        self.objects.list(prefix, start_after, limit).await
+    }
+
+    async fn delete(&self, names: &[String]) -> Result<(), BucketError> {
+        self.objects.delete(names).await
+    }
+}
+
+#[test]
+fn backup_and_its_verification_complete_on_a_slow_link() {
+    run_on_virtual_time(1, async |environment| {
+        let fixture = Fixture::start(&environment, create_small_config()).await;
+        for index in 0..150 {
+            fixture.store.commit_writes(&[create_put(
+                TENANT,
+                "key",
+                create_value(index, 1_000_000),
+            )]);
+        }
+        fixture.wait_until_indexed().await;
+        let copy = Destination::new(&environment);
+        let [source, destination] =
+            [fixture.store.objects.clone(), copy.objects.clone()].map(|objects| {
+                let bucket =
+                    SlowBucket { environment: environment.clone(), objects, link: ().into() };
+                BucketClient::new(environment.clone(), Arc::new(bucket))
+            });
+        let cache = ObjectCache::open(
+            destination.clone(),
+            create_cache_config(copy.directory.path(), 1 << 30),
+        );
+        let context = IndexContext::new(destination, cache, create_small_config());
+        assert_eq!(back_up_store(&source, &context, &|_, _, _| {}).await.unwrap().txid, 150);
+    });
 }

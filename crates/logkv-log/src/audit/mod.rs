@@ -4,15 +4,17 @@ mod time_index;
 
 use std::io::ErrorKind;
 
+use std::sync::Arc;
+
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use logkv_storage::{BucketClient, BucketError};
+use logkv_storage::{BucketClient, BucketError, TransferWindow};
 
 use crate::format::{
     BOUNDARY_PREFIX, CHECKPOINT_PREFIX, Epoch, EpochClaim, LOG_PREFIX, Position, Segment,
     SegmentLink, StoreDescriptor, is_log_object,
 };
-use crate::reader::LogReader;
+use crate::reader::{LogReader, SEGMENT_SIZE_HINT_BYTES};
 use crate::state::{Checkpoint, LogState};
 use crate::wire::{Credentials, Purpose, open_connection};
 
@@ -118,10 +120,18 @@ impl RetainedLog {
         end: Position,
     ) -> Result<BoxStream<'static, Result<Segment, BucketError>>, BucketError> {
         let (reader, environment) = (self.reader.clone(), self.bucket.get_environment().clone());
+        let window = Arc::new(TransferWindow::with_minimum_size(&environment));
         // Tasks, so that the requests in flight complete while the caller works on earlier segments.
         let start_read = move |position| {
-            let reader = reader.clone();
-            environment.spawn_task(async move { reader.read_segment_at(position).await })
+            let (reader, window) = (reader.clone(), window.clone());
+            environment.spawn_task(async move {
+                window
+                    .run_transfer(
+                        SEGMENT_SIZE_HINT_BYTES as usize,
+                        reader.read_segment_at(position),
+                    )
+                    .await
+            })
         };
         let mut previous = None::<SegmentLink>;
         let check_link = move |segment: Result<Segment, BucketError>| {
