@@ -32,7 +32,7 @@ A create-if-absent succeeds on the copy as it does on the original, so the commi
 | Check it after each upload | Exact, but adds a request's latency to every commit |
 | Check it beside each upload | Chosen. One HEAD for each segment, an estimated 8% of the PUT's price. Any later check also confirms an earlier upload, so a slow HEAD delays nothing |
 
-The rejected options were not built. A write whose upload overlaps the replacement can still be acknowledged; it is lost like the
+The rejected options were not built. A write whose upload ends with the replacement can still be acknowledged ([L18](bugs/L18-survivors-of-a-restore-in-place.md)); it is lost like the
 writes before it.
 
 A commit now waits for the slower of two requests, so a check that an upload waits for is repeated. The table has the mean time for which an upload waited

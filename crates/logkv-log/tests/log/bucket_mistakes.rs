@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use logkv_log::audit::RetainedLog;
 use logkv_log::feed::WriteOutcome;
-use logkv_log::format::StoreDescriptor;
+use logkv_log::format::{Epoch, EpochClaim, StoreDescriptor};
+use logkv_storage::envelope::Stored;
 use logkv_storage::testing::Fault;
 
 use crate::support::{Node, Store, sleep_ms, start_indexer};
@@ -306,4 +307,45 @@ async fn node_detects_the_loss_of_what_it_has_read_without_a_sequencer() {
     replace_objects(&store, "", copy).await;
     let _sequencer = store.start_sequencer("c");
     assert_write_fails(&node, "restart the node").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_whose_upload_outlasts_a_replacement_is_not_acknowledged() {
+    let store = Store::new(1);
+    let (active, _standby, node) = store.start_cluster().await;
+    node.put_keys("copied", 5).await;
+    let copy = copy_objects(&store, "").await;
+    node.put_key("lost").await;
+    let delay = Fault::Delay(Duration::from_millis(600));
+    active.bucket.set_faults(move |request| request.matches("PUT", "log/").then_some(delay));
+    let write = node.submit_write(&node.create_write("acme", "overlapping"));
+    sleep_ms(400).await;
+    replace_objects(&store, "", copy).await;
+    let outcome = write.await;
+    assert!(matches!(outcome, WriteOutcome::Failed(_)), "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn holder_is_deposed_before_a_sequencer_serves_an_epoch_beyond_a_gap() {
+    let store = Store::new(1);
+    let (_holder, old_node) = (store.start_sequencer("a"), store.start_node("old").await);
+    old_node.put_key("old").await;
+    // The claim of a standby that has survived a restore in place.
+    let claim = EpochClaim {
+        epoch: Epoch(3),
+        claimant_id: 1,
+        address: "survivor".into(),
+        max_lease: store.config.lease,
+    };
+    store
+        .get_client()
+        .create(&EpochClaim::get_object_name(claim.epoch), claim.encode().into())
+        .await
+        .unwrap();
+    let _successor = store.start_sequencer("b");
+    while store.get_newest_epoch().await < Epoch(4) {
+        sleep_ms(100).await;
+    }
+    let txid = store.start_node("new").await.put_key("new").await;
+    assert!(old_node.client.request_barrier().await >= txid);
 }

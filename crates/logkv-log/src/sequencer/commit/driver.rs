@@ -241,7 +241,7 @@ async fn upload_segment(
     metrics::counter!("logkv_log_bytes_total").increment(bytes.len() as u64);
     let bucket = log.process.bucket.with_eager_hedging(log.process.config.is_hedging_eager);
     let upload = bucket.create_until_resolved(&name, bytes);
-    match futures::join!(upload, log.term.continuity.confirm_log()).0 {
+    match log.term.continuity.confirm_upload(&log.process.environment, upload).await {
         CreateOutcome::Created => {
             finished_uploads.lock().push((header, start));
             log.signal.notify_one();

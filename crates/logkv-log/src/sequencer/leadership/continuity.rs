@@ -1,24 +1,29 @@
 //! Proof that the bucket still holds the log that this epoch extends.
 //!
 //! A create succeeds even if the bucket was replaced by an older copy, and the segment then follows a
-//! gap. So each upload runs beside a check of the last committed segment, and counts as durable only
-//! when a check that started no earlier has succeeded (journal/bucket-mistakes.md).
+//! gap. So checks of the last committed segment run beside each upload, which counts as durable only when
+//! a check that started no earlier, and at most [`MAX_CHECK_AGE`] before its end, has succeeded
+//! (journal/bucket-mistakes.md).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use logkv_runtime::{Environment, Instant};
 use logkv_storage::BucketError;
 use tokio::sync::{Notify, watch};
 
 use crate::format::SegmentLink;
 use crate::sequencer::process::Process;
 
-/// The time after which a check that an upload waits for is repeated. Under load, uploads start
+/// The time after which a check is repeated during an upload. Under load, uploads start
 /// more often than this, and need no repetition.
 const HEDGE_INTERVAL: Duration = Duration::from_millis(10);
 /// The interval grows with the unconfirmed checks, which bounds the requests to a stalled bucket.
 const CHECKS_PER_BACKOFF_STEP: u64 = 10;
+/// Several times a HEAD's usual latency, so that an upload rarely waits.
+const MAX_CHECK_AGE: Duration = Duration::from_millis(100);
 const IDLE_INTERVAL: Duration = Duration::from_millis(500);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -29,15 +34,32 @@ struct Progress {
     /// The highest number that a caller waits for.
     required_number: u64,
     confirmed_number: u64,
+    /// The start of that check.
+    confirmed_instant: Instant,
 }
 
 #[derive(Default)]
 pub struct ContinuityChecks {
     progress: watch::Sender<Progress>,
     demand: Notify,
+    /// Cloned by each upload in flight.
+    uploads: Arc<()>,
 }
 
 impl ContinuityChecks {
+    /// Returns the output of `upload`, once the bucket is known to have held the log near its end.
+    pub async fn confirm_upload<F: Future>(
+        &self,
+        environment: &Environment,
+        upload: F,
+    ) -> F::Output {
+        let _upload = self.uploads.clone();
+        let upload = async { (upload.await, environment.get_instant()) };
+        let ((output, end), ()) = futures::join!(upload, self.confirm_log());
+        self.wait_for_progress(|progress| progress.confirmed_instant + MAX_CHECK_AGE >= end).await;
+        output
+    }
+
     /// Waits for a check that starts after this call and finds the last committed segment.
     pub async fn confirm_log(&self) {
         let mut number = 0;
@@ -57,7 +79,10 @@ impl ContinuityChecks {
     }
 
     async fn wait_for_check(&self, number: u64) {
-        let is_confirmed = |progress: &Progress| progress.confirmed_number >= number;
+        self.wait_for_progress(|progress| progress.confirmed_number >= number).await
+    }
+
+    async fn wait_for_progress(&self, is_confirmed: impl FnMut(&Progress) -> bool) {
         let outcome = self.progress.subscribe().wait_for(is_confirmed).await.map(drop);
         outcome.expect("self holds the sender")
     }
@@ -68,22 +93,25 @@ impl ContinuityChecks {
         process: &Process,
         get_head: impl Fn() -> SegmentLink,
     ) -> BucketError {
-        let (environment, Self { progress, demand }) = (&process.environment, self);
+        let (environment, Self { progress, demand, uploads }) = (&process.environment, self);
         let mut checks = FuturesUnordered::new();
         let mut start = environment.get_instant();
         loop {
-            let Progress { started_count, required_number, confirmed_number } = *progress.borrow();
+            let Progress { started_count, required_number, confirmed_number, .. } =
+                *progress.borrow();
             let hedge_interval = HEDGE_INTERVAL
                 * (1 + (started_count - confirmed_number) / CHECKS_PER_BACKOFF_STEP) as u32;
-            let is_required = required_number > confirmed_number;
+            let is_required = required_number > confirmed_number || Arc::strong_count(uploads) > 1;
             let interval =
                 if is_required { hedge_interval.min(IDLE_INTERVAL) } else { IDLE_INTERVAL };
             tokio::select! {
                 biased;
-                Some((number, outcome)) = checks.next() => {
+                Some((number, instant, outcome)) = checks.next() => {
                     match outcome {
                         Ok(Ok(())) if number > confirmed_number => {
-                            progress.send_modify(|progress| progress.confirmed_number = number)
+                            progress.send_modify(|progress| {
+                                (progress.confirmed_number, progress.confirmed_instant) = (number, instant)
+                            })
                         }
                         Ok(Err(error @ BucketError::Corrupt { .. })) => return error,
                         _ => {}
@@ -100,7 +128,7 @@ impl ContinuityChecks {
                 false
             });
             let check = environment.timeout(CHECK_TIMEOUT, check_last_segment(process, &get_head));
-            checks.push(async move { (started_count + 1, check.await) });
+            checks.push(async move { (started_count + 1, start, check.await) });
         }
     }
 }

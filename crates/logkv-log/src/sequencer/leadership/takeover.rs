@@ -10,10 +10,11 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use logkv_runtime::Backoff;
+use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError, CreateOutcome};
 
 use super::seals::SealSearch;
-use crate::format::{Epoch, Position, SEAL, SegmentLink};
+use crate::format::{Epoch, EpochClaim, Position, SEAL, SegmentLink};
 use crate::reader::LogReader;
 use crate::sequencer::process::Process;
 use crate::state::LogState;
@@ -52,16 +53,39 @@ pub async fn recover_log(
             None => find_end(state.committed.head.end).await?,
         };
         let later_epochs = (durable_end.epoch.0 + 1..epoch.0).map(Epoch);
-        let (sealed_end, are_later_epochs_empty, ()) = futures::try_join!(
+        let (sealed_end, are_later_epochs_empty, (), _) = futures::try_join!(
             seal_epoch(bucket, durable_end),
-            try_join_all(later_epochs.map(|epoch| seal_slot(bucket, epoch.get_position(0)))),
+            try_join_all(
+                later_epochs.clone().map(|epoch| seal_slot(bucket, epoch.get_position(0)))
+            ),
             reader.advance_state(&mut state, durable_end),
+            try_join_all(later_epochs.map(|earlier| require_claim(bucket, earlier, epoch))),
         )?;
         if are_later_epochs_empty.into_iter().all(|is_empty| is_empty) {
             reader.advance_state(&mut state, sealed_end).await?;
             return Ok(state);
         }
     }
+}
+
+/// Fails unless `earlier` has a claim, after creating a missing one from that of `own_epoch`.
+///
+/// A holder probes only the claim after its own. A process that has survived a restore in place may claim
+/// beyond a gap, and the restored store's holder then keeps its lease until the gap is filled. The next
+/// claim waits for that lease.
+async fn require_claim(
+    bucket: &BucketClient,
+    earlier: Epoch,
+    own_epoch: Epoch,
+) -> Result<(), BucketError> {
+    let name = EpochClaim::get_object_name(earlier);
+    match bucket.head(&name).await {
+        Err(BucketError::NotFound(_)) => {}
+        outcome => return outcome.map(drop),
+    }
+    let own: EpochClaim = bucket.get_stored(&EpochClaim::get_object_name(own_epoch)).await?;
+    bucket.create(&name, EpochClaim { epoch: earlier, ..own }.encode().into()).await?;
+    Err(BucketError::Conflict(name))
 }
 
 /// Waits until the log up to `epoch` can be recovered. Until then a claim could only fail again.
