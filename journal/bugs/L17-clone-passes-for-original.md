@@ -12,7 +12,7 @@ Status: open
 It was withdrawn for two reasons:
 
 - Two simulator scenarios failed with it, for causes that were not found: `planned_handoff_hardly_delays_a_request` (a get took 350 ms) and `partition_of_the_sequencer_moves_no_shard` (one replica moved).
-  The first also fails on some schedules without it. A standby's two connections must share one such test, or it is listed before it receives heartbeats.
+  The first also fails on some schedules without it. The second failed in all four runs with it and in none of four without, so it is probably an effect of the later joins. A standby's two connections must share one such test, or it is listed before it receives heartbeats.
 - It does not separate the tokens, or the identity that clients check.
 
 **Next.** Find those causes. For tokens, name the claim of the issuing epoch, which the original's bucket lacks for every token of the clone.
