@@ -15,3 +15,5 @@ Status: partly fixed
   and the node lost its sequencer 7 times in a minute. That is one run of a debug build on a loaded machine.
 - **Tests.** `queued_write_does_not_run_after_its_client_has_gone` in `crates/logkv-server/tests/isolation`. The overload itself needs real processor
   time, and has no test in the project.
+
+`test_conditional_writes_on_many_pipelines_do_not_stall_other_tenants` in `tests/known_issues` shows what is still open, as an expected failure.

@@ -16,3 +16,5 @@ It was withdrawn for two reasons:
 - It does not separate the tokens, or the identity that clients check.
 
 **Next.** Find those causes. For tokens, name the claim of the issuing epoch, which the original's bucket lacks for every token of the clone.
+
+`test_put_to_cloned_bucket_leaves_original_unchanged` in `tests/known_issues` shows what is still open, as an expected failure.

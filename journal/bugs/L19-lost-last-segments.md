@@ -18,3 +18,5 @@ leave no proof at all.
 end. A takeover by a running standby takes nothing more.
 
 **Test.** `index_proves_the_loss_of_the_last_segments` in the cluster tests.
+
+`test_loss_of_newest_segment_is_reported` in `tests/known_issues` shows what is still open, as an expected failure.

@@ -18,3 +18,5 @@ counting that on wall clocks alone could expire keys early.
 
 **Tests.** `small_step_of_a_wall_clock_adds_no_age`, `takeover_in_format_1_counts_no_small_step_as_age` and `stop_of_the_predecessors_clocks_adds_no_age` in
 `crates/logkv-log/tests/log/clock_takeovers.rs`, and `move_of_an_idle_store_extends_a_time_to_live_by_seconds` in the simulator.
+
+`test_small_steps_in_format_1_add_no_age` in `tests/known_issues` shows what is still open, as an expected failure.

@@ -16,3 +16,5 @@ the log without a sequencer still trusts the listing, and the store stays down u
 **Cost.** Three HEAD requests for each search of these commands for the end of the log.
 
 **Test.** `verify_does_not_take_a_hidden_directory_for_an_empty_one` in the index tests.
+
+`test_store_on_minio_starts_beside_object_named_epochs` in `tests/known_issues` shows what is still open, as an expected failure.

@@ -12,3 +12,5 @@ Status: partly fixed
 then be deleted before its commit time plus `ttl_ms`, which the API promises against. A timer stores one due time, so it cannot check both. Keys expire late, never early.
 
 **Test.** `jitter_of_the_bucket_clock_delays_no_expiry` in `crates/logkv-log/tests/log/clock_takeovers.rs`.
+
+`test_jitter_of_bucket_clock_does_not_delay_expiry` in `tests/known_issues` shows what is still open, as an expected failure.

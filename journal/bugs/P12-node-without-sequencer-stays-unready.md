@@ -3,6 +3,6 @@
 Status: open
 
 - **Found by** independent testing of release 0.2 on the running programs.
-- **Symptom.** A node that starts while no sequencer runs stays unready, although the bucket shows no new commit and a node that kept running is ready. Seen once: on Python 3.12.1, a first call from `atexit` raises. The other items of P12 have their own file.
+- **Symptom.** A node that starts while no sequencer runs stays unready, although the bucket shows no new commit and a node that kept running is ready. The other items of P12 have their own files.
 - **Cause.** Not investigated.
-- **Test.** `test_node_that_starts_without_sequencer_becomes_ready` in `tests/known_issues/test_administration.py`, an expected failure. It shows the node.
+- **Test.** `test_node_that_starts_without_sequencer_becomes_ready` in `tests/known_issues/test_administration.py`, an expected failure.

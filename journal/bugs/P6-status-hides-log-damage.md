@@ -13,3 +13,5 @@ replaced the error.
 while `index/` is missing, and it forgets a lost node when every sequencer restarts.
 
 **Test.** `status_names_the_segment_whose_loss_stops_recovery` in the cluster tests.
+
+`test_status_check_exits_with_9_for_damaged_log` in `tests/known_issues` shows what is still open, as an expected failure.

@@ -15,3 +15,5 @@ Status: partly fixed
 - **Cost.** At most 32 reflection calls are open at once.
 - **Tests.** `unread_responses_without_a_token_are_bounded_and_leave_probes_working` and `open_reflection_calls_are_bounded` in
   `crates/logkv-server/tests/isolation`.
+
+`test_unread_input_keeps_memory_bound` in `tests/known_issues` shows what is still open, as an expected failure.

@@ -16,7 +16,6 @@ import pytest
 from outcomes import BrokenPromiseError, Outcome
 
 TEST_TIMEOUT_S = 280
-SLOW_TEST_TIMEOUT_S = 1800
 UNSHARE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
 RUN_TEST_SOURCE = "import sys, outcomes; outcomes.run_test(*sys.argv[1:])"
 RESULT_FUTURE = pytest.StashKey()
@@ -51,7 +50,6 @@ def run_isolated_test(item):
         "LOGKV_TEST_BINARY": Path(binary).resolve(),
     }
     test_command = [sys.executable, "-Buc", RUN_TEST_SOURCE, item.path.stem, item.name]
-    timeout_s = SLOW_TEST_TIMEOUT_S if item.get_closest_marker("slow") else TEST_TIMEOUT_S
     outcome = Outcome.SETUP_FAILED
     with tempfile.TemporaryFile("a+", errors="replace") as output_file:
         try:
@@ -62,12 +60,12 @@ def run_isolated_test(item):
                 stdin=subprocess.DEVNULL,
                 stdout=output_file,
                 stderr=output_file,
-                timeout=timeout_s,
+                timeout=TEST_TIMEOUT_S,
             )
             with suppress(ValueError):
                 outcome = Outcome(process.returncode)
         except subprocess.TimeoutExpired:
-            output_file.write(f"\nthe test exceeded its timeout of {timeout_s} s\n")
+            output_file.write(f"\nthe test exceeded its timeout of {TEST_TIMEOUT_S} s\n")
         finally:
             shutil.rmtree(directory, ignore_errors=True)
         output_file.seek(0)
@@ -81,7 +79,6 @@ def pytest_addoption(parser):
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "known_issue(bug_id): shows an open bug")
-    config.addinivalue_line("markers", "slow: takes over 5 minutes, and runs only with -m slow")
 
 
 def pytest_collection_modifyitems(config, items):

@@ -36,6 +36,8 @@ def run_test(module_name, function_name):
     outcome = Outcome.PROMISE_HOLDS
     try:
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        # libfaketime names its semaphores by process ID, which repeats in other PID namespaces.
+        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"], check=True)
         getattr(importlib.import_module(module_name), function_name)()
     except BrokenPromiseError as error:
         outcome = Outcome.BUG_SHOWS

@@ -17,6 +17,8 @@ from urllib.parse import quote
 
 import xxhash
 
+REPOSITORY = Path(__file__).parents[2]
+FIXTURE_DIRECTORY = REPOSITORY / "tests/fixtures"
 PORTS = itertools.count(20000)
 ADMIN_TOKEN = secrets.token_hex(16)
 
@@ -39,9 +41,9 @@ def start_thread(function, *arguments):
     threading.Thread(target=function, args=arguments, daemon=True).start()
 
 
-def create_request_id():
-    """Returns a UUIDv7 of the current time."""
-    fixed_bits = time.time_ns() // 1_000_000 << 80 | 7 << 76 | 2 << 62
+def create_request_id(offset_s=0):
+    """Returns a UUIDv7 of the current time plus `offset_s`."""
+    fixed_bits = int((time.time() + offset_s) * 1000) << 80 | 7 << 76 | 2 << 62
     return uuid.UUID(int=fixed_bits | secrets.randbits(62))
 
 
@@ -128,7 +130,7 @@ class Process:
         self.command = [get_binary(), role, f"--listen={self.address}", "--threads=2", *options]
         if host:
             self.command = [*host.command_prefix, *self.command, "--allow-plaintext"]
-        self.log_path = Path(f"{role}-{self.port}.log")
+        self.log_path = Path(f"{role}-{self.port}.log").resolve()
         self.start_process()
 
     def start_process(self):
@@ -252,7 +254,7 @@ class Store:
         for node in self.nodes:
             node.wait_until_ready()
         is_complete = wait_until(
-            lambda: len(self.get_topology()["node_urls"]) == len(self.nodes), 30
+            lambda: {node.url for node in self.nodes} <= set(self.get_topology()["node_urls"]), 30
         )
         assert is_complete, "the topology lacks a node"
         return self.nodes[-node_count:]
@@ -273,7 +275,14 @@ class Store:
 class StandInStore(Store):
     """A store on the bucket stand-in. With a `hosts.Network`, each process has its own host."""
 
-    def __init__(self, profile="reference", network=None, initial_objects=None, tmpfs_size=None):
+    def __init__(
+        self,
+        profile="reference",
+        network=None,
+        initial_objects=None,
+        tmpfs_size=None,
+        bucket_variables=(),
+    ):
         super().__init__("", network)
         directory = Path("bucket").resolve()
         self.objects_directory = directory / "objects"
@@ -284,7 +293,8 @@ class StandInStore(Store):
         if initial_objects:
             copy_objects(initial_objects, self.objects_directory)
         options = [f"--data-dir={directory}", f"--profile={profile}"]
-        self.bucket = Process("bucket", options, dict(self.variables), self.add_host())
+        variables = self.variables | dict(bucket_variables)
+        self.bucket = Process("bucket", options, variables, self.add_host())
         self.variables["AWS_ENDPOINT_URL"] = self.bucket.url
         self.get_bucket_counter("log", "put_count")
 

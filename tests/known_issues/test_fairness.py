@@ -68,7 +68,7 @@ def test_light_tenant_writes_while_others_fill_queue_to_sequencer():
     link = SlowLink(None, bytes_per_s=12_500_000)
     link.target_port = store.add_sequencer("--shards=4", f"--advertise=127.0.0.1:{link.port}").port
     node = store.add_node()
-    connection = node.open_connection(node.create_token("light"))
+    light_token = node.create_token("light")
 
     def write_continuously(tenant, token):
         connection = node.open_connection(token)
@@ -80,8 +80,44 @@ def test_light_tenant_writes_while_others_fill_queue_to_sequencer():
     for tenant, token in tokens.items():
         for _ in range(150):
             start_thread(write_continuously, tenant, token)
-    deadline = time.monotonic() + 40
-    while time.monotonic() < deadline:
-        status, body = connection.put_key("light", "key")
-        check_promise(status != 429, f"a tenant with one write of 5 bytes was throttled: {body}")
-        time.sleep(0.1)
+
+    def write_after_delay(delay_s):
+        time.sleep(delay_s)
+        return node.open_connection(light_token).put_key("light", "key")
+
+    with ThreadPoolExecutor(200) as executor:
+        responses = executor.map(write_after_delay, [index / 5 for index in range(200)])
+        errors = [body for status, body in responses if status == 429]
+    check_promise(not errors, f"{len(errors)} of 200 small writes were throttled: {errors[:1]}")
+
+
+@mark_known_issue("I8")
+def test_conditional_writes_on_many_pipelines_do_not_stall_other_tenants():
+    """Each of 100 pipelines has one batch of 100 transactions with 999 conditions in flight."""
+    _, node = start_store("--shards=4")
+    token, connection = node.create_token("heavy"), node.open_connection(node.create_token("other"))
+    transaction = {
+        "tenant": "heavy",
+        "conditions": [{"key": f"k{index}"} for index in range(999)],
+        "mutations": [{"key": "key", "value": b"1"}],
+    }
+    batch = messages.RequestBatch(requests=[{"transact": transaction}] * 100)
+
+    def run_pipeline():
+        stream = GrpcConnection(node.port, token).open_call("Pipeline")
+        while True:
+            stream.send_message(batch)
+            response_count = 0
+            while response_count < len(batch.requests):
+                response_count += len(stream.receive_message(messages.ResponseBatch).responses)
+
+    for _ in range(100):
+        start_thread(run_pipeline)
+    deadline, maximum_s = time.monotonic() + 90, 0
+    while (start_time := time.monotonic()) < deadline:
+        status, _ = connection.put_key("other", "key")
+        duration_s = time.monotonic() - start_time
+        maximum_s = max(maximum_s, duration_s)
+        message = f"another tenant's put returned {status} after {duration_s:.1f} s"
+        check_promise(status == 200 and duration_s < 5, message)
+    print(f"the slowest put took {maximum_s:.1f} s")

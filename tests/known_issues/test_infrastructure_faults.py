@@ -1,13 +1,11 @@
-"""Faults of the bucket, a cache disk, a name server and the hosts' clocks."""
+"""Faults of the bucket, a cache disk and a name server."""
 
 import os
 import random
 import signal
-import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from name_servers import start_name_servers
 from outcomes import check_promise, mark_known_issue
@@ -142,27 +140,4 @@ def test_partial_upload_to_minio_does_not_block_failover():
     link.sequencer = active_sequencer
     start_thread(node.open_connection().put_key, "acme", "large", b"marker" * 20_000)
     assert link.has_failed.wait(20), "the sequencer has uploaded no segment"
-    check_promise(node.wait_for_write(timeout_s), f"no write succeeded for {timeout_s} s")
-
-
-@mark_known_issue("H18")
-def test_store_runs_after_host_clocks_step_16_minutes():
-    """The bucket refuses a signature whose time is over 15 minutes from its own."""
-    timeout_s, offset_path = 40, Path("clock-offset").resolve()
-    offset_path.write_text("+0")
-    command = ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
-    store, _ = start_minio_store()
-    store.variables |= {
-        "LD_PRELOAD": subprocess.check_output(command, text=True).strip(),
-        "FAKETIME_TIMESTAMP_FILE": str(offset_path),
-        "FAKETIME_CACHE_DURATION": "1",
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-    }
-    store.add_sequencer()
-    node = store.add_node()
-    store.add_standby()
-    node.write_values("acme", {"key": "value"})
-    Path("new-clock-offset").write_text("+16m")
-    Path("new-clock-offset").rename(offset_path)
-    time.sleep(8)
     check_promise(node.wait_for_write(timeout_s), f"no write succeeded for {timeout_s} s")

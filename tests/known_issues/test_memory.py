@@ -39,3 +39,30 @@ def test_forwarded_catch_ups_keep_memory_bound():
 
     start_thread(open_watches)
     check_peak_memory(node, 120)
+
+
+@mark_known_issue("S3")
+def test_unread_input_keeps_memory_bound():
+    """A pipeline whose responses are unread stops reading, and its window of 32 MiB fills."""
+    _, node = start_store("--shards=1")
+    node.write_values("acme", {"large": "x" * 100_000})
+    token = node.create_token("acme", "read")
+    large_gets = messages.RequestBatch(requests=[{"get": {"tenant": "acme", "key": "large"}}] * 200)
+    padding = messages.RequestBatch(
+        requests=[{"get": {"tenant": "acme", "key": "x" * 1000}}] * 1000
+    )
+
+    def fill_window():
+        stream = GrpcConnection(node.port, token, is_reading=False).open_call("Pipeline")
+        stream.send_message(large_gets)
+        time.sleep(1)
+        for _ in range(30):
+            stream.send_message(padding)
+
+    def open_connections():
+        for _ in range(300):
+            start_thread(fill_window)
+            time.sleep(0.2)
+
+    start_thread(open_connections)
+    check_peak_memory(node, 120)
