@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use logkv_log::shard::ShardState;
 use logkv_protocol::{HashRange, Timestamp, Txid};
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError};
@@ -269,6 +270,22 @@ impl Manifest {
         let is_valid =
             manifest.open_window.is_valid() && is_contiguous(&manifest.closed_windows, start, end);
         require_valid(name, is_valid).map(|()| manifest)
+    }
+
+    /// Like [`Self::read`], for the manifest of `shard`. Refuses the bytes of one with another watermark.
+    pub async fn read_committed(
+        bucket: &BucketClient,
+        shard: &ShardState,
+        previous: Option<&Self>,
+    ) -> Result<Self, BucketError> {
+        let name = shard.manifest_name.as_deref();
+        let manifest = Self::read(bucket, name, previous).await?;
+        let (actual, expected) = (manifest.get_watermark(), shard.watermark);
+        if actual != expected {
+            let cause = format!("it ends at txid {actual}; expected {expected}");
+            return Err(BucketError::corrupt(name.unwrap_or_default(), cause));
+        }
+        Ok(manifest)
     }
 
     fn find_run(&self, description_name: &str) -> Option<Arc<RunMeta>> {

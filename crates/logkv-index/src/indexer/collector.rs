@@ -132,11 +132,8 @@ async fn list_references(
     state: &ControlState,
 ) -> Result<Vec<u64>, BucketError> {
     // The manifests are read first, because they are deleted seconds after they are replaced.
-    let reads: Vec<_> = state
-        .shards
-        .iter()
-        .map(|shard| Manifest::read(bucket, shard.manifest_name.as_deref(), None))
-        .collect();
+    let reads: Vec<_> =
+        state.shards.iter().map(|shard| Manifest::read_committed(bucket, shard, None)).collect();
     let manifests: Vec<_> = stream::iter(reads).buffered(CONCURRENT_READS).try_collect().await?;
     let mut hashes: Vec<_> =
         state.shards.iter().flat_map(|shard| &shard.manifest_name).map(hash_name).collect();

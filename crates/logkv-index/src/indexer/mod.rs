@@ -99,7 +99,7 @@ pub async fn run_indexer(shard: Arc<ShardIndex>, generation: Generation, log: Ar
             // No commit can succeed, and the collector deletes what this generation left.
             return std::future::pending().await;
         }
-        let error = match shard.read_manifest(state.manifest_name.as_deref()).await {
+        let error = match shard.read_manifest(&state).await {
             Ok(manifest) => {
                 Indexer::new(&shard, &writer, &*log, &state, manifest).run(&mut deletions).await
             }

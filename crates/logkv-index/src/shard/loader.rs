@@ -55,13 +55,12 @@ pub(super) async fn run_loader(index: Weak<ShardIndex>, mut states: watch::Recei
     let Some(pinning) = index.upgrade().map(create_pinning) else { return };
     while let Some(shard) = index.upgrade() {
         let (context, range) = (shard.context.clone(), shard.range);
-        let name = states.borrow_and_update().manifest_name.clone();
+        let state = states.borrow_and_update().clone();
         shard.load_start.lock().get_or_insert(context.environment.get_instant());
-        let outcome = shard
-            .switch_manifest(name.clone(), allows_substitutes, &pinning, &mut closed_files)
-            .await;
+        let outcome =
+            shard.switch_manifest(&state, allows_substitutes, &pinning, &mut closed_files).await;
         shard.load_start.lock().take_if(|_| outcome.is_ok());
-        *shard.last_load.lock() = (name, outcome.as_ref().err().cloned());
+        *shard.last_load.lock() = (state.manifest_name, outcome.as_ref().err().cloned());
         let (id, missing_object_signal) = (shard.id, shard.missing_object_signal.clone());
         // The task must not keep the shard alive while it waits.
         drop(shard);
@@ -134,19 +133,19 @@ fn iterate_objects_by_priority(
 impl ShardIndex {
     async fn switch_manifest(
         self: &Arc<Self>,
-        name: Option<String>,
+        state: &ShardState,
         allows_substitutes: bool,
         pinning: &Pinning,
         closed_files: &mut ClosedFiles,
     ) -> Result<Arc<View>, BucketError> {
-        let previous = self.partitions.get_view();
+        let (name, previous) = (state.manifest_name.clone(), self.partitions.get_view());
         if let Some(view) =
             previous.as_ref().filter(|view| view.name == name && !view.has_substitutes())
         {
             self.pin_files(&view.target_window, pinning);
             return Ok(view.clone());
         }
-        let manifest = self.read_manifest(name.as_deref()).await?;
+        let manifest = self.read_manifest(state).await?;
         let mut view = View::open(&self.context, name, manifest, previous.as_deref());
         self.pin_files(&view.target_window, pinning);
         if let Some(previous) = previous.as_ref().filter(|_| allows_substitutes && self.is_warm()) {

@@ -246,8 +246,9 @@ impl ShardIndex {
         }
     }
 
-    /// Reads the manifest `name`, unless this node has it already.
-    pub(crate) async fn read_manifest(&self, name: Option<&str>) -> Result<Manifest, BucketError> {
+    /// Reads the manifest of `state`, unless this node has it already.
+    pub(crate) async fn read_manifest(&self, state: &ShardState) -> Result<Manifest, BucketError> {
+        let name = state.manifest_name.as_deref();
         let own =
             self.own_manifest.lock().clone().filter(|(own_name, _)| Some(&**own_name) == name);
         let view = self.partitions.get_view();
@@ -256,7 +257,11 @@ impl ShardIndex {
             (_, Some(view)) if view.name.as_deref() == name => Ok(view.manifest.clone()),
             (_, view) => {
                 let bucket = self.context.bucket.with_priority(Priority::Flush);
-                let read = Manifest::read(&bucket, name, view.as_ref().map(|view| &view.manifest));
+                let read = Manifest::read_committed(
+                    &bucket,
+                    state,
+                    view.as_ref().map(|view| &view.manifest),
+                );
                 self.context.monitor_request(read).await
             }
         }

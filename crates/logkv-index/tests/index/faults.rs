@@ -188,6 +188,28 @@ fn state_at_the_floor_survives_expiry() {
 }
 
 #[test]
+fn manifest_with_the_bytes_of_an_older_one_is_corrupt() {
+    run_on_virtual_time(4, async |environment| {
+        let fixture = Fixture::start(&environment, create_small_config()).await;
+        let objects = &fixture.store.objects;
+        let write_key = async |key| {
+            fixture.store.commit_writes(&[create_put(TENANT, key, "value")]);
+            fixture.wait_until_indexed().await;
+            fixture.store.get_control().shards[0].clone()
+        };
+        let old_name = write_key("old").await.manifest_name.unwrap();
+        let old_bytes = objects.get(&old_name, None).await.unwrap();
+        let state = write_key("new").await;
+        let name = state.manifest_name.clone().unwrap();
+        objects.delete(std::slice::from_ref(&name)).await.unwrap();
+        objects.create(&name, old_bytes).await.unwrap();
+        let index = ShardIndex::new(fixture.start_cold_node().context, &state);
+        let outcome = index.get(Tenant::parse(TENANT).unwrap(), b"new", state.watermark).await;
+        assert_eq!(outcome.unwrap_err().get_code(), ErrorCode::DataCorrupt);
+    });
+}
+
+#[test]
 fn read_of_a_deleted_layer_waits_for_the_next_manifest() {
     run_on_virtual_time(4, async |environment| {
         let fixture = Fixture::start(&environment, create_small_config()).await;
