@@ -3,6 +3,7 @@
 mod connector;
 mod credentials;
 mod errors;
+mod signing;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use tokio::runtime::Handle;
 use self::connector::CheckedConnector;
 use self::credentials::BackgroundCredentials;
 use self::errors::{classify_error, has_status};
+use self::signing::SigningConnector;
 use crate::{Bucket, BucketError, ObjectInfo};
 
 /// The most keys in one page of `ListObjectsV2`.
@@ -67,8 +69,9 @@ impl S3Bucket {
             builder.build().map_err(|error| BucketError::Refused(error.to_string()))
         };
         let source = build_store(builder.clone())?.credentials().clone();
-        let store =
-            build_store(builder.with_credentials(BackgroundCredentials::start(source, &runtime)))?;
+        let credentials = BackgroundCredentials::start(source, &runtime);
+        let builder = builder.with_http_connector(SigningConnector(credentials.clone()));
+        let store = build_store(builder.with_credentials(credentials))?;
         Ok(Self {
             store,
             url: format!("s3://{bucket_name}/{root}"),

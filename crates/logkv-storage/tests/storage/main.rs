@@ -7,6 +7,7 @@ mod credentials;
 mod disk;
 mod misses;
 mod s3;
+mod signing;
 
 use std::sync::Arc;
 

@@ -1,0 +1,68 @@
+//! The time with which `S3Bucket` signs its requests.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use logkv_storage::{Bucket, S3Bucket};
+use object_store::aws::AmazonS3Builder;
+use parking_lot::Mutex;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+
+const MAX_SKEW_S: u64 = 15 * 60;
+
+#[derive(Default)]
+struct ServerState {
+    clock_offset_s: i64,
+    request_heads: Vec<String>,
+}
+
+/// Accepts requests without a body, unless their time is too far from its own.
+async fn run_server(listener: TcpListener, state: Arc<Mutex<ServerState>>) {
+    loop {
+        let (mut stream, mut head) =
+            (BufReader::new(listener.accept().await.unwrap().0), String::new());
+        while stream.read_line(&mut head).await.unwrap() > 2 {}
+        let time_s = jiff::Timestamp::now().as_second() + state.lock().clock_offset_s;
+        let text = head.lines().find_map(|line| line.strip_prefix("x-amz-date: ")).unwrap();
+        let signing_time_s = text.parse::<jiff::Timestamp>().unwrap().as_second();
+        let status = if signing_time_s.abs_diff(time_s) > MAX_SKEW_S { 403 } else { 200 };
+        let date =
+            httpdate::fmt_http_date(SystemTime::UNIX_EPOCH + Duration::from_secs(time_s as u64));
+        state.lock().request_heads.push(head);
+        let response = format!(
+            "HTTP/1.1 {status} X\r\ndate: {date}\r\netag: \"1\"\r\ncontent-length: 0\r\nconnection: close\r\n\r\n"
+        );
+        stream.write_all(response.as_bytes()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn requests_succeed_whatever_the_offset_of_the_bucket_clock() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let builder = AmazonS3Builder::new()
+        .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+        .with_allow_http(true)
+        .with_region("eu-west-1")
+        .with_access_key_id("key")
+        .with_secret_access_key("secret")
+        .with_token("session");
+    let bucket = S3Bucket::new("s3://bucket/root", builder, Handle::current()).unwrap();
+    let state = Arc::new(Mutex::new(ServerState::default()));
+    tokio::spawn(run_server(listener, state.clone()));
+    // Each change of the offset costs one refusal.
+    for (clock_offset_s, expected_count) in [(0, 2), (3600, 3), (-8_640_000, 3), (0, 3), (0, 2)] {
+        *state.lock() = ServerState { clock_offset_s, request_heads: Vec::new() };
+        for name in ["first", "second"] {
+            bucket.create(name, Default::default()).await.unwrap();
+        }
+        let heads = std::mem::take(&mut state.lock().request_heads);
+        assert_eq!(heads.len(), expected_count, "at the offset {clock_offset_s} s");
+        for head in heads {
+            for part in ["/eu-west-1/s3/aws4_request", "if-none-match: *", "token: session"] {
+                assert_eq!(head.matches(part).count(), 1, "{part} in {head}");
+            }
+        }
+    }
+}
