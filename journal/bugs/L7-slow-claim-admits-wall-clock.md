@@ -6,8 +6,8 @@ Status: fixed
 
 **Cause.** The claim's duration widened the range in which the wall clock was used, and using it logged no step.
 
-**Fix.** A slow reading no longer widens the range that confirms a wall clock. If it can neither confirm nor contradict it, the takeover reads the bucket's clock again, at most twice, so that a slow
-bucket does not prevent a takeover. If those readings are slow too, a wall clock within their range is used, and the advance is a logged step.
+**Fix.** A reading that took over 2 s confirms no wall clock. The takeover then reads the bucket's clock again, at most twice, so that a slow
+bucket does not prevent a takeover. If those readings are slow too, a logged origin, or else a wall clock, within their range is used, and the advance is a logged step.
 
 **Cost.** Up to two probes in a takeover whose claim took seconds.
 

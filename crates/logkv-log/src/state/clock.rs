@@ -13,6 +13,10 @@ use super::{Checkpoint, TimeChunk};
 
 /// Each segment expires in turn, so an idle store writes them only this often.
 pub(crate) const IDLE_SEGMENT_INTERVAL: Duration = Duration::from_secs(15);
+/// An idle store's commit may be this late.
+const MAX_IDLE_COMMIT_DELAY: Duration = Duration::from_secs(5);
+/// A shorter interval between commits is not suspected of including a step.
+const MIN_SUSPECT_INTERVAL: Duration = Duration::from_secs(1);
 /// These bound the size of a record.
 const MAX_STEP_COUNT: usize = 64;
 const MAX_ORIGIN_COUNT: usize = 8;
@@ -23,11 +27,16 @@ struct ClockStep {
     duration: Duration,
 }
 
-fn infer_steps(chunk: &TimeChunk, retention: Duration) -> impl Iterator<Item = ClockStep> {
+/// Returns the intervals between consecutive commits.
+fn iterate_intervals(chunk: &TimeChunk) -> impl Iterator<Item = ClockStep> {
     let entries = chunk.entries.iter().filter(|entry| **entry != Default::default());
     let times = entries.map(|entry| entry.commit_time);
     (times.clone().zip(times.skip(1)))
         .map(|(start_time, end_time)| ClockStep { end_time, duration: end_time - start_time })
+}
+
+fn infer_steps(chunk: &TimeChunk, retention: Duration) -> impl Iterator<Item = ClockStep> {
+    iterate_intervals(chunk)
         .filter(move |step| step.duration > ClockRecord::get_max_commit_interval(retention))
 }
 
@@ -62,11 +71,16 @@ impl ClockRecord {
         let mut steps: Vec<_> = infer_steps(&committed.times, retention).collect();
         let lead =
             steps.iter().fold(commit_time - now, |lead, step| lead.saturating_sub(step.duration));
-        if !committed.control.shards.is_empty() {
-            // The shorter intervals may include a step too.
-            let duration = lead + Self::get_max_commit_interval(retention);
-            steps.push(ClockStep { end_time: commit_time, duration });
-        }
+        // The shorter intervals may include a step too, and those in the archive are unknown.
+        let max_interval = Self::get_max_commit_interval(retention);
+        let intervals = iterate_intervals(&committed.times).map(|interval| interval.duration);
+        let suspect_time =
+            intervals.filter(|interval| (MIN_SUSPECT_INTERVAL..=max_interval).contains(interval));
+        let margin = match archive_step {
+            Some(_) => max_interval,
+            None => max_interval.min(suspect_time.sum()),
+        };
+        steps.push(ClockStep { end_time: commit_time, duration: lead + margin });
         let mut record = Self::default();
         steps.into_iter().for_each(|step| record.push_step(step));
         record.steps.splice(..0, archive_step);
@@ -75,7 +89,7 @@ impl ClockRecord {
 
     /// Returns the longest interval between two commits that is not inferred to be a step.
     pub fn get_max_commit_interval(retention: Duration) -> Duration {
-        2 * Self::get_idle_commit_interval(retention)
+        Self::get_idle_commit_interval(retention) + MAX_IDLE_COMMIT_DELAY
     }
 
     /// Replaces the step that ends at `end_time` by those inferred from `chunks`, which are oldest first.

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use logkv_log::feed::{Commit, WriteOutcome};
 use logkv_log::format::{Epoch, Segment, SegmentHeader, StoreDescriptor};
-use logkv_log::state::{ControlRecord, SettingsChange};
-use logkv_protocol::{RequestId, Timestamp, Txid};
+use logkv_log::state::{ControlRecord, SettingsChange, TenantChange};
+use logkv_protocol::{ErrorCode, RequestId, Timestamp, Txid};
 use logkv_storage::envelope::FormatVersion;
 use logkv_storage::testing::Fault;
 use tokio::time::Instant;
 
-use crate::support::{Node, Sequencer, Store, sleep_ms, wait_until};
+use crate::support::{Node, Sequencer, Store, get_error_code, get_txid, sleep_ms, wait_until};
 
 /// Writes with a request ID on the store's clock, as the clients do.
 async fn commit_write(store: &Store, node: &Node) -> Commit {
@@ -255,15 +255,61 @@ async fn upgrade_from_format_1_keeps_the_archived_steps_and_extends_no_timer() {
 
 #[tokio::test(start_paused = true)]
 async fn takeover_in_format_1_counts_no_small_step_as_age() {
-    let store = create_format_1_store(60).await;
-    let (active, standby, node) = store.start_cluster().await;
-    let (start_instant, txid) = (Instant::now(), node.put_key("k").await);
-    step_wall_clocks(&store, [&active, &standby], &node, 25);
-    sleep_ms(5000).await;
-    node.put_key("k").await;
+    for step_s in [12, 25] {
+        let store = create_format_1_store(60).await;
+        let (active, standby, node) = store.start_cluster().await;
+        let (start_instant, txid) = (Instant::now(), node.put_key("k").await);
+        step_wall_clocks(&store, [&active, &standby], &node, step_s);
+        sleep_ms(5000).await;
+        node.put_key("k").await;
+        node.client.request_handoff().await.unwrap();
+        wait_until(100, || node.client.get_floor_txid() >= txid).await;
+        let age = start_instant.elapsed();
+        assert!(age >= Duration::from_secs(60), "history expired after {age:?}");
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_of_a_busy_store_in_format_1_reports_no_late_expiry() {
+    let store = create_format_1_store(20).await;
+    let (_active, _standby, node) = store.start_cluster().await;
+    node.put_keys("k", 3000).await;
     node.client.request_handoff().await.unwrap();
-    wait_until(100, || node.client.get_floor_txid() >= txid).await;
-    assert!(start_instant.elapsed() >= Duration::from_secs(60), "{:?}", start_instant.elapsed());
+    node.put_keys("k", 1500).await;
+    assert!(!node.has_problem("history expires").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pause_after_a_claim_backdates_no_commit_on_a_host_whose_clock_is_behind() {
+    for (name, wall_offset_s) in [("a", -30), ("b", -300)] {
+        let store = Store::new(1);
+        let (active, node) = (store.start_sequencer("a"), store.start_node("node").await);
+        node.put_key("k").await;
+        active.host.kill_process();
+        let successor = store.start_sequencer(name);
+        successor.host.set_wall_offset(wall_offset_s);
+        wait_until(10, || successor.bucket.count_requests("PUT", "epochs/") > 0).await;
+        successor.host.pause_process();
+        sleep_ms(30_000).await;
+        successor.host.resume_process(Duration::ZERO);
+        node.client.request_barrier().await;
+        let lag = node.get_time() - node.client.get_store_time();
+        assert!(lag < Duration::from_secs(1), "the store time lags by {lag:?} on {name}");
+        [successor.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn jitter_of_a_wall_clock_delays_no_expiry() {
+    let store = Store::new(1);
+    let (active, _standby, node) = store.start_cluster().await;
+    let write = AgedWrite::commit(&store, &node).await;
+    for offset_s in [1, 0].repeat(10) {
+        active.host.set_wall_offset(offset_s);
+        sleep_ms(12_000).await;
+    }
+    write.assert_age(&store, &node, 1).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -288,4 +334,29 @@ async fn reply_that_waits_in_a_paused_node_does_not_set_its_store_time_back() {
         assert!(error_us < 10_000, "the store time is wrong by {error_us} µs");
         node.host.kill_process();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_id_beyond_a_step_that_is_held_back_can_be_repeated() {
+    let store = Store::new(1);
+    let (active, standby, node) = store.start_cluster().await;
+    step_wall_clocks(&store, [&active, &standby], &node, 600);
+    sleep_ms(4000).await;
+    let write = node.create_write("acme", "k");
+    assert_eq!(get_error_code(&node.submit_write(&write).await), Some(ErrorCode::Unavailable));
+    sleep_ms(50_000).await;
+    get_txid(node.submit_write(&write).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn move_of_an_idle_store_keeps_the_age_for_a_tenant_retention() {
+    let store = Store::new(1);
+    let (first, node) = (store.start_sequencer("a"), store.start_node("node").await);
+    let change = TenantChange::SetRetention(Some(Duration::from_secs(120)));
+    node.client.change_settings(SettingsChange::ChangeTenant("acme".into(), change)).await.unwrap();
+    let write = AgedWrite::commit(&store, &node).await;
+    sleep_ms(100_000).await;
+    first.host.kill_process();
+    let _second = store.start_sequencer("b");
+    write.assert_age(&store, &node, 19).await;
 }

@@ -58,10 +58,9 @@ impl BucketClock {
         time - CLOCK_TOLERANCE..=time + self.uncertainty + BUCKET_CLOCK_RESOLUTION + CLOCK_TOLERANCE
     }
 
-    /// Returns whether the readings were too slow to confirm or contradict `wall_time`.
-    pub fn is_inconclusive(&self, now: Instant, wall_time: Timestamp) -> bool {
-        let latest_time = self.get_time(now) + self.uncertainty + CLOCK_TOLERANCE;
-        wall_time > *self.get_confirmed_times(now).end() && wall_time <= latest_time
+    /// Returns whether the readings were too slow to confirm any time.
+    pub fn is_inconclusive(&self) -> bool {
+        self.uncertainty > CLOCK_TOLERANCE
     }
 
     /// Returns `wall_time` if the readings confirm it, or else `current_time` unless they contradict it,
@@ -72,7 +71,7 @@ impl BucketClock {
         wall_time: Timestamp,
         current_time: Timestamp,
     ) -> Timestamp {
-        if self.get_confirmed_times(now).contains(&wall_time) {
+        if self.confirms_time(now, wall_time) {
             wall_time
         } else if self.get_possible_times(now).contains(&current_time) {
             current_time
@@ -81,10 +80,9 @@ impl BucketClock {
         }
     }
 
-    /// A slow reading does not widen this range.
-    fn get_confirmed_times(&self, now: Instant) -> RangeInclusive<Timestamp> {
-        let (time, uncertainty) =
-            (self.get_time(now), self.uncertainty.min(BUCKET_CLOCK_RESOLUTION));
-        time - BUCKET_CLOCK_RESOLUTION..=time + uncertainty + CLOCK_TOLERANCE
+    fn confirms_time(&self, now: Instant, time: Timestamp) -> bool {
+        let earliest_time = self.get_time(now) - BUCKET_CLOCK_RESOLUTION;
+        let latest_time = self.get_time(now) + self.uncertainty + CLOCK_TOLERANCE;
+        !self.is_inconclusive() && (earliest_time..=latest_time).contains(&time)
     }
 }

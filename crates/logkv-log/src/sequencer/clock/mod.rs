@@ -14,6 +14,7 @@ mod bucket;
 mod takeover;
 #[cfg(test)]
 mod tests;
+mod wall;
 
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
@@ -24,6 +25,7 @@ use logkv_runtime::Instant;
 
 pub use self::bucket::{BucketClock, CLOCK_TOLERANCE};
 pub use self::takeover::ClockSources;
+use self::wall::WallClock;
 use crate::state::ClockRecord;
 
 /// A clock that is ahead loses at most one second in this many, which outweighs the 5% by which a
@@ -43,6 +45,7 @@ const MAX_ORIGIN_ERROR: Duration = Duration::from_millis(100);
 #[derive(Debug)]
 pub struct CommitClock {
     pub bucket: BucketClock,
+    wall: WallClock,
     /// The time at the origin of the monotonic clock, once `slew` is lost. `record` has the same value.
     origin_time: Timestamp,
     /// What remained of a backward correction at `slew_instant`.
@@ -82,7 +85,12 @@ impl CommitClock {
     /// later than the next commit.
     pub fn correct_time(&mut self, now: Instant, wall_time: Timestamp) -> bool {
         let time = self.get_time(now);
-        let target_time = self.bucket.choose_time(now, wall_time, time);
+        self.wall.record_reading(now, wall_time);
+        let is_plausible = self.bucket.get_possible_times(now).contains(&time);
+        let target_time = match is_plausible && self.wall.has_stepped_recently(now) {
+            true => time,
+            false => self.bucket.choose_time(now, wall_time, time),
+        };
         let (step, slew) = (target_time - time, (time - target_time).min(MAX_SLEW));
         if step > self.get_max_step() {
             self.step_interval.get_or_insert(now..now);

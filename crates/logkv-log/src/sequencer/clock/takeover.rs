@@ -6,7 +6,7 @@ use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
 
 use super::bucket::CLOCK_TOLERANCE;
-use super::{BucketClock, CommitClock};
+use super::{BucketClock, CommitClock, WallClock};
 use crate::state::{Checkpoint, ClockRecord};
 
 /// What a process knows of the time when its epoch starts.
@@ -66,6 +66,7 @@ impl CommitClock {
         record.set_origin(boot_id.clone(), time - uptime);
         Self {
             bucket,
+            wall: WallClock::new(instant, wall_time),
             origin_time: time - uptime,
             slew: Duration::ZERO,
             slew_instant: instant,

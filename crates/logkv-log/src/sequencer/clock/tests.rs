@@ -33,12 +33,14 @@ fn create_clock(commit_time_s: u64, reading_duration_s: u64) -> CommitClock {
 
 #[test]
 fn pause_during_a_reading_does_not_hold_commit_times_back() {
-    for (wall_time_s, expected_s) in [(33, 33), (34, 31), (500, 31)] {
+    for (wall_time_s, expected_s) in [(33, 63), (34, 61), (500, 61)] {
         let (mut clock, now) = (create_clock(0, 30), get_instant(31));
         assert_eq!(clock.get_time(get_instant(30)), get_time(30));
         clock.record_reading(get_time(31), now..now);
         clock.correct_time(now, get_time(wall_time_s));
-        assert_eq!(clock.get_time(now), get_time(expected_s));
+        assert_eq!(clock.get_time(now), get_time(31));
+        clock.correct_time(get_instant(61), get_time(wall_time_s + 30));
+        assert_eq!(clock.get_time(get_instant(61)), get_time(expected_s));
     }
 }
 
@@ -47,7 +49,7 @@ fn slow_reading_admits_no_wrong_wall_clock() {
     let (mut clock, now) = (create_clock(0, 30), get_instant(30));
     clock.bucket = BucketClock::new(get_time(30), get_instant(0)..now);
     assert!(!clock.correct_time(now, get_time(55)));
-    assert!(clock.bucket.is_inconclusive(now, get_time(55)));
+    assert!(clock.bucket.is_inconclusive());
 }
 
 #[test]
@@ -55,6 +57,5 @@ fn unrecorded_step_in_the_log_expires_nothing() {
     let clock = create_clock(100 * DAY_S, 0);
     let now = clock.get_time(get_instant(0));
     assert_eq!(now, get_time(100 * DAY_S));
-    let margin = ClockRecord::get_max_commit_interval(RETENTION);
-    assert_eq!(clock.record.get_expiry_time(now, RETENTION), get_time(2) - RETENTION - margin);
+    assert_eq!(clock.record.get_expiry_time(now, RETENTION), get_time(2) - RETENTION);
 }

@@ -49,11 +49,13 @@ const MAX_CONTENTION_DELAY_US: u64 = 25_000;
 /// A node's reading of the timer clock leads by less than this, unless the clock has stepped.
 const MAX_EXPIRY_LEAD: Duration = Duration::from_secs(2);
 
-/// One reading of both clocks.
+/// One reading of the clocks.
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
     pub instant: Instant,
     pub time: Timestamp,
+    /// It is ahead of `time` until the commit clock follows its step.
+    pub bucket_time: Timestamp,
 }
 
 pub struct Write<R> {
@@ -255,6 +257,12 @@ impl<R> Appender<R> {
             }
             RequestMatch::Absent if creation_time > commit_time + MAX_REQUEST_ID_LEAD => {
                 self.is_clock_suspect = true;
+                if creation_time <= now.bucket_time + MAX_REQUEST_ID_LEAD {
+                    return Err(Error::unavailable(format!(
+                        "request_id was created at {creation_time}, after the commit time \
+                         {commit_time}, which has not followed a clock step"
+                    )));
+                }
                 Err(Error::invalid_argument(format!(
                     "request_id was created at {creation_time}, over {MAX_REQUEST_ID_LEAD:?} after {commit_time}"
                 )))

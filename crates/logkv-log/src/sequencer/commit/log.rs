@@ -172,8 +172,8 @@ impl ActiveLog {
     }
 
     pub fn get_now(&self) -> Now {
-        let instant = self.process.environment.get_instant();
-        Now { instant, time: self.clock.lock().get_time(instant) }
+        let (instant, clock) = (self.process.environment.get_instant(), self.clock.lock());
+        Now { instant, time: clock.get_time(instant), bucket_time: clock.bucket.get_time(instant) }
     }
 
     /// Returns the time that request IDs are checked against. It is slightly ahead of

@@ -20,7 +20,7 @@ use crate::state::Checkpoint;
 const CLOCK_STEP_THRESHOLD: Duration = Duration::from_secs(1);
 /// The intervals between readings while the clocks disagree.
 const OFFSET_BACKOFF: Backoff = Backoff::new(MAINTENANCE_INTERVAL, Duration::from_secs(60));
-/// The readings that a takeover adds if its claim was too slow to check the wall clock.
+/// The readings that a takeover adds if its claim was too slow to tell the time.
 const MAX_TAKEOVER_PROBES: usize = 2;
 /// A standby's report that took longer says too little.
 const MAX_REPORT_ROUND_TRIP: Duration = Duration::from_secs(1);
@@ -38,8 +38,7 @@ pub async fn create_commit_clock(
     let environment = &process.environment;
     let mut bucket = BucketClock::new(claim_time, *process.claim_start.lock()..claim_end);
     for _ in 0..MAX_TAKEOVER_PROBES {
-        let (now, wall_time) = read_host_clocks(environment);
-        if bucket.is_inconclusive(now, wall_time)
+        if bucket.is_inconclusive()
             && let Some((time, interval)) = probe_clock(process).await
         {
             bucket.record_reading(time, interval);
@@ -116,7 +115,7 @@ pub async fn run_clock_readings(log: &ActiveLog) {
         correct_clock(log, reading);
         let (now, wall_time) = read_host_clocks(environment);
         let (offset, is_inconclusive) = log.read_clock(|clock| {
-            (clock.describe_offset(now, wall_time), clock.bucket.is_inconclusive(now, wall_time))
+            (clock.describe_offset(now, wall_time), clock.bucket.is_inconclusive())
         });
         if offset.is_some() || is_inconclusive {
             reading_instant.get_or_insert_with(|| now + backoff.take_delay(environment));

@@ -96,14 +96,15 @@ fn remove_clock_steps(log: &ActiveLog) {
 /// See [`ClockRecord::get_idle_commit_interval`]. A time to live may be much shorter than the retention.
 fn commit_idle_time(log: &ActiveLog, retention: Duration) {
     let (committed, now) = (log.get_head(), log.get_now().time);
-    let interval = if log.read_state(|view| view.proposed_control.settings.has_timers) {
-        IDLE_SEGMENT_INTERVAL
-    } else if committed.head.floor_txid < committed.head.committed_txid {
-        ClockRecord::get_idle_commit_interval(retention)
-    } else {
-        return;
-    };
-    if now - committed.link.commit_time >= interval {
+    let settings = log.read_state(|view| view.proposed_control.settings.clone());
+    let class_floors =
+        settings.retention_classes.iter().map(|(retention, class)| (*retention, class.floor_txid));
+    let intervals = (class_floors.take_while(|(other, _)| *other < retention))
+        .chain([(retention, committed.head.floor_txid)])
+        .filter(|(_, floor_txid)| *floor_txid < committed.head.committed_txid)
+        .map(|(retention, _)| ClockRecord::get_idle_commit_interval(retention));
+    let interval = intervals.chain(settings.has_timers.then_some(IDLE_SEGMENT_INTERVAL)).min();
+    if interval.is_some_and(|interval| now - committed.link.commit_time >= interval) {
         log.close_time(now);
     }
 }

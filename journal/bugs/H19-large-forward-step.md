@@ -1,0 +1,17 @@
+# H19: current request IDs and times are refused after a large forward step
+
+Status: open
+
+**Found by** independent testing of release 0.2. After every clock steps forward by 10 minutes, writes with a current request ID and reads at a current time fail for about 30 s. A resumed virtual machine looks the same.
+
+**Cause.** The commit clock follows a step above `--max-clock-step` only after a twentieth of the excess, because no process can tell a right step from a wrong one.
+
+| Option | Why not |
+|---|---|
+| Follow at once if the hosts' clocks agree with the bucket's | They often share a source. A wrong step then refuses right request IDs for ten times its size, instead of a twentieth |
+| Answer a read at the new time | A time must resolve to one txid forever, so the commit clock must pass it first |
+| Accept a request ID from the new time | A successor finds IDs by the commit times of their segments. It would miss this one, and apply its repeat again |
+
+**Changed.** Once the sequencer has read the bucket's new time, which takes up to 2 s, such a request ID gets `unavailable` instead of `invalid_argument`, so callers repeat it. The clients create IDs on the store's clock, and are not affected.
+
+**Test.** `request_id_beyond_a_step_that_is_held_back_can_be_repeated` in `crates/logkv-log/tests/log/clock_takeovers.rs`.
