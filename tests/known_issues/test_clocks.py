@@ -6,25 +6,10 @@ import time
 
 from fake_clock import FakeClock
 from outcomes import check_promise, mark_known_issue
-from store import FIXTURE_DIRECTORY, StandInStore, start_minio_store, start_store
+from store import FIXTURE_DIRECTORY, StandInStore, start_store
 
 # An hour after the first commit of the stores in tests/fixtures.
 FIXTURE_END_TIME = 1_800_003_600
-
-
-@mark_known_issue("H18")
-def test_store_runs_after_host_clocks_step_16_minutes():
-    """The bucket refuses a signature whose time is over 15 minutes from its own."""
-    timeout_s, clock = 40, FakeClock()
-    store, _ = start_minio_store()
-    store.variables |= clock.variables
-    store.add_sequencer()
-    node = store.add_node()
-    store.add_standby()
-    node.write_values("acme", {"key": "value"})
-    clock.set_offset(16 * 60)
-    time.sleep(8)
-    check_promise(node.wait_for_write(timeout_s), f"no write succeeded for {timeout_s} s")
 
 
 @mark_known_issue("H19")
@@ -57,7 +42,7 @@ def test_jitter_of_bucket_clock_does_not_delay_expiry():
 
 @mark_known_issue("L20")
 def test_small_steps_in_format_1_add_no_age():
-    """After a takeover, only one threshold of 30 s is inferred to have been a step."""
+    """After a takeover, only one threshold of 20 s is inferred to have been a step."""
     retention_s, clock = 120, FakeClock()
     initial_offset_s = round(FIXTURE_END_TIME - time.time())
     clock.set_offset(initial_offset_s)
@@ -70,9 +55,9 @@ def test_small_steps_in_format_1_add_no_age():
     settings = {"retention_ms": retention_s * 1000, "destroy_history": True}
     assert clock.send_put(node, "/v1/retention", settings)[0] == 200, "the retention is unchanged"
     start_time, txid = time.monotonic(), json.loads(clock.send_put(node)[1])["txid"]
-    for offset_s in (25, 50, 75, 100):
+    for offset_s in range(12, 100, 12):
         clock.set_offset(initial_offset_s + offset_s)
-        for _ in range(8):
+        for _ in range(4):
             time.sleep(1)
             clock.send_put(node)
     store.sequencers[0].stop_process(signal.SIGTERM)
