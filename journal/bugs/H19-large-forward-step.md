@@ -15,3 +15,5 @@ Status: open
 **Changed.** Once the sequencer has read the bucket's new time, which takes up to 2 s, such a request ID gets `unavailable` instead of `invalid_argument`, so callers repeat it. The clients create IDs on the store's clock, and are not affected.
 
 **Test.** `request_id_beyond_a_step_that_is_held_back_can_be_repeated` in `crates/logkv-log/tests/log/clock_takeovers.rs`.
+
+`test_writes_succeed_after_bucket_and_client_clocks_step_10_minutes` in `tests/known_issues` shows what is still open, as an expected failure.

@@ -9,3 +9,5 @@ Status: partly fixed
 - **Remains.** The bytes of another shard's manifest with the same watermark still pass, and so do those of a closed window with the same txids.
   Detecting them needs the name inside the object.
 - **Test.** `manifest_with_the_bytes_of_an_older_one_is_corrupt`.
+
+`test_manifest_with_bytes_of_another_shard_is_refused` in `tests/known_issues` shows what is still open, as an expected failure.

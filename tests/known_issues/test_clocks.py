@@ -26,15 +26,15 @@ def test_writes_succeed_after_bucket_and_client_clocks_step_10_minutes():
 
 @mark_known_issue("NC4")
 def test_jitter_of_bucket_clock_does_not_delay_expiry():
-    """The bucket's clock leads by 3 s for 4 s of every 30 s, and each lead adds no age."""
-    ttl_s, lead_s, normal_delay_s, clock = 100, 3, 2, FakeClock()
+    """The bucket's clock leads by 3 s for 8 s of every 30 s, and each lead adds no age."""
+    ttl_s, lead_s, normal_delay_s, clock = 150, 3, 2, FakeClock()
     _, node = start_store("--shards=2", bucket_variables=clock.variables)
     node.request_json("PUT", f"/v1/tenants/acme/keys/lock?ttl_ms={ttl_s * 1000}", b"value")
     start_time, connection = time.monotonic(), node.open_connection()
     while connection.get_key("acme", "lock")[0] != 404:
         elapsed_s = time.monotonic() - start_time
         assert elapsed_s < 2 * ttl_s, "the key has not expired"
-        clock.set_offset(lead_s if elapsed_s % 30 < 4 else 0)
+        clock.set_offset(lead_s if elapsed_s % 30 < 8 else 0)
         node.write_values("acme", {"other": "value"})
     delay_s = time.monotonic() - start_time - ttl_s
     check_promise(delay_s <= normal_delay_s + lead_s, f"the key expired {delay_s:.1f} s late")
@@ -42,7 +42,11 @@ def test_jitter_of_bucket_clock_does_not_delay_expiry():
 
 @mark_known_issue("L20")
 def test_small_steps_in_format_1_add_no_age():
+<<<<<<< Updated upstream
     """After a takeover, only one threshold of 20 s is inferred to have been a step."""
+=======
+    """After a takeover, at most 20 s of the intervals below 20 s are inferred to be steps."""
+>>>>>>> Stashed changes
     retention_s, clock = 120, FakeClock()
     initial_offset_s = round(FIXTURE_END_TIME - time.time())
     clock.set_offset(initial_offset_s)
@@ -55,9 +59,15 @@ def test_small_steps_in_format_1_add_no_age():
     settings = {"retention_ms": retention_s * 1000, "destroy_history": True}
     assert clock.send_put(node, "/v1/retention", settings)[0] == 200, "the retention is unchanged"
     start_time, txid = time.monotonic(), json.loads(clock.send_put(node)[1])["txid"]
+<<<<<<< Updated upstream
     for offset_s in range(12, 100, 12):
         clock.set_offset(initial_offset_s + offset_s)
         for _ in range(4):
+=======
+    for offset_s in range(12, 73, 12):
+        clock.set_offset(initial_offset_s + offset_s)
+        for _ in range(6):
+>>>>>>> Stashed changes
             time.sleep(1)
             clock.send_put(node)
     store.sequencers[0].stop_process(signal.SIGTERM)
