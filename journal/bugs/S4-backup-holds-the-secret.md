@@ -14,3 +14,6 @@ Status: fixed
 **Limit.** Backups in formats 1 and 2 keep the secret, since the earlier releases must be able to open them and their tokens. So do other tools' copies. The secret cannot be rotated, so those remain a risk.
 
 **Test.** `backup_lacks_the_secret_of_its_original_and_still_verifies_its_tokens` in `crates/logkv-compute/tests/tokens.rs`.
+
+**A mistake in the fix.** The new issuer ID has 32 digits, and the option accepted only 16, so a node given the ID from the error did not start. The test set the configuration directly and missed it.
+`tests/python/test_backup_tokens.py` now follows the documented procedure with the real program.

@@ -173,8 +173,11 @@ fn read_token_secrets() -> Result<Vec<String>> {
 
 fn parse_issuer_id(text: &str) -> Result<String> {
     let id = text.trim().to_ascii_lowercase();
-    let is_valid = id.len() == 16 && id.bytes().all(|byte| byte.is_ascii_hexdigit());
-    anyhow::ensure!(is_valid, "expected the 16 hexadecimal digits in the error of a refused token");
+    let is_valid = matches!(id.len(), 16 | 32) && id.bytes().all(|byte| byte.is_ascii_hexdigit());
+    anyhow::ensure!(
+        is_valid,
+        "expected the 16 or 32 hexadecimal digits in the error of a refused token"
+    );
     Ok(id)
 }
 
