@@ -11,8 +11,10 @@ use super::StoreSettings;
 
 /// 2025-01-01, in microseconds since 1970.
 const ORIGIN_TIME_US: u64 = 1_735_689_600_000_000;
-/// It applies if the original's txids are ahead of the clock.
-const MIN_GAP_LENGTH: u64 = 1 << 32;
+/// The clock must be this far ahead of the copied txids, or it is not the one that they followed.
+const MIN_CLOCK_LEAD_US: u64 = 1_000_000;
+/// Otherwise the gap has a random length of one to two times this, so that two restores differ.
+const FALLBACK_LENGTH: u64 = 1 << 40;
 
 /// The txids between two bounds, both exclusive, which no request may name.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,7 +30,11 @@ pub struct TxidGap {
 impl TxidGap {
     pub(crate) fn new(backup_id: u64, start_txid: Txid, now: Timestamp) -> Self {
         let time_us = now.0.saturating_sub(ORIGIN_TIME_US).min(MAX_TXID / 2);
-        Self { backup_id, start_txid, end_txid: Txid(time_us.max(start_txid.0 + MIN_GAP_LENGTH)) }
+        let end_txid = match time_us >= start_txid.0 + MIN_CLOCK_LEAD_US {
+            true => Txid(time_us),
+            false => Txid(start_txid.0 + FALLBACK_LENGTH + backup_id % FALLBACK_LENGTH),
+        };
+        Self { backup_id, start_txid, end_txid }
     }
 }
 
@@ -43,5 +49,23 @@ impl StoreSettings {
             gap.start_txid
         );
         Err(error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restores_of_a_restored_store_share_no_txid() {
+        let get_time = |time_s: u64| Timestamp(ORIGIN_TIME_US + time_s * 1_000_000);
+        let copied_txid = Txid(TxidGap::new(1, Txid(7), get_time(1000)).end_txid.0 + 5);
+        // With the second pair of times, the clock is behind the copied txids.
+        for times_s in [[1060, 1120], [10, 10]] {
+            let first = TxidGap::new(2 << 30, copied_txid, get_time(times_s[0]));
+            let second = TxidGap::new(3 << 30, copied_txid, get_time(times_s[1]));
+            assert!(first.end_txid.0 > copied_txid.0 + 10_000_000, "{first:?}");
+            assert!(second.end_txid.0 > first.end_txid.0 + 10_000_000, "{first:?} and {second:?}");
+        }
     }
 }
