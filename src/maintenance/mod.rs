@@ -100,6 +100,7 @@ async fn open_store(bucket: BucketClient, cache: CacheConfig) -> Result<OpenStor
         Err(error @ BucketError::NotFound(_)) => bail!("the bucket holds no store: {error}"),
         outcome => outcome.context("cannot open the store")?,
     };
+    StoreDescriptor::require_complete(&bucket).await.context("cannot open the store")?;
     let config = IndexConfig { memory_size_bytes: MEMORY_SIZE_BYTES, ..IndexConfig::default() };
     let context =
         IndexContext::new(bucket.clone(), ObjectCache::open(bucket.clone(), cache.clone()), config);

@@ -162,3 +162,14 @@ async fn restored_store_assigns_no_txid_of_its_original_or_of_an_earlier_restore
         lost_txids.extend([txid, txid + 1]);
     }
 }
+
+#[tokio::test]
+async fn maintenance_commands_refuse_a_backup_whose_verification_has_not_ended() {
+    let cluster = Cluster::start(&[]).await;
+    run_backup(&cluster, &["backup"]).await;
+    std::fs::remove_file(cluster.get_path("backup/bucket/objects/backup-complete.object")).unwrap();
+    for name in ["verify", "rebuild-index"] {
+        let mut command = cluster.create_command(&[name, "--data-dir=backup"]);
+        cluster.assert_failure(&mut command, "holds an incomplete backup").await;
+    }
+}
