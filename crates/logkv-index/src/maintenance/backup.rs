@@ -72,13 +72,9 @@ pub async fn back_up_store(
         StoreDescriptor::require_complete(source),
     )?;
     let (destination, log) = (&copy.bucket, RetainedLog::new(source.clone(), store.store_id));
-    // An earlier release cannot read the new descriptor, and its tokens need the source's secret.
-    let descriptor = match log.read_state().await?.get_format_version() >= FormatVersion::V3 {
-        true => store.create_copy(source.get_environment()).encode().into(),
-        false => descriptor,
-    };
+    let new_descriptor = store.create_copy(source.get_environment()).encode().into();
     let mut run =
-        BackupRun::start(destination, location.compute_identity(&store), descriptor).await?;
+        BackupRun::start(destination, location.compute_identity(&store), new_descriptor).await?;
     let (copied_names, missing_names, report) = Default::default();
     let backup = Backup {
         source,
@@ -96,7 +92,10 @@ pub async fn back_up_store(
             continue;
         }
         replace_checkpoints(destination, &state).await?;
-        create_object(destination, StoreDescriptor::OBJECT_NAME, run.get_descriptor()).await?;
+        // An earlier release cannot read the new descriptor, and its tokens need the source's secret.
+        let has_own_secret = state.get_format_version() >= FormatVersion::V3;
+        let descriptor = if has_own_secret { run.get_descriptor() } else { descriptor.clone() };
+        create_object(destination, StoreDescriptor::OBJECT_NAME, descriptor).await?;
         let verification = verify_copy(copy, &state, progress).await;
         // The objects of a later run fail the verification.
         if run.confirm_ownership().await? {
@@ -141,9 +140,9 @@ async fn verify_copy(
 async fn create_object(bucket: &BucketClient, name: &str, bytes: Bytes) -> Result<(), BucketError> {
     match bucket.create(name, bytes).await? {
         CreateOutcome::Created => Ok(()),
-        CreateOutcome::Occupied(_) => {
-            Err(BucketError::Refused(format!("the destination holds {name} of another store")))
-        }
+        CreateOutcome::Occupied(_) => Err(BucketError::Refused(format!(
+            "the destination holds {name} of another store, or from before an upgrade; expected an empty root"
+        ))),
     }
 }
 

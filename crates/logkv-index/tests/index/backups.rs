@@ -9,7 +9,9 @@ use bytes::Bytes;
 use logkv_index::{IndexContext, back_up_store, verify_store};
 use logkv_log::audit::RetainedLog;
 use logkv_log::format::StoreDescriptor;
+use logkv_log::state::{ControlRecord, SettingsChange};
 use logkv_runtime::Environment;
+use logkv_storage::envelope::FormatVersion;
 use logkv_storage::testing::{Fault, TestBucket};
 use logkv_storage::{Bucket, BucketClient, BucketError, MemoryBucket, ObjectCache, ObjectInfo};
 use tempfile::TempDir;
@@ -178,6 +180,27 @@ fn overlapping_backups_leave_exactly_the_txid_that_one_of_them_reports() {
             copy.assert_intact(*txids[0]).await;
         });
     }
+}
+
+#[test]
+fn backup_that_is_continued_after_an_upgrade_does_not_keep_the_secret() {
+    run_on_virtual_time(1, async |environment| {
+        let fixture = Fixture::start(&environment, create_small_config()).await;
+        let (txid, source) = (write_keys(&fixture, 5).await, &fixture.store.objects);
+        let [copying, verifying] = [(); 2].map(|()| Destination::new(&environment));
+        for (copy, method) in [(&copying, "PUT"), (&verifying, "GET")] {
+            copy.run_backup(source.clone(), Some((method, "log/", Fault::Fail))).await.unwrap_err();
+        }
+        let upgrade = SettingsChange::UpgradeFormat(FormatVersion::V3);
+        fixture.store.commit_record(ControlRecord::ChangeSettings(upgrade)).unwrap();
+        assert_eq!(copying.run_backup(source.clone(), None).await, Ok(txid));
+        assert!(
+            StoreDescriptor::read(&copying.get_client()).await.unwrap().get_backup_id().is_some()
+        );
+        // It has the source's secret already.
+        let error = verifying.run_backup(source.clone(), None).await.unwrap_err();
+        assert!(error.to_string().contains("from before an upgrade"), "{error}");
+    });
 }
 
 /// Its downloads share a link of 100 Mbit/s equally.
