@@ -89,7 +89,7 @@ impl StoreDescriptor {
             (Err(BucketError::NotFound(_)), Some(name)) => Err(BucketError::corrupt(
                 Self::OBJECT_NAME,
                 format!(
-                    "it is missing, but {name} exists; restore it, or create the store in an empty root"
+                    "it is missing, but {name} exists; restore its previous version or a whole backup, or create the store in an empty root"
                 ),
             )),
             (outcome, _) => outcome,

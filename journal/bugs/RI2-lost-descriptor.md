@@ -1,0 +1,16 @@
+# RI2: a backup no longer has the live store's object `store`
+
+Status: partly fixed
+
+**Found by** an independent test of the fix of [S4](S4-backup-holds-the-secret.md).
+
+**Symptom.** After a lost `store` was copied from a backup, as the manual advised, a restarted node could not join, every tenant token was refused, and the live store had the backup's secret.
+
+**Cause.** A backup of format 3 has its own secret, and the manual and the start's error still described the old repair.
+
+**Fix.** Only those changed. The old repair cannot work again: a backup from which the secret can be recovered is S4. The manual now names the object's previous version, or else the `store` of a scratch copy of a backup,
+whose secret nobody else has. With that and the accepted issuer, the store's tokens work again.
+
+**Cost.** Without bucket versioning, this repair needs a restart of every process, and ends the tokens of earlier releases.
+
+**Test.** The procedure was run by hand on real processes. `tests/python/test_backup_tokens.py` covers its last step.
