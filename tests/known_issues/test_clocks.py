@@ -42,11 +42,7 @@ def test_jitter_of_bucket_clock_does_not_delay_expiry():
 
 @mark_known_issue("L20")
 def test_small_steps_in_format_1_add_no_age():
-<<<<<<< Updated upstream
-    """After a takeover, only one threshold of 20 s is inferred to have been a step."""
-=======
     """After a takeover, at most 20 s of the intervals below 20 s are inferred to be steps."""
->>>>>>> Stashed changes
     retention_s, clock = 120, FakeClock()
     initial_offset_s = round(FIXTURE_END_TIME - time.time())
     clock.set_offset(initial_offset_s)
@@ -59,15 +55,9 @@ def test_small_steps_in_format_1_add_no_age():
     settings = {"retention_ms": retention_s * 1000, "destroy_history": True}
     assert clock.send_put(node, "/v1/retention", settings)[0] == 200, "the retention is unchanged"
     start_time, txid = time.monotonic(), json.loads(clock.send_put(node)[1])["txid"]
-<<<<<<< Updated upstream
-    for offset_s in range(12, 100, 12):
-        clock.set_offset(initial_offset_s + offset_s)
-        for _ in range(4):
-=======
     for offset_s in range(12, 73, 12):
         clock.set_offset(initial_offset_s + offset_s)
         for _ in range(6):
->>>>>>> Stashed changes
             time.sleep(1)
             clock.send_put(node)
     store.sequencers[0].stop_process(signal.SIGTERM)
