@@ -336,3 +336,15 @@ async fn watch_ends_on_a_node_that_follows_the_log_only_in_the_bucket() {
         () = async { while watch.next().await.unwrap().is_ok() {} } => {}
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn open_replay_of_the_admin_ends_on_an_isolated_node() {
+    let store = Store::start(None).await;
+    let (node, bucket) = store.start_node("cut-off", |_| {}).await;
+    let request = v1::HistoryRequest { tenant: "acme".into(), ..Default::default() };
+    let mut replay = node.open_session(ADMIN_TOKEN).unwrap().history(request).await.unwrap();
+    store.network.partition_hosts("cut-off", "sequencer");
+    bucket.set_faults(|_| Some(Fault::Fail));
+    sleep_s(MAX_REVOCATION_DELAY_S).await;
+    assert_eq!(replay.next().await.unwrap().err().map(|error| error.get_code()), Some(Unavailable));
+}

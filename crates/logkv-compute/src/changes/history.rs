@@ -45,8 +45,10 @@ pub(super) async fn open_history(
     let batches = batches.map(move |batch| {
         let batch = batch.and_then(|batch| {
             session.check_token()?;
+            let state = session.get_state();
+            state.log.check_view_lease(state.environment.get_instant())?;
             let position = resume_txid.map_or(batch.resume_txid, Txid);
-            session.get_state().check_incarnation(topic.get_tenant(), position).map(|()| batch)
+            state.check_incarnation(topic.get_tenant(), position).map(|()| batch)
         });
         batch.inspect(|batch| resume_txid = Some(batch.resume_txid.0)).map_err(|mut error| {
             error.resume_txid = resume_txid;

@@ -189,7 +189,11 @@ impl Subscription {
             return Ok(());
         };
         let after_txid = match self.get_complete_txid() {
-            Some(txid) if txid >= log.last_txid => return Ok(()),
+            Some(txid) if txid >= log.last_txid => {
+                // The commit of a manifest has no txid.
+                self.sink.update_state(state);
+                return Ok(());
+            }
             Some(txid) if txid >= state.watermark => {
                 self.sink.discard_uncommitted();
                 txid

@@ -165,3 +165,22 @@ async fn hundreds_of_replicas_catch_up_from_a_restarted_sequencer() {
     wait_until(20, || replicas.iter().all(|replica| replica.get_committed_txid() >= last_txid))
         .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn replica_without_a_sequencer_gets_a_manifest_that_follows_the_last_write() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let (shard_id, cut_off) = (node.client.get_view().shards[0].id, store.start_node("").await);
+    let (indexer, replica) = (Replica::start(&node, shard_id), Replica::start(&cut_off, shard_id));
+    let txid = node.put_key("key").await;
+    wait_until(5, || [&indexer, &replica].iter().all(|each| each.get_committed_txid() == txid))
+        .await;
+    ["a", "b"].iter().for_each(|name| store.network.partition_hosts("", name));
+    sleep_ms(2000).await;
+    node.client.commit_manifest(indexer.prepare_flush().unwrap()).await.unwrap();
+    wait_until(20, || {
+        cut_off.client.request_log_reading();
+        replica.inspect_contents(|contents| contents.state.as_ref().unwrap().watermark) == txid
+    })
+    .await;
+}

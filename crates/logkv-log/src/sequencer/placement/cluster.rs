@@ -46,7 +46,7 @@ pub struct Cluster {
     members: BTreeMap<NodeId, Member>,
     draining: BTreeSet<NodeId>,
     /// The nodes that get no replica, because they held a shard that nobody could index.
-    /// Invariant: they cannot use the bucket, and are at most half of the nodes when one is added.
+    /// Invariant: they cannot use the bucket, and another node can.
     excluded: BTreeSet<NodeId>,
     /// The nodes that have started to drain since [`Self::take_roster_update`].
     drained_urls: BTreeSet<String>,
@@ -282,16 +282,13 @@ impl Cluster {
         self.reports.iter().filter(|(_, report)| report.lacks_bucket).map(|(id, _)| *id).collect()
     }
 
-    /// Excludes the replicas of each shard that has none with the bucket. If most nodes lack it, the
-    /// likely cause is the bucket, and moving shards would add to its load.
+    /// Excludes the replicas of each shard that has none with the bucket.
     fn update_exclusions(&mut self) {
         let failed = self.list_nodes_without_bucket();
         self.excluded.retain(|id| failed.contains(id));
-        let staying = self.reports.keys().filter(|id| !self.draining.contains(id));
-        let healthy_count = staying.filter(|id| !failed.contains(id)).count();
-        if healthy_count == 0 {
+        if self.reports.keys().all(|id| self.draining.contains(id) || failed.contains(id)) {
             self.excluded.clear();
-        } else if (1..=healthy_count).contains(&failed.len()) {
+        } else if !failed.is_empty() {
             let replicas = self.view.shards.iter().map(|route| &route.assigned);
             let stalled = replicas.filter(|nodes| nodes.iter().all(|id| failed.contains(id)));
             self.excluded.extend(stalled.flatten());

@@ -67,9 +67,11 @@ impl IndexerPlanner {
             let best = route.serving.iter().copied().min_by_key(get_rank)?;
             match shard.indexer.filter(|node| route.assigned.contains(node)) {
                 None => {}
+                // A replacement would not help, and would double the timeout of the next.
+                Some(_) if get_faults(&best).0 => return None,
                 Some(_) if stalled_ids.contains(&shard.id) => assignment.stall_count += 1,
                 Some(_) if assignment.stall_count > 0 => return None,
-                Some(current) if get_faults(&current).0 && !get_faults(&best).0 => {
+                Some(current) if get_faults(&current).0 => {
                     assignment.stall_count += 1;
                 }
                 Some(current)

@@ -116,3 +116,43 @@ fn replica_that_cannot_load_manifests_is_reported_and_keeps_a_bounded_tail() {
         scenario.wait_until_healthy().await
     });
 }
+
+#[test]
+fn one_node_with_the_bucket_indexes_every_shard() {
+    let configure = |settings: &mut Settings| {
+        configure_cluster(settings, 2);
+        settings.sequencer.shard_count = 2;
+    };
+    run_scenario(configure, |scenario| async move {
+        let shards = get_status(&scenario).await?.shards;
+        let replica_urls = shards[0].replica_urls.concat();
+        let nodes = scenario.cluster.get_nodes().iter();
+        let (failed, healthy): (Vec<_>, Vec<_>) =
+            nodes.partition(|node| replica_urls.contains(&node.name));
+        for node in failed {
+            scenario.affect_requests(Some(node), (Method::Create, ""), Effect::Fail, 70_000);
+        }
+        scenario.sleep_ms(65_000).await;
+        let Status { shards, problems, .. } = get_status(&scenario).await?;
+        ensure!(shards[0].indexer_url.contains(&healthy[0].name), "{problems:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn first_replica_that_gets_the_bucket_back_indexes_the_shard() {
+    let configure = |settings: &mut Settings| {
+        configure_cluster(settings, 2);
+        (settings.node_count, settings.sequencer.shard_count, settings.requests_per_s) = (2, 1, 1);
+    };
+    run_scenario(configure, |scenario| async move {
+        scenario.affect_requests(None, (Method::Create, "index/"), Effect::Fail, 90_000);
+        scenario.sleep_ms(89_000).await;
+        let indexer = find_busy_indexer(&scenario).await?;
+        scenario.affect_requests(Some(indexer), (Method::Create, "index/"), Effect::Fail, 15_000);
+        scenario.sleep_ms(12_000).await;
+        let shard = &get_status(&scenario).await?.shards[0];
+        ensure!(!shard.indexer_url.contains(&indexer.name), "{shard:?}");
+        Ok(())
+    });
+}
