@@ -74,7 +74,7 @@ impl PendingRequest {
         let given_id = given_id.map(|id| RequestId::from_slice(id)).transpose()?;
         let reserved_bytes = size_bytes + size_of::<Self>();
         budget.reserve_bytes(reserved_bytes).map_err(|error| match given_id {
-            Some(id) => create_unknown_outcome(error, id),
+            Some(id) => create_refusal_of_repeat(error, id),
             None => error,
         })?;
         Ok(Self {
@@ -170,7 +170,7 @@ impl PendingRequest {
             (Some(_), ErrorCode::OutcomeUnknown) if error.request_id.is_some() => error,
             (Some(Ok(id)), _) if self.may_be_applied => create_unknown_outcome(error, id),
             (Some(Ok(id)), _) if !self.is_id_generated && retry::is_transient(&error) => {
-                create_unknown_outcome(error, id)
+                create_refusal_of_repeat(error, id)
             }
             (None, ErrorCode::OutcomeUnknown) => Error::unavailable(&error.message),
             _ => error,
@@ -182,6 +182,12 @@ impl PendingRequest {
         budget.release_bytes(self.reserved_bytes as usize);
         self.sink.complete_request(self.tag, result);
     }
+}
+
+/// For a call with the caller's `request_id`, none of whose own attempts was applied.
+fn create_refusal_of_repeat(mut cause: Error, request_id: RequestId) -> Error {
+    cause.message += "; this call was not applied, but an earlier one with its ID may be";
+    create_unknown_outcome(cause, request_id)
 }
 
 /// Keeps the `retry_after_ms` of `cause`.

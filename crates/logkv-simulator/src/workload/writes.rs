@@ -23,16 +23,24 @@ pub struct Write<'a> {
     outcome: Mutex<Option<Result<WriteResponse>>>,
 }
 
+/// The client cannot know the earlier calls with a caller's request ID, so it reports a refusal as
+/// `outcome_unknown`. A [`Write`] knows them all, and the checks must see that this call was refused.
+fn restore_refusal(error: Error) -> Error {
+    if !error.message.contains("this call was not applied") {
+        return error;
+    }
+    let code = error.retry_after_ms.map_or(ErrorCode::Unavailable, |_| ErrorCode::Throttled);
+    Error::new(code, error.message.clone())
+}
+
 impl Write<'_> {
     /// Sends one attempt through `client`.
     pub async fn send(&self, client: &Client) -> Result<WriteResponse> {
         let (workload, request_id) = (self.workload, self.request.request_id.clone());
         let committed_txid = workload.get_committed_txid();
-        let outcome = client.transact(self.request.clone()).await;
+        let outcome = client.transact(self.request.clone()).await.map_err(restore_refusal);
         match &outcome {
             Ok(response) => workload.observe_txid(response.txid),
-            // The client reports a throttled write with the caller's ID as `outcome_unknown`.
-            Err(error) if error.retry_after_ms.is_some() => workload.count_event("throttled"),
             Err(error) => workload.count_event(error.get_code().get_name()),
         }
         let (answer, transaction) = (outcome.clone(), self.describe_request());
