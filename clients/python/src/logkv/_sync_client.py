@@ -53,7 +53,8 @@ class Stream(BaseStream[T]):
 def _load_argument(argument: Any) -> Any:
     """Runs a lazy collection on the caller's thread: it may block, or belong to that thread."""
     if isinstance(argument, Mapping):
-        return dict(argument)
+        # `dict(argument)` would bypass the `__getitem__` of a subclass of `dict`.
+        return {key: argument[key] for key in argument}
     is_text = isinstance(argument, str | bytes | bytearray | memoryview)
     return list(argument) if isinstance(argument, Iterable) and not is_text else argument
 
