@@ -1,5 +1,6 @@
 """The console's panels show one snapshot, and its failures, while writes and requests overlap."""
 
+import json
 import re
 from datetime import timedelta
 
@@ -230,3 +231,53 @@ def test_click_on_a_live_change_survives_further_changes(page, cluster, client):
     page.mouse.up()
     expect(page.locator("#selected-key")).to_have_text("first")
     expect(page.locator("#change-rows a")).to_have_text(["second", "first"])
+
+
+def test_change_is_shown_while_the_watch_is_behind_the_snapshot(page, cluster, client):
+    # The test writes the watch's events, so the backlog lasts until the test ends.
+    page.add_init_script("""
+        const fetchFromNode = fetch;
+        window.fetch = async (url, options) => {
+          if (!url.includes("/watch")) return fetchFromNode(url, options);
+          const start = (controller) => {
+            window.sendEvent = (text) => controller.enqueue(new TextEncoder().encode(text));
+          };
+          return new Response(new ReadableStream({ start }));
+        };
+    """)
+
+    def send_transaction(txid):
+        data = json.dumps({"txid": txid, "commit_time": "2026-01-01T00:00:00Z", "changes": []})
+        page.evaluate(
+            "text => sendEvent(text)", f"event: transaction\ndata: {data}\nid: {txid}\n\n"
+        )
+
+    client.put("key", "first")
+    sign_in(page, cluster, f"data?tenant={client.tenant}&key=key")
+    expect(page.locator(".value")).to_have_text("first")
+    backlog_txids = [client.put("other", "").txid for _ in range(2)]
+    client.put("key", "second")
+    send_transaction(backlog_txids[0])
+    expect(page.locator(".value")).to_have_text("second")
+    client.put("key", "third")
+    send_transaction(backlog_txids[1])
+    expect(page.locator(".value")).to_have_text("third")
+
+
+@pytest.mark.parametrize("slow_task", ["versions", "refresh"])
+def test_snapshot_is_not_labelled_latest_while_slow_versions_delay_a_change(
+    page, cluster, client, slow_task
+):
+    client.put("key", "old")
+    open_page(page, cluster, client.tenant, "key=key")
+    expect(page.locator(".value")).to_have_text("old")
+    histories = HeldRequests(page, KEY_HISTORY)
+    if slow_task == "versions":
+        page.get_by_role("button", name="Show").click()
+        histories.wait_for_request()
+    client.put("key", "new")
+    label = page.locator("#snapshot-label")
+    expect(label).to_have_text(re.compile("^Snapshot .* Loading newer changes$"))
+    histories.release_all()
+    expect(page.locator("#key-rows td code").last).to_have_text("new")
+    expect(label).to_contain_text("Latest")

@@ -24,6 +24,8 @@ import { VersionList, showVersionItems } from "./versions.js";
 import { hasWatchSlot } from "./tab-slots.js";
 
 const REFRESH_INTERVAL_MS = 1000;
+/** A snapshot that has been due for a refresh for this long is not labelled "Latest". */
+const MAX_REFRESH_DELAY_MS = 3000;
 const CLICK_POLL_INTERVAL_MS = 50;
 const SUGGESTED_TENANT_COUNT = 1000;
 /** The tasks that fill the key table or the versions. */
@@ -43,6 +45,10 @@ let versionList = null;
 /** Resolves when the last task `snapshot` ends, with whether it was not aborted. */
 let snapshotLoad = null;
 let feed = null;
+/** Whether the watch is replaying txids below the shown snapshot, which delays any newer change. */
+let isFeedBehind = false;
+/** Since when the shown snapshot may lack a change, by `performance.now`, or null. */
+let outdatedTime = null;
 
 export function showDataPage(nextRoute) {
   const previous = route;
@@ -132,7 +138,7 @@ function applyQuery() {
 function resetPrefix() {
   abortTasks(...PANEL_TASKS, "timeline", "slider", "live");
   setError("export", null);
-  feed = new ChangeFeed(route, handleTransaction, handleProgress);
+  feed = new ChangeFeed(route, handleTransaction, handleFeedAdvance, handleProgress);
   clearSnapshot(route.tenant ? "Loading" : "Enter a tenant.");
   if (route.tenant) runTask("timeline", (signal) => loadTimeline(route, signal));
 }
@@ -169,7 +175,8 @@ function loadSnapshot() {
   clearVersions();
   getElement("more-keys").hidden = true;
   snapshotLoad = runTask("snapshot", async (signal) => {
-    showKeyList(await loadKeyList(signal));
+    const startTime = performance.now();
+    showKeyList(await loadKeyList(signal), startTime);
     // The same link would otherwise open another snapshot later.
     if (isRelativeTime(route.asOf)) return replaceRoute({ asOf: String(snapshot.txid) });
     runTask("slider", (signal) => locateSnapshot(route, signal));
@@ -190,8 +197,11 @@ async function loadKeyList(signal) {
   return list;
 }
 
-function showKeyList(list) {
+/** The load of `list` began at `startTime`, so it may lack any change since then. */
+function showKeyList(list, startTime) {
   [keyList, snapshot] = [list, { ...route, txid: list.readTxid }];
+  isFeedBehind = false;
+  outdatedTime = hasNewerChanges() ? startTime : null;
   list.showPage();
   list.selectKey(route.key);
 }
@@ -233,6 +243,7 @@ function showVersionList(list) {
 }
 
 async function refreshSnapshot(signal) {
+  const startTime = performance.now();
   const nextKeyList = await loadKeyList(signal);
   let [nextVersionList, versionError] = [versionList, null];
   try {
@@ -244,7 +255,7 @@ async function refreshSnapshot(signal) {
   }
   while (isClickInProgress() && (await sleepUnlessAborted(CLICK_POLL_INTERVAL_MS, signal)));
   signal.throwIfAborted();
-  showKeyList(nextKeyList);
+  showKeyList(nextKeyList, startTime);
   if (route.key) showVersionList(nextVersionList);
   setError("versions", versionError);
 }
@@ -258,13 +269,21 @@ function hasNewerChanges() {
   return snapshot?.asOf === "" && feed.lastChangeTxid > snapshot.txid;
 }
 
+function needsRefresh() {
+  return shouldRefresh() && (hasNewerChanges() || isFeedBehind);
+}
+
 function renderSnapshotLabel() {
-  const isLatest = snapshot?.asOf === "" && shouldRefresh() && feed.isConnected;
+  const isLive = snapshot?.asOf === "" && shouldRefresh() && feed.isConnected;
+  const outdatedMs = outdatedTime === null ? 0 : performance.now() - outdatedTime;
+  const isOverdue = outdatedMs > MAX_REFRESH_DELAY_MS;
+  const isLatest = isLive && !isOverdue;
   const hasTime = snapshot?.asOf && !isTxid(snapshot.asOf);
   const parts = [
     (isLatest && "Latest") || (hasTime ? formatTime(snapshot.asOf) : "Snapshot"),
     `txid ${snapshot?.txid}`,
-    ...(!isLatest && hasNewerChanges() ? ["Show loads newer changes"] : []),
+    ...(!isLive && hasNewerChanges() ? ["Show loads newer changes"] : []),
+    ...(isLive && isOverdue ? ["Loading newer changes"] : []),
   ];
   const label = getElement("snapshot-label");
   label.textContent = snapshot ? parts.join(" · ") : "No snapshot";
@@ -276,17 +295,28 @@ const scheduleRefresh = throttleCalls(REFRESH_INTERVAL_MS, () => {
 });
 
 function isRefreshDue() {
-  return shouldRefresh() && hasNewerChanges() && !PANEL_TASKS.some((name) => slots[name].isRunning);
+  return needsRefresh() && !PANEL_TASKS.some((name) => slots[name].isRunning);
 }
 
-/** Follows the end of each task, and each change of the feed. */
+const scheduleProgressCheck = throttleCalls(REFRESH_INTERVAL_MS, handleProgress);
+
+/** Follows the end of each task and each change of the feed, and repeats until a refresh ends. */
 function handleProgress() {
+  if (needsRefresh()) {
+    outdatedTime ??= performance.now();
+    scheduleProgressCheck();
+  }
   renderSnapshotLabel();
   if (isRefreshDue()) scheduleRefresh();
 }
 
 function handleTransaction({ commit_time: commitTime }) {
   extendTimeline(commitTime);
+}
+
+function handleFeedAdvance(txid) {
+  if (snapshot?.asOf === "" && txid < snapshot.txid) isFeedBehind = true;
+  if (needsRefresh()) scheduleProgressCheck();
   if (isRefreshDue()) scheduleRefresh();
 }
 
@@ -323,7 +353,7 @@ function loadNextPage(name, list, showPage) {
 async function runExport(exportRows) {
   setError("export", null);
   try {
-    const isOutdated = shouldRefresh() && (feed.isFollowing || hasNewerChanges());
+    const isOutdated = shouldRefresh() && (feed.isFollowing || needsRefresh());
     if (!applyQuery() && isOutdated) loadSnapshot();
     if (slots.snapshot.isRunning && !(await snapshotLoad)) {
       throw new Error("another snapshot was selected before it started");
