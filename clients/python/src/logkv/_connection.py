@@ -23,6 +23,7 @@ from grpclib.client import Stream
 
 from logkv._config import Config
 from logkv._errors import LogkvError, SilentNodeError, ThrottledError, UnavailableError
+from logkv._sockets import AddressFailures
 from logkv._transport import Transport
 from logkv.v1 import logkv_pb2 as v1
 
@@ -101,6 +102,7 @@ class Connection:
         self,
         url: str,
         config: Config,
+        address_failures: AddressFailures,
         on_version: Callable[[int], None],
         on_slow_request: Callable[[], None],
     ) -> None:
@@ -116,7 +118,7 @@ class Connection:
         self._on_version = on_version
         self._on_slow_request = on_slow_request
         self._next_slow_report_time = 0.0
-        self._transport = Transport(url, config)
+        self._transport = Transport(url, config, address_failures)
         self._is_closed = asyncio.Event()
         self._clock_offset_ns = 0
         """The cluster's time minus the monotonic clock, as of the last response."""
@@ -203,6 +205,8 @@ class Connection:
         """Fails every exchange with `error`. `task` then ends the calls and the transport."""
         if self.error is None:
             self.error = error
+            if isinstance(error, SilentNodeError) or not self.is_open:
+                self._transport.record_failure()
             self._is_closed.set()
             self._idle_timer.cancel()
             for exchange in self._exchanges:

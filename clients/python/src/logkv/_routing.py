@@ -26,6 +26,7 @@ from logkv._errors import (
 )
 from logkv._process import ProcessKey, get_process_key
 from logkv._retry_budget import RetryBudget
+from logkv._sockets import AddressFailures
 from logkv._streams import schedule_callback
 from logkv.v1 import logkv_pb2 as v1
 
@@ -100,6 +101,7 @@ class Router:
         self.retry_budget = RetryBudget()
         self._table = RoutingTable(config.endpoints, v1.Topology())
         self._connections: dict[str, Connection] = {}
+        self._address_failures = AddressFailures()
         self._unavailable_urls: set[str] = set()
         """Invariant: each has a task that probes it, and removes it at the first response."""
         self._candidate_urls: set[str] | None = set(config.endpoints)
@@ -175,7 +177,9 @@ class Router:
             if other_urls:
                 self._refresh_topology(random.choice(list(other_urls)))
 
-        connection = Connection(url, self.config, handle_version, handle_slow_request)
+        connection = Connection(
+            url, self.config, self._address_failures, handle_version, handle_slow_request
+        )
         connection.task.add_done_callback(lambda _: self._handle_disconnect(connection))
         return connection
 

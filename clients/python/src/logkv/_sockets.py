@@ -5,6 +5,7 @@ import asyncio
 import contextlib
 import ipaddress
 import socket
+from collections import deque
 from collections.abc import Sequence
 from typing import Any, TypeAlias
 
@@ -15,11 +16,27 @@ _Address: TypeAlias = tuple[socket.AddressFamily, socket.SocketKind, int, str, A
 
 _NEXT_ADDRESS_DELAY_S = 0.25
 """An address that is silent for this long does not keep the next from being tried (RFC 8305)."""
+_MAX_FAILURE_COUNT = 256
 
 
-async def connect_socket(host: str, port: int) -> socket.socket:
+class AddressFailures:
+    """The addresses whose connections failed last. A paused node's kernel still accepts them."""
+
+    def __init__(self) -> None:
+        self._socket_addresses: deque[object] = deque(maxlen=_MAX_FAILURE_COUNT)
+
+    def record_failure(self, socket_address: object) -> None:
+        self._socket_addresses.append(socket_address)
+
+    def sort_addresses(self, addresses: Sequence[_Address]) -> list[_Address]:
+        """Returns those without a failure first, and the one with the newest failure last."""
+        ranks = {each: rank for rank, each in enumerate(self._socket_addresses)}
+        return sorted(addresses, key=lambda address: ranks.get(address[-1][:2], -1))
+
+
+async def connect_socket(host: str, port: int, failures: AddressFailures) -> socket.socket:
     """Returns the first connection that an address of `host` accepts."""
-    addresses = list(await _resolve_host(host, port))
+    addresses = failures.sort_addresses(await _resolve_host(host, port))
     attempts: set[asyncio.Task[socket.socket]] = set()
     try:
         while True:
