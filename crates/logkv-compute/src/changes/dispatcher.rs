@@ -275,6 +275,48 @@ mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn unwatched_keys_detach_no_watch() {
+        for create_selector in [KeySelector::Key, KeySelector::Prefix] {
+            let dispatcher = create_dispatcher();
+            let subscribe =
+                |length| subscribe_mailbox(&dispatcher, create_selector("w".repeat(length)));
+            let mailboxes = Vec::from_iter((1..70).map(subscribe));
+            for txid in 1..=10 {
+                let keys = Vec::from_iter((0..1000).map(|index| format!("x{txid:09}{index:060}")));
+                let keys = Vec::from_iter(keys.iter().map(String::as_str));
+                append_records(&dispatcher, &[(ACME, txid, &keys)]);
+            }
+            append_records(&dispatcher, &[(ACME, 11, &["w"])]);
+            dispatcher.commit_through(Txid(11));
+            assert_eq!(read_changes(&mailboxes[0]), "11:w 11");
+        }
+    }
+
+    #[tokio::test]
+    async fn each_watch_gets_exactly_the_keys_that_it_selects() {
+        // Every string of 1 to 4 binary digits.
+        let keys = Vec::from_iter((2..32).map(|number| format!("{number:b}")[1..].to_owned()));
+        let keys = Vec::from_iter(keys.iter().map(String::as_str));
+        for step in 1..8 {
+            let (dispatcher, mut watches) = (create_dispatcher(), Vec::new());
+            for text in keys.iter().copied().step_by(step) {
+                let mailbox = subscribe_mailbox(&dispatcher, KeySelector::Prefix(text.into()));
+                let selected = keys.iter().filter(|key| key.starts_with(text));
+                watches.push((mailbox, String::from_iter(selected.map(|key| format!("1:{key} ")))));
+            }
+            for key in keys.iter().copied().step_by(3) {
+                let mailbox = subscribe_mailbox(&dispatcher, KeySelector::Key(key.into()));
+                watches.push((mailbox, format!("1:{key} ")));
+            }
+            append_records(&dispatcher, &[(ACME, 1, &keys)]);
+            dispatcher.commit_through(Txid(1));
+            for (mailbox, expected) in watches {
+                assert_eq!(read_changes(&mailbox), format!("{expected}1"));
+            }
+        }
+    }
+
     /// With a search for each removal, it takes many minutes instead of a second.
     #[tokio::test]
     async fn removing_many_watches_of_one_topic_is_not_quadratic() {

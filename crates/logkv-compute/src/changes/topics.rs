@@ -1,9 +1,11 @@
 //! The watched topics of one tenant, and the matching of its transactions to them.
 //!
-//! A change costs one lookup for each distinct length of the watched keys and prefixes. It does not
-//! depend on the number of watches.
+//! A change costs one lookup of its key, and at most one for each distinct length of the watched
+//! prefixes. The lengths at which no watched prefix can match are skipped.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use arrayvec::ArrayString;
@@ -17,7 +19,7 @@ use super::encoding::{BatchBuilder, EncodedBatch};
 use super::mailbox::{Mailbox, SubscriptionEnd};
 use super::subscribers::Subscribers;
 
-/// The bytes that one commit may hash and copy for the narrow topics of one tenant, besides a multiple
+/// The bytes that one commit may hash and copy for the prefixes of one tenant, besides a multiple
 /// of the size of that tenant's transactions. The commits of all tenants wait for that work.
 const BASE_DISPATCH_BYTES: usize = 16 << 20;
 const DISPATCH_MULTIPLE: usize = 8;
@@ -107,8 +109,10 @@ impl TextTopics {
 
 struct NarrowTopics {
     by_text: HashMap<Box<[u8]>, TextTopics>,
-    /// Each length in `by_text` with its number of entries, ascending.
-    text_lengths: SmallVec<[(usize, usize); 2]>,
+    /// The texts in `by_text` that are watched as prefixes.
+    prefixes: BTreeSet<Box<[u8]>>,
+    /// Each length in `prefixes` with its number of entries, ascending.
+    prefix_lengths: SmallVec<[(usize, usize); 2]>,
 }
 
 /// What a match reads is inline, so that one prefetch loads it.
@@ -124,9 +128,9 @@ pub(super) struct TenantTopics {
 type Match<'a, 't> = (&'a [u8], &'a TextTopics, TransactionView<'t>);
 
 impl NarrowTopics {
-    /// Returns a match for each change of `transactions` and each text that starts its key, unless
+    /// Returns a match for each change of `transactions` and each watched prefix of its key, unless
     /// finding and publishing them exceeds the limit.
-    fn find_matches<'t>(
+    fn find_prefix_matches<'t>(
         &self,
         transactions: impl Iterator<Item = TransactionView<'t>> + Clone,
     ) -> Option<Vec<Match<'_, 't>>> {
@@ -135,19 +139,50 @@ impl NarrowTopics {
             (Vec::new(), BASE_DISPATCH_BYTES + DISPATCH_MULTIPLE * size_bytes);
         for transaction in transactions {
             for change in transaction.iterate_changes() {
-                for text in
-                    self.text_lengths.iter().map_while(|(length, _)| change.key.get(..*length))
-                {
+                let mut candidate = self.truncate_to_prefix_length(change.key);
+                while let Some(text) = candidate {
                     let mut cost_bytes = MATCH_BYTES + text.len();
-                    if let Some((text, topics)) = self.by_text.get_key_value(text) {
+                    if let Some((text, topics)) = self.by_text.get_key_value(text)
+                        && !topics.prefix.subscribers.is_empty()
+                    {
                         cost_bytes += change.key.len() + change.value.map_or(0, <[u8]>::len);
                         matches.push((&**text, topics, transaction));
                     }
                     remaining_bytes = remaining_bytes.checked_sub(cost_bytes)?;
+                    candidate = self.find_shorter_candidate(text);
                 }
             }
         }
         Some(matches)
+    }
+
+    /// Returns the longest start of `text` that has the length of a watched prefix.
+    fn truncate_to_prefix_length<'k>(&self, text: &'k [u8]) -> Option<&'k [u8]> {
+        let count = self.prefix_lengths.partition_point(|(length, _)| *length <= text.len());
+        self.prefix_lengths[..count].last().map(|(length, _)| &text[..*length])
+    }
+
+    /// Returns the longest proper prefix of `text` that may be watched. Each one that is watched also
+    /// starts the predecessor of `text` in `prefixes`.
+    fn find_shorter_candidate<'k>(&self, text: &'k [u8]) -> Option<&'k [u8]> {
+        self.prefix_lengths.first().filter(|(length, _)| *length < text.len())?;
+        let predecessor =
+            self.prefixes.range::<[u8], _>((Unbounded, Excluded(text))).next_back()?;
+        let common_length = predecessor.iter().zip(text).take_while(|(a, b)| a == b).count();
+        self.truncate_to_prefix_length(&text[..common_length])
+    }
+
+    /// Returns the match of each change whose key is watched. It has at most one, so no limit is needed.
+    fn iterate_key_matches<'t>(
+        &self,
+        transactions: impl Iterator<Item = TransactionView<'t>>,
+    ) -> impl Iterator<Item = Match<'_, 't>> {
+        transactions.flat_map(move |transaction| {
+            transaction.iterate_changes().filter_map(move |change| {
+                let (text, topics) = self.by_text.get_key_value(change.key)?;
+                (!topics.key.subscribers.is_empty()).then_some((&**text, topics, transaction))
+            })
+        })
     }
 }
 
@@ -171,18 +206,22 @@ impl TenantTopics {
         if text.is_empty() {
             return self.whole.subscribers.add_mailbox(mailbox);
         }
-        let NarrowTopics { by_text, text_lengths } = &mut **self.narrow.get_or_insert_with(|| {
-            let by_text = HashMap::with_hasher(environment.create_hasher());
-            Box::new(NarrowTopics { by_text, text_lengths: SmallVec::new() })
-        });
-        let topics = by_text.entry(text.into()).or_insert_with(|| {
-            match text_lengths.binary_search_by_key(&text.len(), |(length, _)| *length) {
-                Ok(index) => text_lengths[index].1 += 1,
-                Err(index) => text_lengths.insert(index, (text.len(), 1)),
+        let NarrowTopics { by_text, prefixes, prefix_lengths } =
+            &mut **self.narrow.get_or_insert_with(|| {
+                let by_text = HashMap::with_hasher(environment.create_hasher());
+                Box::new(NarrowTopics {
+                    by_text,
+                    prefixes: BTreeSet::new(),
+                    prefix_lengths: SmallVec::new(),
+                })
+            });
+        if matches!(selector, KeySelector::Prefix(_)) && prefixes.insert(text.into()) {
+            match prefix_lengths.binary_search_by_key(&text.len(), |(length, _)| *length) {
+                Ok(index) => prefix_lengths[index].1 += 1,
+                Err(index) => prefix_lengths.insert(index, (text.len(), 1)),
             }
-            TextTopics::default()
-        });
-        topics.get_subscribers(selector).add_mailbox(mailbox);
+        }
+        by_text.entry(text.into()).or_default().get_subscribers(selector).add_mailbox(mailbox);
     }
 
     pub fn remove_mailbox(&mut self, selector: &KeySelector, mailbox: &Arc<Mailbox>) {
@@ -193,12 +232,14 @@ impl TenantTopics {
         let Some(narrow) = &mut self.narrow else { return };
         let Some(topics) = narrow.by_text.get_mut(text) else { return };
         topics.get_subscribers(selector).remove_mailbox(mailbox);
-        if topics.prefix.subscribers.is_empty() && topics.key.subscribers.is_empty() {
-            narrow.by_text.remove(text);
-            narrow.text_lengths.retain(|(length, count)| {
+        if topics.prefix.subscribers.is_empty() && narrow.prefixes.remove(text) {
+            narrow.prefix_lengths.retain(|(length, count)| {
                 *count -= usize::from(*length == text.len());
                 *count > 0
             });
+        }
+        if topics.prefix.subscribers.is_empty() && topics.key.subscribers.is_empty() {
+            narrow.by_text.remove(text);
         }
         self.narrow.take_if(|narrow| narrow.by_text.is_empty());
     }
@@ -226,20 +267,33 @@ impl TenantTopics {
         }
         self.whole.publish_transactions(transactions.clone(), |_| true, commit);
         let Some(narrow) = &self.narrow else { return };
-        let Some(mut matches) = narrow.find_matches(transactions) else {
+        let prefix_matches = narrow.find_prefix_matches(transactions.clone());
+        if prefix_matches.is_none() {
             // Each watch replays the commit instead, in the background and within its tenant's shares.
-            let topics = narrow.by_text.values().flat_map(|topics| [&topics.prefix, &topics.key]);
-            return topics
-                .for_each(|topic| topic.subscribers.end_subscriptions(&SubscriptionEnd::Detached));
-        };
+            for topics in narrow.by_text.values() {
+                topics.prefix.subscribers.end_subscriptions(&SubscriptionEnd::Detached);
+            }
+        }
+        Self::publish_matches(prefix_matches.unwrap_or_default(), false, commit);
+        Self::publish_matches(narrow.iterate_key_matches(transactions).collect(), true, commit);
+    }
+
+    /// Publishes `matches` to the topics of keys if `is_exact`, and else to those of prefixes.
+    fn publish_matches(mut matches: Vec<Match<'_, '_>>, is_exact: bool, commit: &mut Commit) {
         // The sort is stable, and sorting by text instead of by address keeps it deterministic.
         matches.sort_by_key(|(text, ..)| *text);
         matches.dedup_by_key(|(text, _, transaction)| (*text, transaction.get_txid()));
         for group in matches.chunk_by(|a, b| a.0 == b.0) {
             let ((text, topics, _), transactions) = (group[0], group.iter().map(|entry| entry.2));
-            let has_prefix = |key: &[u8]| key.starts_with(text);
-            topics.prefix.publish_transactions(transactions.clone(), has_prefix, commit);
-            topics.key.publish_transactions(transactions, |key| key == text, commit);
+            if is_exact {
+                topics.key.publish_transactions(transactions, |key| key == text, commit);
+            } else {
+                topics.prefix.publish_transactions(
+                    transactions,
+                    |key| key.starts_with(text),
+                    commit,
+                );
+            }
         }
     }
 }
