@@ -290,16 +290,25 @@ impl Session {
     ) -> Result<v1::WriteResponse> {
         let state = self.get_state();
         state.admission.admit_task(write.tenant_hash, write.count_reads())?;
-        state.check_read_rate(write.get_tenant(), write.count_reads() as u64)?;
+        // Only the first attempt counts against the limit.
+        let mut is_rate_limited = state.find_read_limit(write.get_tenant()).is_some();
         let retry_deadline = state.environment.get_instant() + AVAILABILITY_TIMEOUT;
         let mut backoff = SNAPSHOT_BACKOFF;
         let (commit, sums) = loop {
             let read = async {
                 let snapshot_txid = state.request_barrier().await?;
-                let keys = write.iterate_rules().map(|(key, _)| key).collect();
-                Ok((snapshot_txid, self.read_states(&write, keys, snapshot_txid).await?))
+                let (mut keys, mut states) =
+                    (write.iterate_rules().map(|(key, _)| key), Vec::new());
+                if is_rate_limited && let Some(key) = keys.next() {
+                    // The replica admits all reads with this one, so a refusal costs it no other.
+                    let read_count = write.count_reads() as u32;
+                    states.push(self.read_state(&write, key, snapshot_txid, read_count).await?);
+                }
+                states.extend(self.read_states(&write, keys.collect(), snapshot_txid).await?);
+                Ok((snapshot_txid, states))
             };
             let (snapshot_txid, states) = self.run_until(deadline, pin!(read)).await?;
+            is_rate_limited = false;
             let reads = (write.iterate_rules().zip(states))
                 .map(|((key, rule), state)| KeyRead { key: key.into(), state, rule })
                 .collect();
@@ -347,13 +356,21 @@ impl Session {
     }
 
     async fn read_states(&self, write: &Write, keys: Vec<&str>, at: Txid) -> Result<Vec<KeyState>> {
-        let reads: Vec<_> = keys.into_iter().map(|key| self.read_state(write, key, at)).collect();
+        let reads: Vec<_> =
+            keys.into_iter().map(|key| self.read_state(write, key, at, 0)).collect();
         try_join_all(reads).await
     }
 
-    async fn read_state(&self, write: &Write, key: &str, at: Txid) -> Result<KeyState> {
+    /// Counts `read_count` reads against the `reads_per_s` of the replica that serves it.
+    async fn read_state(
+        &self,
+        write: &Write,
+        key: &str,
+        at: Txid,
+        read_count: u32,
+    ) -> Result<KeyState> {
         let mut read = self.prepare_get(&write.request.tenant, key, Some(at.into()))?;
-        read.is_condition = true;
+        read.condition_count = Some(read_count);
         let state = self.get_state();
         let _memory = state
             .limit_wait(async {

@@ -18,19 +18,19 @@ impl NodeState {
 
     /// Counts `read_count` reads against the `reads_per_s` of `tenant`, if it has one. It admits all or none.
     pub fn check_read_rate(&self, tenant: Tenant<'_>, read_count: u64) -> Result<()> {
-        let view = self.log.get_view();
-        if view.settings.tenant_limits.is_empty() {
-            return Ok(());
-        }
-        match view
-            .settings
-            .tenant_limits
-            .get(tenant.get_public_name())
-            .and_then(|limits| limits.reads_per_s)
-        {
+        match self.find_read_limit(tenant) {
             Some(reads_per_s) => self.apply_rate_limit(tenant, read_count, reads_per_s),
             None => Ok(()),
         }
+    }
+
+    /// Returns the `reads_per_s` of `tenant`.
+    pub fn find_read_limit(&self, tenant: Tenant<'_>) -> Option<u64> {
+        let view = self.log.get_view();
+        if view.settings.tenant_limits.is_empty() {
+            return None;
+        }
+        view.settings.tenant_limits.get(tenant.get_public_name())?.reads_per_s
     }
 
     fn apply_rate_limit(

@@ -1,6 +1,6 @@
 //! What a forwarded read keeps of its caller, although it runs under the node's token.
 //!
-//! The `tenant` field carries it after the name, as in `acme.0`, `acme.c` and `acme.2c`. Only a node may
+//! The `tenant` field carries it after the name, as in `acme.0`, `acme.c` and `acme.2c300`. Only a node may
 //! send such a name, and it has the hash of the public name.
 
 use logkv_protocol::{Error, ErrorCode, Result, Tenant};
@@ -14,8 +14,8 @@ pub(crate) struct ForwardedContext {
     /// The only incarnation that the caller's token may read. The forwarding node may not have seen
     /// its deletion yet.
     incarnation: Option<u32>,
-    /// See [`super::Read::is_condition`].
-    pub is_condition: bool,
+    /// See [`super::Read::condition_count`].
+    pub condition_count: Option<u32>,
 }
 
 impl ForwardedContext {
@@ -36,6 +36,7 @@ impl ForwardedContext {
 
 impl Session {
     /// Returns the `tenant` field with which another node reads the stored `tenant` for this session.
+    /// If `is_condition`, the caller appends the count.
     pub(crate) fn format_forwarded_name(&self, tenant: Tenant<'_>, is_condition: bool) -> String {
         let (name, suffix) =
             (tenant.get_public_name(), if is_condition { CONDITION_SUFFIX } else { "" });
@@ -51,9 +52,12 @@ impl Session {
     pub(crate) fn parse_forwarded_name<'a>(&self, name: &'a str) -> (&'a str, ForwardedContext) {
         let parse = || {
             let (name, rest) = name.split_once('.')?;
-            let number = rest.strip_suffix(CONDITION_SUFFIX).unwrap_or(rest);
+            let (number, condition_count) = match rest.split_once(CONDITION_SUFFIX) {
+                Some((number, count)) => (number, Some(count.parse().ok()?)),
+                None => (rest, None),
+            };
             let incarnation = (!number.is_empty()).then(|| number.parse()).transpose().ok()?;
-            Some((name, ForwardedContext { incarnation, is_condition: number != rest }))
+            Some((name, ForwardedContext { incarnation, condition_count }))
         };
         self.is_forwarded().then(parse).flatten().unwrap_or((name, ForwardedContext::default()))
     }

@@ -37,9 +37,10 @@ pub(crate) struct Read {
     pub tenant_hash: TenantHash,
     /// See [`Session::find_stored_name`].
     stored_name: Option<Box<str>>,
-    /// Whether it reads the key of a condition or an add. Its transaction was admitted as a whole, so
-    /// neither `reads_per_s` nor a queue of the cache refuses it.
-    pub is_condition: bool,
+    /// Present if it reads the key of a condition or an add: how many reads it counts against
+    /// `reads_per_s`. A transaction is admitted as a whole, so its first read counts all, and the
+    /// others 0. No queue of the cache refuses it.
+    pub condition_count: Option<u32>,
     query: Query,
 }
 
@@ -132,8 +133,12 @@ impl Session {
         query: Query,
         context: ForwardedContext,
     ) -> Result<Read> {
-        let mut read =
-            Read { tenant_hash, stored_name: None, is_condition: context.is_condition, query };
+        let mut read = Read {
+            tenant_hash,
+            stored_name: None,
+            condition_count: context.condition_count,
+            query,
+        };
         read.stored_name = self.find_stored_name(read.get_tenant())?;
         context.check_incarnation(read.get_tenant())?;
         Ok(read)
@@ -224,7 +229,9 @@ impl Read {
 
     /// Returns the request that another node serves in the same way as this one would for `session`.
     pub fn into_operation(self, session: &Session) -> Operation {
-        let tenant = session.format_forwarded_name(self.get_tenant(), self.is_condition);
+        let mut tenant =
+            session.format_forwarded_name(self.get_tenant(), self.condition_count.is_some());
+        tenant.extend(self.condition_count.map(|count| count.to_string()));
         match self.query {
             Query::Get(get) => Operation::Get(get.into_request(tenant)),
             Query::BatchGet(batch) => Operation::BatchGet(v1::BatchGetRequest { tenant, ..*batch }),
@@ -235,7 +242,10 @@ impl Read {
 
     /// Counts it against its tenant's `reads_per_s`.
     pub fn check_rate(&self, state: &NodeState) -> Result<()> {
-        if self.is_condition { Ok(()) } else { state.check_read_rate(self.get_tenant(), 1) }
+        match self.condition_count.unwrap_or(1) {
+            0 => Ok(()),
+            read_count => state.check_read_rate(self.get_tenant(), read_count.into()),
+        }
     }
 
     /// Reads `index`, which has applied `snapshots`. It is ready at once if the data is cached.

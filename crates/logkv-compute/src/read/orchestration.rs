@@ -47,8 +47,9 @@ impl Session {
                     if self.should_forward(hash).await {
                         return self.select_read_client(1).execute(read.into_operation(self)).await;
                     }
-                    if !read.is_condition {
-                        state.admit_read(read.get_tenant())?;
+                    match read.condition_count {
+                        Some(_) => read.check_rate(state)?,
+                        None => state.admit_read(read.get_tenant())?,
                     }
                     let snapshots = read.resolve_snapshots(state).await?;
                     match read.get_reserved_size() {
@@ -62,7 +63,11 @@ impl Session {
             state.acquire_replica(hash).await.read_count.fetch_add(1, Relaxed);
             let index = state.acquire_index(hash, snapshots[0].max(snapshots[1])).await?;
             let execution = pin!(read.execute(state, &index, snapshots));
-            if read.is_condition { execution.await } else { charge_tenant(hash.0, execution).await }
+            if read.condition_count.is_some() {
+                execution.await
+            } else {
+                charge_tenant(hash.0, execution).await
+            }
         };
         // Each async function that took the future by value would hold another copy of it.
         let outcome = state.limit_wait(pin!(steps)).await;

@@ -21,8 +21,13 @@ async fn transaction_with_more_reads_than_the_limit_commits_and_delays_the_next(
     for node in &cluster.nodes {
         let session = node.open_session(ADMIN_TOKEN).unwrap();
         session.transact(request.clone()).await.unwrap();
-        let error = session.transact(request.clone()).await.unwrap_err();
-        assert_eq!(error.get_code(), ErrorCode::Throttled, "{error}");
+        // All nodes share the limit of the tenant's only replica.
+        for other_node in &cluster.nodes {
+            let session = other_node.open_session(ADMIN_TOKEN).unwrap();
+            let error = session.transact(request.clone()).await.unwrap_err();
+            assert_eq!(error.get_code(), ErrorCode::Throttled, "{error}");
+        }
+        sleep_s(30).await;
     }
 }
 
