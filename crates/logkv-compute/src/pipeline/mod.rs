@@ -9,6 +9,7 @@
 //! The backlog of an outage runs one batch at a time, so new reads do not queue behind it.
 
 mod executor;
+mod inbox;
 mod lane;
 mod outbox;
 mod paced_writes;
@@ -33,6 +34,7 @@ use logkv_runtime::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use self::inbox::Inbox;
 use self::lane::{Lane, LaneAdmission};
 use self::outbox::{
     MAX_QUEUED_BYTES, MAX_QUEUED_BYTES_FOR_LARGE_READS, Outbox, OutboxReceiver, Responses,
@@ -120,26 +122,27 @@ impl Session {
 impl Pipeline {
     async fn receive_batches(
         self: &Arc<Self>,
-        mut requests: BoxStream<'static, Result<Bytes>>,
+        requests: BoxStream<'static, Result<Bytes>>,
     ) -> Result<()> {
         let mut shutdown = std::pin::pin!(self.session.get_state().shutdown.cancelled());
         let environment = &self.session.get_state().environment;
         // The input has not been empty since it last woke this task.
         let input_timer = WakeTimer::new(environment, environment.get_instant());
+        let mut inbox = Inbox::new(environment, requests);
         loop {
-            self.outbox.wait_for_capacity(MAX_QUEUED_BYTES).await;
-            let batch = tokio::select! {
+            inbox.wait_for_capacity(&self.outbox).await;
+            let arrival = tokio::select! {
                 biased;
                 () = &mut shutdown => return Err(Error::unavailable("the node is shutting down")),
-                batch = input_timer.wait_for(requests.next()) => batch,
+                arrival = input_timer.wait_for(inbox.receive_batch()) => arrival,
             };
-            let Some(batch) = batch.transpose()? else { return Ok(()) };
+            let Some((batch, start)) = arrival else { return Ok(()) };
+            let batch = batch?;
             self.session.record_contact();
             match decode_requests(&batch)? {
                 batch if batch.requests.is_empty() => self.outbox.answer_probe(),
                 batch => {
                     // The tenant's other streams may have taken its memory while this one was idle.
-                    let start = environment.get_instant();
                     self.outbox.wait_for_tenant_memory().await;
                     self.start_requests(batch, start, input_timer.get_wake_instant());
                 }

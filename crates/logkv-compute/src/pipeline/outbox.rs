@@ -17,7 +17,7 @@ use super::RETRY_DELAY;
 use crate::statistics::record_error;
 use crate::{MemoryPurpose, Reservation, Session};
 
-/// No request is read or started while more than this waits for the client.
+/// No request is started while more than this waits for the client.
 pub(super) const MAX_QUEUED_BYTES: usize = 8 << 20;
 /// No large read starts while more than this waits, so that other responses do not queue behind many.
 pub(super) const MAX_QUEUED_BYTES_FOR_LARGE_READS: usize = BATCH_SIZE_BYTES;
@@ -175,6 +175,11 @@ impl Outbox {
     /// Returns whether [`Self::wait_for_capacity`] would return at once.
     pub fn has_capacity(&self, max_bytes: usize) -> bool {
         self.state.lock().size_bytes <= max_bytes && self.has_memory()
+    }
+
+    /// Returns whether more than [`MAX_QUEUED_BYTES`] wait for the client.
+    pub fn is_full(&self) -> bool {
+        self.state.lock().size_bytes > MAX_QUEUED_BYTES
     }
 
     /// A closed stream queues nothing, so it needs none.

@@ -4,4 +4,5 @@ mod access;
 mod conditions;
 mod streams;
 mod support;
+mod timeouts;
 mod unread_responses;

@@ -1,0 +1,26 @@
+//! The time that a batch waits behind unread responses counts against its `timeout_ms`.
+
+use logkv_protocol::v1;
+use logkv_protocol::v1::request::Operation;
+
+use crate::support::*;
+
+#[tokio::test(start_paused = true)]
+async fn batches_behind_unread_responses_time_out() {
+    let cluster = Cluster::start(1, |_| {}).await;
+    cluster.put_value("acme", "large", VALUE_BYTES).await;
+    let pipeline = Pipeline::open(&cluster.open_session("acme").await);
+    pipeline.fill_outbox("acme").await;
+    // The node already waits for the first batch, so that one runs at once.
+    let cases = [("a", 60_000), ("b", 1000), ("c", 60_000), ("d", 1000)];
+    for (key, timeout_ms) in cases {
+        let write = create_transaction("acme", vec![v1::Mutation::put(key, vec![b'v'])]);
+        let batch = create_batch([Operation::Transact(write)]);
+        pipeline.send_batch(v1::RequestBatch { timeout_ms, ..batch }).await;
+    }
+    sleep_s(8).await;
+    assert_eq!(pipeline.read_errors().await.len(), 16 + cases.len());
+    for (key, timeout_ms) in cases {
+        assert_eq!(cluster.has_key("acme", key).await, timeout_ms > 1000, "key {key}");
+    }
+}
