@@ -25,6 +25,8 @@ pub(crate) struct RequestBody {
     timeout: Duration,
     /// Started by the first wait, so a body that arrives with its head costs no timer.
     timer: Option<BoxFuture<'static, ()>>,
+    /// Whether each frame restarts `timer`.
+    is_idle_timeout: bool,
     /// Whether the client sends the whole body, whatever the response is.
     is_unconditional: bool,
 }
@@ -42,8 +44,15 @@ impl RequestBody {
             environment: environment.clone(),
             timeout,
             timer: None,
+            is_idle_timeout: false,
             is_unconditional,
         })
+    }
+
+    /// Applies the timeout to each frame, instead of to the whole body.
+    pub fn into_stream_with_idle_timeout(mut self) -> tonic::body::Body {
+        self.is_idle_timeout = true;
+        tonic::body::Body::new(self.map_err(tonic::Status::from))
     }
 
     /// Removes the timeout, for a stream of requests.
@@ -63,7 +72,10 @@ impl Body for RequestBody {
         let body = self.get_mut();
         let Some(incoming) = &mut body.incoming else { return Poll::Ready(None) };
         let message = match Pin::new(incoming).poll_frame(context) {
-            Poll::Ready(Some(Ok(frame))) => return Poll::Ready(Some(Ok(frame))),
+            Poll::Ready(Some(Ok(frame))) => {
+                body.timer.take_if(|_| body.is_idle_timeout);
+                return Poll::Ready(Some(Ok(frame)));
+            }
             Poll::Ready(Some(Err(error))) => Some(format!("request body is incomplete: {error}")),
             Poll::Ready(None) => None,
             Poll::Pending => {

@@ -89,10 +89,10 @@ struct CallOwner {
 }
 
 impl ResponseOwner for CallOwner {
-    fn should_abort(&self, duration: Duration) -> bool {
+    fn should_abort(&self, duration: Duration, is_unread: bool) -> bool {
         // The client may wait for another of its streams, which waits for this one's memory.
         let mut accounts = self.accounts.iter().flat_map(|accounts| &accounts.0);
-        let is_blocking = accounts.any(MemoryAccount::has_waiters);
+        let is_blocking = is_unread && accounts.any(MemoryAccount::has_waiters);
         let is_overdue =
             duration >= ENDED_ACCESS_TIMEOUT || !self.reservation.get_account().has_capacity();
         is_blocking || is_overdue && self.session.has_access_ended()

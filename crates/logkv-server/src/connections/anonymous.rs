@@ -1,7 +1,8 @@
 //! Bounds the calls and responses that count against no tenant, such as those without a valid token.
 //!
 //! Each connection may hold one at any time, so that probes and scrapes work whatever others do. All
-//! further ones share a budget. A refusal has no body, so its stream ends without the client's help.
+//! further ones share a budget, and reflection calls have a second one.
+//! A refusal has no body, so its stream ends without the client's help.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -75,16 +76,28 @@ impl Route {
     }
 }
 
-/// One connection's access to the budget.
+/// The used bytes of the budgets that the server's connections share.
+#[derive(Default)]
+pub(super) struct AnonymousBudgets {
+    reflection_bytes: AtomicUsize,
+    other_bytes: AtomicUsize,
+}
+
+impl AnonymousBudgets {
+    fn get_used_bytes(&self, route: Route) -> &AtomicUsize {
+        if route == Route::Reflection { &self.reflection_bytes } else { &self.other_bytes }
+    }
+}
+
+/// One connection's access to the budgets.
 pub(super) struct AnonymousAccount {
-    /// Shared by the server's connections.
-    used_bytes: Arc<AtomicUsize>,
+    budgets: Arc<AnonymousBudgets>,
     has_own_permit: AtomicBool,
 }
 
 impl AnonymousAccount {
-    pub fn new(used_bytes: Arc<AtomicUsize>) -> Arc<Self> {
-        Arc::new(Self { used_bytes, has_own_permit: true.into() })
+    pub fn new(budgets: Arc<AnonymousBudgets>) -> Arc<Self> {
+        Arc::new(Self { budgets, has_own_permit: true.into() })
     }
 
     /// Admits a request of `route` whose response has `body_size_bytes`.
@@ -99,20 +112,22 @@ impl AnonymousAccount {
             Route::Metrics => Some(CALL_BYTES + METRICS_BYTES),
             _ => Some(CALL_BYTES + body_size_bytes),
         };
-        let used_bytes = self.used_bytes.fetch_add(size_bytes.unwrap_or(0), Relaxed);
-        let permit = Arc::new(AnonymousPermit { account: self.clone(), size_bytes });
+        let used_bytes =
+            self.budgets.get_used_bytes(route).fetch_add(size_bytes.unwrap_or(0), Relaxed);
+        let permit = Arc::new(AnonymousPermit { account: self.clone(), route, size_bytes });
         (size_bytes.is_none() || used_bytes < BUDGET_BYTES).then_some(permit)
     }
 }
 
 struct AnonymousPermit {
     account: Arc<AnonymousAccount>,
+    route: Route,
     /// `None` for the connection's own.
     size_bytes: Option<usize>,
 }
 
 impl ResponseOwner for AnonymousPermit {
-    fn should_abort(&self, duration: Duration) -> bool {
+    fn should_abort(&self, duration: Duration, _: bool) -> bool {
         duration >= STALL_TIMEOUT
     }
 }
@@ -120,7 +135,9 @@ impl ResponseOwner for AnonymousPermit {
 impl Drop for AnonymousPermit {
     fn drop(&mut self) {
         match self.size_bytes {
-            Some(size_bytes) => drop(self.account.used_bytes.fetch_sub(size_bytes, Relaxed)),
+            Some(size_bytes) => {
+                self.account.budgets.get_used_bytes(self.route).fetch_sub(size_bytes, Relaxed);
+            }
             None => self.account.has_own_permit.store(true, Relaxed),
         }
     }

@@ -4,19 +4,20 @@
 //! shutdown. [`table`] decides which connections stay open at the limit.
 
 mod anonymous;
+mod progress;
 mod stalls;
 mod table;
 
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use axum::body::Body;
 use axum::response::Response;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use http_body_util::{Either, Empty};
 use hyper::body::{Body as _, Incoming};
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
@@ -27,9 +28,10 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use self::anonymous::{AnonymousAccount, Route};
+use self::anonymous::{AnonymousAccount, AnonymousBudgets, Route};
+use self::progress::ConnectionProgress;
 pub(crate) use self::stalls::ResponseOwner;
-use self::stalls::{MonitoredBody, StreamExecutor, abort_when_stalled};
+use self::stalls::{MonitoredBody, Part, StreamExecutor, abort_when_stalled};
 pub(crate) use self::table::ConnectionSlot;
 use self::table::{ConnectionHandle, ConnectionTable};
 use crate::ServerConfig;
@@ -44,6 +46,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) type Request = http::Request<RequestBody>;
+type ResponseBody = Either<MonitoredBody, Empty<Part>>;
 
 struct Server<H> {
     environment: Environment,
@@ -52,8 +55,7 @@ struct Server<H> {
     /// Takes the connections of other nodes.
     node: Option<Node>,
     handle_request: H,
-    /// See [`AnonymousAccount`].
-    anonymous_bytes: Arc<AtomicUsize>,
+    anonymous_budgets: Arc<AnonymousBudgets>,
     /// Cancelled when connections must take no new request.
     closing: CancellationToken,
 }
@@ -76,7 +78,7 @@ pub(crate) async fn serve_connections<H, F>(
         builder: create_builder(environment, config),
         node,
         handle_request,
-        anonymous_bytes: Arc::default(),
+        anonymous_budgets: Arc::default(),
         closing: CancellationToken::new(),
     });
     let (connections, abort) = (TaskTracker::new(), CancellationToken::new());
@@ -188,7 +190,8 @@ where
         &self,
         request: Request,
         account: Arc<AnonymousAccount>,
-    ) -> impl Future<Output = Response> + Send + use<H, F> {
+        progress: Arc<ConnectionProgress>,
+    ) -> impl Future<Output = Response<ResponseBody>> + Send + use<H, F> {
         let (environment, route) =
             (self.environment.clone(), Route::from_path(request.uri().path()));
         let permit = route.is_admitted_early().then(|| account.acquire_permit(route, 0));
@@ -196,19 +199,20 @@ where
         let response =
             (!matches!(permit, Some(None))).then(|| Box::pin((self.handle_request)(request)));
         async move {
-            let Some(response) = response else { return route.create_refusal() };
+            let convert_empty = |response: Response| response.map(|_| Either::Right(Empty::new()));
+            let Some(response) = response else { return convert_empty(route.create_refusal()) };
             let mut response = response.await;
             let owner = response.extensions_mut().remove::<Arc<dyn ResponseOwner>>();
             if response.is_end_stream() {
-                return response;
+                return convert_empty(response);
             }
             let acquire_permit =
                 || account.acquire_permit(route, response.size_hint().lower() as usize);
             match owner.or(permit.flatten()).or_else(acquire_permit) {
-                Some(owner) => {
-                    response.map(|body| Body::new(MonitoredBody::new(&environment, body, owner)))
-                }
-                None => route.remove_body(response),
+                Some(owner) => response.map(|body| {
+                    Either::Left(MonitoredBody::new(&environment, body, owner, progress))
+                }),
+                None => convert_empty(route.remove_body(response)),
             }
         }
     }
@@ -222,7 +226,8 @@ where
     ) {
         let Self { environment, config, .. } = self;
         let (has_request, closing) = (AtomicBool::new(false), self.closing.child_token());
-        let account = AnonymousAccount::new(self.anonymous_bytes.clone());
+        let account = AnonymousAccount::new(self.anonymous_budgets.clone());
+        let progress = Arc::<ConnectionProgress>::default();
         let service = hyper::service::service_fn(|request: http::Request<Incoming>| {
             has_request.store(true, Relaxed);
             let mut request =
@@ -230,7 +235,7 @@ where
             if !slot.has_owner() {
                 request.extensions_mut().insert(slot.clone());
             }
-            self.serve_request(request, account.clone()).map(Ok::<_, Infallible>)
+            self.serve_request(request, account.clone(), progress.clone()).map(Ok::<_, Infallible>)
         });
         let stream = TokioIo::new(connection);
         let mut served = pin!(self.builder.serve_connection(stream, service));

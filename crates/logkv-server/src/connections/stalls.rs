@@ -12,13 +12,15 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use axum::body::Body;
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::task::AtomicWaker;
 use http::HeaderMap;
 use hyper::body::{Frame, SizeHint};
 use logkv_runtime::Environment;
+
+use super::progress::{ConnectionProgress, ProgressSample, StreamProgress};
 
 /// A response is stalled once its connection has written none of its parts for this long.
 const STALL_INTERVAL: Duration = Duration::from_secs(10);
@@ -34,8 +36,9 @@ tokio::task_local! {
 
 /// What a response counts against, until the connection has written or dropped all of it.
 pub(crate) trait ResponseOwner: Send + Sync + 'static {
-    /// Returns whether a response that has been stalled for `duration` must end.
-    fn should_abort(&self, duration: Duration) -> bool;
+    /// Returns whether a response that has been stalled for `duration` must end. Unless it
+    /// `is_unread`, only the speed of its connection delays it.
+    fn should_abort(&self, duration: Duration, is_unread: bool) -> bool;
 }
 
 /// Runs `task` until it ends, or its [`MonitoredBody`] must.
@@ -66,6 +69,7 @@ struct Transfer {
     part_count: AtomicUsize,
     written_count: AtomicUsize,
     body_waker: AtomicWaker,
+    progress: StreamProgress,
 }
 
 impl Transfer {
@@ -74,14 +78,23 @@ impl Transfer {
     }
 }
 
-struct Part {
+pub(super) struct Part {
     bytes: Bytes,
     transfer: Arc<Transfer>,
 }
 
-impl AsRef<[u8]> for Part {
-    fn as_ref(&self) -> &[u8] {
+impl Buf for Part {
+    fn remaining(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn chunk(&self) -> &[u8] {
         &self.bytes
+    }
+
+    fn advance(&mut self, size_bytes: usize) {
+        self.bytes.advance(size_bytes);
+        self.transfer.progress.record_write(size_bytes);
     }
 }
 
@@ -95,8 +108,8 @@ impl Drop for Part {
 struct StallMonitor {
     environment: Environment,
     transfer: std::sync::Weak<Transfer>,
-    /// Ends the current interval, at whose start `written_count` had the other value.
-    interval: Option<(BoxFuture<'static, ()>, usize)>,
+    /// Ends the current interval, at whose start `written_count` and `progress` had the other values.
+    interval: Option<(BoxFuture<'static, ()>, usize, ProgressSample)>,
     stall_duration: Duration,
 }
 
@@ -104,11 +117,13 @@ impl StallMonitor {
     fn poll_abort(&mut self, context: &mut Context<'_>) -> Poll<()> {
         let Some(transfer) = self.transfer.upgrade() else { return Poll::Pending };
         loop {
-            if let Some((timer, written_count)) = &mut self.interval {
+            let mut end_sample = None;
+            if let Some((timer, written_count, start_sample)) = &mut self.interval {
                 ready!(timer.poll_unpin(context));
+                let sample = end_sample.insert(transfer.progress.take_sample(Some(*start_sample)));
                 if *written_count == transfer.written_count.load(SeqCst) {
                     self.stall_duration += STALL_INTERVAL;
-                    if transfer.owner.should_abort(self.stall_duration) {
+                    if transfer.owner.should_abort(self.stall_duration, sample.is_unread) {
                         metrics::counter!("logkv_server_aborted_responses_total").increment(1);
                         return Poll::Ready(());
                     }
@@ -121,7 +136,8 @@ impl StallMonitor {
                 self.interval = None;
                 return Poll::Pending;
             }
-            self.interval = Some((self.environment.sleep(STALL_INTERVAL), written_count));
+            let sample = end_sample.unwrap_or_else(|| transfer.progress.take_sample(None));
+            self.interval = Some((self.environment.sleep(STALL_INTERVAL), written_count, sample));
         }
     }
 }
@@ -140,11 +156,17 @@ pub(super) struct MonitoredBody {
 }
 
 impl MonitoredBody {
-    pub fn new(environment: &Environment, body: Body, owner: Arc<dyn ResponseOwner>) -> Self {
+    pub fn new(
+        environment: &Environment,
+        body: Body,
+        owner: Arc<dyn ResponseOwner>,
+        connection: Arc<ConnectionProgress>,
+    ) -> Self {
+        let progress = StreamProgress::new(connection);
         let (part_count, written_count, body_waker) = Default::default();
         Self {
             body: Some(body),
-            transfer: Arc::new(Transfer { owner, part_count, written_count, body_waker }),
+            transfer: Arc::new(Transfer { owner, part_count, written_count, body_waker, progress }),
             environment: Some(environment.clone()),
             data: Bytes::new(),
             trailers: None,
@@ -158,13 +180,13 @@ impl MonitoredBody {
 }
 
 impl hyper::body::Body for MonitoredBody {
-    type Data = Bytes;
+    type Data = Part;
     type Error = axum::Error;
 
     fn poll_frame(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+    ) -> Poll<Option<Result<Frame<Part>, axum::Error>>> {
         let this = self.get_mut();
         if let Some(environment) = this.environment.take() {
             let (transfer, stall_duration) = (Arc::downgrade(&this.transfer), Duration::ZERO);
@@ -188,9 +210,12 @@ impl hyper::body::Body for MonitoredBody {
                 true => this.data.split_to(MAX_PART_BYTES),
                 false => std::mem::take(&mut this.data),
             };
+            if this.transfer.is_written() {
+                this.transfer.progress.record_enqueue();
+            }
             this.transfer.part_count.fetch_add(1, SeqCst);
             let part = Part { bytes, transfer: this.transfer.clone() };
-            return Poll::Ready(Some(Ok(Frame::data(Bytes::from_owner(part)))));
+            return Poll::Ready(Some(Ok(Frame::data(part))));
         }
         if !this.may_end() {
             this.transfer.body_waker.register(context.waker());

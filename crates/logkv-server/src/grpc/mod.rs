@@ -124,8 +124,8 @@ impl Services {
         let path = request.uri().path();
         let (service, method) = path.trim_start_matches('/').split_once('/').unwrap_or_default();
         if let Some((_, service)) = self.public_services.iter().find(|(name, _)| *name == service) {
-            let Ok(response) =
-                service.clone().oneshot(request.map(|body| body.into_stream())).await;
+            let request = request.map(|body| body.into_stream_with_idle_timeout());
+            let Ok(response) = service.clone().oneshot(request).await;
             return response.map(axum::body::Body::new);
         }
         let is_admin = service == admin_server::SERVICE_NAME;

@@ -2,6 +2,8 @@
 
 mod access;
 mod conditions;
+mod reflection;
+mod slow_links;
 mod streams;
 mod support;
 mod timeouts;

@@ -18,12 +18,14 @@ use logkv_protocol::fields::GRPC_HEADER_BYTES;
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{ErrorCode, Result, TenantHash, v1};
+use logkv_runtime::Connection;
 use logkv_runtime::testing::{TestHost, TestNetwork};
 use logkv_server::{ServerConfig, serve_node};
 use logkv_storage::testing::TestBucket;
 use logkv_storage::{BucketClient, CacheConfig, MemoryBucket};
 use prost::Message;
 use tempfile::TempDir;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tonic::body::Body;
 
 pub const ADMIN_TOKEN: &str = "admin-token-of-the-isolation-tests";
@@ -163,15 +165,15 @@ impl Cluster {
 
     /// Connects to the first node. Each stream receives `window_bytes` ahead of its reader.
     pub async fn connect_client(&self, token: &str, window_bytes: u32) -> Http2Client {
+        let mut builder = Builder::new(TokioExecutor::new());
+        builder.initial_stream_window_size(window_bytes).initial_connection_window_size(1 << 30);
+        Http2Client::connect(&builder, self.connect_socket().await, token).await
+    }
+
+    /// Connects to the first node.
+    pub async fn connect_socket(&self) -> Connection {
         let environment = self.network.create_host("client").get_environment();
-        let socket = environment.get_network().connect(&get_host_name(0)).await.unwrap();
-        let handshake = Builder::new(TokioExecutor::new())
-            .initial_stream_window_size(window_bytes)
-            .initial_connection_window_size(1 << 30)
-            .handshake(TokioIo::new(socket));
-        let (sender, connection) = handshake.await.unwrap();
-        tokio::spawn(connection);
-        Http2Client { sender, token: token.into() }
+        environment.get_network().connect(&get_host_name(0)).await.unwrap()
     }
 }
 
@@ -181,6 +183,16 @@ pub struct Http2Client {
 }
 
 impl Http2Client {
+    pub async fn connect(
+        builder: &Builder<TokioExecutor>,
+        socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        token: &str,
+    ) -> Self {
+        let (sender, connection) = builder.handshake(TokioIo::new(socket)).await.unwrap();
+        tokio::spawn(connection);
+        Self { sender, token: token.into() }
+    }
+
     pub async fn send_request(
         &self,
         request: http::request::Builder,
