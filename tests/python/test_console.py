@@ -305,6 +305,13 @@ def test_lost_node_is_reported_across_a_handoff_until_it_recovers(page, own_clus
     pid = own_cluster.get_node_pid(2)
     os.kill(pid, signal.SIGTERM)
     wait_until(lambda: own_cluster.get_node_pid(2) != pid, "the drained node has restarted")
+
+    def list_replica_urls():
+        shards = json.loads(own_cluster.send_request("GET", "/v1/status"))["shards"]
+        return [url for shard in shards for url in shard["replica_urls"]]
+
+    # A node that joins after the loss would count as the lost node's replacement.
+    wait_until(lambda: own_cluster.urls[2] in list_replica_urls(), "the drained node serves again")
     with own_cluster.pause_node(1):
         expect(row).to_contain_text("lost at")
         expect(page.locator("#problems")).to_contain_text("every shard has its replicas again")

@@ -38,7 +38,8 @@ impl Write<'_> {
     pub async fn send(&self, client: &Client) -> Result<WriteResponse> {
         let (workload, request_id) = (self.workload, self.request.request_id.clone());
         let committed_txid = workload.get_committed_txid();
-        let outcome = client.transact(self.request.clone()).await.map_err(restore_refusal);
+        let client_outcome = client.transact(self.request.clone()).await;
+        let outcome = client_outcome.clone().map_err(restore_refusal);
         match &outcome {
             Ok(response) => workload.observe_txid(response.txid),
             Err(error) => workload.count_event(error.get_code().get_name()),
@@ -58,7 +59,7 @@ impl Write<'_> {
             (Some(Err(error)), Err(_)) if error.get_code() == ErrorCode::OutcomeUnknown => {}
             (_, Err(_)) => *recorded = Some(outcome.clone()),
         }
-        outcome
+        client_outcome
     }
 
     fn record_success(&self, response: &WriteResponse) {
