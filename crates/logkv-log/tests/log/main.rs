@@ -15,6 +15,7 @@ mod placement;
 mod quotas;
 mod read_horizons;
 mod refusals;
+mod request_ids;
 mod retention;
 mod settings;
 mod shared_writes;

@@ -37,7 +37,11 @@ fn create_request_id(node: &Node) -> RequestId {
 }
 
 /// Sets the retention without `destroy_history`.
-async fn set_retention(node: &Node, id: RequestId, retention: Duration) -> Result<(), ErrorCode> {
+pub async fn set_retention(
+    node: &Node,
+    id: RequestId,
+    retention: Duration,
+) -> Result<(), ErrorCode> {
     let request = SettingsRequest::SetRetention { retention, destroy_history: false };
     node.client.commit_settings_request(id, request).await.map_err(|error| error.get_code())
 }

@@ -41,7 +41,7 @@ const MAX_BATCH_BYTES: u64 = 16 << 20;
 const MAX_UPLOAD_BYTES: usize = 512 << 20;
 const MAX_DELAYED_BYTES: usize = 256 << 20;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// How often a request ID is looked up again while the IDs of its age are being loaded.
+/// How often a request ID is looked up again while the result is [`RequestLookup::Unknown`].
 const REQUEST_LOOKUP_INTERVAL: Duration = Duration::from_millis(100);
 /// A write that competes for a version waits for a random part of this. It is long against the
 /// differences between clients' round trips, which would otherwise pick the same winner each time.
@@ -72,12 +72,14 @@ impl<R> Write<R> {
     }
 }
 
-/// What the log holds of a valid request ID.
+/// What the log holds of a request ID.
 enum RequestLookup {
     Absent,
     /// An earlier attempt got this txid.
     Found(Txid),
-    /// The IDs of its age are not loaded yet.
+    /// The ID has expired or belongs to another write. This is final once everything accepted is committed.
+    Refused(Error),
+    /// The IDs of its age are not loaded yet, or no committed segment has expired the ID yet.
     Unknown,
 }
 
@@ -235,7 +237,7 @@ impl<R> Appender<R> {
         self.advance_time(time);
     }
 
-    /// Looks for an earlier attempt. Returns an error if the ID must not be applied.
+    /// Looks for an earlier attempt. Returns an error if the ID is from the future.
     fn find_request(
         &mut self,
         request: &RequestIdentity,
@@ -243,17 +245,24 @@ impl<R> Appender<R> {
     ) -> Result<RequestLookup, Error> {
         let commit_time = self.advance_time(now.time);
         let (horizon, creation_time) =
-            (self.state.get_request_horizon(commit_time), request.creation_time);
+            (self.state.committed.request_horizon, request.creation_time);
         if creation_time < horizon {
             let message = format!(
                 "request_id was created at {creation_time}; the oldest accepted is {horizon}"
             );
-            return Err(Error::new(ErrorCode::RequestIdExpired, message));
+            return Ok(RequestLookup::Refused(Error::new(ErrorCode::RequestIdExpired, message)));
+        }
+        if creation_time < self.state.get_request_horizon(commit_time) {
+            // Only the committed horizon binds a successor, and stays after a longer retention is set.
+            self.is_segment_required |=
+                creation_time >= self.state.get_request_horizon(self.cut_head.commit_time);
+            return Ok(RequestLookup::Unknown);
         }
         match self.state.requests.find_request(request) {
             RequestMatch::Same(txid) => Ok(RequestLookup::Found(txid)),
             RequestMatch::Different => {
-                Err(Error::invalid_argument("request_id was already used for a different write"))
+                let message = "request_id was already used for a different write";
+                Ok(RequestLookup::Refused(Error::invalid_argument(message)))
             }
             RequestMatch::Absent if creation_time > commit_time + MAX_REQUEST_ID_LEAD => {
                 self.is_clock_suspect = true;
@@ -295,13 +304,16 @@ impl<R> Appender<R> {
         match self.find_request(&request, now) {
             Ok(RequestLookup::Absent) => {}
             Ok(RequestLookup::Found(txid)) => return self.wait_for_commit(txid, write.waiter),
+            Ok(RequestLookup::Refused(error)) => {
+                return self.reply_after_commit(write.waiter, WriteOutcome::Failed(error));
+            }
             Ok(RequestLookup::Unknown) if self.has_delay_capacity() => {
                 return self.delay_write(write, now.instant + REQUEST_LOOKUP_INTERVAL, stage);
             }
             Ok(RequestLookup::Unknown) => {
                 let request_id = write.transaction.get_view().get_request_id();
                 let error =
-                    Error::outcome_unknown("earlier request IDs are being loaded", request_id);
+                    Error::outcome_unknown("the request ID cannot be looked up yet", request_id);
                 return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
             }
             Err(error) => return self.replies.push((write.waiter, WriteOutcome::Failed(error))),
