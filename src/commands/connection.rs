@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use logkv_client::{Client, ClientConfig, Environment, Error};
+use logkv_client::{Client, ClientConfig, Environment, Error, ErrorCode, RequestId};
 use logkv_protocol::Tenant;
 use logkv_protocol::cluster_file::ClusterFile;
 use serde::Serialize;
@@ -87,8 +87,14 @@ impl Connection {
 }
 
 impl ConnectionArguments {
-    pub fn connect(self) -> Result<Connection> {
-        let (endpoints, token) = resolve_credentials(self.endpoint, self.token, &self.cluster)?;
+    /// `request_id` is set if the command may repeat a write, which a stopped cluster may have applied.
+    pub fn connect(self, request_id: Option<RequestId>) -> Result<Connection> {
+        let credentials = resolve_credentials(self.endpoint, self.token, &self.cluster);
+        let (endpoints, token) =
+            credentials.map_err(|error| match (error.get_code(), request_id) {
+                (ErrorCode::Unavailable, Some(id)) => Error::outcome_unknown(&error.message, id),
+                _ => error,
+            })?;
         let mut config = ClientConfig::new(endpoints, token);
         (config.timeout, config.is_direct) = (self.timeout, self.direct);
         if let Some(path) = &self.ca_certificate {

@@ -21,6 +21,7 @@ pub use bulk::create_progress;
 use clap::{Args, Subcommand};
 use connection::{Connection, ConnectionArguments, TenantOption};
 pub use failure::{report_error, report_usage_error};
+use logkv_protocol::RequestId;
 pub use output::{escape_text, print_bytes, print_json, print_line};
 
 /// The threads that run the client's connections. The command itself runs on the main thread, so
@@ -96,9 +97,17 @@ pub struct Invocation<T: Args> {
     arguments: T,
     #[command(flatten)]
     connection: ConnectionArguments,
+    #[arg(skip)]
+    request_id: Option<RequestId>,
 }
 
 impl<T: Args> Invocation<T> {
+    /// Records the `--request-id` that `get_request_id` finds in the command's arguments.
+    fn with_request_id(mut self, get_request_id: fn(&T) -> Option<RequestId>) -> Self {
+        self.request_id = get_request_id(&self.arguments);
+        self
+    }
+
     fn run_with(self, command: impl AsyncFnOnce(&Connection, T) -> anyhow::Result<()>) -> ExitCode {
         let is_json = self.connection.json;
         let run_command = || {
@@ -106,8 +115,9 @@ impl<T: Args> Invocation<T> {
                 .worker_threads(WORKER_THREAD_COUNT)
                 .enable_all()
                 .build()?;
-            let result = runtime
-                .block_on(async { command(&self.connection.connect()?, self.arguments).await });
+            let result = runtime.block_on(async {
+                command(&self.connection.connect(self.request_id)?, self.arguments).await
+            });
             runtime.shutdown_background();
             result
         };
@@ -125,6 +135,10 @@ pub struct TenantInvocation<T: Args> {
 }
 
 impl<T: Args> TenantInvocation<T> {
+    fn with_request_id(self, get_request_id: fn(&T) -> Option<RequestId>) -> Self {
+        Self { invocation: self.invocation.with_request_id(get_request_id), ..self }
+    }
+
     fn run_with(self, command: impl AsyncFnOnce(&Connection, T) -> anyhow::Result<()>) -> ExitCode {
         let Self { invocation, option } = self;
         invocation.run_with(async move |connection, arguments| {
@@ -136,11 +150,19 @@ impl<T: Args> TenantInvocation<T> {
 /// Runs `command`, and reports its error if it fails.
 pub fn run_client_command(command: ClientCommand) -> ExitCode {
     match command {
-        ClientCommand::Put(invocation) => invocation.run_with(keys::put_key),
-        ClientCommand::Add(invocation) => invocation.run_with(keys::add_to_key),
+        ClientCommand::Put(invocation) => {
+            invocation.with_request_id(keys::PutArguments::get_request_id).run_with(keys::put_key)
+        }
+        ClientCommand::Add(invocation) => invocation
+            .with_request_id(keys::AddArguments::get_request_id)
+            .run_with(keys::add_to_key),
         ClientCommand::Get(invocation) => invocation.run_with(keys::get_key),
-        ClientCommand::Delete(invocation) => invocation.run_with(keys::delete_keys),
-        ClientCommand::Txn(invocation) => invocation.run_with(keys::run_transaction),
+        ClientCommand::Delete(invocation) => invocation
+            .with_request_id(keys::DeleteArguments::get_request_id)
+            .run_with(keys::delete_keys),
+        ClientCommand::Txn(invocation) => invocation
+            .with_request_id(keys::TransactionArguments::get_request_id)
+            .run_with(keys::run_transaction),
         ClientCommand::BatchGet(invocation) => invocation.run_with(pages::get_keys),
         ClientCommand::Scan(invocation) => invocation.run_with(pages::scan_keys),
         ClientCommand::Diff(invocation) => invocation.run_with(pages::diff_keys),
@@ -151,7 +173,9 @@ pub fn run_client_command(command: ClientCommand) -> ExitCode {
         ClientCommand::Audit(invocation) => invocation.run_with(bulk::audit::audit_export),
         ClientCommand::Restore(invocation) => invocation.run_with(bulk::restore::restore_prefix),
         ClientCommand::Token(invocation) => invocation.run_with(tokens::manage_tokens),
-        ClientCommand::Tenant(invocation) => invocation.run_with(admin::manage_tenants),
+        ClientCommand::Tenant(invocation) => invocation
+            .with_request_id(admin::TenantArguments::get_request_id)
+            .run_with(admin::manage_tenants),
         ClientCommand::Status(invocation) => invocation.run_with(status::print_status),
         ClientCommand::Handoff(invocation) => invocation.run_with(admin::request_handoff),
         ClientCommand::Retention(invocation) => invocation.run_with(admin::manage_retention),

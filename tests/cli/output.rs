@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::Read;
 
+use logkv_protocol::{RequestId, Timestamp};
 use rustix::pty::{OpenptFlags, grantpt, openpt, ptsname, unlockpt};
 use serde_json::json;
 
@@ -115,6 +116,24 @@ async fn stopped_cluster_is_named_as_the_cause() {
     let mut cli = Cli::start().await;
     cli.cluster.stop_processes().await;
     cli.run("status").expect_failure(7, "is not running; start it with `logkv up`");
+}
+
+#[tokio::test]
+async fn repeated_write_to_a_stopped_cluster_is_undecided() {
+    let mut cli = Cli::start().await;
+    cli.cluster.stop_processes().await;
+    let request_id = RequestId::new(Timestamp::from(std::time::SystemTime::now()), 7);
+    for command in [
+        "put key 1",
+        "add key 1",
+        "delete key",
+        "txn --put key 1",
+        "tenant delete acme --destroy-history",
+    ] {
+        cli.run(command).expect_failure(7, "is not running");
+        cli.run(&format!("{command} --request-id {request_id}"))
+            .expect_failure(8, "is not running");
+    }
 }
 
 #[tokio::test]
