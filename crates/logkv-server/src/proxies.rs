@@ -1,11 +1,15 @@
 //! Requests that have passed through a proxy, which may have sent them to another node before.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use http::header::HOST;
 use http::uri::Authority;
 use http::{HeaderName, Request};
 use logkv_protocol::{Error, ErrorCode};
+
+/// The addresses that `localhost` resolves to.
+const LOCALHOST_ADDRESSES: [IpAddr; 2] =
+    [IpAddr::V4(Ipv4Addr::LOCALHOST), IpAddr::V6(Ipv6Addr::LOCALHOST)];
 
 /// The values of `Host` with which a caller reaches a node without a proxy.
 pub(crate) struct NodeAddresses(Vec<String>);
@@ -14,17 +18,17 @@ impl NodeAddresses {
     /// `listener_address` is the node's bound address.
     pub fn new(listener_address: &str, advertised_address: Option<String>) -> Self {
         let mut addresses = vec![listener_address.to_owned()];
-        let bound_address = listener_address.parse::<SocketAddr>().ok();
-        let (ip, port) = bound_address.map(|address| (address.ip(), address.port())).unzip();
-        let hosts: &[&str] = match ip {
-            Some(ip) if ip.is_unspecified() => &["localhost", "127.0.0.1", "[::1]"],
-            Some(ip) if ip.is_loopback() => &["localhost"],
-            _ => &[],
-        };
-        addresses.extend(hosts.iter().filter_map(|host| Some(format!("{host}:{}", port?))));
-        // Another name for a loopback address is that of a proxy.
-        if !ip.is_some_and(|ip| ip.is_loopback()) {
-            addresses.extend(advertised_address);
+        match listener_address.parse::<SocketAddr>() {
+            // A loopback name with this port may be that of a proxy on another host.
+            Ok(address) if address.ip().is_unspecified() => {
+                addresses = Vec::from_iter(advertised_address)
+            }
+            Ok(address) if LOCALHOST_ADDRESSES.contains(&address.ip()) => {
+                addresses.push(format!("localhost:{}", address.port()));
+            }
+            // Another name for a loopback address is that of a proxy.
+            Ok(address) if address.ip().is_loopback() => {}
+            _ => addresses.extend(advertised_address),
         }
         Self(addresses)
     }
@@ -54,4 +58,35 @@ pub(crate) fn convert_proxied_error(mut error: Error) -> Error {
         error.set_code(ErrorCode::OutcomeUnknown);
     }
     error
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn host_that_several_nodes_could_share_is_that_of_a_proxy() {
+        for (listener_address, host, is_proxied) in [
+            ("127.0.0.1:7480", "localhost:7480", false),
+            ("[::1]:7480", "localhost:7480", false),
+            ("127.0.0.2:7480", "127.0.0.2:7480", false),
+            ("127.0.0.2:7480", "localhost:7480", true),
+            ("127.0.0.2:7480", "node:7480", true),
+            ("0.0.0.0:7480", "node:7480", false),
+            ("0.0.0.0:7480", "localhost:7480", true),
+            ("0.0.0.0:7480", "127.0.0.1:7480", true),
+            ("0.0.0.0:7480", "0.0.0.0:7480", true),
+            ("[::]:7480", "[::1]:7480", true),
+            ("192.0.2.1:7480", "192.0.2.1:7480", false),
+            ("192.0.2.1:7480", "node:7480", false),
+        ] {
+            let addresses = NodeAddresses::new(listener_address, Some("node:7480".into()));
+            let request = Request::builder().header(HOST, host).body(()).unwrap();
+            assert_eq!(
+                addresses.is_from_proxy(&request),
+                is_proxied,
+                "{host} at {listener_address}"
+            );
+        }
+    }
 }
