@@ -9,3 +9,5 @@ Status: partly fixed
 - **Rejected.** Rotating the addresses at each attempt can cancel the rotation of a resolver.
 - **Open.** The Rust client and the command line (`logkv-runtime/src/connect.rs`). No fix was attempted. List each node's own URL instead.
 - **Test.** `test_second_address_is_used_if_the_first_accepts_and_never_responds`.
+
+`test_rust_client_tries_second_address_if_first_node_is_paused` in `tests/known_issues` shows what is still open, as an expected failure.

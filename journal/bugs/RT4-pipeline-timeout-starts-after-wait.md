@@ -12,3 +12,5 @@ Status: partly fixed
   batches that have just arrived.
 - **Cost.** Up to 1 MiB and one message, outside the pools, for each pipeline that has over 8 MiB inside them.
 - **Tests.** `batches_behind_unread_responses_time_out` in `crates/logkv-server/tests/isolation`.
+
+`test_write_behind_unread_responses_does_not_run_after_timeout` in `tests/known_issues` shows what is still open, as an expected failure.

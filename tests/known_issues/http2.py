@@ -31,6 +31,11 @@ class Stream:
                 connection.state.send_data(self.stream_id, bytes(chunk), is_last and not remaining)
                 connection.flush_frames()
 
+    def start_reading(self):
+        with self.connection.condition:
+            self.connection.state.increment_flow_control_window(1 << 30, self.stream_id)
+            self.connection.flush_frames()
+
     def get_send_window(self):
         state = self.connection.state
         return min(state.local_flow_control_window(self.stream_id), state.max_outbound_frame_size)
@@ -106,7 +111,3 @@ class GrpcConnection:
                 self.streams[event.stream_id].headers.update(event.headers)
             case h2.events.StreamEnded() | h2.events.StreamReset():
                 self.streams[event.stream_id].has_ended = True
-
-    def close_connection(self):
-        self.socket.shutdown(socket.SHUT_RDWR)
-        self.socket.close()

@@ -75,7 +75,7 @@ def test_cold_scan_of_past_returns_page():
     store.wait_for_closed_window()
     node.restart_with_empty_cache()
     time.sleep(2)
-    path = f"/v1/tenants/acme/keys?as_of={txids[499]}"
+    path = f"/v1/tenants/acme/keys?limit=500&as_of={txids[499]}"
     status, body = node.open_connection().send_request("GET", path)
     assert status in (200, 503), f"the scan returned {status} {body}"
     check_promise(status == 200, f"a scan of an idle store returned {status} {body}")

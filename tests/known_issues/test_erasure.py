@@ -114,7 +114,7 @@ def test_expired_segments_are_deleted_under_rate_limit():
     node.set_retention(86_400)
 
     def write_segments(connection):
-        while store.get_bucket_counter("log", "object_count") < 6 * proxy.KEYS_PER_S:
+        while store.get_bucket_counter("log", "object_count") < 7 * proxy.KEYS_PER_S:
             for _ in range(100):
                 connection.request_json("PUT", "/v1/tenants/acme/keys/key", b"value")
 

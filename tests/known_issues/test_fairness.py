@@ -11,7 +11,7 @@ from store import StandInStore, start_store, start_thread
 
 
 def open_watches(node, tenant, keys):
-    """Watches each of `keys` on one stream. Returns the connection once each has been answered."""
+    """Watches each of `keys` on one stream. Returns once each has been answered."""
     connection = GrpcConnection(node.port, node.create_token(tenant, "read"))
     stream, answered_ids, batch_size = connection.open_call("MultiplexWatches"), set(), 20_000
     for start in range(0, len(keys), batch_size):
@@ -24,7 +24,6 @@ def open_watches(node, tenant, keys):
             batch = stream.receive_message(messages.WatchUpdateBatch)
             assert batch, "a watch got no answer"
             answered_ids.update(update.watch_id for update in batch.updates)
-    return connection
 
 
 @mark_known_issue("I9")

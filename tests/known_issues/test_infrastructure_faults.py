@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from name_servers import start_name_servers
 from outcomes import check_promise, mark_known_issue
-from proxies import TcpProxy
+from proxies import SlowLink, TcpProxy
 from stallable_file import StallableFile
 from store import StandInStore, start_minio_store, start_store, start_thread, wait_until
 
@@ -141,3 +141,20 @@ def test_partial_upload_to_minio_does_not_block_failover():
     start_thread(node.open_connection().put_key, "acme", "large", b"marker" * 20_000)
     assert link.has_failed.wait(20), "the sequencer has uploaded no segment"
     check_promise(node.wait_for_write(timeout_s), f"no write succeeded for {timeout_s} s")
+
+
+@mark_known_issue("RX5")
+def test_flush_completes_on_link_of_10_mbit():
+    """The tail needs 32 s of the link. Its files share the link, and time out together."""
+    timeout_s, store = 160, StandInStore()
+    link = SlowLink(store.bucket.port, bytes_per_s=1_250_000)
+    store.add_sequencer()
+    node = store.add_node(AWS_ENDPOINT_URL=link.url)
+    time.sleep(7)
+    transactions = [{str(index): os.urandom(250_000).hex()} for index in range(80)]
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(lambda values: node.write_values("acme", values), transactions))
+    check_promise(
+        wait_until(lambda: node.get_status()["tail_record_count"] == 0, timeout_s, interval_s=1),
+        f"a tail of 40 MB is not indexed after {timeout_s} s",
+    )
