@@ -1,0 +1,41 @@
+# Leads on release 0.3
+
+Independent model tests, and the work on the fixes, left these leads. None has a script yet, and a confirmed one gets a file in [bugs/](bugs).
+
+## Seen, but not repeated with a control
+
+- A direct change of a retention without a request ID, abandoned at a paused node, replaced a later one in 1 of 3 tries. The node creates the ID on arrival.
+- Repeating `handoff` for an epoch whose role has since gone to the standby and back says that no standby took over.
+- On an overloaded machine, a handoff's predecessor once claimed the next epoch itself, and the upgrade tests saw unexpected takeovers.
+- An idle HTTP watch stays open after its token's revocation, until its next change. No data leaked.
+- On Python 3.12.1, a first call from `atexit` still fails under gevent with a host name, and inside a running event loop.
+- After a damaged manifest and `rebuild-index`, gets stayed 404 while scans were right, perhaps from the row cache.
+- A handoff on a MinIO of four servers timed out about 20 s after one of them was killed.
+- Backups of a store under repeated `rebuild-index` reported unindexed shards for about 120 s once started.
+- On an idle store, a node without the bucket stays ready, and `status` does not name it. So does a partitioned node, which a load balancer then keeps using.
+- Through HAProxy, a slowly read Python replay delays the same client's gets by 1.1 s.
+- `import` ignores `conditions` and `if_match`, and merges equal keys of different Consul namespaces.
+
+## From reading
+
+- `invalid_argument` for a request ID from the future is not final: a delayed copy can commit once that time has come. A refusal of the token says nothing of earlier attempts.
+- An undecided change of a setting whose ID is ahead of the sequencer's clock can replace a change within that lead.
+- A tenant deletion's `condition_failed` is sent before the deletion that caused it has committed. Logged refusals count toward no tenant's quota.
+- `restore`: with the admin token it can write into a tenant that was deleted meanwhile; it misses a concurrent put of the same value with a time to live; with `--json` it
+  prints no undo point before it writes; its final read of the history can fail under a short retention.
+- An open replay does not check a tenant's retention floor again.
+- The error for a txid in a restored backup's gap gives the gap's end as `retention_floor_txid`, although earlier history is readable.
+- The check of a virtual-hosted endpoint refuses a host name that does not start with the bucket's, such as a CNAME.
+- A successor that pauses for longer than the retention before it seals may announce a low start, after which a node of the older epoch stops serving.
+- A shard's list of snapshots grows with every image in the retention, and is sent with each change of its manifest.
+- The idle commit every 15 s may use up a full bucket's reserve. More than 7 standbys, or a shared boot ID, may log a clock record every second.
+- Only a warm replica can replace an indexer, so a long cold load may extend a stall.
+- Two nodes' conditional writes may hold all permits while each waits for the other. Their reads bypass the cache's fair queues.
+- Callers without a token can keep the 32 reflection calls, or 4,096 health watches, busy.
+- Time chunks do not hold their own names. No tool repairs a flipped version byte of a checkpoint. `verify` gives up after 10 rounds.
+- `AsyncClient.transact` reads a mapping's `items()`, and the blocking client reads it by key.
+
+## Not tested
+
+Delay on links, stopped monotonic clocks on real processes, colliding tenant hashes, Envoy, stream resets through nginx or TLS, an upgrade across several hosts, backups with
+archived time chunks, and 500 nodes with a checked history.
