@@ -217,7 +217,7 @@ class Node(Process):
 class Store:
     """The sequencers and nodes on the bucket `logkv` of the server at `bucket_url`."""
 
-    def __init__(self, bucket_url, network=None):
+    def __init__(self, bucket_url, network=None, root=""):
         self.network, self.sequencers, self.nodes = network, [], []
         self.variables = {
             "AWS_ACCESS_KEY_ID": "logkv",
@@ -225,7 +225,7 @@ class Store:
             "AWS_REGION": "us-east-1",
             "AWS_ALLOW_HTTP": "true",
             "AWS_ENDPOINT_URL": bucket_url,
-            "LOGKV_BUCKET_URL": "s3://logkv",
+            "LOGKV_BUCKET_URL": f"s3://logkv/{root}".rstrip("/"),
             "LOGKV_ADMIN_TOKEN": ADMIN_TOKEN,
         }
 
@@ -247,7 +247,7 @@ class Store:
         """Returns the new nodes, once they are ready and in the topology."""
         options = [f"--memory-size={memory_size}", "--cache-size=128MiB"]
         for _ in range(node_count):
-            cache_directory = Path(f"cache-{len(self.nodes)}").resolve()
+            cache_directory = Path(f"cache-{uuid.uuid4()}").resolve()
             self.nodes.append(
                 Node(options, self.variables | variables, self.add_host(), cache_directory)
             )
@@ -282,8 +282,9 @@ class StandInStore(Store):
         initial_objects=None,
         tmpfs_size=None,
         bucket_variables=(),
+        root="",
     ):
-        super().__init__("", network)
+        super().__init__("", network, root)
         directory = Path("bucket").resolve()
         self.objects_directory = directory / "objects"
         if tmpfs_size:
@@ -291,7 +292,7 @@ class StandInStore(Store):
             command = ["mount", "-t", "tmpfs", "-o", f"size={tmpfs_size}", "tmpfs", directory]
             subprocess.run(command, check=True)
         if initial_objects:
-            copy_objects(initial_objects, self.objects_directory)
+            copy_objects(initial_objects, self.objects_directory / root)
         options = [f"--data-dir={directory}", f"--profile={profile}"]
         variables = self.variables | dict(bucket_variables)
         self.bucket = Process("bucket", options, variables, self.add_host())

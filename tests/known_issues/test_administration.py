@@ -6,6 +6,7 @@ import re
 import shutil
 import socket
 import struct
+import subprocess
 import time
 
 from logkv.v1 import admin_pb2
@@ -14,6 +15,8 @@ from store import (
     FIXTURE_DIRECTORY,
     REPOSITORY,
     StandInStore,
+    Store,
+    get_binary,
     run_cli,
     start_store,
     start_thread,
@@ -80,3 +83,34 @@ def test_put_to_cloned_bucket_leaves_original_unchanged():
     response = node.open_connection().get_key("acme", "key")
     assert response[0] == 200, response
     check_promise(response[1] == b"original", "a put to the clone overwrote the original's key")
+
+
+def back_up_format_2_store():
+    """Returns a running store of format 2, whose bucket has its backup under `copy/`."""
+    store, node = start_store(
+        profile="instant", initial_objects=FIXTURE_DIRECTORY / "format-2/bucket", root="source"
+    )
+    run_cli(node.url, "put", "key", "before").check_returncode()
+    command = [get_binary(), "backup", "s3://logkv/copy"]
+    subprocess.run(command, env=os.environ | store.variables, check=True)
+    return store
+
+
+@mark_known_issue("S4")
+def test_backup_in_format_2_lacks_secret_of_live_store():
+    """The object `store` holds the secret from which the keys of the tokens derive."""
+    directory = back_up_format_2_store().objects_directory
+    descriptors = {(directory / root / "store.object").read_bytes() for root in ("source", "copy")}
+    check_promise(len(descriptors) == 2, "the backup's object `store` equals the live one")
+
+
+@mark_known_issue("L12")
+def test_restored_store_in_format_2_reuses_no_txid():
+    """A txid that a program has saved then names another state, and its watch skips changes."""
+    store = back_up_format_2_store()
+    copy = Store(store.bucket.url, root="copy")
+    copy.add_sequencer()
+    nodes = store.nodes[0], copy.add_node()
+    results = [run_cli(node.url, "put", "key", "after") for node in nodes]
+    txids = [int(result.stdout.removeprefix("txid ")) for result in results]
+    check_promise(txids[0] != txids[1], f"both stores assigned txid {txids[0]}")
