@@ -18,3 +18,5 @@ The table of request IDs stored only the low half of a txid, and assumed that al
 **Limit.** In formats 1 and 2, and on another tool's copy, a txid or a cursor that a program has saved is still accepted.
 
 **Test.** `restored_store_assigns_no_txid_of_its_original_or_of_an_earlier_restore` in `tests/cluster/stand_in/backup.rs`.
+
+`test_restored_store_in_format_2_reuses_no_txid` in `tests/known_issues` shows what is still open, as an expected failure.

@@ -17,3 +17,5 @@ Status: fixed
 
 **A mistake in the fix.** The new issuer ID has 32 digits, and the option accepted only 16, so a node given the ID from the error did not start. The test set the configuration directly and missed it.
 `tests/python/test_backup_tokens.py` now follows the documented procedure with the real program.
+
+`test_backup_in_format_2_lacks_secret_of_live_store` in `tests/known_issues` shows what is still open, as an expected failure.
