@@ -1,0 +1,17 @@
+# What the fixes of release 0.3 cost
+
+`logkv bench --workload workloads/peak.toml --multiple 1.5 --duration 120s`, on a 32-core AMD EPYC virtual machine that ran nothing else. Release 0.2 (d08c5ed)
+alternated with 02a8f06, three runs each, in that order. Every run had 100% success and no violation. Latencies are in ms.
+
+| | d08c5ed | 02a8f06 |
+|---|---|---|
+| Missed limits, of 33 | 6, 0, 0 | 0, 0, 0 |
+| Get p99 | 12.86, 3.10, 2.93 | 3.23, 3.63, 3.06 |
+| Get p99.9 | 73, 23, 12 | 19, 23, 17 |
+| Write p99 | 363, 229, 231 | 233, 235, 231 |
+| Watch delivery after the acknowledgement, p99 | 19.1, 13.0, 12.9 | 14.3, 15.5, 14.5 |
+| Replay p99 | 844, 520, 528 | 594, 619, 553 |
+| Cores of the compute nodes | 13.6, 12.9, 12.9 | 13.4, 13.7, 13.5 |
+
+The first run was the machine's first, which probably explains its misses. Against the other two, the nodes use 4 to 6% more CPU, and a watch's delivery takes about 2 ms longer.
+The cost of each fix by itself was not measured.
