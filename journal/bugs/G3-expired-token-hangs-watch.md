@@ -9,5 +9,7 @@ Status: fixed
   Any other server's refusal is still a reason to fail over. A caller learns no identity that it did not send.
 - **Rejected.** Trusting a URL that has accepted the token before misses a node that the client has not used yet, and is wrong once another
   store takes the address.
-- **Tests.** `test_refused_token_is_reported_while_the_endpoint_is_down` and
+- **A second cause.** The first test failed once on a loaded machine. The Python client took each refusal for a failure of that node and probed it in a
+  busy loop. With every node marked as failed, a call stayed on the paused endpoint. A refusal no longer marks the node.
+- **Tests.** `test_refused_token_is_reported_while_the_endpoint_is_down`, `test_node_that_refuses_the_token_does_not_count_as_failed` and
   `store_identity::refusal_of_the_token_by_an_advertised_node_of_the_same_store_is_reported`.

@@ -204,3 +204,15 @@ def test_refused_token_is_reported_while_the_endpoint_is_down(own_cluster, tenan
             wait_until(is_refused, "the revocation reaches the node")
             # The first refusal may have ended an open connection. This one is that of a new one.
             wait_until(is_refused, "a new connection is refused")
+
+
+def test_node_that_refuses_the_token_does_not_count_as_failed(cluster, tenant):
+    with cluster.create_client(tenant, endpoint=cluster.urls[0], token="not-a-token") as client:
+        with pytest.raises(logkv.UnauthenticatedError):
+            client.get("key")
+        router = get_router(client)
+        [connection] = router._connections.values()
+        wait_until(connection.task.done, "the connection has ended")
+        time.sleep(0.2)  # The probes of a failed node would replace the connection meanwhile.
+        assert list(router._connections.values()) == [connection]
+        assert not router._unavailable_urls

@@ -191,7 +191,9 @@ class Router:
     def _handle_disconnect(self, connection: Connection) -> None:
         url = connection.url
         is_expected = self._is_closed or connection.is_idle or connection.task.cancelling()
-        if not is_expected and url not in self._unavailable_urls:
+        # A node that refuses the token works. Avoiding it would send the calls to a failed one.
+        is_refused = isinstance(connection.error, UnauthenticatedError)
+        if not (is_expected or is_refused) and url not in self._unavailable_urls:
             self._unavailable_urls.add(url)
             self._spawn_task(self._wait_for_recovery(url))
 
