@@ -4,6 +4,8 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 ## Seen, but not repeated with a control
 
+- `workloads/faults/rolling_restart.toml` misses its success limits, without a violation, and perhaps by more than in release 0.2. In one run each on the same machine,
+  60% of the gets succeeded with cfa3720 and 83% with d08c5ed. The cause is unknown.
 - A direct change of a retention without a request ID, abandoned at a paused node, replaced a later one in 1 of 3 tries. The node creates the ID on arrival.
 - Repeating `handoff` for an epoch whose role has since gone to the standby and back says that no standby took over.
 - On an overloaded machine, a handoff's predecessor once claimed the next epoch itself, and the upgrade tests saw unexpected takeovers.
