@@ -6,5 +6,4 @@ Status: fixed
 - **Symptom.** `put_many` and `transact` committed other values than `values[key]`.
 - **Cause.** `dict(argument)` copies the storage of a subclass without calling its `__getitem__`.
 - **Fix.** Each value is read by its key. `list(argument)` does call the `__iter__` of a subclass, and is unchanged.
-- **Not changed.** `AsyncClient.transact` reads `items()`, so the clients still differ for a mapping whose `items()` contradicts its `__getitem__`.
 - **Tests.** `test_dict_subclass_supplies_its_converted_values`. `test_list_subclass_supplies_its_converted_keys` also passed before.

@@ -30,6 +30,7 @@ from logkv._types import (
     encode_selector,
     encode_ttl,
     encode_value,
+    load_mapping,
 )
 from logkv.v1 import logkv_pb2 as v1
 
@@ -172,11 +173,11 @@ class AsyncClient(AdminCalls):
         message = v1.Request()
         request = message.transact
         request.tenant, request.request_id = self.tenant, request_id.bytes if request_id else b""
-        for key, txid in (conditions or {}).items():
+        for key, txid in load_mapping(conditions or {}).items():
             # Assigned, because the constructor would read `None` as 0.
             request.conditions.add(key=key).txid = txid
-        puts, adds = puts or {}, adds or {}
-        ttls = ttl if isinstance(ttl, Mapping) else dict.fromkeys([*puts, *adds], ttl)
+        puts, adds = load_mapping(puts or {}), load_mapping(adds or {})
+        ttls = load_mapping(ttl) if isinstance(ttl, Mapping) else dict.fromkeys([*puts, *adds], ttl)
         if unknown_keys := ttls.keys() - puts.keys() - adds.keys():
             raise ValueError(f"ttl names {sorted(unknown_keys)}; expected keys of puts or adds")
         for key, value in puts.items():

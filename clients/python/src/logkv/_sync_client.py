@@ -9,7 +9,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 from logkv._async_client import DEFAULT_TIMEOUT_S, AsyncClient
 from logkv._background_loop import run_cleanup, run_coroutine
 from logkv._streams import AsyncStream, BaseStream
-from logkv._types import Entry, Transaction
+from logkv._types import Entry, Transaction, load_mapping
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -53,8 +53,7 @@ class Stream(BaseStream[T]):
 def _load_argument(argument: Any) -> Any:
     """Runs a lazy collection on the caller's thread: it may block, or belong to that thread."""
     if isinstance(argument, Mapping):
-        # `dict(argument)` would bypass the `__getitem__` of a subclass of `dict`.
-        return {key: argument[key] for key in argument}
+        return load_mapping(argument)
     is_text = isinstance(argument, str | bytes | bytearray | memoryview)
     return list(argument) if isinstance(argument, Iterable) and not is_text else argument
 

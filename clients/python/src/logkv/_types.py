@@ -1,11 +1,14 @@
 """The public value types, and their conversion from and to gRPC messages."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
-from typing import TypeAlias
+from typing import TypeAlias, TypeVar
 from uuid import UUID
 
 from logkv.v1 import logkv_pb2 as v1
+
+T = TypeVar("T")
 
 Point: TypeAlias = int | str | datetime | timedelta
 """A txid, or a time: RFC 3339, `"-24h"`, an aware `datetime`, or a negative `timedelta`."""
@@ -162,3 +165,8 @@ def decode_difference(message: v1.Difference) -> Difference:
 
 def decode_time(time_us: int) -> datetime:
     return _UNIX_EPOCH + timedelta(microseconds=time_us)
+
+
+def load_mapping(mapping: Mapping[str, T]) -> dict[str, T]:
+    """Reads each value by its key. `dict()`, `items()` and `get()` bypass a `dict` subclass."""
+    return {key: mapping[key] for key in mapping}
