@@ -16,7 +16,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - Backups of a store under repeated `rebuild-index` reported unindexed shards for about 120 s once started.
 - On an idle store, a node without the bucket stays ready, and `status` does not name it. So does a partitioned node, which a load balancer then keeps using.
 - Through HAProxy, a slowly read Python replay delays the same client's gets by 1.1 s.
-- `import` ignores `conditions` and `if_match`, and merges equal keys of different Consul namespaces.
 
 ## From reading
 
@@ -35,7 +34,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - Two nodes' conditional writes may hold all permits while each waits for the other. Their reads bypass the cache's fair queues.
 - Callers without a token can keep the 32 reflection calls, or 4,096 health watches, busy.
 - Time chunks do not hold their own names. No tool repairs a flipped version byte of a checkpoint. `verify` gives up after 10 rounds.
-- `AsyncClient.transact` reads a mapping's `items()`, and the blocking client reads it by key.
 
 ## Not tested
 

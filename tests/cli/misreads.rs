@@ -77,3 +77,45 @@ async fn audit_accepts_the_largest_transaction_and_an_empty_snapshot() {
     cli.run("audit history.jsonl").expect_success();
     cli.run("audit empty.jsonl --tenant default").expect_failure(1, "key \"a\" is missing");
 }
+
+#[tokio::test]
+async fn row_with_a_condition_is_not_imported() {
+    let cli = Cli::start().await;
+    for (name, field) in [
+        ("conditions", json!([{"key": "k", "txid": 0}])),
+        ("if_match", json!("\"7\"")),
+        ("If-None-Match", json!("*")),
+        ("if_txid", json!(0)),
+        ("cas", json!(0)),
+        ("prevValue", json!("")),
+    ] {
+        let row = json!({"key": "k", "value": "v", name: field}).to_string();
+        let expected = format!("field \"{name}\" is a condition");
+        cli.run_with_input("import", row).expect_failure(2, &expected);
+    }
+    assert_eq!(cli.count_keys(), 0);
+    let row = json!({"key": "k", "value": "v", "conditions": [], "if_match": null});
+    cli.run_with_input("import", row.to_string()).expect_success();
+}
+
+#[tokio::test]
+async fn rows_of_different_namespaces_are_not_merged() {
+    let cli = Cli::start().await;
+    let command = "import --format consul";
+    let create_dump = |name: &str, fields: [serde_json::Value; 2]| {
+        json!(fields.map(|field| json!({"key": "k", "flags": 0, "value": "dg==", name: field})))
+            .to_string()
+    };
+    for name in ["namespace", "partition", "tenant"] {
+        for fields in [[json!("a"), json!("b")], [json!(null), json!("b")]] {
+            let expected = format!("field \"{name}\" is \"b\"");
+            cli.run_with_input(command, create_dump(name, fields)).expect_failure(2, &expected);
+        }
+    }
+    assert_eq!(cli.count_keys(), 0);
+    for fields in [[json!("a"), json!("a")], [json!(""), json!("default")]] {
+        cli.run_with_input(command, create_dump("namespace", fields)).expect_success();
+    }
+    let dump = create_dump("namespace", [json!("a"), json!("b")]);
+    cli.run_with_input(&format!("{command} --ignore-field namespace"), dump).expect_success();
+}

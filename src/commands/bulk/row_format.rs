@@ -51,6 +51,27 @@ pub struct Row {
     pub other_fields: Map<String, Value>,
 }
 
+/// The fields that tell apart equal keys of the source.
+const KEY_SPACE_FIELDS: [&str; 3] = ["namespace", "partition", "tenant"];
+
+/// The part of the source in which a row's key is unique.
+#[derive(Clone)]
+pub struct KeySpace([Value; KEY_SPACE_FIELDS.len()]);
+
+impl KeySpace {
+    /// Fails unless this equals `first`, the key space of the input's first row.
+    pub fn require_equal(&self, first: &Self) -> Result<()> {
+        let mut fields = KEY_SPACE_FIELDS.iter().zip(self.0.iter().zip(&first.0));
+        match fields.find(|(_, (actual, expected))| actual != expected) {
+            Some((name, (actual, expected))) => Err(Error::invalid_argument(format!(
+                "field {name:?} is {actual}, but {expected} in the first row, so equal keys would \
+                 replace each other; import each {name} separately, or pass --ignore-field {name}"
+            ))),
+            None => Ok(()),
+        }
+    }
+}
+
 impl FormatArguments {
     /// Fails if an input whose values are all empty may have lost them.
     pub fn check_empty_values(&self) -> Result<()> {
@@ -68,6 +89,21 @@ impl FormatArguments {
         row.txid.is_u64()
             && !self.ignore_field.iter().any(|name| name == "txid")
             && row.other_fields.keys().all(|name| name == "ttl_ms")
+    }
+
+    /// Returns the values of [`KEY_SPACE_FIELDS`] in `row`, with `null` for the default.
+    pub fn get_key_space(&self, row: &Row) -> KeySpace {
+        KeySpace(KEY_SPACE_FIELDS.map(|name| {
+            let mut fields = row.other_fields.iter().filter(|(other, field)| {
+                other.eq_ignore_ascii_case(name)
+                    && !self.ignore_field.contains(other)
+                    && **field != ""
+                    && **field != "default"
+            });
+            // Elsewhere, a partition usually follows from the key.
+            let is_relevant = name != "partition" || self.format == Format::Consul;
+            fields.next().filter(|_| is_relevant).map_or(Value::Null, |(_, field)| field.clone())
+        }))
     }
 
     /// Returns the put that `row` describes.
@@ -114,6 +150,25 @@ fn decode_base64(name: &str, text: &str) -> Result<Vec<u8>> {
     STANDARD.decode(text).map_err(create_error)
 }
 
+/// `name` is in lower case, without separators. A version of 0 or an empty value is a condition too.
+fn is_condition(name: &str, field: &Value) -> bool {
+    match name {
+        "condition" | "conditions" => {
+            field.as_array().is_some_and(|items| !items.is_empty())
+                || field.as_object().is_some_and(|items| !items.is_empty())
+        }
+        "iftxid" | "ifversion" | "ifmatch" | "ifnonematch" => {
+            !field.is_null() && *field != false && *field != ""
+        }
+        "ifabsent" | "ifexists" | "ifnotexists" | "nx" | "xx" => {
+            parse_number(field).is_some() || *field == true
+        }
+        "cas" | "previndex" => parse_number(field).is_some(),
+        "prevvalue" | "prevexist" => !field.is_null(),
+        _ => false,
+    }
+}
+
 /// Returns the cause and the remedy if ignoring the field could store the wrong data.
 fn describe_unsupported_field(format: Format, name: &str, field: &Value) -> Option<&'static str> {
     let name = name.to_ascii_lowercase().replace(['_', '-'], "");
@@ -137,7 +192,7 @@ fn describe_unsupported_field(format: Format, name: &str, field: &Value) -> Opti
         "createrevision" | "modrevision" if format != Format::Etcd => {
             Some("marks an etcd row, whose key and value are Base64; pass --format etcd")
         }
-        "iftxid" | "ifabsent" if number.is_some() || *field == true => {
+        _ if is_condition(&name, field) => {
             Some("is a condition, which an import cannot check; use `logkv txn`")
         }
         "ttlms" if number == Some(0.0) => {

@@ -10,7 +10,7 @@ use serde_json::Value;
 use super::batch::get_size_bytes;
 use super::manifest::{END_FIELD, ExportEnd, ExportStart, RowDigest, START_FIELD};
 use super::objects::ObjectReader;
-use super::row_format::{FormatArguments, Row};
+use super::row_format::{FormatArguments, KeySpace, Row};
 use crate::commands::input::Input;
 
 /// The rows that are read, checked and divided into transactions together.
@@ -24,6 +24,7 @@ pub struct RowReader<'a> {
     /// Set from an export's first row until its last.
     export_digest: Option<RowDigest>,
     has_read_export: bool,
+    first_key_space: Option<KeySpace>,
     /// The latest row as an export encodes it.
     encoded_row: Vec<u8>,
     pub row_count: u64,
@@ -38,6 +39,7 @@ impl<'a> RowReader<'a> {
             verifies_exports,
             export_digest: None,
             has_read_export: false,
+            first_key_space: None,
             encoded_row,
             row_count: 0,
         })
@@ -89,6 +91,8 @@ impl<'a> RowReader<'a> {
         let (end, txid) = (self.parse_field::<ExportEnd>(&row, END_FIELD), row.txid.as_u64());
         // The digest covers the time to live even if the import ignores it.
         let ttl_ms = row.other_fields.get("ttl_ms").and_then(Value::as_u64);
+        let key_space = self.format.get_key_space(&row);
+        key_space.require_equal(self.first_key_space.get_or_insert_with(|| key_space.clone()))?;
         let put = self.format.decode_row(row)?;
         self.row_count += 1;
         self.update_digest(&put, txid.unwrap_or(0), ttl_ms.unwrap_or(0));
