@@ -76,9 +76,10 @@ pub(super) struct Compaction {
 }
 
 impl Compaction {
-    pub fn new(writer: &LayerWriter, prefix: &str) -> Self {
+    /// `name_prefix` is a result of [`LayerWriter::create_name`].
+    pub fn new(writer: &LayerWriter, name_prefix: String) -> Self {
         let (keys, output, uploads, uploaded_names) = Default::default();
-        let sink = FileSink::new(writer.create_name(prefix));
+        let sink = FileSink::new(name_prefix);
         Self { writer: writer.clone(), sink, keys, output, uploads, uploaded_names }
     }
 
@@ -273,7 +274,7 @@ impl Compaction {
         }
         while self.uploads.next().await.is_some() {}
         if outcome.is_err() {
-            // Whatever remains is collected when the generation ends.
+            // The audit finds whatever remains.
             drop(
                 self.writer
                     .context

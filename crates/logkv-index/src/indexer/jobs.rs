@@ -3,6 +3,7 @@
 //! Their txid ranges are disjoint. A new merge takes only deltas above every running job, so a merge
 //! of large deltas never keeps the small, recent ones from being merged.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,11 +14,15 @@ use logkv_storage::BucketError;
 
 use super::compaction::Compaction;
 use super::planner::{self, DeltaSummary};
-use super::writer::{INDEX_PREFIX, SNAPSHOT_PREFIX};
+use super::writer::{INDEX_PREFIX, SNAPSHOT_PREFIX, parse_nonce};
 use super::{LayerWriter, ManifestEdit};
 use crate::manifest::{RunMeta, WindowMeta};
 
-type Job = Task<Result<Arc<RunMeta>, BucketError>>;
+struct Job {
+    /// What the names of its outputs start with.
+    name_prefix: String,
+    task: Task<Result<Arc<RunMeta>, BucketError>>,
+}
 
 pub(crate) struct Jobs {
     writer: LayerWriter,
@@ -36,6 +41,16 @@ impl Jobs {
         let (merges, image_txid, image, retry_instant) = Default::default();
         let backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
         Self { writer: writer.clone(), merges, image_txid, image, retry_instant, backoff }
+    }
+
+    pub fn is_building_image(&self) -> bool {
+        self.image.is_some()
+    }
+
+    /// Returns the nonces in the names that the running jobs upload.
+    pub fn list_nonces(&self) -> BTreeSet<u64> {
+        let jobs = self.merges.iter().map(|(_, job)| job).chain(&self.image);
+        jobs.filter_map(|job| parse_nonce(&job.name_prefix)).collect()
     }
 
     fn is_waiting_to_retry(&self) -> bool {
@@ -66,9 +81,11 @@ impl Jobs {
                 return;
             };
             let through_txid = deltas[plan.deltas.end - 1].through_txid;
-            let merge = Compaction::new(&self.writer, INDEX_PREFIX)
+            let name_prefix = self.writer.create_name(INDEX_PREFIX);
+            let merge = Compaction::new(&self.writer, name_prefix.clone())
                 .merge_deltas(deltas[plan.deltas].to_vec(), plan.rewrites_sources);
-            self.merges.push((through_txid, context.environment.spawn_background_task(merge)));
+            let task = context.environment.spawn_background_task(merge);
+            self.merges.push((through_txid, Job { name_prefix, task }));
         }
     }
 
@@ -95,9 +112,11 @@ impl Jobs {
             && self.merges.iter().all(|(txid, _)| *txid > image_txid)
         {
             let runs = window.iterate_runs().filter(|run| run.through_txid <= image_txid);
-            let image =
-                Compaction::new(&self.writer, SNAPSHOT_PREFIX).build_image(runs.cloned().collect());
-            self.image = Some(context.environment.spawn_background_task(image));
+            let name_prefix = self.writer.create_name(SNAPSHOT_PREFIX);
+            let image = Compaction::new(&self.writer, name_prefix.clone())
+                .build_image(runs.cloned().collect());
+            let task = context.environment.spawn_background_task(image);
+            self.image = Some(Job { name_prefix, task });
         }
     }
 
@@ -105,12 +124,12 @@ impl Jobs {
     pub fn apply_finished_jobs(&mut self, edit: &mut ManifestEdit<'_>) -> Result<(), BucketError> {
         let mut outcomes = Vec::new();
         self.merges.retain_mut(|(_, job)| {
-            let outcome = job.now_or_never();
+            let outcome = (&mut job.task).now_or_never();
             outcome
                 .map(|output| outcomes.push(output.map(|run| edit.replace_deltas(run))))
                 .is_none()
         });
-        if let Some(output) = self.image.as_mut().and_then(FutureExt::now_or_never) {
+        if let Some(output) = self.image.as_mut().and_then(|job| (&mut job.task).now_or_never()) {
             (self.image, self.image_txid) = (None, None);
             outcomes.push(output.map(|image| edit.close_window(image)));
         }
@@ -125,7 +144,7 @@ impl Jobs {
     pub async fn finish_merges(&mut self, edit: &mut ManifestEdit<'_>) -> Result<(), BucketError> {
         self.start_merges(&edit.manifest.open_window);
         while let Some((_, job)) = self.merges.pop() {
-            edit.replace_deltas(job.await?);
+            edit.replace_deltas(job.task.await?);
             self.start_merges(&edit.manifest.open_window);
         }
         Ok(())

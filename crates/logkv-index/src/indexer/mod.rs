@@ -3,11 +3,14 @@
 //! Flushes run in the indexer's own loop. Merges and images run beside it on background threads, and
 //! their results join the next commit, so they never delay a flush, not even by failing.
 
+mod audit;
 mod collector;
 mod compaction;
 mod edit;
 mod jobs;
 pub mod planner;
+mod references;
+mod schedule;
 mod writer;
 
 use std::collections::VecDeque;
@@ -18,12 +21,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use logkv_log::feed::LogClient;
-use logkv_log::shard::{Generation, ManifestCommit, ShardState};
+use logkv_log::shard::{Generation, ManifestCommit, ShardId, ShardState};
 use logkv_log::state::ControlState;
 use logkv_protocol::{Error, ErrorCode, Result, Txid};
 use logkv_runtime::{Backoff, Instant, Task};
 use logkv_storage::Priority;
 
+use self::audit::{Audit, KnownObjects};
 pub use self::collector::run_garbage_collector;
 pub(crate) use self::edit::ManifestEdit;
 pub(crate) use self::jobs::Jobs;
@@ -53,6 +57,10 @@ pub trait IndexLog: Send + Sync {
     /// Waits until the bucket is found to hold this log. It precedes each deletion of committed objects,
     /// because a bucket that was restored meanwhile references them again.
     async fn confirm_log(&self);
+    /// See [`LogClient::renew_generation`].
+    async fn renew_generation(&self, shard_id: ShardId, generation: Generation) -> Result<()>;
+    /// See [`LogClient::report_rebuild`].
+    async fn report_rebuild(&self);
     /// Returns a committed retention floor.
     fn get_floor_txid(&self) -> Txid;
     /// Returns the store's retention.
@@ -74,6 +82,15 @@ impl IndexLog for LogClient {
         while LogClient::confirm_log(self).await.is_err() {}
     }
 
+    async fn renew_generation(&self, shard_id: ShardId, generation: Generation) -> Result<()> {
+        LogClient::renew_generation(self, shard_id, generation).await
+    }
+
+    async fn report_rebuild(&self) {
+        // The next report replaces one that has timed out.
+        drop(LogClient::report_rebuild(self).await);
+    }
+
     fn get_floor_txid(&self) -> Txid {
         LogClient::get_floor_txid(self)
     }
@@ -86,12 +103,8 @@ impl IndexLog for LogClient {
 /// Indexes `shard` under `generation` until the future is dropped.
 pub async fn run_indexer(shard: Arc<ShardIndex>, generation: Generation, log: Arc<dyn IndexLog>) {
     let context = shard.context.clone();
-    let writer = LayerWriter {
-        context: context.clone(),
-        shard_id: shard.id,
-        range: shard.range,
-        generation,
-    };
+    let writer = LayerWriter::new(&context, shard.id, shard.range, generation);
+    let mut audit = Audit::new(&writer, log.clone());
     let mut deletions = Deletions { log: log.clone(), pending: VecDeque::new(), task: None };
     loop {
         let state = shard.state.borrow().clone();
@@ -101,7 +114,9 @@ pub async fn run_indexer(shard: Arc<ShardIndex>, generation: Generation, log: Ar
         }
         let error = match shard.read_manifest(&state).await {
             Ok(manifest) => {
-                Indexer::new(&shard, &writer, &*log, &state, manifest).run(&mut deletions).await
+                Indexer::new(&shard, &writer, &*log, &state, manifest)
+                    .run(&mut deletions, &mut audit)
+                    .await
             }
             Err(error) => error.to_string(),
         };
@@ -157,11 +172,21 @@ impl<'a> Indexer<'a> {
     }
 
     /// Runs until its manifest is no longer the shard's, and returns why.
-    async fn run(mut self, deletions: &mut Deletions) -> String {
+    async fn run(mut self, deletions: &mut Deletions, audit: &mut Audit) -> String {
         loop {
             if let Err(error) = self.run_step(deletions).await {
                 return error;
             }
+            if let Err(error) = audit.take_outcome()
+                && self.is_manifest_replaced()
+            {
+                return error;
+            }
+            audit.start_due_task(self.jobs.is_building_image(), || KnownObjects {
+                manifest: self.manifest.clone(),
+                names: deletions.iterate_names().chain(&self.name).cloned().collect(),
+                nonces: self.jobs.list_nonces(),
+            });
             self.jobs.start_merges(&self.manifest.open_window);
             self.jobs.start_image(&self.manifest.open_window, self.log.get_retention());
             deletions.start_due_deletion(&self.writer.context);
@@ -178,10 +203,7 @@ impl<'a> Indexer<'a> {
         if let Err(error) = outcome.and(self.jobs.apply_finished_jobs(&mut edit)) {
             tracing::warn!(%self.shard.id, %error, "cannot compact or expire layers");
             self.expiry_instant = environment.get_instant() + RETRY_DELAY;
-            // A rebuild may have replaced the manifest, and with it the objects that failed.
-            let state = self.shard.state.borrow();
-            if state.manifest_name != self.name && state.watermark >= self.manifest.get_watermark()
-            {
+            if self.is_manifest_replaced() {
                 return Err(error.to_string());
             }
         }
@@ -194,6 +216,12 @@ impl<'a> Indexer<'a> {
             return Ok(());
         }
         self.commit_edit(edit, deletions).await
+    }
+
+    /// A rebuild may have replaced the manifest, and with it the objects that a task could not read.
+    fn is_manifest_replaced(&self) -> bool {
+        let state = self.shard.state.borrow();
+        state.manifest_name != self.name && state.watermark >= self.manifest.get_watermark()
     }
 
     fn scale_interval(&self, interval: Duration) -> Duration {
@@ -276,17 +304,23 @@ struct Deletions {
     log: Arc<dyn IndexLog>,
     /// With the time at which they may be deleted, in that order.
     pending: VecDeque<(Instant, Vec<String>)>,
-    task: Option<Task>,
+    /// With the names that it deletes.
+    task: Option<(Task, Vec<String>)>,
 }
 
 impl Deletions {
+    fn iterate_names(&self) -> impl Iterator<Item = &String> {
+        let pending_names = self.pending.iter().flat_map(|(_, names)| names);
+        pending_names.chain(self.task.iter().flat_map(|(_, names)| names))
+    }
+
     fn add_names(&mut self, context: &IndexContext, names: Vec<String>) {
         self.pending
             .push_back((context.environment.get_instant() + context.config.deletion_delay, names));
     }
 
     fn start_due_deletion(&mut self, context: &IndexContext) {
-        if self.task.as_mut().is_some_and(|task| task.now_or_never().is_none()) {
+        if self.task.as_mut().is_some_and(|(task, _)| task.now_or_never().is_none()) {
             return;
         }
         let now = context.environment.get_instant();
@@ -294,17 +328,18 @@ impl Deletions {
         let names: Vec<String> = due.flat_map(|(_, names)| names).collect();
         self.task = (!names.is_empty()).then(|| {
             let bucket = context.bucket.with_priority(Priority::Background);
-            let log = self.log.clone();
-            context.environment.spawn_task(async move {
+            let (log, task_names) = (self.log.clone(), names.clone());
+            let task = context.environment.spawn_task(async move {
                 let (environment, mut backoff) = (bucket.get_environment(), DELETION_BACKOFF);
                 let problem = environment.create_problem("layer_deletion");
                 loop {
                     log.confirm_log().await;
-                    let Err(error) = bucket.delete(&names).await else { return };
+                    let Err(error) = bucket.delete(&task_names).await else { return };
                     problem.set_message(format_args!("cannot delete replaced layers: {error}"));
                     backoff.wait_for_delay(environment).await;
                 }
-            })
+            });
+            (task, names)
         });
     }
 }

@@ -1,10 +1,12 @@
 //! The names and the uploads of one generation's objects.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use logkv_log::shard::{Generation, ShardId};
 use logkv_protocol::HashRange;
 use logkv_storage::{CreateOutcome, Priority};
+use parking_lot::Mutex;
 
 use crate::IndexContext;
 use crate::layer::NewFile;
@@ -16,10 +18,19 @@ pub(super) const SNAPSHOT_PREFIX: &str = "snapshots/";
 
 /// Parses `<prefix>/<shard>/<generation>-<nonce>...`. Any other name is foreign, and is never deleted.
 pub(super) fn parse_object_name(name: &str) -> Option<(ShardId, Generation)> {
+    parse_name_parts(name).map(|(shard_id, generation, _)| (shard_id, generation))
+}
+
+/// Returns the nonce, which the files of one flush or compaction share.
+pub(super) fn parse_nonce(name: &str) -> Option<u64> {
+    parse_name_parts(name).map(|(.., nonce)| nonce)
+}
+
+fn parse_name_parts(name: &str) -> Option<(ShardId, Generation, u64)> {
     let (shard, file_name) = name.split_once('/')?.1.split_once('/')?;
     let (generation, suffix) = file_name.split_once('-').filter(|_| !file_name.contains('/'))?;
-    u64::from_str_radix(suffix.get(..16)?, 16).ok()?;
-    Some((ShardId(shard.parse().ok()?), Generation(generation.parse().ok()?)))
+    let nonce = u64::from_str_radix(suffix.get(..16)?, 16).ok()?;
+    Some((ShardId(shard.parse().ok()?), Generation(generation.parse().ok()?), nonce))
 }
 
 #[derive(Clone)]
@@ -28,13 +39,45 @@ pub(crate) struct LayerWriter {
     pub shard_id: ShardId,
     pub range: HashRange,
     pub generation: Generation,
+    /// Those that were in use when the last audit started, and all later ones.
+    recent_nonces: Arc<Mutex<BTreeSet<u64>>>,
 }
 
 impl LayerWriter {
+    pub fn new(
+        context: &Arc<IndexContext>,
+        shard_id: ShardId,
+        range: HashRange,
+        generation: Generation,
+    ) -> Self {
+        Self {
+            context: context.clone(),
+            shard_id,
+            range,
+            generation,
+            recent_nonces: Arc::default(),
+        }
+    }
+
+    /// Returns what all of the generation's names under `prefix` start with.
+    pub(super) fn get_name_prefix(&self, prefix: &str) -> String {
+        format!("{prefix}{}/{}-", self.shard_id, self.generation.0)
+    }
+
+    pub(super) fn replace_recent_nonces(&self, nonces: BTreeSet<u64>) {
+        *self.recent_nonces.lock() = nonces;
+    }
+
+    /// Returns whether `name` is an index object whose nonce is not recent.
+    pub(super) fn is_old_object(&self, name: &str) -> bool {
+        parse_nonce(name).is_some_and(|nonce| !self.recent_nonces.lock().contains(&nonce))
+    }
+
     /// Returns the start of a name that was never used, so that a delayed DELETE cannot match it.
     pub(super) fn create_name(&self, prefix: &str) -> String {
         let nonce = self.context.environment.get_random_u64();
-        format!("{prefix}{}/{}-{nonce:016x}", self.shard_id, self.generation.0)
+        self.recent_nonces.lock().insert(nonce);
+        format!("{}{nonce:016x}", self.get_name_prefix(prefix))
     }
 
     /// Uploads a manifest or another description.

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
@@ -25,6 +26,7 @@ use crate::shard::ReadError;
 use crate::{IndexContext, IndexLog};
 
 const MAX_ROUNDS: usize = 30;
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the memory of a batch of segments that are almost empty.
 const MAX_SEGMENTS_PER_BATCH: usize = 20_000;
 
@@ -58,7 +60,7 @@ impl ShardRebuild {
     /// Starts at the shard's oldest snapshot, which covers all of its deleted segments.
     async fn start(context: &Arc<IndexContext>, state: &ShardState) -> Result<Self, BucketError> {
         let ShardState { id: shard_id, range, generation, .. } = *state;
-        let writer = LayerWriter { context: context.clone(), shard_id, range, generation };
+        let writer = LayerWriter::new(context, shard_id, range, generation);
         let (mut manifest, mut snapshot_names) = (Manifest::default(), BTreeSet::new());
         if let Some(base) = state.snapshots.first().and_then(|coverage| coverage.snapshot.as_ref())
         {
@@ -270,8 +272,16 @@ pub async fn rebuild_index(
     log: &dyn IndexLog,
     progress: Progress<'_>,
 ) -> Result<RebuildReport> {
+    // An indexer takes the new layers for leaks, and a renewal of its generation would discard them.
+    let send_reports = async {
+        loop {
+            log.report_rebuild().await;
+            context.environment.sleep(REPORT_INTERVAL).await;
+        }
+    };
     tokio::select! {
         biased;
+        outcome = send_reports => outcome,
         // An indexer repeats such an upload for as long as it takes.
         error = context.bucket.wait_for_refused_upload() => Err(convert_bucket_error(error)),
         outcome = run_rounds(context, log, progress) => outcome,

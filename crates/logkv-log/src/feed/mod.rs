@@ -39,7 +39,7 @@ use self::writes::{WRITE_CONNECTION_COUNT, WriteLane};
 pub use self::writes::{WriteBatch, WriteSink};
 use crate::activity::ActivitySampler;
 use crate::format::{Epoch, StoreDescriptor};
-use crate::shard::{ManifestCommit, NodeId, ShardId, ShardSink};
+use crate::shard::{Generation, ManifestCommit, NodeId, ShardId, ShardSink};
 use crate::state::{ControlState, SettingsChange};
 use crate::wire::{Call, Head, NodeMessage, Purpose, Reply, accept_connection};
 pub use crate::wire::{
@@ -257,6 +257,17 @@ impl LogClient {
     /// means that this call has no effect, and says nothing of an earlier call.
     pub async fn commit_manifest(&self, commit: ManifestCommit) -> Result<()> {
         self.call_sequencer(Call::CommitManifest(commit), |_| Some(())).await
+    }
+
+    /// Ends `generation`, unless it has ended, and grants the next to the same node. It is refused while a
+    /// rebuild runs.
+    pub async fn renew_generation(&self, shard_id: ShardId, generation: Generation) -> Result<()> {
+        self.call_sequencer(Call::RenewGeneration(shard_id, generation), |_| Some(())).await
+    }
+
+    /// Makes the sequencer refuse [`Self::renew_generation`] for the next seconds.
+    pub async fn report_rebuild(&self) -> Result<()> {
+        self.call_sequencer(Call::ReportRebuild, |_| Some(())).await
     }
 
     /// Succeeds once a sequencer has found that the bucket still holds the log that this node has read.

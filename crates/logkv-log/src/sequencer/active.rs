@@ -10,6 +10,7 @@ use super::commit::{ActiveLog, start_log};
 use super::leadership::term::Term;
 use super::placement::Cluster;
 use super::process::Process;
+use super::renewals::Renewals;
 use super::replication::{BarrierServer, FeedServer};
 use super::retention::TimeResolver;
 use crate::state::LogState;
@@ -23,6 +24,7 @@ pub struct ActiveSequencer {
     pub feed: FeedServer,
     pub barriers: Arc<BarrierServer>,
     pub times: Arc<TimeResolver>,
+    pub renewals: Renewals,
 }
 
 impl ActiveSequencer {
@@ -50,6 +52,7 @@ impl ActiveSequencer {
             feed: FeedServer::new(log.clone()),
             barriers: Arc::new(BarrierServer::new(log.clone())),
             times: Arc::new(TimeResolver::new(log.clone())),
+            renewals: Renewals::default(),
             log,
         }
     }

@@ -48,6 +48,10 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
             );
         }
         Call::ConfirmLog => active.log.term.continuity.wait_for_next_check().await,
+        Call::RenewGeneration(shard_id, generation) => {
+            active.renewals.renew_generation(&active.log, shard_id, generation).await?
+        }
+        Call::ReportRebuild => active.renewals.record_rebuild(&active.log),
         Call::GetControlState => {
             let control = active.log.read_state(|view| view.state.committed.control.clone());
             return Ok(Reply::ControlState(control));

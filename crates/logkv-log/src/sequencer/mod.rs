@@ -32,6 +32,7 @@ mod model;
 mod node_connection;
 mod placement;
 mod process;
+mod renewals;
 mod replication;
 mod retention;
 mod roster;

@@ -251,6 +251,8 @@ pub enum Call {
     GetControlState,
     GetStatus,
     Handoff(Epoch),
+    RenewGeneration(ShardId, Generation),
+    ReportRebuild,
 }
 
 impl Call {
@@ -262,6 +264,7 @@ impl Call {
                 | Self::ChangeSettings(_)
                 | Self::CommitSettingsRequest(..)
                 | Self::Handoff(_)
+                | Self::RenewGeneration(..)
         )
     }
 }

@@ -3,7 +3,7 @@
 //! It shares only the decoders with the production code, and includes expired segments.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -32,6 +32,8 @@ pub(crate) struct CommittedLog {
     /// The end of each segment.
     pub links: Vec<SegmentLink>,
     pub floors: Vec<Floor>,
+    /// The records that change the shards, each with the true time at which the bucket stored it.
+    pub shard_records: Vec<(SystemTime, ControlRecord)>,
     /// The `watch_count` of each change of a tenant's limits.
     pub watch_limits: Vec<u64>,
     /// The encoded timers that have not fired, each with its stored tenant name.
@@ -135,6 +137,13 @@ impl CommittedLog {
     }
 
     fn add_control_record(&mut self, record: &ControlRecord, object: &StoredObject) {
+        use ControlRecord::{AssignIndexer, CommitManifest, CreateStore, SplitShard};
+        if matches!(
+            record,
+            CreateStore { .. } | AssignIndexer(..) | CommitManifest(_) | SplitShard(..)
+        ) {
+            self.shard_records.push((object.creation_time, record.clone()));
+        }
         match record {
             ControlRecord::CreateStore { retention, .. }
             | ControlRecord::ChangeSettings(SettingsChange::SetRetention(retention)) => {

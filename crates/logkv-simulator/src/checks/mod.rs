@@ -3,6 +3,7 @@
 mod expiry;
 mod liveness;
 mod log;
+mod references;
 mod safety;
 
 pub(crate) use liveness::check_liveness;

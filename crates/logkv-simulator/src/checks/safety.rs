@@ -29,6 +29,7 @@ pub(crate) async fn check_safety(simulation: &Simulation, is_complete: bool) -> 
     let (world, archive) = (&simulation.cluster.world, simulation.cluster.store.copy_archive());
     check_fences(&archive)?;
     let log = CommittedLog::read(&archive)?;
+    log.check_references(&archive)?;
     let History { mut records, unknown_writes, deferred_checks, mut summary, .. } =
         std::mem::take(&mut *simulation.workload.history.lock());
     for (index, request_id) in unknown_writes {

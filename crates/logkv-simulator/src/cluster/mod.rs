@@ -1,6 +1,7 @@
 //! The servers and the clients of a simulation.
 
 mod disk;
+mod maintenance;
 mod programs;
 
 use std::sync::Arc;
@@ -8,10 +9,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use logkv_client::{Client, ClientConfig};
-use logkv_index::IndexContext;
 use logkv_log::format::{Epoch, EpochClaim};
+use logkv_storage::BucketClient;
 use logkv_storage::envelope::Stored;
-use logkv_storage::{BucketClient, CacheConfig, ObjectCache};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
@@ -178,14 +178,7 @@ impl Cluster {
     /// Returns the problems that `logkv verify` finds in the bucket.
     pub async fn verify_store(&self) -> Result<Vec<String>> {
         let bucket = self.create_bucket(self.world.create_process(self.client_host, "verify"));
-        let cache = CacheConfig {
-            directory: self.cache_directory.path().join("verify"),
-            capacity_bytes: 1 << 30,
-            memory_capacity_bytes: 1 << 30,
-            chunk_size_bytes: 1 << 20,
-        };
-        let cache = ObjectCache::open(bucket.clone(), cache);
-        let context = IndexContext::new(bucket, cache, self.settings.index.clone());
+        let context = self.create_index_context(bucket, "verify");
         Ok(logkv_index::verify_store(&context, &|_, _, _| {}).await?.problems)
     }
 

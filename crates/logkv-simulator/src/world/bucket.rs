@@ -91,6 +91,8 @@ pub struct StoredObject {
     pub creation_time: SystemTime,
     /// Whether a request has deleted it. A late upload may have created it again.
     pub was_deleted: bool,
+    /// The true wall time of the first deletion.
+    pub deletion_time: Option<SystemTime>,
 }
 
 #[derive(Default)]
@@ -268,7 +270,8 @@ impl Bucket for SimulatedBucket {
             store.objects.create(&name, bytes.clone()).await?;
             tracing::debug!(name, size_bytes = bytes.len(), "created");
             let creation_time = store.switch.world.get_wall_time();
-            let object = StoredObject { bytes, creation_time, was_deleted: false };
+            let object =
+                StoredObject { bytes, creation_time, was_deleted: false, deletion_time: None };
             store.state.lock().archive.entry(name).or_insert(object);
             Ok(())
         })
@@ -307,12 +310,10 @@ impl Bucket for SimulatedBucket {
         self.send_request(Method::Delete, first_name, |store, _| async move {
             tracing::debug!(?names, "deleted");
             for name in &names {
-                let mut state = store.state.lock();
-                state
-                    .archive
-                    .get_mut(name)
-                    .into_iter()
-                    .for_each(|object| object.was_deleted = true);
+                if let Some(object) = store.state.lock().archive.get_mut(name) {
+                    object.was_deleted = true;
+                    object.deletion_time.get_or_insert(store.switch.world.get_wall_time());
+                }
             }
             store.objects.delete(&names).await
         })

@@ -1,5 +1,6 @@
 //! Indexers, garbage collection, backpressure and caches.
 
+mod erasure;
 mod lag;
 
 use std::time::Duration;

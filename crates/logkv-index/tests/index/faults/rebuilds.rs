@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use logkv_index::{IndexContext, IndexLog, rebuild_index, verify_store};
-use logkv_log::shard::ManifestCommit;
+use logkv_log::shard::{Generation, ManifestCommit, ShardId};
 use logkv_log::state::ControlState;
 use logkv_protocol::{Error, ErrorCode, Result, Txid};
 use logkv_storage::{Bucket, BucketClient, MemoryBucket, ObjectCache};
@@ -57,6 +57,12 @@ impl IndexLog for FaultyLog<'_> {
     }
 
     async fn confirm_log(&self) {}
+
+    async fn renew_generation(&self, shard_id: ShardId, generation: Generation) -> Result<()> {
+        self.fixture.store.renew_generation(shard_id, generation).await
+    }
+
+    async fn report_rebuild(&self) {}
 
     fn get_floor_txid(&self) -> Txid {
         self.fixture.store.get_floor_txid()

@@ -13,7 +13,7 @@ use logkv_log::format::{
     SegmentHeader, StoreDescriptor,
 };
 use logkv_log::record::encode_transaction;
-use logkv_log::shard::{ManifestCommit, ShardState};
+use logkv_log::shard::{Generation, ManifestCommit, ShardId, ShardState};
 use logkv_log::state::{ControlRecord, ControlState, LogState};
 use logkv_protocol::v1::Mutation;
 use logkv_protocol::{Error, RequestId, Result, Tenant, Timestamp, Txid};
@@ -274,6 +274,13 @@ impl IndexLog for Store {
     }
 
     async fn confirm_log(&self) {}
+
+    /// The simulator tests renewals, since only a real node restarts its indexer after one.
+    async fn renew_generation(&self, _: ShardId, _: Generation) -> Result<()> {
+        Err(Error::unavailable("this log renews no generation"))
+    }
+
+    async fn report_rebuild(&self) {}
 
     fn get_floor_txid(&self) -> Txid {
         self.log.lock().state.committed.control.get_floor().last_txid
