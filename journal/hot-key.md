@@ -43,8 +43,8 @@ version, each write that requires that version waits for a random 0 to 25 ms. 50
 | 0.1 | 124 | 4 | 71 |
 | Random delay | 86 | 39 | 6 |
 
-The totals are not comparable: the second cluster also served another benchmark, and the machine was overloaded. A client that is over 25 ms slower than
-the others still loses.
+The totals are not comparable: the second cluster also served another benchmark, and the machine was overloaded. A client that was over 25 ms slower than
+the others still lost, which [P5](bugs/P5-nearest-client-wins-condition.md) changed.
 
 ## Figures
 

@@ -1,8 +1,11 @@
-# P5: the nearest client always wins a new key
+# P5: the nearest client always won a new key
 
-Status: open
+Status: fixed
 
 - **Found by** independent testing of release 0.2 on the running programs.
-- **Symptom.** The nearest client always wins a new key, and a client with 30 ms more latency never wins any.
-- **Cause.** The sequencer draws a winner only for a key on which a condition has already failed (`logkv-log/src/sequencer/commit/appender.rs`, `evaluation.rs`).
-- **Test.** `test_distant_client_wins_some_new_keys` in `tests/known_issues/test_fairness.py`, an expected failure.
+- **Symptom.** The nearest client always won a new key, and a client with 30 ms more latency never won a contended one.
+- **Cause.** The sequencer drew a winner only for a key on which a condition had already failed, and only within 25 ms.
+- **Fix.** Every write with a condition waits for a random 0 to 25 ms, since the first of a race cannot know of the second. Once a condition has failed on the version, it waits for up to 100 ms.
+- **Limit.** The draw covers the writes that arrive within that time of the first. No bound on the wait can include every later write.
+- **Cost.** By construction, a conditional write takes 12.5 ms longer on average, and one on a contended key waits 50 ms instead of 12.5 ms. Adds and plain writes do not wait.
+- **Tests.** `fairness::*` in the log's tests. Without the fix, the later client won 0 of 200 races in each.

@@ -40,26 +40,6 @@ def test_one_tenant_leaves_watches_for_others():
     )
 
 
-@mark_known_issue("P5")
-def test_distant_client_wins_some_new_keys():
-    """The sequencer draws a winner only for a key on which a condition has failed before."""
-    round_count, delay_s = 100, 0.005
-    _, node = start_store("--shards=1")
-    connections, win_count = [node.open_connection() for _ in range(2)], 0
-
-    def create_key(client_index, key):
-        time.sleep(client_index * delay_s)
-        return connections[client_index].put_key("acme", key, headers={"If-None-Match": "*"})[0]
-
-    with ThreadPoolExecutor(2) as executor:
-        for index in range(round_count):
-            statuses = list(executor.map(create_key, (0, 1), [f"job/{index}"] * 2))
-            assert sorted(statuses) == [200, 412], f"the statuses are {statuses}"
-            win_count += statuses[1] == 200
-    message = f"the client with {delay_s} s more latency won {win_count} of {round_count} keys"
-    check_promise(win_count >= round_count / 5, message)
-
-
 @mark_known_issue("I12")
 def test_light_tenant_writes_while_others_fill_queue_to_sequencer():
     """The node refuses every write once 384 MiB wait for the sequencer."""

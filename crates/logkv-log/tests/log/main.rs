@@ -7,6 +7,7 @@ mod bucket_mistakes;
 mod clock_steps;
 mod clock_takeovers;
 mod failover;
+mod fairness;
 mod feed;
 mod formats;
 mod full_bucket;

@@ -43,9 +43,6 @@ const MAX_DELAYED_BYTES: usize = 256 << 20;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How often a request ID is looked up again while the result is [`RequestLookup::Unknown`].
 const REQUEST_LOOKUP_INTERVAL: Duration = Duration::from_millis(100);
-/// A write that competes for a version waits for a random part of this. It is long against the
-/// differences between clients' round trips, which would otherwise pick the same winner each time.
-const MAX_CONTENTION_DELAY_US: u64 = 25_000;
 /// A node's reading of the timer clock leads by less than this, unless the clock has stepped.
 const MAX_EXPIRY_LEAD: Duration = Duration::from_secs(2);
 
@@ -403,9 +400,10 @@ impl<R> Appender<R> {
                 return None;
             }
         };
-        if acceptance.is_contended && stage < Stage::AfterContention && self.has_delay_capacity() {
+        let max_delay_us = acceptance.max_delay.as_micros() as u64;
+        if max_delay_us > 0 && stage < Stage::AfterContention && self.has_delay_capacity() {
             let random = xxh3_64_with_seed(&self.secret.to_le_bytes(), self.delayed_write_count);
-            let delay = Duration::from_micros(random % MAX_CONTENTION_DELAY_US);
+            let delay = Duration::from_micros(random % max_delay_us);
             self.delay_write(write, now.instant + delay, Stage::AfterContention);
             return None;
         }
