@@ -21,7 +21,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 - `invalid_argument` for a request ID from the future is not final: a delayed copy can commit once that time has come. A refusal of the token says nothing of earlier attempts.
 - An undecided change of a setting whose ID is ahead of the sequencer's clock can replace a change within that lead.
-- A tenant deletion's `condition_failed` is sent before the deletion that caused it has committed. Logged refusals count toward no tenant's quota.
 - `restore`: with the admin token it can write into a tenant that was deleted meanwhile; it misses a concurrent put of the same value with a time to live; with `--json` it
   prints no undo point before it writes; its final read of the history can fail under a short retention.
 - An open replay does not check a tenant's retention floor again.

@@ -1,6 +1,8 @@
 //! A failed condition is final for its request ID.
 
+use logkv_log::record::TENANT_DELETION_KEY;
 use logkv_protocol::{ErrorCode, Txid};
+use logkv_storage::testing::Fault;
 
 use crate::support::{Node, Store, Write, get_error_code, get_txid, sleep_ms};
 
@@ -40,4 +42,23 @@ async fn attempt_whose_condition_holds_again_is_refused_by_every_later_sequencer
     assert_eq!(send_late_attempt(&node, &write).await, Some(ErrorCode::ConditionFailed));
     let other_write = node.create_write("acme", "lock");
     assert_eq!(send_late_attempt(&node, &other_write).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_is_not_refused_for_another_that_never_commits() {
+    let store = Store::new(1);
+    let (active, _standby, node) = store.start_cluster().await;
+    let other_node = store.start_node("other").await;
+    other_node.client.request_barrier().await;
+    sleep_ms(2000).await;
+    let deletion = node.create_write("acme", TENANT_DELETION_KEY);
+    sleep_ms(100).await;
+    active.bucket.set_faults(|request| request.matches("PUT", "log/").then_some(Fault::Fail));
+    let _lost = other_node.submit_write(&other_node.create_write("acme", TENANT_DELETION_KEY));
+    sleep_ms(500).await;
+    other_node.host.kill_process();
+    let outcome = node.submit_write(&deletion);
+    sleep_ms(500).await;
+    active.host.kill_process();
+    store.assert_log([(get_txid(outcome.await), TENANT_DELETION_KEY.into())]).await;
 }

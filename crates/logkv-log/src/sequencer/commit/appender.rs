@@ -322,8 +322,13 @@ impl<R> Appender<R> {
             let error = Error::throttled("the bucket is full", RETRY_DELAY);
             return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
         }
-        if let Err(error) = self.check_tenant(&write.transaction) {
-            return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
+        match self.check_tenant(&write.transaction) {
+            Ok(()) => {}
+            // The deletion that causes this final refusal may be uncommitted.
+            Err(error) if error.get_code() == ErrorCode::ConditionFailed => {
+                return self.reply_after_commit(write.waiter, WriteOutcome::Failed(error));
+            }
+            Err(error) => return self.replies.push((write.waiter, WriteOutcome::Failed(error))),
         }
         if write.transaction.has_timers
             && let Err(cause) =
