@@ -360,3 +360,17 @@ async fn move_of_an_idle_store_keeps_the_age_for_a_tenant_retention() {
     let _second = store.start_sequencer("b");
     write.assert_age(&store, &node, 19).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn planned_move_of_an_idle_store_extends_a_time_to_live_only_by_the_downtime() {
+    let store = Store::new(1);
+    let (first, node) = (store.start_sequencer("a"), store.start_node("node").await);
+    node.client.change_settings(SettingsChange::RecordFirstTimer).await.unwrap();
+    sleep_ms(10_000).await;
+    let write = AgedWrite::commit(&store, &node).await;
+    sleep_ms(12_000).await;
+    first.shutdown.cancel();
+    sleep_ms(1000).await;
+    let _second = store.start_sequencer("b");
+    write.assert_age(&store, &node, 3).await;
+}

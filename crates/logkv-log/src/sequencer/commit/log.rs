@@ -145,7 +145,14 @@ impl ActiveLog {
 
     /// See [`Appender::close_epoch`].
     pub fn close_epoch(&self) -> Position {
-        self.update_appender(Appender::close_epoch)
+        let now = self.get_now().time;
+        self.update_appender(|appender| {
+            // A successor on a new host cannot count the time since the last commit toward a time to live.
+            if appender.proposed_control.settings.has_timers {
+                appender.close_time(now);
+            }
+            appender.close_epoch()
+        })
     }
 
     /// See [`HeadPublisher::update_horizon`].
