@@ -46,7 +46,7 @@ reboot look like a step.
 
 - After a restart on new or rebooted hosts only, a step cannot be told from a downtime, and commit times follow it. Holding them back would give every
   ordinary restart wrong commit times. History is safe, and status reports the lead once the clocks are corrected.
-- Format 1 has no record. Its sequencer infers steps from long intervals in the time index, and from commit times that are ahead, so it misses a step
+- Earlier releases write no record in format 1, unlike [this one](embedded-records.md). Their successor infers steps from long intervals in the time index, and from commit times that are ahead, so it misses a step
   below 1% of the retention. The first version read only the checkpoint's 8,192 entries, and a takeover a minute into a step expired history. The floor now also reads the archived
   chunks that span more than 1% of the retention. Their names show that, and at most about 100 do.
 - A store that is created under a clock that is 100 days behind takes 5 days to follow the correction, and a read at the true time is `unavailable` until then.

@@ -18,6 +18,7 @@ All of them share one format and one protocol, by the rules of [format-evolution
 ## What format 3 adds
 
 - The control record `RefuseRequest`, so that a successor knows a failed condition ([L13](bugs/L13-commit-after-condition-failed.md)).
+  Earlier formats [embed](embedded-records.md) it in another record.
 - The public keys of a backup's ancestors in `store`, so that the backup can have its own secret ([S4](bugs/S4-backup-holds-the-secret.md)).
 - The settings change `SkipTxids` and the settings' list of gaps, so that a restored backup reuses no txid ([L12](bugs/L12-restore-reuses-txids.md)).
   [store-identity.md](store-identity.md) has the design of both.

@@ -7,16 +7,19 @@ Status: partly fixed
 | Symptom | Cause | Fix |
 |---|---|---|
 | A step of the hosts' clocks by 4 s ended a time to live 4 s early | Within 2 s of the bucket's clock, the wall clock was the commit clock | It is only a target, and every forward correction is a logged step |
-| In format 1, a takeover counted a step of 25 s as age | Only intervals above 30 s and 1% of the retention are inferred to be steps | The threshold is lower, and the inference adds a margin of up to one threshold (RC2) |
-| A move to a new host extended a time to live by the idle time before it | No clock spans the two hosts, and an idle store committed every 11 hours | A store that has had a timer commits every 15 s |
+| In format 1, a takeover counted a step of 25 s as age | Only intervals above 30 s and 1% of the retention are inferred to be steps | Steps are logged as [embedded records](../embedded-records.md). Only an earlier release's are inferred, with a lower threshold and a margin (RC2) |
+| A move to a new host extended a time to live by the idle time before it | No clock spans the two hosts, and an idle store committed every 11 hours | A store that has had a timer commits every 15 s, and when its sequencer stops |
 
-**Remains.** Format 1 has nowhere to record a step, so short steps whose sum exceeds the threshold still count as age after a takeover. Marking them in the commit times' low bits or
-by a new epoch was rejected: release 0.1 writes arbitrary low bits, and finding each epoch's start needs every archived chunk. A move still extends a lifetime by up to 17 s and the downtime;
-counting that on wall clocks alone could expire keys early.
+A better inference was tried first. It could not see short steps whose sum exceeded its margin: six of 12 s expired history after 70 of 120 s.
 
-**Cost.** In format 1, history expires up to one threshold late after a takeover. An idle store with timers writes up to 5,760 segments and checkpoints a day.
+**Remains.** If the sequencer of an idle store crashes and its successor is on a host that had no standby, the time since the last commit is lost with the downtime. That extends a
+time to live by up to 17 s more. Only wall clocks span that time, and counting it on them could expire keys early. Steps that release 0.1 or 0.2 followed in format 1 were never recorded,
+so they can still only be inferred.
 
-**Tests.** `small_step_of_a_wall_clock_adds_no_age`, `takeover_in_format_1_counts_no_small_step_as_age` and `stop_of_the_predecessors_clocks_adds_no_age` in
-`crates/logkv-log/tests/log/clock_takeovers.rs`, and `move_of_an_idle_store_extends_a_time_to_live_by_seconds` in the simulator.
+**Cost.** An idle store with timers writes up to 5,760 segments and checkpoints a day, and its handoff takes one more commit.
 
-`test_small_steps_in_format_1_add_no_age` in `tests/known_issues` shows what is still open, as an expected failure.
+**Tests.** `small_step_of_a_wall_clock_adds_no_age`, `stop_of_the_predecessors_clocks_adds_no_age` and `planned_move_of_an_idle_store_extends_a_time_to_live_only_by_the_downtime` in
+`crates/logkv-log/tests/log/clock_takeovers.rs`, `many_small_steps_in_format_1_add_no_age_after_a_takeover` and `step_during_a_rollback_to_release_0_1_adds_no_age` in `earlier_formats.rs`,
+and `move_of_an_idle_store_extends_a_time_to_live_by_seconds` in the simulator.
+
+`test_crash_and_move_of_idle_store_add_only_downtime_to_ttl` in `tests/known_issues` shows what is still open, as an expected failure.

@@ -1,15 +1,11 @@
 """Steps of the hosts' and the bucket's wall clocks."""
 
-import json
-import signal
 import time
 
 from fake_clock import FakeClock
+from hosts import Network
 from outcomes import check_promise, mark_known_issue
-from store import FIXTURE_DIRECTORY, StandInStore, start_store
-
-# An hour after the first commit of the stores in tests/fixtures.
-FIXTURE_END_TIME = 1_800_003_600
+from store import start_store, wait_until
 
 
 @mark_known_issue("H19")
@@ -41,28 +37,20 @@ def test_jitter_of_bucket_clock_does_not_delay_expiry():
 
 
 @mark_known_issue("L20")
-def test_small_steps_in_format_1_add_no_age():
-    """After a takeover, at most 20 s of the intervals below 20 s are inferred to be steps."""
-    retention_s, clock = 120, FakeClock()
-    initial_offset_s = round(FIXTURE_END_TIME - time.time())
-    clock.set_offset(initial_offset_s)
-    objects_directory = FIXTURE_DIRECTORY / "format-1/bucket"
-    store = StandInStore(bucket_variables=clock.variables, initial_objects=objects_directory)
-    store.variables |= clock.variables
+def test_crash_and_move_of_idle_store_add_only_downtime_to_ttl():
+    """No monotonic clock of the new host spans the time from the last commit to the crash."""
+    ttl_s, normal_delay_s = 30, 2
+    store, node = start_store("--shards=2", network=Network())
+    time.sleep(5)
+    node.request_json("PUT", f"/v1/tenants/acme/keys/lock?ttl_ms={ttl_s * 1000}", b"value")
+    start_time = time.monotonic()
+    time.sleep(14)
+    crash_time = time.monotonic()
+    store.sequencers[0].stop_process()
     store.add_sequencer()
-    node = store.add_node()
-    store.add_standby()
-    settings = {"retention_ms": retention_s * 1000, "destroy_history": True}
-    assert clock.send_put(node, "/v1/retention", settings)[0] == 200, "the retention is unchanged"
-    start_time, txid = time.monotonic(), json.loads(clock.send_put(node)[1])["txid"]
-    for offset_s in range(12, 73, 12):
-        clock.set_offset(initial_offset_s + offset_s)
-        for _ in range(6):
-            time.sleep(1)
-            clock.send_put(node)
-    store.sequencers[0].stop_process(signal.SIGTERM)
-    while (age_s := time.monotonic() - start_time) < retention_s - 10:
-        clock.send_put(node)
-        status, _ = node.open_connection().get_key("acme", "key", f"?as_of={txid}")
-        check_promise(status != 410, f"history expired after {age_s:.0f} of {retention_s} s")
-        time.sleep(1)
+    node.write_values("acme", {"other": "value"})
+    downtime_s, connection = time.monotonic() - crash_time, node.open_connection()
+    has_expired = wait_until(lambda: connection.get_key("acme", "lock")[0] == 404, 2 * ttl_s)
+    assert has_expired, "the key has not expired"
+    delay_s = time.monotonic() - start_time - ttl_s - downtime_s
+    check_promise(delay_s <= normal_delay_s, f"the key expired {delay_s:.1f} s after the downtime")

@@ -40,6 +40,22 @@ fn infer_steps(chunk: &TimeChunk, retention: Duration) -> impl Iterator<Item = C
         .filter(move |step| step.duration > ClockRecord::get_max_commit_interval(retention))
 }
 
+/// Returns the sum of the intervals that are not inferred to be steps, but may include one.
+fn sum_suspect_intervals(chunk: &TimeChunk, retention: Duration) -> Duration {
+    let suspect_range = MIN_SUSPECT_INTERVAL..=ClockRecord::get_max_commit_interval(retention);
+    let intervals = iterate_intervals(chunk).map(|interval| interval.duration);
+    intervals.filter(|interval| suspect_range.contains(interval)).sum()
+}
+
+/// The archived part of a time index, whose steps are not inferred yet.
+#[derive(Clone, Copy, Debug)]
+pub struct UnreadArchive {
+    /// It covers the whole archive.
+    step: ClockStep,
+    /// What the unarchived intervals have left of the margin for short steps.
+    max_margin: Duration,
+}
+
 /// The relation of the commit clock to monotonic time.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClockRecord {
@@ -60,9 +76,9 @@ impl ClockRecord {
     }
 
     /// Estimates the steps of a log without a record, from the long intervals between its recent commits
-    /// and from the lead of its last commit over `now`. The archived commits get no age, through one step
-    /// whose end time is returned for [`Self::replace_archive_step`].
-    pub fn infer_from_log(committed: &Checkpoint, now: Timestamp) -> (Self, Option<Timestamp>) {
+    /// and from the lead of its last commit over `now`. The archived commits get no age, until
+    /// [`Self::replace_archive_step`].
+    pub fn infer_from_log(committed: &Checkpoint, now: Timestamp) -> (Self, Option<UnreadArchive>) {
         let (commit_time, retention) =
             (committed.head.commit_time, committed.control.settings.retention);
         let end_time = committed.times.get_first_entry().commit_time;
@@ -71,20 +87,13 @@ impl ClockRecord {
         let mut steps: Vec<_> = infer_steps(&committed.times, retention).collect();
         let lead =
             steps.iter().fold(commit_time - now, |lead, step| lead.saturating_sub(step.duration));
-        // The shorter intervals may include a step too, and those in the archive are unknown.
-        let max_interval = Self::get_max_commit_interval(retention);
-        let intervals = iterate_intervals(&committed.times).map(|interval| interval.duration);
-        let suspect_time =
-            intervals.filter(|interval| (MIN_SUSPECT_INTERVAL..=max_interval).contains(interval));
-        let margin = match archive_step {
-            Some(_) => max_interval,
-            None => max_interval.min(suspect_time.sum()),
-        };
+        let max_margin = Self::get_max_commit_interval(retention);
+        let margin = max_margin.min(sum_suspect_intervals(&committed.times, retention));
         steps.push(ClockStep { end_time: commit_time, duration: lead + margin });
         let mut record = Self::default();
         steps.into_iter().for_each(|step| record.push_step(step));
         record.steps.splice(..0, archive_step);
-        (record, archive_step.map(|step| step.end_time))
+        (record, archive_step.map(|step| UnreadArchive { step, max_margin: max_margin - margin }))
     }
 
     /// Returns the longest interval between two commits that is not inferred to be a step.
@@ -92,17 +101,29 @@ impl ClockRecord {
         Self::get_idle_commit_interval(retention) + MAX_IDLE_COMMIT_DELAY
     }
 
-    /// Replaces the step that ends at `end_time` by those inferred from `chunks`, which are oldest first.
+    /// Replaces the step of `archive` by those inferred from `chunks`, which are oldest first. The time
+    /// that no chunk covers may include short steps.
     pub fn replace_archive_step(
         &mut self,
-        end_time: Timestamp,
+        archive: UnreadArchive,
         chunks: &[TimeChunk],
         retention: Duration,
     ) {
-        if self.steps.first().is_some_and(|step| step.end_time == end_time) {
-            let steps = chunks.iter().flat_map(|chunk| infer_steps(chunk, retention));
-            self.steps.splice(..1, steps.filter(|step| step.end_time <= end_time));
+        let ClockStep { end_time, duration } = archive.step;
+        if self.steps.first().is_none_or(|step| step.end_time != end_time) {
+            return;
         }
+        let get_covered_time = |chunk: &TimeChunk| {
+            let start_time = chunk.get_first_entry().commit_time.max(end_time - duration);
+            chunk.get_last_time().min(end_time) - start_time
+        };
+        let unread_time = duration.saturating_sub(chunks.iter().map(get_covered_time).sum());
+        let suspect_time: Duration =
+            chunks.iter().map(|chunk| sum_suspect_intervals(chunk, retention)).sum();
+        let margin = archive.max_margin.min(unread_time + suspect_time);
+        let steps = chunks.iter().flat_map(|chunk| infer_steps(chunk, retention));
+        let steps = steps.filter(|step| step.end_time <= end_time);
+        self.steps.splice(..1, steps.chain([ClockStep { end_time, duration: margin }]));
     }
 
     /// Returns the commit clock's time at the origin of the monotonic clock of `boot_id`.

@@ -53,7 +53,7 @@ impl ControlRecord {
     }
 
     /// Returns the format version that the store must have before this record.
-    fn get_required_format(&self) -> FormatVersion {
+    pub(super) fn get_required_format(&self) -> FormatVersion {
         use SettingsChange::{RevokeToken, SetRetention, SetTenantLimits, UpgradeFormat};
         if matches!(
             self,
@@ -91,7 +91,7 @@ pub struct ControlState {
     pub(super) floors: Vec<TimeEntry>,
     /// The highest shard ID or generation so far. They share one sequence.
     pub(super) last_serial: u64,
-    /// `None` until a sequencer has written one, which needs format 2.
+    /// `None` until the epoch's sequencer has written one. In format 1, earlier releases write none.
     pub clock: Option<ClockRecord>,
 }
 
@@ -161,7 +161,7 @@ impl ControlState {
         last_write_txid: Txid,
     ) -> Result<(), String> {
         self.settings.require_format(record.get_required_format(), "the change")?;
-        match record {
+        match &*record.extract_record() {
             ControlRecord::CreateStore { shard_count, retention } => {
                 self.create_store(*shard_count, *retention)?;
             }
@@ -183,12 +183,7 @@ impl ControlState {
             ControlRecord::AdvanceFloor(floor) => self.floors.push(*floor),
             ControlRecord::ArchiveTimes(_) => {}
             ControlRecord::RefuseRequest(..) => return Ok(()),
-            ControlRecord::RecordClock(clock) => {
-                self.clock = Some(clock.clone());
-                if self.settings.clock_offset != clock.get_step_sum() {
-                    Arc::make_mut(&mut self.settings).clock_offset = clock.get_step_sum();
-                }
-            }
+            ControlRecord::RecordClock(clock) => self.set_clock(Some(clock.clone())),
             ControlRecord::ChangeSettings(SettingsChange::SetRetention(Duration::ZERO)) => {
                 return Err("retention is 0; expected a positive duration".into());
             }
@@ -211,6 +206,14 @@ impl ControlState {
         }
         self.trim_expired_entries();
         Ok(())
+    }
+
+    pub(super) fn set_clock(&mut self, clock: Option<ClockRecord>) {
+        let clock_offset = clock.as_ref().map_or(Duration::ZERO, ClockRecord::get_step_sum);
+        if self.settings.clock_offset != clock_offset {
+            Arc::make_mut(&mut self.settings).clock_offset = clock_offset;
+        }
+        self.clock = clock;
     }
 
     fn take_serial(&mut self) -> u64 {

@@ -1,6 +1,7 @@
 //! The layout of a checkpoint in format 1, which never changes.
 //!
-//! A field that a later format adds is not stored here, and has its default value after decoding.
+//! A field that a later format adds is not stored here, and has its default value after decoding. Only the
+//! record of the clock is, as an [embedded record](super::embedded_records) that expires at the checkpoint's head.
 
 #![allow(clippy::needless_update, reason = "the fields of later formats get their defaults")]
 
@@ -11,7 +12,7 @@ use logkv_protocol::Timestamp;
 use logkv_protocol::v1::TenantLimits;
 use serde::{Deserialize, Serialize};
 
-use super::{Checkpoint, ControlState, StoreSettings, TimeChunk, TimeEntry};
+use super::{Checkpoint, ControlRecord, ControlState, StoreSettings, TimeChunk, TimeEntry};
 use crate::format::{Position, SegmentLink};
 use crate::shard::ShardState;
 
@@ -34,13 +35,20 @@ pub(super) struct Format1Checkpoint {
 impl From<Checkpoint> for Format1Checkpoint {
     fn from(checkpoint: Checkpoint) -> Self {
         let Checkpoint { head, control, times, request_horizon, tail_positions, .. } = checkpoint;
-        let ControlState { shards, settings, floors, last_serial, .. } = control;
+        let ControlState { shards, settings, floors, last_serial, clock, .. } = control;
+        let clock_entry = clock
+            .map(|clock| (ControlRecord::RecordClock(clock).encode_token_id(), head.commit_time));
         Self {
             head,
             shards,
             retention: settings.retention,
             tenant_limits: settings.tenant_limits.clone().into_iter().collect(),
-            revoked_tokens: settings.revoked_tokens.clone().into_iter().collect(),
+            revoked_tokens: settings
+                .revoked_tokens
+                .clone()
+                .into_iter()
+                .chain(clock_entry)
+                .collect(),
             floors,
             last_serial,
             times,
@@ -51,20 +59,35 @@ impl From<Checkpoint> for Format1Checkpoint {
 }
 
 impl From<Format1Checkpoint> for Checkpoint {
-    fn from(stored: Format1Checkpoint) -> Self {
+    fn from(mut stored: Format1Checkpoint) -> Self {
+        let mut clock = None;
+        stored.revoked_tokens.retain(|token_id, expiry_time| {
+            match ControlRecord::decode_token_id(token_id) {
+                None => return true,
+                // An earlier release may have copied the entry to a checkpoint with a later head.
+                Some(ControlRecord::RecordClock(record))
+                    if *expiry_time == stored.head.commit_time =>
+                {
+                    clock = Some(record)
+                }
+                Some(_) => {}
+            }
+            false
+        });
         let settings = StoreSettings {
             retention: stored.retention,
             tenant_limits: stored.tenant_limits.into_iter().collect(),
             revoked_tokens: stored.revoked_tokens.into_iter().collect(),
             ..StoreSettings::default()
         };
-        let control = ControlState {
+        let mut control = ControlState {
             shards: stored.shards,
             settings: settings.into(),
             floors: stored.floors,
             last_serial: stored.last_serial,
             ..ControlState::default()
         };
+        control.set_clock(clock);
         let Format1Checkpoint { head, times, request_horizon, tail_positions, .. } = stored;
         Self { head, control, times, request_horizon, tail_positions, ..Self::default() }
     }

@@ -6,6 +6,7 @@
 mod change_times;
 mod clock;
 mod control;
+mod embedded_records;
 mod format_1;
 mod format_2;
 mod requests;
@@ -26,8 +27,8 @@ use logkv_storage::envelope::{FormatVersion, Stored, decode_postcard, encode_pos
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::change_times::{ChangeTimes, Setting};
-pub use self::clock::ClockRecord;
 pub(crate) use self::clock::IDLE_SEGMENT_INTERVAL;
+pub use self::clock::{ClockRecord, UnreadArchive};
 pub use self::control::{ControlRecord, ControlState};
 use self::format_1::Format1Checkpoint;
 use self::format_2::Format2Checkpoint;
@@ -220,7 +221,7 @@ impl LogState {
             }
         }
         for record in &header.control_records {
-            if let ControlRecord::RefuseRequest(request, read) = record {
+            if let ControlRecord::RefuseRequest(request, read) = &*record.extract_record() {
                 self.requests.insert_refusal(request, *read);
             }
         }
@@ -270,6 +271,11 @@ impl LogState {
         let SegmentLink { commit_time, last_txid, .. } = head;
         let entry = TimeEntry { position: header.position, commit_time, last_txid };
         self.committed.times.entries.push_back(entry);
+        // An earlier release records no clock in format 1. This one does in each epoch's first segment.
+        let control = &mut self.committed.control;
+        if header.position.slot == 0 && control.settings.format_version == FormatVersion::V1 {
+            control.set_clock(None);
+        }
         header.control_records.iter().try_for_each(|record| self.apply_record(record))?;
         self.committed.request_horizon = self.get_request_horizon(commit_time);
         self.requests.expire_requests(self.committed.request_horizon);

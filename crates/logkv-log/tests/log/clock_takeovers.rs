@@ -56,7 +56,7 @@ impl AgedWrite {
 }
 
 /// Returns a store whose first segment is that of release 0.1.
-async fn create_format_1_store(retention_s: u64) -> Store {
+pub async fn create_format_1_store(retention_s: u64) -> Store {
     let mut store = Store::new(1);
     let retention = Duration::from_secs(retention_s);
     (store.config.retention, store.config.max_clock_step) = (retention, Duration::MAX);
@@ -74,7 +74,7 @@ async fn create_format_1_store(retention_s: u64) -> Store {
     store
 }
 
-fn step_wall_clocks(store: &Store, sequencers: [&Sequencer; 2], node: &Node, offset_s: i64) {
+pub fn step_wall_clocks(store: &Store, sequencers: [&Sequencer; 2], node: &Node, offset_s: i64) {
     let hosts = [&store.host, &sequencers[0].host, &sequencers[1].host, &node.host];
     hosts.iter().for_each(|host| host.set_wall_offset(offset_s));
 }

@@ -6,6 +6,7 @@ mod backpressure;
 mod bucket_mistakes;
 mod clock_steps;
 mod clock_takeovers;
+mod earlier_formats;
 mod failover;
 mod fairness;
 mod feed;

@@ -7,7 +7,7 @@ use logkv_storage::testing::Fault;
 use crate::support::{Node, Store, Write, get_error_code, get_txid, sleep_ms};
 
 /// Sends the attempt of `write` that has found its key absent at the latest txid.
-async fn send_late_attempt(node: &Node, write: &Write) -> Option<ErrorCode> {
+pub async fn send_late_attempt(node: &Node, write: &Write) -> Option<ErrorCode> {
     loop {
         let snapshot_txid = node.client.request_barrier().await;
         let attempt = write.clone().with_condition(Txid::ZERO, snapshot_txid);

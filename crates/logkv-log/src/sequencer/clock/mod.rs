@@ -26,7 +26,7 @@ use logkv_runtime::Instant;
 pub use self::bucket::{BucketClock, CLOCK_TOLERANCE};
 pub use self::takeover::ClockSources;
 use self::wall::WallClock;
-use crate::state::ClockRecord;
+use crate::state::{ClockRecord, UnreadArchive};
 
 /// A clock that is ahead loses at most one second in this many, which outweighs the 5% by which a
 /// monotonic clock may be fast.
@@ -57,8 +57,8 @@ pub struct CommitClock {
     step_interval: Option<Range<Instant>>,
     boot_id: String,
     pub record: ClockRecord,
-    /// The end of the archived time index, until its steps are inferred. See [`ClockRecord::infer_from_log`].
-    pub archive_end_time: Option<Timestamp>,
+    /// See [`ClockRecord::infer_from_log`].
+    pub unread_archive: Option<UnreadArchive>,
 }
 
 impl CommitClock {

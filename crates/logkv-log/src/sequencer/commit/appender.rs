@@ -483,6 +483,7 @@ impl<R> Appender<R> {
             let head = self.state.committed.head;
             assert!(floor.is_within(head), "the floor {floor:?} must be within {head:?}");
         }
+        let record = record.embed_for_format(self.proposed_control.settings.format_version);
         self.proposed_control.apply_record(&record, self.min_commit_time, Txid::MAX)?;
         self.batch_records.push(record);
         Ok(())

@@ -211,10 +211,11 @@ impl ActiveLog {
     /// Calls `update`, which may make a segment due.
     fn update_appender<T>(&self, update: impl FnOnce(&mut Appender<Waiter>) -> T) -> T {
         let mut appender = self.appender.lock();
+        let previous_version = appender.proposed_control.settings.format_version;
         let output = update(&mut appender);
-        let ControlState { clock, settings, .. } = &appender.proposed_control;
-        // The segment that upgrades a store from format 1 records the steps that are known so far.
-        if clock.is_none() && settings.format_version > FormatVersion::V1 {
+        // Release 0.2 ignores an embedded record, so the segment that upgrades from format 1 repeats it.
+        let version = appender.proposed_control.settings.format_version;
+        if previous_version == FormatVersion::V1 && version > previous_version {
             propose_clock_record(&mut appender, &mut self.clock.lock());
         }
         drop(appender);
@@ -223,8 +224,14 @@ impl ActiveLog {
     }
 }
 
-/// Adds the record of `clock` to the open segment. A store of format 1 rejects it.
+/// Adds the record of `clock` to the open segment.
 fn propose_clock_record(appender: &mut Appender<Waiter>, clock: &mut CommitClock) {
+    // A successor that finds no record infers the steps again, and reads the archive itself.
+    let format_version = appender.proposed_control.settings.format_version;
+    if format_version == FormatVersion::V1 && clock.unread_archive.is_some() {
+        return;
+    }
     clock.record.remove_steps_through(appender.proposed_control.get_floor().commit_time);
-    drop(appender.propose_record(ControlRecord::RecordClock(clock.record.clone())));
+    let record = ControlRecord::RecordClock(clock.record.clone());
+    appender.propose_record(record).expect("every format must accept a record of the clock");
 }

@@ -1,7 +1,7 @@
 //! The rules that make a failed condition final for every attempt with its request ID.
 //!
 //! An attempt may be delayed past a repeat whose condition fails, and arrive when that holds again. So the
-//! refusal is remembered like a commit, and from format 3 on it is logged before it is reported.
+//! refusal is remembered like a commit, and it is logged before it is reported.
 
 use logkv_protocol::Error;
 
@@ -31,10 +31,10 @@ impl<R> Appender<R> {
         let request = write.transaction.request;
         if let Some(read) = rejection.temporary_failure {
             self.state.requests.insert_refusal(&request, read);
-            if self.propose_record(ControlRecord::RefuseRequest(request, read)).is_ok() {
-                self.batch_size.size_bytes += REFUSAL_SIZE_BYTES;
-                return self.reply_after_commit(write.waiter, rejection.outcome);
-            }
+            self.propose_record(ControlRecord::RefuseRequest(request, read))
+                .expect("every format must accept a refusal");
+            self.batch_size.size_bytes += REFUSAL_SIZE_BYTES;
+            return self.reply_after_commit(write.waiter, rejection.outcome);
         }
         let replies = self.rejections.entry(rejection.cause_txid).or_default();
         replies.push((write.waiter, rejection.outcome));

@@ -64,17 +64,19 @@ pub(super) fn get_floor_time(log: &ActiveLog, retention: Duration) -> Timestamp 
     Timestamp(get_expiry_time(log, retention).0 / step_us * step_us)
 }
 
-/// A store of format 1 records no steps, and a takeover infers only those in the unarchived time index.
+/// Earlier releases record no steps in format 1, and a takeover infers only those in the unarchived time index.
 async fn infer_archived_steps(log: &ActiveLog, retention: Duration) -> Result<(), BucketError> {
-    let Some(end_time) = log.read_clock(|clock| clock.archive_end_time) else { return Ok(()) };
+    let Some(archive) = log.read_clock(|clock| clock.unread_archive) else { return Ok(()) };
     let (bucket, min_span) = (&log.process.bucket, ClockRecord::get_max_commit_interval(retention));
     let mut chunks = Vec::new();
-    for name in TimeChunk::list_long_chunks(bucket, get_floor(log).commit_time, min_span).await? {
+    // The chunk that holds the floor is read even if little of it is unexpired.
+    let start_time = get_floor(log).commit_time - min_span;
+    for name in TimeChunk::list_long_chunks(bucket, start_time, min_span).await? {
         chunks.push(bucket.get_stored(&name).await?);
     }
     log.update_clock(|clock| {
-        clock.record.replace_archive_step(end_time, &chunks, retention);
-        clock.archive_end_time.take().is_some()
+        clock.record.replace_archive_step(archive, &chunks, retention);
+        clock.unread_archive.take().is_some()
     });
     Ok(())
 }
