@@ -1,23 +1,106 @@
 //! Connects to a host that has several addresses.
 #![allow(clippy::disallowed_methods, reason = "this module is part of the production network")]
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::net::tcp::OwnedReadHalf;
+use tokio::time::Sleep;
+
+use crate::Connection;
+use crate::system::configure_stream;
 
 /// An address that is silent for this long does not keep the next from being tried (RFC 8305).
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
+/// An address regains its rank this long after its last failure.
+const FAILURE_MEMORY: Duration = Duration::from_secs(600);
+/// While another address is untried, a connection fails if it receives nothing for this long. A server of
+/// every protocol answers the first bytes at once. It doubles with each failure, in case all are slow.
+const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_TIMEOUT_DOUBLINGS: u32 = 4;
 
-/// Returns the first connection that one of `addresses` accepts, or the last error.
-pub(crate) async fn connect_to_any_address(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
-    let (mut addresses, mut attempts) = (addresses.iter(), FuturesUnordered::new());
+/// When a connection to each address last ended before it had received a byte, and how many have in a row.
+/// The kernel of a paused process accepts connections, so only a byte shows that an address works.
+static FAILURES: Mutex<BTreeMap<SocketAddr, (Instant, u32)>> = Mutex::new(BTreeMap::new());
+
+/// Records a failure of its address when it is dropped, unless that has sent a byte.
+struct FailureGuard(Option<SocketAddr>);
+
+impl Drop for FailureGuard {
+    fn drop(&mut self) {
+        if let Some(address) = self.0 {
+            let mut failures = FAILURES.lock();
+            failures.retain(|_, (instant, _)| instant.elapsed() < FAILURE_MEMORY);
+            let failure_count = failures.get(&address).map_or(0, |(_, count)| *count);
+            failures.insert(address, (Instant::now(), failure_count.saturating_add(1)));
+        }
+    }
+}
+
+/// Watches a connection until its first byte.
+struct GuardedReader {
+    reader: OwnedReadHalf,
+    guard: FailureGuard,
+    timeout: Option<Pin<Box<Sleep>>>,
+}
+
+impl AsyncRead for GuardedReader {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let previous_length = buffer.filled().len();
+        let outcome = Pin::new(&mut self.reader).poll_read(context, buffer);
+        if let Some(address) = self.guard.0.take_if(|_| buffer.filled().len() > previous_length) {
+            FAILURES.lock().remove(&address);
+            self.timeout = None;
+        }
+        match &mut self.timeout {
+            Some(timeout) if outcome.is_pending() => {
+                timeout.as_mut().poll(context).map(|()| Err(io::ErrorKind::TimedOut.into()))
+            }
+            _ => outcome,
+        }
+    }
+}
+
+async fn open_stream(address: SocketAddr) -> io::Result<TcpStream> {
+    configure_stream(TcpStream::connect(address).await?)
+}
+
+async fn open_guarded_stream(address: SocketAddr, has_successor: bool) -> io::Result<Connection> {
+    let guard = FailureGuard(Some(address));
+    let (reader, writer) = open_stream(address).await?.into_split();
+    let failure_count = FAILURES.lock().get(&address).map_or(0, |(_, count)| *count);
+    let duration = FIRST_BYTE_TIMEOUT * (1 << failure_count.min(MAX_TIMEOUT_DOUBLINGS));
+    let timeout = has_successor.then(|| Box::pin(tokio::time::sleep(duration)));
+    Ok(Box::new(tokio::io::join(GuardedReader { reader, guard, timeout }, writer)))
+}
+
+/// Returns the first connection that one of `addresses` accepts, or the last error. The address that has
+/// failed most recently is tried last.
+pub(crate) async fn connect_to_any_address(
+    mut addresses: Vec<SocketAddr>,
+) -> io::Result<Connection> {
+    if let [address] = addresses[..] {
+        return Ok(Box::new(open_stream(address).await?));
+    }
+    addresses.sort_by_cached_key(|address| FAILURES.lock().get(address).copied());
+    let (mut addresses, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
     let mut last_error = io::ErrorKind::AddrNotAvailable.into();
     loop {
-        attempts.extend(addresses.next().map(TcpStream::connect));
+        let address = addresses.next();
+        attempts.extend(address.map(|address| open_guarded_stream(address, addresses.len() > 0)));
         tokio::select! {
             result = attempts.next() => match result {
                 Some(Ok(stream)) => return Ok(stream),
@@ -31,6 +114,7 @@ pub(crate) async fn connect_to_any_address(addresses: &[SocketAddr]) -> io::Resu
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
     use tokio::time::timeout;
 
@@ -55,14 +139,37 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let addresses =
             [silent_address, refusing_socket.local_addr().unwrap(), listener.local_addr().unwrap()];
-        let result = timeout(Duration::from_secs(30), connect_to_any_address(&addresses)).await;
-        assert_eq!(result.unwrap().unwrap().peer_addr().unwrap(), addresses[2]);
+        let result =
+            timeout(Duration::from_secs(30), connect_to_any_address(addresses.into())).await;
+        assert_is_connected(&mut result.unwrap().unwrap(), &listener).await;
+    }
+
+    async fn assert_is_connected(connection: &mut Connection, listener: &TcpListener) {
+        let exchange = async {
+            listener.accept().await?.0.write_u8(7).await?;
+            connection.read_u8().await
+        };
+        assert_eq!(timeout(Duration::from_secs(30), exchange).await.unwrap().unwrap(), 7);
+    }
+
+    #[tokio::test]
+    async fn address_that_accepts_and_never_responds_is_tried_last() {
+        let listeners = [(); 3].map(|()| bind_loopback_socket().listen(16).unwrap());
+        let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+        for _ in 0..2 {
+            let mut connection = connect_to_any_address(addresses.into()).await.unwrap();
+            let outcome = timeout(Duration::from_secs(60), connection.read_u8()).await;
+            assert_eq!(outcome.unwrap().unwrap_err().kind(), io::ErrorKind::TimedOut);
+        }
+        let mut connection = connect_to_any_address(addresses.into()).await.unwrap();
+        assert_is_connected(&mut connection, &listeners[2]).await;
     }
 
     #[tokio::test]
     async fn error_of_the_last_address_is_returned() {
         let socket = bind_loopback_socket();
-        let error = connect_to_any_address(&[socket.local_addr().unwrap(); 2]).await.unwrap_err();
+        let error =
+            connect_to_any_address(vec![socket.local_addr().unwrap(); 2]).await.err().unwrap();
         assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
     }
 }

@@ -19,6 +19,7 @@ mod network;
 mod prefetch;
 mod problems;
 mod rate_limit;
+mod resolver;
 mod scheduling;
 mod shared_cores;
 mod slots;
@@ -47,6 +48,7 @@ pub use network::{Connection, Listener, Network, Transport, is_loopback_address}
 pub use prefetch::{prefetch_memory, prefetch_value, search_cold_items};
 pub use problems::Problem;
 pub use rate_limit::RateLimiter;
+pub use resolver::resolve_address;
 pub use shared_cores::{get_wake_interval, share_cores};
 pub use slots::SlotTable;
 pub use system::{LISTEN_BACKLOG, SystemPlatform, TcpNetwork, bind_socket};

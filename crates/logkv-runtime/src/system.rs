@@ -13,7 +13,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Handle, Runtime};
 
 use crate::connect::connect_to_any_address;
-use crate::{Connection, Instant, Listener, Network, Platform, ThreadPool};
+use crate::{Connection, Instant, Listener, Network, Platform, ThreadPool, resolve_address};
 
 /// Leases depend on a clock that counts suspended time. On macOS, `CLOCK_MONOTONIC` does.
 #[cfg(target_os = "linux")]
@@ -112,8 +112,7 @@ pub struct TcpNetwork;
 #[async_trait]
 impl Network for TcpNetwork {
     async fn connect(&self, address: &str) -> io::Result<Connection> {
-        let addresses: Vec<_> = tokio::net::lookup_host(address).await?.collect();
-        configure_stream(connect_to_any_address(&addresses).await?)
+        connect_to_any_address(resolve_address(address).await?).await
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
@@ -140,7 +139,7 @@ struct BoundListener {
 #[async_trait]
 impl Listener for BoundListener {
     async fn accept(&mut self) -> io::Result<Connection> {
-        configure_stream(self.listener.accept().await?.0)
+        Ok(Box::new(configure_stream(self.listener.accept().await?.0)?))
     }
 
     fn get_address(&self) -> String {
@@ -148,7 +147,7 @@ impl Listener for BoundListener {
     }
 }
 
-fn configure_stream(stream: TcpStream) -> io::Result<Connection> {
+pub(crate) fn configure_stream(stream: TcpStream) -> io::Result<TcpStream> {
     stream.set_nodelay(true)?;
     let socket = SockRef::from(&stream);
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(PEER_TIMEOUT / 2))?;
@@ -156,5 +155,5 @@ fn configure_stream(stream: TcpStream) -> io::Result<Connection> {
     socket.set_tcp_user_timeout(Some(PEER_TIMEOUT))?;
     #[cfg(target_os = "linux")]
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-    Ok(Box::new(stream))
+    Ok(stream)
 }

@@ -7,6 +7,7 @@
 //! `a/` as `a`. logkv writes no such key, so their entries are removed.
 
 use std::io;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use object_store::ClientOptions;
@@ -16,12 +17,15 @@ use object_store::client::{
 };
 use object_store::path::Path;
 
+use super::resolver::ProcessResolver;
+
 #[derive(Debug)]
 pub(super) struct CheckedConnector;
 
 impl HttpConnector for CheckedConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(CheckedClient(ReqwestConnector::default().connect(options)?)))
+        let options = options.clone().with_dns_resolver(Arc::new(ProcessResolver));
+        Ok(HttpClient::new(CheckedClient(ReqwestConnector::default().connect(&options)?)))
     }
 }
 

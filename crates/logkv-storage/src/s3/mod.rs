@@ -3,6 +3,7 @@
 mod connector;
 mod credentials;
 mod errors;
+mod resolver;
 mod signing;
 
 use std::ops::Range;
