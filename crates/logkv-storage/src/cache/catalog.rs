@@ -72,6 +72,7 @@ impl ObjectCache {
         let (objects, block_size_bytes) = (objects.collect(), self.block_size_bytes);
         let bytes = Catalog { block_size_bytes, objects, blocks }.encode();
         let temporary_path = self.disk.get_sibling_path("catalog-new")?;
+        let _operation = self.disk.stalls.start_operation()?;
         let mut file = open_private_file(&temporary_path)?;
         file.write_all(&bytes).and_then(|()| file.set_len(bytes.len() as u64))?;
         fs::rename(temporary_path, self.disk.get_sibling_path("catalog")?)?;

@@ -99,9 +99,9 @@ impl CachedObject {
         self.size_bytes
     }
 
-    /// Returns whether the whole object is in memory or on disk.
+    /// Returns whether the whole object is in memory, or on a disk that is not stalled.
     pub fn is_complete(&self) -> bool {
-        self.is_in_memory() || self.disk_copy.load().is_some()
+        self.is_in_memory() || self.disk_copy.load().is_some() && !self.disk.stalls.is_stalled()
     }
 
     /// Returns whether a read needs no system call.
@@ -243,11 +243,15 @@ impl CachedObject {
                 cache.discard_memory_copy(self);
             }
             if let Some(location) = self.locate_on_disk(&cache, &range) {
-                let bytes = self.read_disk(&cache, location, priority).await?;
+                // The stalled reads keep their permits, so the wait for one must end too.
+                let read = self.read_disk(&cache, location, priority);
+                let bytes = self.disk.stalls.run_until_stalled(read).await.unwrap_or(Ok(None))?;
                 if let Some(value) = bytes.and_then(&decode) {
                     return Ok(value);
                 }
-                self.discard_corrupt_bytes(&cache, &range);
+                if !self.disk.stalls.is_stalled() {
+                    self.discard_corrupt_bytes(&cache, &range);
+                }
             }
             let fetch = Box::pin(self.fetch_range(&cache, &range, priority, stores_blocks));
             match fetch.await {
@@ -265,6 +269,9 @@ impl CachedObject {
         cache: &ObjectCache,
         range: &Range<u64>,
     ) -> Option<DiskRange> {
+        if self.disk.stalls.is_stalled() {
+            return None;
+        }
         if let Some(allocation) = self.disk_copy.load_full() {
             return Some(DiskRange { allocations: vec![allocation], range: range.clone() });
         }

@@ -1,13 +1,16 @@
 //! The disk tier: one data file, which grows up to the capacity as it is used.
 //!
 //! After a failure the disk is *degraded*: the file no longer grows, and unless the disk is only full,
-//! nothing is written. [`Disk::probe_health`] ends that.
+//! nothing is written. [`Disk::probe_health`] ends that. A disk that is stalled is neither read nor written.
 
 mod file;
 mod reader;
 #[cfg(target_os = "linux")]
 mod ring;
 mod space;
+mod stall;
+#[cfg(test)]
+mod tests;
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -20,7 +23,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready, try_join_all};
-use logkv_runtime::Environment;
+use logkv_runtime::{Environment, Task};
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
@@ -31,6 +34,7 @@ use self::file::{AlignedBuffer, PAGE_BYTES};
 use self::reader::Reader;
 pub(super) use self::space::Extents;
 use self::space::{Space, locate_range};
+use self::stall::StallMonitor;
 use super::fair_queue::Permit;
 
 /// A small read waits in the device for at most a few transfers of this size.
@@ -90,6 +94,9 @@ pub(super) struct Disk {
     /// Held while the file grows. It is the growth that failed last, which a probe repeats, or 0.
     failed_growth_bytes: Mutex<u64>,
     bulk_bytes: Semaphore,
+    pub stalls: Arc<StallMonitor>,
+    /// A simulated disk does not stall.
+    _stall_checks: Option<Task>,
     read_count: Counter,
     read_bytes: Counter,
     pub written_bytes: Counter,
@@ -101,7 +108,12 @@ impl Disk {
         // A simulated disk needs no alignment, so it can have a capacity of a few small objects.
         let alignment_bytes = if environment.is_simulated() { 1 } else { PAGE_BYTES as u64 };
         let capacity_bytes = capacity_bytes / alignment_bytes * alignment_bytes;
+        let stalls = Arc::<StallMonitor>::default();
+        let context = format!("cannot use the cache in {}", directory.display());
+        let checks = stalls.clone().check_operations(environment.clone(), context);
         let disk = Self {
+            _stall_checks: (!environment.is_simulated()).then(|| environment.spawn_task(checks)),
+            stalls,
             environment,
             directory: directory.into(),
             alignment_bytes,
@@ -157,7 +169,7 @@ impl Disk {
     }
 
     pub fn get_usable_size(&self) -> u64 {
-        self.usable_bytes.load(Relaxed)
+        if self.stalls.is_stalled() { 0 } else { self.usable_bytes.load(Relaxed) }
     }
 
     /// Returns whether the file is in memory, so that [`Self::read_without_waiting`] serves its reads.
@@ -190,19 +202,34 @@ impl Disk {
 
     /// Reserves the blocks too, so that a full disk is found before a download and not after it.
     fn grow_file(&self, growth_bytes: u64) -> io::Result<()> {
-        let (file, start) = (&self.get_file()?.file, self.space.lock().get_size());
+        let start = self.space.lock().get_size();
         let end = self.align_up(start + growth_bytes).min(self.capacity_bytes);
         if start == end {
             return Ok(());
         }
-        match fallocate(file, FallocateFlags::empty(), start, end - start) {
-            Ok(()) => {}
-            Err(rustix::io::Errno::OPNOTSUPP) => file.set_len(end)?,
-            // A part of the range may have been allocated.
-            Err(error) => return file.set_len(start).and(Err(error.into())),
-        }
+        self.run_write(move |file| {
+            match fallocate(file, FallocateFlags::empty(), start, end - start) {
+                Ok(()) => Ok(()),
+                Err(rustix::io::Errno::OPNOTSUPP) => file.set_len(end),
+                // A part of the range may have been allocated.
+                Err(error) => file.set_len(start).and(Err(error.into())),
+            }
+        })?;
         self.space.lock().extend_to(end);
         Ok(())
+    }
+
+    /// Runs `write` on the data file. Blocks until it ends or the disk stalls.
+    fn run_write<T: Send + 'static>(
+        &self,
+        write: impl FnOnce(&File) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let DataFile { file, has_device, .. } = self.get_file()?;
+        if !has_device || self.environment.is_simulated() {
+            return write(file);
+        }
+        let file = file.clone();
+        self.stalls.run_write(move || write(&file))
     }
 
     fn take_free_bytes(&self, size_bytes: u64) -> Option<Allocation> {
@@ -273,12 +300,15 @@ impl Disk {
             data.has_device.then(|| AlignedBuffer::new(size_bytes.min(MAX_TRANSFER_BYTES)));
         for piece in locate_range(&allocation.extents, 0..size_bytes, MAX_TRANSFER_BYTES) {
             let length = (piece.end - piece.start) as usize;
-            let mut part = bytes.split_off(..length.min(bytes.len())).unwrap_or_default();
-            if let Some(buffer) = buffer.as_mut().map(AlignedBuffer::as_mut_slice) {
-                buffer[..part.len()].copy_from_slice(part);
-                part = &buffer[..length];
-            }
-            data.file.write_all_at(part, piece.start)?;
+            let part = bytes.split_off(..length.min(bytes.len())).unwrap_or_default();
+            let Some(mut aligned) = buffer.take() else {
+                data.file.write_all_at(part, piece.start)?;
+                continue;
+            };
+            aligned.as_mut_slice()[..part.len()].copy_from_slice(part);
+            buffer = Some(self.run_write(move |file| {
+                file.write_all_at(&aligned.as_mut_slice()[..length], piece.start).map(|()| aligned)
+            })?);
         }
         self.written_bytes.increment(size_bytes);
         Ok(())
@@ -356,7 +386,10 @@ impl Disk {
             return self.environment.run_blocking(read).await;
         }
         match data.reader.get_or_init(|| Reader::start(&data.file)) {
-            Ok(reader) => reader.read_range(range, permit).await,
+            Ok(reader) => {
+                let read = reader.read_range(range, permit, self.stalls.start_operation()?);
+                self.stalls.run_until_stalled(read).await?
+            }
             Err(error) => Err(io::Error::other(format!("cannot start a disk thread: {error}"))),
         }
     }

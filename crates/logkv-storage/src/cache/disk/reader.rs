@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::file::read_aligned_range;
+use super::stall::PendingOperation;
 use crate::cache::fair_queue::Permit;
 
 /// Without io_uring, this is the device's queue depth: 160,000 reads a second at 100 µs each.
@@ -22,6 +23,7 @@ pub(super) type ReadRequest = (Range<u64>, ReadResponse);
 pub(super) struct ReadResponse {
     sender: oneshot::Sender<io::Result<Bytes>>,
     _permit: Option<Arc<Permit>>,
+    _operation: PendingOperation,
 }
 
 impl ReadResponse {
@@ -68,9 +70,10 @@ impl Reader {
         &self,
         range: Range<u64>,
         permit: Option<Arc<Permit>>,
+        operation: PendingOperation,
     ) -> io::Result<Bytes> {
         let (sender, response) = oneshot::channel();
-        let request = (range, ReadResponse { sender, _permit: permit });
+        let request = (range, ReadResponse { sender, _permit: permit, _operation: operation });
         match self {
             #[cfg(target_os = "linux")]
             Self::Ring(ring) => ring.submit_request(request),
@@ -97,8 +100,13 @@ mod tests {
         enable_direct_io(&file).unwrap();
         let (file, page_bytes) = (Arc::new(file), PAGE_BYTES as u64);
         for reader in [Reader::start(&file).unwrap(), Reader::start_threads(&file).unwrap()] {
-            let read_page =
-                |index| reader.read_range(index * page_bytes..(index + 1) * page_bytes, None);
+            let read_page = |index| {
+                reader.read_range(
+                    index * page_bytes..(index + 1) * page_bytes,
+                    None,
+                    Arc::default(),
+                )
+            };
             // A cancelled read disturbs no other.
             (0..256).for_each(|index| drop(read_page(index).now_or_never()));
             let pages = join_all((0..2000).map(|index| read_page(index % 256))).await;
