@@ -10,7 +10,7 @@ use logkv_protocol::{Result, Txid};
 use logkv_storage::BucketError;
 
 use super::changed_keys::ChangedKeys;
-use super::merge::{KeyMerger, RangeQuery, Step, convert_key, read_values};
+use super::merge::{KeyMerger, PageDeadline, RangeQuery, Step, convert_key, read_values};
 use crate::ShardIndex;
 use crate::shard::ReadError;
 
@@ -56,6 +56,7 @@ impl ShardIndex {
         from: Txid,
         to: Txid,
     ) -> Result<DiffPage, ReadError> {
+        let page_deadline = Some(PageDeadline::start(&self.context.environment));
         let (mut old, mut new) = futures::try_join!(
             self.take_snapshot(&query, from, usize::MAX),
             self.take_snapshot(&query, to, usize::MAX)
@@ -63,8 +64,8 @@ impl ShardIndex {
         let work_limit = self.context.config.page_work_limit;
         let mut changed_keys = ChangedKeys::open([&old, &new], &query, work_limit);
         let (old, new) = futures::try_join!(
-            KeyMerger::open(&mut old, &query, work_limit),
-            KeyMerger::open(&mut new, &query, work_limit)
+            KeyMerger::open(&mut old, &query, work_limit, page_deadline),
+            KeyMerger::open(&mut new, &query, work_limit, page_deadline)
         )?;
         let mut mergers = [old, new];
         let mut steps = [mergers[0].next_row().await?, mergers[1].next_row().await?];

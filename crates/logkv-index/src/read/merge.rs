@@ -4,10 +4,11 @@ use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use logkv_protocol::{Tenant, Txid};
-use logkv_runtime::wait_for_prefetch;
+use logkv_runtime::{Environment, Instant, wait_for_prefetch};
 use logkv_storage::{BucketError, Priority};
 
 use super::get::StoredVersion;
@@ -17,6 +18,26 @@ use crate::{Direction, ShardIndex};
 
 /// Bounds the time for which one page holds the tail's lock.
 const MAX_TAIL_KEYS_PER_PAGE: usize = 4096;
+/// A cold merge may wait for the bucket at every key. Without this limit, a page could exceed its request's
+/// timeout on every attempt.
+const MAX_MERGE_DURATION: Duration = Duration::from_secs(3);
+
+/// The time after which a page ends at its next key.
+#[derive(Clone, Copy)]
+pub(super) struct PageDeadline<'a> {
+    environment: &'a Environment,
+    instant: Instant,
+}
+
+impl<'a> PageDeadline<'a> {
+    pub fn start(environment: &'a Environment) -> Self {
+        Self { environment, instant: environment.get_instant() + MAX_MERGE_DURATION }
+    }
+
+    pub fn has_passed(self) -> bool {
+        self.environment.get_instant() >= self.instant
+    }
+}
 
 /// A page of the keys under a prefix.
 #[derive(Clone, Copy, Debug)]
@@ -211,6 +232,7 @@ pub(super) struct KeyMerger<'a> {
     position: SortKey,
     at: Txid,
     remaining_work: usize,
+    deadline: Option<PageDeadline<'a>>,
 }
 
 impl<'a> KeyMerger<'a> {
@@ -218,6 +240,7 @@ impl<'a> KeyMerger<'a> {
         snapshot: &'a mut Snapshot,
         query: &RangeQuery<'a>,
         work_limit: usize,
+        deadline: Option<PageDeadline<'a>>,
     ) -> Result<Self, BucketError> {
         let Snapshot { window, tail_rows, tail_end, at, .. } = snapshot;
         let (position, at) = (SortKey::new(query.tenant, &query.clamp_start()), *at);
@@ -248,6 +271,7 @@ impl<'a> KeyMerger<'a> {
             position,
             at,
             remaining_work: work_limit,
+            deadline,
         };
         merger.sort_cursors();
         Ok(merger)
@@ -256,6 +280,13 @@ impl<'a> KeyMerger<'a> {
     /// Returns the keys that the merge may still examine.
     pub fn get_remaining_work(&self) -> usize {
         self.remaining_work
+    }
+
+    /// Called after each move that may have waited, so a merge passes at least one key.
+    fn check_deadline(&mut self) {
+        if self.deadline.is_some_and(PageDeadline::has_passed) {
+            self.remaining_work = 0;
+        }
     }
 
     /// Restores the invariants of `cursors` after all have moved.
@@ -305,6 +336,7 @@ impl<'a> KeyMerger<'a> {
             .await?;
         self.cursors.append(&mut unmoved);
         self.sort_cursors();
+        self.check_deadline();
         Ok(())
     }
 
@@ -372,7 +404,7 @@ impl<'a> KeyMerger<'a> {
         let key = &self.position[self.key_offset..];
         let tail_row = self.tail_rows.pop_front_if(|(tail_key, _)| tail_key == key);
         let mut version = tail_row.map(|(_, (txid, value))| (txid, value.map(StoredValue::Loaded)));
-        let mut unmoved = Vec::new();
+        let (mut unmoved, mut may_have_waited) = (Vec::new(), false);
         let is_forward = self.direction == Direction::Forward;
         // No entry has either txid, so a seek to it skips all the key's versions.
         let end_txid = if is_forward { Txid::ZERO } else { Txid::MAX };
@@ -383,11 +415,13 @@ impl<'a> KeyMerger<'a> {
             if version.is_none() && txid > self.at && is_forward {
                 // Only one run has txids on both sides of `at`, so there is no other to wait for.
                 cursor.seek_to((&self.position, self.at)).await?;
+                may_have_waited = true;
             } else {
                 if version.is_none() && txid <= self.at {
                     // In reverse, a cursor arrives at the oldest version of the key in its run.
                     if !is_forward {
                         cursor.rewind_to((&self.position, self.at)).await?;
+                        may_have_waited = true;
                     }
                     if let Some(entry) = cursor.get_entry() {
                         version = Some((entry.txid, cursor.run.locate_value(&entry)?));
@@ -402,6 +436,8 @@ impl<'a> KeyMerger<'a> {
         }
         if !unmoved.is_empty() {
             self.load_cursors(unmoved, end_txid).await?;
+        } else if may_have_waited {
+            self.check_deadline();
         }
         Ok(version)
     }

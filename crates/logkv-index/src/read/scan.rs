@@ -11,7 +11,8 @@ use logkv_storage::BucketError;
 use tokio::sync::MutexGuard;
 
 use super::merge::{
-    Deletes, KeyMerger, RangeQuery, Row, Snapshot, Step, convert_key, is_worth_caching, read_values,
+    Deletes, KeyMerger, PageDeadline, RangeQuery, Row, Snapshot, Step, convert_key,
+    is_worth_caching, read_values,
 };
 use crate::layer::{SortKey, StoredValue, parse_sort_key, prefetch_extents};
 use crate::shard::{DeadRange, LiveSpan, ReadError};
@@ -93,6 +94,7 @@ impl ShardIndex {
         observe_merge: &(dyn Fn(MergedPage<'_>) + Sync),
     ) -> Result<ScanPage, ReadError> {
         let (mut partial, mut guard) = (PartialPage::default(), None);
+        let deadline = PageDeadline::start(&self.context.environment);
         // Few of a page's rows are usually in the tail, so the first pass copies only some from it.
         let mut tail_row_count = query.limit / 3 + 2;
         for pass_count in 1..=MAX_PASSES_PER_PAGE {
@@ -106,12 +108,14 @@ impl ShardIndex {
                 (RangeQuery { start, ..query }, end.filter(|end| query.crosses_boundary(end)));
             let row_count = if options.0.is_empty() { tail_row_count } else { usize::MAX };
             let mut snapshot = self.take_snapshot_until(&query, end, at, row_count).await?;
-            let values =
-                self.merge_rows(&mut partial, &mut snapshot, (query, end), options).await?;
+            let values = self
+                .merge_rows(&mut partial, &mut snapshot, (query, end), options, deadline)
+                .await?;
             let is_last = partial.page.next_start.is_none()
                 || partial.is_full(query.limit)
                 || partial.work >= self.context.config.page_work_limit
-                || pass_count == MAX_PASSES_PER_PAGE;
+                || pass_count == MAX_PASSES_PER_PAGE
+                || deadline.has_passed();
             if is_last {
                 let (next_start, size_bytes) =
                     (partial.page.next_start.as_deref(), partial.size_bytes);
@@ -178,12 +182,14 @@ impl ShardIndex {
         snapshot: &'a mut Snapshot,
         (query, dead_range_start): (RangeQuery<'a>, Option<&[u8]>),
         (delimiter, keys_only): (&str, bool),
+        deadline: PageDeadline<'a>,
     ) -> Result<Vec<StoredValue<'a>>, ReadError> {
         let (at, direction) = (snapshot.at, query.direction);
         let (work_limit, first_row_index) =
             (self.context.config.page_work_limit, partial.get_row_count());
         let min_delete_count = (work_limit / 8).clamp(1, MIN_DEAD_RANGE_KEYS);
-        let mut merger = KeyMerger::open(snapshot, &query, work_limit - partial.work).await?;
+        let mut merger =
+            KeyMerger::open(snapshot, &query, work_limit - partial.work, Some(deadline)).await?;
         let mut values = Vec::with_capacity(query.limit.min(DEFAULT_PAGE_ROWS as usize));
         partial.page.items.reserve(values.capacity());
         partial.page.next_start = loop {

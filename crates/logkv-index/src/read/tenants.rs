@@ -181,7 +181,7 @@ impl ShardIndex {
         mut summary: TenantSummary,
     ) -> Result<(TenantSummary, Option<Vec<u8>>), ReadError> {
         let mut snapshot = self.take_snapshot(&query, at, usize::MAX).await?;
-        let mut merger = KeyMerger::open(&mut snapshot, &query, query.limit).await?;
+        let mut merger = KeyMerger::open(&mut snapshot, &query, query.limit, None).await?;
         loop {
             match merger.next_row().await? {
                 Step::Row(Row { key, txid, value }) => {

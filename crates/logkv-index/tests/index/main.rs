@@ -11,4 +11,5 @@ mod properties;
 mod ranges;
 mod shapes;
 mod sink_contract;
+mod slow_links;
 mod support;
