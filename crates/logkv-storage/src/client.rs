@@ -5,6 +5,7 @@
 //! definite outcome. A late log upload delays every later commit, so a control request repeats with two
 //! attempts at once (journal/commit-hedging.md).
 
+use std::mem::replace;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -13,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use logkv_runtime::{Backoff, Environment};
+use logkv_runtime::{Backoff, Environment, TimeoutError};
 use parking_lot::Mutex;
 use tokio::sync::{SemaphorePermit, watch};
 
@@ -21,7 +22,9 @@ use crate::envelope::Stored;
 use crate::hedging::LatencyWindow;
 use crate::limiter::Limiter;
 use crate::pacer::TransferPacer;
+use crate::progress::DownloadProgress;
 use crate::transfer_window::TransferWindow;
+use crate::upload_limit::{MIN_LIMITED_BYTES, UploadLimit, UploadPermit};
 use crate::{Bucket, BucketError, ObjectInfo, Priority};
 
 /// The rate of one connection, which extends the hedge delay and the timeout of large transfers.
@@ -35,7 +38,8 @@ const MAX_HEDGED_UPLOAD_BYTES: u64 = 1 << 20;
 const FIRST_LIST_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_CONCURRENT_LIST_ATTEMPTS: usize = 2;
 /// A slow server gets more time for the bytes of each repetition, or it would never complete one.
-const MAX_TIMEOUT_DOUBLINGS: usize = 5;
+/// The last timeout allows 1 Mbit/s.
+const MAX_TIMEOUT_DOUBLINGS: usize = 6;
 const MAX_FAILED_ATTEMPTS: usize = 8;
 const LIST_PAGE_OBJECTS: usize = 1000;
 
@@ -69,6 +73,9 @@ pub struct BucketClient {
     upload_window: Arc<TransferWindow>,
     /// Of flushes, which do not wait for compactions.
     flush_window: Arc<TransferWindow>,
+    /// By [`Priority`].
+    upload_limits: Arc<[UploadLimit; Priority::Background as usize + 1]>,
+    download_progress: Arc<DownloadProgress>,
     /// Every request other than a PUT.
     downloads: Arc<Direction>,
     /// Why the bucket last refused an upload that [`Self::create_until_resolved`] repeats.
@@ -89,6 +96,8 @@ impl BucketClient {
             priority: Priority::Control,
             is_eager: false,
             uploads: Arc::default(),
+            upload_limits: Arc::default(),
+            download_progress: Arc::default(),
             downloads: Arc::default(),
             upload_refusal: watch::Sender::default(),
         }
@@ -149,6 +158,16 @@ impl BucketClient {
         for direction in [&self.uploads, &self.downloads] {
             direction.pacer.record_queue_delay(delay, self.environment.get_instant());
         }
+    }
+
+    /// Runs `read`, which waits for downloads of any total size, until this process has received no
+    /// object's bytes for a period of `timeout`.
+    pub async fn limit_stall<F: Future>(
+        &self,
+        timeout: Duration,
+        read: F,
+    ) -> Result<F::Output, TimeoutError> {
+        self.download_progress.limit_stall(&self.environment, timeout, read).await
     }
 
     /// Lets the request rate grow if it is exhausted.
@@ -384,27 +403,49 @@ impl BucketClient {
             }
             _ => (ATTEMPT_TIMEOUT, MAX_CONCURRENT_ATTEMPTS),
         };
+        let is_limited = method == "put"
+            && size_bytes >= MIN_LIMITED_BYTES
+            && self.priority != Priority::Control;
+        let mut upload_permit = None;
+        let (progress, mut received_bytes) = (self.download_progress.create_child(), 0);
         let mut attempts = FuturesUnordered::new();
-        let start = environment.get_instant();
+        let mut start = environment.get_instant();
         let mut next_start = start;
         let (mut failure_count, mut hedge_permit) = (0usize, None);
         loop {
-            let now = environment.get_instant();
+            let mut now = environment.get_instant();
             let has_capacity = attempts.len() < max_attempt_count;
             if has_capacity && now >= next_start {
                 if !attempts.is_empty() {
+                    // A duplicate takes the link from an attempt that is receiving. So such an attempt
+                    // gets only one, late, in case its own connection is slow.
+                    let previous_bytes = replace(&mut received_bytes, progress.get_received_size());
+                    let is_deferred = received_bytes > previous_bytes
+                        && (attempts.len() > 1 || now - start < ATTEMPT_TIMEOUT);
+                    if is_deferred || !upload_permit.as_ref().is_none_or(UploadPermit::allows_hedge)
+                    {
+                        next_start = now + hedge_delay;
+                        continue;
+                    }
                     hedge_permit = hedge_permit.or_else(|| self.limiter.try_hedge());
                     if hedge_permit.is_none() {
                         next_start = now + hedge_delay / 4;
                         continue;
                     }
+                } else if is_limited {
+                    let limit = &self.upload_limits[self.priority as usize];
+                    hedge_permit = None;
+                    upload_permit = Some(limit.acquire_permit(size_bytes, upload_permit).await);
+                    now = environment.get_instant();
+                    start = now;
                 }
                 let is_first = failure_count + attempts.len() == 0;
                 let timeout = if is_first { first_timeout } else { ATTEMPT_TIMEOUT };
-                let timeout =
-                    timeout + transfer_time * (10 << failure_count.min(MAX_TIMEOUT_DOUBLINGS));
+                let timeout = timeout
+                    + get_transfer_timeout(transfer_time, failure_count, upload_permit.as_ref());
                 for _ in 0..self.plan_attempts(method, is_first) {
-                    attempts.push(environment.timeout(timeout, start_attempt()));
+                    let progress = progress.create_child();
+                    attempts.push(progress.run_attempt(environment, timeout, start_attempt()));
                 }
                 next_start = now + hedge_delay;
                 continue;
@@ -421,11 +462,18 @@ impl BucketClient {
                     Err(BucketError::Transient(message))
                 }
                 Ok(outcome) => outcome,
-                Err(error) => Err(BucketError::Transient(error.to_string())),
+                Err(error) => {
+                    let duration = environment.get_instant() - start;
+                    upload_permit.iter().for_each(|permit| permit.record_timeout(duration));
+                    Err(BucketError::Transient(error.to_string()))
+                }
             };
             let is_failure =
                 matches!(outcome, Err(BucketError::Transient(_) | BucketError::Conflict(_)));
             self.limiter.record_outcome(environment.get_instant(), is_failure);
+            if let (Ok(_), Some(permit)) = (&outcome, &upload_permit) {
+                permit.record_success(environment.get_instant() - start);
+            }
             if !is_failure && failure_count == 0 {
                 // The cap keeps one outage or pause from turning hedging off for the operations after it.
                 let latency = (environment.get_instant() - start).min(2 * hedge_delay);
@@ -445,4 +493,16 @@ impl BucketClient {
             next_start = environment.get_instant() + backoff.take_delay(environment);
         }
     }
+}
+
+/// Returns the part of an attempt's timeout that is for its bytes, which take `transfer_time` on a fast link.
+fn get_transfer_timeout(
+    transfer_time: Duration,
+    failure_count: usize,
+    upload_permit: Option<&UploadPermit<'_>>,
+) -> Duration {
+    let get_doubled_timeout =
+        |doubling_count: usize| transfer_time * (10 << doubling_count.min(MAX_TIMEOUT_DOUBLINGS));
+    let timeout = upload_permit.map(UploadPermit::get_min_timeout).unwrap_or_default();
+    timeout.clamp(get_doubled_timeout(failure_count), get_doubled_timeout(usize::MAX))
 }

@@ -11,12 +11,14 @@ mod hedging;
 mod limiter;
 mod memory;
 mod pacer;
+mod progress;
 mod rate_probe;
 mod s3;
 mod striped;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod transfer_window;
+mod upload_limit;
 
 pub use bucket::{Bucket, BucketError, ObjectInfo};
 pub use cache::{

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -11,6 +12,7 @@ use logkv_runtime::Environment;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use crate::progress::DownloadProgress;
 use crate::{Bucket, BucketError, MemoryBucket, ObjectInfo};
 
 /// One request, as a [`TestBucket`] records it.
@@ -155,5 +157,72 @@ impl Bucket for TestBucket {
             Box::pin(async move { objects.delete(&names).await })
         })
         .await
+    }
+}
+
+/// A bucket behind a link, whose rate the transfers in both directions share equally.
+pub struct SlowLinkBucket {
+    environment: Environment,
+    objects: Arc<dyn Bucket>,
+    link: tokio::sync::Mutex<()>,
+    /// The rate of the link.
+    pub bytes_per_s: AtomicU64,
+    /// Includes those of abandoned transfers.
+    pub transferred_bytes: AtomicU64,
+}
+
+impl SlowLinkBucket {
+    /// Creates a link of `bytes_per_s` to `objects`.
+    pub fn new(environment: &Environment, objects: Arc<dyn Bucket>, bytes_per_s: u64) -> Arc<Self> {
+        Arc::new(Self {
+            environment: environment.clone(),
+            objects,
+            link: ().into(),
+            bytes_per_s: bytes_per_s.into(),
+            transferred_bytes: 0.into(),
+        })
+    }
+
+    /// Takes the link for 10 ms at a time.
+    async fn transfer_bytes(&self, bytes: &[u8], progress: &DownloadProgress) {
+        let bytes_per_s = self.bytes_per_s.load(Relaxed);
+        for chunk in bytes.chunks(bytes_per_s as usize / 100) {
+            let _turn = self.link.lock().await;
+            let duration_s = chunk.len() as f64 / bytes_per_s as f64;
+            self.environment.sleep(Duration::from_secs_f64(duration_s)).await;
+            self.transferred_bytes.fetch_add(chunk.len() as u64, Relaxed);
+            progress.record_bytes(chunk.len());
+        }
+    }
+}
+
+#[async_trait]
+impl Bucket for SlowLinkBucket {
+    async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError> {
+        self.transfer_bytes(&payload, &DownloadProgress::default()).await;
+        self.objects.create(name, payload).await
+    }
+
+    async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        let bytes = self.objects.get(name, range).await?;
+        self.transfer_bytes(&bytes, &DownloadProgress::get_current()).await;
+        Ok(bytes)
+    }
+
+    async fn head(&self, name: &str) -> Result<ObjectInfo, BucketError> {
+        self.objects.head(name).await
+    }
+
+    async fn list(
+        &self,
+        prefix: &str,
+        start_after: &str,
+        limit: usize,
+    ) -> Result<Vec<ObjectInfo>, BucketError> {
+        self.objects.list(prefix, start_after, limit).await
+    }
+
+    async fn delete(&self, names: &[String]) -> Result<(), BucketError> {
+        self.objects.delete(names).await
     }
 }

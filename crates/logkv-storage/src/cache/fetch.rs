@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::{OptionFuture, Shared};
+use futures::future::{BoxFuture, OptionFuture, Shared, WeakShared};
 use logkv_runtime::Environment;
 use tokio::sync::{Semaphore, watch};
 
@@ -42,6 +42,7 @@ const MAX_UNWRITTEN_BLOCK_BYTES: usize = 32 << 20;
 /// `None` if the fetch was not needed or its object has no space, so that a reader starts again.
 type FetchResult = Result<Option<Bytes>, BucketError>;
 type Outcome = Shared<oneshot::Receiver<FetchResult>>;
+type CatchUpFetch = BoxFuture<'static, Result<Bytes, BucketError>>;
 
 /// The key of the fetch of a whole object.
 const WHOLE_OBJECT: (u64, u64) = (0, u64::MAX);
@@ -50,6 +51,8 @@ const WHOLE_OBJECT: (u64, u64) = (0, u64::MAX);
 pub(super) struct Fetches {
     /// The outcome and the priority of each, by its first and its end offset.
     in_flight: BTreeMap<(u64, u64), (Outcome, watch::Sender<Priority>)>,
+    /// By the first and the end offset. Each is driven by its readers, and is cancelled with the last.
+    catch_ups: BTreeMap<(u64, u64), WeakShared<CatchUpFetch>>,
     miss_count: u64,
 }
 
@@ -91,6 +94,8 @@ pub(super) struct DownloadLimits {
     prefetch_bytes: Semaphore,
     /// Omits the files of a flush, for which the tail waits.
     bulk_window: TransferWindow,
+    /// Makes the pages of replays complete one after another, if the link is slow.
+    catch_up_window: Arc<TransferWindow>,
     unwritten_block_bytes: Semaphore,
     /// One permit for each thread that stores an object.
     object_stores: Semaphore,
@@ -109,6 +114,7 @@ impl DownloadLimits {
             history_misses: create_queue("history"),
             prefetch_bytes: Semaphore::new(transfer_window::MAX_BYTES),
             bulk_window: TransferWindow::new(environment),
+            catch_up_window: Arc::new(TransferWindow::new(environment)),
             unwritten_block_bytes: Semaphore::new(MAX_UNWRITTEN_BLOCK_BYTES),
             object_stores: Semaphore::new(MAX_CONCURRENT_STORES),
             block_stores: Semaphore::new(MAX_CONCURRENT_STORES),
@@ -175,12 +181,33 @@ impl CachedObject {
         } else if stores_blocks {
             let (offset, outcome) = self.start_block_fetch(cache, range, None, priority)?;
             (offset, wait_for_outcome(outcome).await?)
+        } else if priority == Priority::CatchUp {
+            return self.join_catch_up(cache, range.clone()).await.map(Some);
         } else {
             let bucket = cache.bucket.with_priority(priority);
             return bucket.get_range(self.get_name(), range.clone()).await.map(Some);
         };
         cache.miss_count.fetch_add(stores_blocks.into(), Relaxed);
         Ok(bytes.map(|bytes| extract_range(&bytes, range.start - offset..range.end - offset)))
+    }
+
+    /// Joins or starts the download of `range`. Watches that resume together read the same pages.
+    fn join_catch_up(&self, cache: &ObjectCache, range: Range<u64>) -> Shared<CatchUpFetch> {
+        let (catch_ups, key) = (&mut self.state.fetches.lock().catch_ups, (range.start, range.end));
+        catch_ups.retain(|_, fetch| fetch.upgrade().is_some_and(|fetch| fetch.peek().is_none()));
+        if let Some(fetch) = catch_ups.get(&key).and_then(WeakShared::upgrade) {
+            return fetch;
+        }
+        let (bucket, name) =
+            (cache.bucket.with_priority(Priority::CatchUp), self.get_name().to_owned());
+        let (window, size_bytes) =
+            (cache.downloads.catch_up_window.clone(), range.end - range.start);
+        let download = async move {
+            window.run_transfer(size_bytes as usize, bucket.get_range(&name, range)).await
+        };
+        let fetch = download.boxed().shared();
+        catch_ups.extend(fetch.downgrade().map(|weak_fetch| (key, weak_fetch)));
+        fetch
     }
 
     /// Returns whether a miss joins or starts the prefetch of a pinned object. A cold replica under load

@@ -17,6 +17,7 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
     ClientConfigKey, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    collect_bytes,
 };
 use tokio::runtime::Handle;
 
@@ -24,6 +25,7 @@ use self::connector::CheckedConnector;
 use self::credentials::BackgroundCredentials;
 use self::errors::{classify_error, has_status};
 use self::signing::SigningConnector;
+use crate::progress::DownloadProgress;
 use crate::{Bucket, BucketError, ObjectInfo};
 
 /// The most keys in one page of `ListObjectsV2`.
@@ -153,11 +155,19 @@ impl Bucket for S3Bucket {
             return self.head(name).await.map(|_| Bytes::new());
         }
         let options = GetOptions { range: range.map(Into::into), ..<_>::default() };
+        let progress = DownloadProgress::get_current();
         self.run_request(name, |store| async move {
             match store.get_opts(&path, options).await {
                 // The range starts at or after the object's end.
                 Err(error) if has_status(&error, RANGE_NOT_SATISFIABLE) => Ok(Bytes::new()),
-                response => response?.bytes().await,
+                response => {
+                    let response = response?;
+                    let size_bytes = response.range.end - response.range.start;
+                    let chunks = response
+                        .into_stream()
+                        .inspect_ok(|chunk| progress.record_bytes(chunk.len()));
+                    collect_bytes(chunks, Some(size_bytes)).await
+                }
             }
         })
         .await

@@ -8,6 +8,7 @@ mod disk;
 mod misses;
 mod s3;
 mod signing;
+mod slow_links;
 
 use std::sync::Arc;
 

@@ -1,0 +1,69 @@
+//! Timeouts that end a download only while it receives nothing.
+//!
+//! Its duration depends on the link and on the other transfers, and a repetition starts from the first byte.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use logkv_runtime::{Environment, TimeoutError};
+
+tokio::task_local! {
+    static CURRENT_PROGRESS: Arc<DownloadProgress>;
+}
+
+/// Counts the bytes that one or several downloads have received.
+#[derive(Default)]
+pub(crate) struct DownloadProgress {
+    received_bytes: AtomicU64,
+    /// Counts these bytes too.
+    parent: Option<Arc<Self>>,
+}
+
+impl DownloadProgress {
+    pub fn create_child(self: &Arc<Self>) -> Arc<Self> {
+        Arc::new(Self { received_bytes: 0.into(), parent: Some(self.clone()) })
+    }
+
+    /// Returns the counter of the attempt that calls [`crate::Bucket::get`].
+    pub fn get_current() -> Arc<Self> {
+        CURRENT_PROGRESS.try_with(Arc::clone).unwrap_or_default()
+    }
+
+    pub fn record_bytes(&self, size_bytes: usize) {
+        self.received_bytes.fetch_add(size_bytes as u64, Relaxed);
+        self.parent.iter().for_each(|parent| parent.record_bytes(size_bytes));
+    }
+
+    pub fn get_received_size(&self) -> u64 {
+        self.received_bytes.load(Relaxed)
+    }
+
+    /// Runs `future` until a period of `timeout` passes in which no byte is counted.
+    pub async fn limit_stall<F: Future>(
+        &self,
+        environment: &Environment,
+        timeout: Duration,
+        future: F,
+    ) -> Result<F::Output, TimeoutError> {
+        let mut future = pin!(future);
+        loop {
+            let previous_bytes = self.get_received_size();
+            match environment.timeout(timeout, &mut future).await {
+                Err(_) if self.get_received_size() > previous_bytes => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Like [`Self::limit_stall`], and makes this the current counter of `attempt`.
+    pub async fn run_attempt<F: Future>(
+        self: Arc<Self>,
+        environment: &Environment,
+        timeout: Duration,
+        attempt: F,
+    ) -> Result<F::Output, TimeoutError> {
+        self.limit_stall(environment, timeout, CURRENT_PROGRESS.scope(self.clone(), attempt)).await
+    }
+}

@@ -1,0 +1,108 @@
+//! Transfers that together need far longer than a request's timeout. All times are virtual.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use logkv_runtime::testing::TestNetwork;
+use logkv_storage::testing::{SlowLinkBucket, TestBucket};
+use logkv_storage::{Bucket, BucketClient, CacheConfig, MemoryBucket, ObjectCache, Priority};
+use tempfile::TempDir;
+use tokio::time::Instant;
+
+const MBIT_BYTES: u64 = 125_000;
+
+struct Fixture {
+    client: BucketClient,
+    link: Arc<SlowLinkBucket>,
+    objects: Arc<MemoryBucket>,
+}
+
+impl Fixture {
+    fn new(mbit_per_s: u64) -> Self {
+        let environment = TestNetwork::new(1).create_host("node").get_environment();
+        let objects = Arc::new(MemoryBucket::new(environment.clone()));
+        let bucket = Arc::new(TestBucket::new(environment.clone(), objects.clone(), true));
+        let link = SlowLinkBucket::new(&environment, bucket, mbit_per_s * MBIT_BYTES);
+        Self { client: BucketClient::new(environment, link.clone()), link, objects }
+    }
+
+    async fn upload_files(&self, prefix: &str, file_count: u64, size_bytes: u64) {
+        let client = self.client.with_priority(Priority::Flush);
+        let payload = Bytes::from(vec![1; size_bytes as usize]);
+        let upload =
+            async |index| client.create(&format!("{prefix}{index}"), payload.clone()).await;
+        try_join_all((0..file_count).map(upload)).await.unwrap();
+    }
+
+    fn get_transferred_size(&self) -> u64 {
+        self.link.transferred_bytes.load(Relaxed)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_complete_on_a_slow_link_and_repeat_few_bytes() {
+    for (mbit_per_s, file_count, size_bytes) in
+        [(10, 10, 8_000_000), (2, 10, 8_000_000), (10, 200, 500_000), (2, 100, 1_000_000)]
+    {
+        let fixture = Fixture::new(mbit_per_s);
+        fixture.upload_files("file-", file_count, size_bytes).await;
+        let ratio = fixture.get_transferred_size() as f64 / (file_count * size_bytes) as f64;
+        assert!(ratio < 1.5, "ratio is {ratio} for {size_bytes} bytes at {mbit_per_s} Mbit/s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_are_concurrent_again_once_the_link_is_fast() {
+    let fixture = Fixture::new(10);
+    fixture.upload_files("slow-", 100, 1_000_000).await;
+    fixture.link.bytes_per_s.store(10_000 * MBIT_BYTES, Relaxed);
+    let start = Instant::now();
+    fixture.upload_files("fast-", 200, 1_000_000).await;
+    // One at a time would take 30 s.
+    assert!(start.elapsed() < Duration::from_secs(3), "{:?}", start.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn download_of_unknown_size_continues_while_it_receives_bytes() {
+    for priority in [Priority::Control, Priority::Foreground] {
+        let (fixture, payload) = (Fixture::new(2), Bytes::from(vec![1; 20_000_000]));
+        fixture.objects.create("checkpoint", payload.clone()).await.unwrap();
+        let client = fixture.client.with_priority(priority);
+        let outcome =
+            client.limit_stall(Duration::from_secs(10), client.get("checkpoint", 0)).await;
+        assert!(outcome.unwrap().unwrap() == payload);
+        assert!(fixture.get_transferred_size() < 2 * payload.len() as u64);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_without_downloads_times_out() {
+    let (client, start) = (Fixture::new(2).client, Instant::now());
+    client.limit_stall(Duration::from_secs(10), std::future::pending::<()>()).await.unwrap_err();
+    assert_eq!(start.elapsed().as_secs(), 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn catch_ups_share_the_download_of_a_page() {
+    const PAGE_BYTES: u64 = 4_000_000;
+    let (fixture, directory) = (Fixture::new(100), TempDir::new().unwrap());
+    fixture.objects.create("source", vec![1; 2 * PAGE_BYTES as usize].into()).await.unwrap();
+    let config = CacheConfig {
+        directory: directory.path().into(),
+        capacity_bytes: 0,
+        memory_capacity_bytes: 0,
+        chunk_size_bytes: 1,
+    };
+    let cache = ObjectCache::open(fixture.client.clone(), config);
+    let object = cache.get_object("source", 2 * PAGE_BYTES);
+    let read_page = |index: u64| {
+        let start = index % 2 * PAGE_BYTES;
+        object.read_once(start..start + PAGE_BYTES, Priority::CatchUp, Some)
+    };
+    let pages = try_join_all((0..60).map(read_page)).await.unwrap();
+    assert!(pages.iter().all(|page| page.len() as u64 == PAGE_BYTES));
+    assert_eq!(fixture.get_transferred_size(), 2 * PAGE_BYTES);
+}
