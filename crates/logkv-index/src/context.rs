@@ -143,6 +143,11 @@ pub struct IndexContext {
 }
 
 impl IndexContext {
+    /// Returns the bucket of the layers.
+    pub fn get_bucket(&self) -> &BucketClient {
+        &self.bucket
+    }
+
     /// Creates the memory caches.
     pub fn new(bucket: BucketClient, cache: Arc<ObjectCache>, config: IndexConfig) -> Arc<Self> {
         let (part_capacity_bytes, row_capacity_bytes) = config.divide_memory(0);

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryFutureExt};
 use logkv_index::{HistoryQuery, HistoryRecords, ShardIndex};
-use logkv_protocol::limits::BATCH_SIZE_BYTES;
-use logkv_protocol::{Result, Txid};
+use logkv_protocol::limits::{AVAILABILITY_TIMEOUT, BATCH_SIZE_BYTES};
+use logkv_protocol::{Error, Result, Txid};
 use logkv_runtime::ThreadPool;
 
 use super::encoding::{BatchBuilder, EncodedBatch};
@@ -67,6 +67,17 @@ impl LocalSource {
     async fn acquire_index(&self, txid: Txid) -> Result<Arc<ShardIndex>> {
         self.state.acquire_index(self.topic.tenant_hash, txid).await
     }
+
+    /// The pages of all replays share the link, and a retry would start from nothing. So `read` has no
+    /// deadline while the node receives bytes from the bucket.
+    async fn limit_stall<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T> {
+        let outcome = self.state.index_context.get_bucket().limit_stall(AVAILABILITY_TIMEOUT, read);
+        outcome.await.unwrap_or_else(|_| {
+            Err(Error::unavailable(format!(
+                "the bucket sent no history for {AVAILABILITY_TIMEOUT:?}"
+            )))
+        })
+    }
 }
 
 /// A plan that fails is left undivided, so that its read reports the error in txid order.
@@ -81,12 +92,11 @@ impl PageSource for LocalSource {
         let (mut batches, mut resume_txid, mut read_size_bytes) = (Vec::new(), after, 0);
         for _ in 0..MAX_JOINED_PAGES {
             let query = self.create_query((resume_txid, through));
-            let read = async {
-                let index = self.acquire_index(through).await?;
-                let records = index.read_history_records(query);
-                records.or_else(|error| state.confirm_corruption(&index, error)).await
+            let index = state.limit_wait(self.acquire_index(through)).await?;
+            let records = match self.limit_stall(index.read_history_records(query)).await {
+                Ok(records) => records,
+                Err(error) => state.limit_wait(state.confirm_corruption(&index, error)).await?,
             };
-            let records = state.limit_wait(read).await?;
             encode_records(&records, query, &mut batches);
             resume_txid = records.resume_txid;
             read_size_bytes += records.get_size();
@@ -106,8 +116,11 @@ impl PageSource for LocalSource {
     async fn list_page_ends(self, txids: TxidRange) -> Vec<Txid> {
         let _permit = self.state.changes.page_reads.acquire().await;
         let query = self.create_query(txids);
-        let plan = async { self.acquire_index(query.through).await?.list_page_ends(query).await };
-        self.state.limit_wait(plan).await.unwrap_or_else(|_| vec![query.through])
+        let plan = async {
+            let index = self.state.limit_wait(self.acquire_index(query.through)).await?;
+            self.limit_stall(index.list_page_ends(query)).await
+        };
+        plan.await.unwrap_or_else(|_| vec![query.through])
     }
 }
 

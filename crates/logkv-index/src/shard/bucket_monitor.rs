@@ -1,14 +1,15 @@
 //! Finds out whether this node can use the bucket, so that the sequencer gives its work to others.
 //!
 //! A slow request proves nothing, since it may be large or queued. It starts probes, which continue
-//! until one succeeds, also after the node has lost the work that made requests.
+//! until one succeeds, also after the node has lost the work that made requests. A node that has
+//! no such request, as in an idle store, checks the bucket with a read at a long interval.
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use logkv_storage::Priority;
+use logkv_storage::{BucketClient, BucketError, Priority};
 use tokio::sync::Notify;
 
 use crate::IndexContext;
@@ -17,6 +18,7 @@ use crate::IndexContext;
 const PROBE_NAME: &str = "index/probe";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct BucketMonitor {
@@ -36,7 +38,11 @@ impl IndexContext {
         let bucket = self.bucket.with_priority(Priority::Flush);
         loop {
             if !self.lacks_bucket() {
-                self.bucket_monitor.probe_demand.notified().await;
+                tokio::select! {
+                    biased;
+                    () = self.bucket_monitor.probe_demand.notified() => {}
+                    () = self.wait_for_failed_read(&bucket) => {}
+                }
             }
             let probe = async {
                 bucket.create(PROBE_NAME, <_>::default()).await?;
@@ -50,6 +56,17 @@ impl IndexContext {
             problem
                 .record_outcome("cannot use the bucket, so other nodes index the shards", &outcome);
             self.environment.sleep(PROBE_INTERVAL).await;
+        }
+    }
+
+    async fn wait_for_failed_read(&self, bucket: &BucketClient) {
+        loop {
+            self.environment.sleep(IDLE_CHECK_INTERVAL).await;
+            let outcome =
+                self.environment.timeout(REQUEST_TIMEOUT, bucket.get(PROBE_NAME, 0)).await;
+            if !matches!(outcome, Ok(Ok(_) | Err(BucketError::NotFound(_)))) {
+                return;
+            }
         }
     }
 
