@@ -22,7 +22,7 @@ mod shard;
 
 pub use context::{IndexConfig, IndexContext};
 pub use direction::{Direction, PREFIX_END};
-pub use indexer::{IndexLog, planner, run_garbage_collector, run_indexer};
+pub use indexer::{IndexLog, PassSchedule, planner, run_garbage_collector, run_indexer};
 pub use maintenance::{
     BackupReport, Progress, RebuildReport, VerifyReport, back_up_store, find_lost_segment,
     rebuild_index, verify_store,

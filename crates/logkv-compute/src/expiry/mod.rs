@@ -4,6 +4,7 @@
 //! sequencer checks each expiry's time and versions again, so a node that lags, has a wrong clock or is
 //! no longer the indexer deletes nothing early or twice.
 
+mod cleanup;
 mod pass;
 mod schedule;
 
@@ -35,6 +36,7 @@ pub(crate) async fn run_expiry(state: Arc<NodeState>, index: Arc<ShardIndex>) {
     while !state.log.get_view().settings.has_timers {
         views.changed().await.expect("the log client holds the sender");
     }
+    let _cleanup = environment.spawn_task(cleanup::run_cleanup(state.clone(), index.clone()));
     let (problem, mut schedule) = (environment.create_problem("expiry"), Schedule::default());
     let owners = loop {
         environment.sleep(TICK_INTERVAL).await;

@@ -328,13 +328,14 @@ impl Deletions {
         let names: Vec<String> = due.flat_map(|(_, names)| names).collect();
         self.task = (!names.is_empty()).then(|| {
             let bucket = context.bucket.with_priority(Priority::Background);
-            let (log, task_names) = (self.log.clone(), names.clone());
+            let (log, mut queue) = (self.log.clone(), DeletionQueue::default());
+            queue.add_names(names.clone());
             let task = context.environment.spawn_task(async move {
                 let (environment, mut backoff) = (bucket.get_environment(), DELETION_BACKOFF);
                 let problem = environment.create_problem("layer_deletion");
-                loop {
+                while !queue.is_empty() {
                     log.confirm_log().await;
-                    let Err(error) = bucket.delete(&task_names).await else { return };
+                    let Err(error) = queue.delete_step(&bucket).await else { continue };
                     problem.set_message(format_args!("cannot delete replaced layers: {error}"));
                     backoff.wait_for_delay(environment).await;
                 }

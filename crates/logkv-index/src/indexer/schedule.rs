@@ -1,4 +1,4 @@
-//! When the passes over the bucket run.
+//! When the passes that erase deleted data run: every 1% of the retention, within limits.
 
 use std::time::Duration;
 
@@ -14,8 +14,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
 
 /// One pass in each period of the wall clock. A timer would start again whenever the task does, and
 /// might then never fire.
-pub(super) struct PassSchedule {
-    /// The offset of the periods, as a share of the interval.
+pub struct PassSchedule {
     phase: f64,
     /// The start of the last pass, or of the schedule.
     last_time: Timestamp,
@@ -25,6 +24,7 @@ pub(super) struct PassSchedule {
 }
 
 impl PassSchedule {
+    /// Starts in the current period. `phase` offsets the periods by that share of their length.
     pub fn new(context: &IndexContext, phase: f64) -> Self {
         let last_time = context.environment.get_wall_time().into();
         let backoff = Backoff::new(context.config.deletion_delay, MAX_RETRY_DELAY);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use logkv_client::v1::Mutation;
 use logkv_simulator::Settings;
 use logkv_simulator::cluster::DiskState;
 use logkv_simulator::faults::Fault;
@@ -56,10 +57,11 @@ fn deletions_that_a_sequencer_outage_interrupts_are_completed() {
 #[test]
 fn uploads_of_an_indexer_that_resumes_after_its_replacement_are_deleted() {
     let summary = run_scenario(use_splits, |scenario| async move {
-        scenario.affect_requests(None, (Method::Create, "index/"), Effect::Fail, 1500);
+        let effect = Effect::ApplyAfterError(Duration::from_secs(12));
+        scenario.affect_requests(None, (Method::Create, "index/"), effect, 1500);
         let indexer = scenario.wait_for_request(Method::Create, "index/").await?;
         scenario.inject_fault(&indexer, Fault::Pause, Duration::from_secs(12)).await;
-        scenario.sleep_ms(1000).await;
+        scenario.sleep_ms(2000).await;
         wait_for_collection(&scenario).await
     });
     assert!(summary.get_count("splits") > 0);
@@ -111,6 +113,30 @@ fn rebuild_that_outlasts_several_audits_completes() {
             scenario.wait_for_problem("waits until `logkv rebuild-index`")
         )?;
         wait_for_collection(&scenario).await
+    });
+}
+
+#[test]
+fn name_of_deleted_key_leaves_the_bucket_before_its_time_to_live_ends() {
+    const KEY: &str = "c/erased-name";
+    let configure = |settings: &mut Settings| {
+        use_short_retention(settings);
+        (settings.requests_per_s, settings.index.block_size_bytes) = (5, 32);
+    };
+    run_scenario(configure, |scenario| async move {
+        let put = scenario.workload.create_put(KEY, 1).with_ttl(Duration::from_secs(3600));
+        scenario.send_write(Vec::new(), put).await?;
+        scenario.send_write(Vec::new(), Mutation::delete(KEY)).await?;
+        let check_objects = || async {
+            let objects = scenario.cluster.store.get_objects();
+            for object in objects.list("", "", usize::MAX).await? {
+                let bytes = objects.get(&object.name, None).await?;
+                let has_key = bytes.windows(KEY.len()).any(|part| part == KEY.as_bytes());
+                ensure!(!has_key, "{} has the key", object.name);
+            }
+            Ok(())
+        };
+        scenario.wait_until("no object has the key", check_objects).await
     });
 }
 
