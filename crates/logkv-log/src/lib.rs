@@ -12,6 +12,7 @@
 
 pub mod activity;
 pub mod audit;
+pub mod deletion_queue;
 pub mod feed;
 pub mod format;
 pub mod reader;

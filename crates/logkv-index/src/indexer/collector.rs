@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
+use logkv_log::deletion_queue::DeletionQueue;
 use logkv_log::shard::ShardState;
 use logkv_log::state::ControlState;
 use logkv_storage::{BucketClient, BucketError, Priority};
@@ -113,6 +114,7 @@ async fn collect_garbage(
     let bucket = context.bucket.with_priority(Priority::Background);
     let references = References::read(&bucket, log, state).await?;
     context.environment.sleep(context.config.deletion_delay).await;
+    let mut queue = DeletionQueue::default();
     // A shard's directory starts with a digit, unlike `snapshots/log/`.
     let snapshot_prefixes = (1..=9).map(|digit| format!("{SNAPSHOT_PREFIX}{digit}"));
     for prefix in snapshot_prefixes.chain([INDEX_PREFIX.into()]) {
@@ -120,9 +122,10 @@ async fn collect_garbage(
         while start_after.is_some() {
             let mut names = list_next_names(&bucket, &prefix, &mut start_after).await?;
             names.retain(|name| references.is_garbage(name));
-            if !names.is_empty() {
+            queue.add_names(names);
+            while !queue.is_empty() {
                 log.confirm_log().await;
-                bucket.delete(&names).await?;
+                queue.delete_step(&bucket).await?;
             }
         }
     }

@@ -4,6 +4,7 @@
 mod activity;
 mod backpressure;
 mod bucket_mistakes;
+mod bulk_deletions;
 mod clock_steps;
 mod clock_takeovers;
 mod earlier_formats;

@@ -1,20 +1,32 @@
 //! Deleting the expired segments and time chunks that a checkpoint no longer needs.
 //!
 //! The checkpoint is first copied to [`BOUNDARY_PREFIX`], and gets its terminator there when the deletion
-//! is complete. A successor continues from the newest such checkpoint, and so lists no deleted name.
+//! is complete. A successor continues from the newest such checkpoint.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use logkv_protocol::Timestamp;
-use logkv_storage::{BucketClient, BucketError};
+use logkv_storage::{BucketClient, BucketError, Priority};
 
+use super::expired_names::ExpiredNames;
 use super::series::CheckpointSeries;
-use crate::format::{
-    BOUNDARY_PREFIX, LOG_PREFIX, Position, SEAL, TIME_INDEX_PREFIX, is_log_object,
-};
+use crate::deletion_queue::DeletionQueue;
+use crate::format::{BOUNDARY_PREFIX, Position, TIME_INDEX_PREFIX, is_log_object};
+use crate::reader::LogReader;
 use crate::state::{Checkpoint, TimeChunk};
 
-/// Bounds the memory of one deletion pass.
-const MAX_DELETIONS_PER_PASS: usize = 100_000;
+/// A longer deletion continues after the next checkpoint.
+const MAX_PASS_DURATION: Duration = Duration::from_secs(10);
+
+/// The deletion that one boundary allows. It may take many passes.
+struct Deletion {
+    boundary_name: String,
+    boundary_bytes: Bytes,
+    end: Position,
+    floor_time: Timestamp,
+    segment_names: ExpiredNames,
+}
 
 pub struct SegmentDeleter {
     bucket: BucketClient,
@@ -23,21 +35,27 @@ pub struct SegmentDeleter {
     deleted_end: Position,
     /// Every time chunk that ends before this time has been deleted.
     deleted_time: Timestamp,
+    deletion: Option<Deletion>,
+    queue: DeletionQueue,
 }
 
 impl SegmentDeleter {
     pub fn new(bucket: &BucketClient) -> Self {
         Self {
-            bucket: bucket.clone(),
+            // The highest priority would duplicate each slow or throttled request.
+            bucket: bucket.with_priority(Priority::Background),
             boundaries: CheckpointSeries::new(bucket, BOUNDARY_PREFIX),
             deleted_end: Position::default(),
             deleted_time: Timestamp::default(),
+            deletion: None,
+            queue: DeletionQueue::default(),
         }
     }
 
     /// Deletes what `checkpoint`, whose encoding is `bytes`, does not need. Returns whether nothing remains.
     pub async fn delete_segments(
         &mut self,
+        reader: &LogReader,
         checkpoint: &Checkpoint,
         bytes: Bytes,
     ) -> Result<bool, BucketError> {
@@ -46,53 +64,45 @@ impl SegmentDeleter {
             self.deleted_time = completed.control.get_floor().commit_time;
         }
         let end = checkpoint.get_deletion_end();
-        if end <= self.deleted_end {
-            return Ok(true);
+        if self.deletion.is_none() && end > self.deleted_end {
+            self.deletion = Some(self.start_deletion(reader, checkpoint, bytes).await?);
         }
-        let name = self.boundaries.register_checkpoint(checkpoint.head.end);
-        self.bucket.create(&name, bytes.clone()).await?;
-        let floor_time = checkpoint.control.get_floor().commit_time;
-        let ((mut names, listed_end), chunk_names) =
-            futures::try_join!(self.list_segments(end), self.list_time_chunks(floor_time))?;
-        names.extend(chunk_names);
-        names.retain(|name| is_log_object(name));
-        self.bucket.delete(&names).await?;
-        if listed_end == end {
-            self.boundaries.replace_older(&name, bytes).await?;
+        let environment = self.bucket.get_environment();
+        let deadline = environment.get_instant() + MAX_PASS_DURATION;
+        while let Some(deletion) = &mut self.deletion
+            && environment.get_instant() < deadline
+        {
+            if !self.queue.is_empty() {
+                self.queue.delete_step(&self.bucket).await?;
+            } else if let Some(names) = deletion.segment_names.take_names(&self.bucket).await? {
+                self.queue.add_names(names);
+            } else {
+                let bytes = deletion.boundary_bytes.clone();
+                self.boundaries.replace_older(&deletion.boundary_name, bytes).await?;
+                (self.deleted_end, self.deleted_time) = (deletion.end, deletion.floor_time);
+                self.deletion = None;
+            }
         }
-        (self.deleted_end, self.deleted_time) = (listed_end, floor_time);
-        Ok(listed_end == end)
+        Ok(end <= self.deleted_end)
     }
 
-    /// Returns the names below `end` except for seals, and the position up to which they are complete.
-    async fn list_segments(&self, end: Position) -> Result<(Vec<String>, Position), BucketError> {
-        // Only the end of an epoch has seals and late uploads, which need a listing.
-        if self.deleted_end.epoch == end.epoch {
-            let end_slot = end.slot.min(self.deleted_end.slot + MAX_DELETIONS_PER_PASS as u64);
-            let positions =
-                (self.deleted_end.slot..end_slot).map(|slot| end.epoch.get_position(slot));
-            return Ok((
-                positions.map(Position::get_object_name).collect(),
-                end.epoch.get_position(end_slot),
-            ));
-        }
-        let start_after = match self.deleted_end.get_previous() {
-            Some(position) => position.get_object_name(),
-            None => self.deleted_end.epoch.get_log_prefix(),
-        };
-        let (mut listed_end, mut object_count) = (end, 0);
-        let listing = self.bucket.list_while(LOG_PREFIX, &start_after, |object| {
-            let Some(position) = Position::parse_object_name(&object.name) else { return true };
-            object_count += 1;
-            if object_count > MAX_DELETIONS_PER_PASS {
-                listed_end = end.min(position);
-            }
-            position < listed_end
-        });
-        // Seals are never deleted: they fence a predecessor however long it is paused.
-        let objects = listing.await?.into_iter();
-        let segments = objects.filter(|object| object.size_bytes != SEAL.len() as u64);
-        Ok((segments.map(|object| object.name).collect(), listed_end))
+    async fn start_deletion(
+        &mut self,
+        reader: &LogReader,
+        checkpoint: &Checkpoint,
+        boundary_bytes: Bytes,
+    ) -> Result<Deletion, BucketError> {
+        let boundary_name = self.boundaries.register_checkpoint(checkpoint.head.end);
+        let bucket = self.bucket.with_priority(Priority::Control);
+        bucket.create(&boundary_name, boundary_bytes.clone()).await?;
+        let (end, floor_time) =
+            (checkpoint.get_deletion_end(), checkpoint.control.get_floor().commit_time);
+        let (segment_names, chunk_names) = futures::try_join!(
+            ExpiredNames::find(&self.bucket, reader, self.deleted_end, end),
+            self.list_time_chunks(floor_time)
+        )?;
+        self.queue.add_names(chunk_names.into_iter().filter(|name| is_log_object(name)));
+        Ok(Deletion { boundary_name, boundary_bytes, end, floor_time, segment_names })
     }
 
     async fn list_time_chunks(&self, floor_time: Timestamp) -> Result<Vec<String>, BucketError> {

@@ -1,6 +1,7 @@
 //! Writing checkpoints, and starting the deletions that each one allows.
 
 mod deletion;
+mod expired_names;
 mod series;
 
 use std::sync::Arc;
@@ -81,7 +82,7 @@ impl CheckpointWriter {
         }
         let outcome = futures::try_join!(
             self.series.replace_older(&name, bytes.clone()),
-            self.deleter.delete_segments(&checkpoint, bytes),
+            self.deleter.delete_segments(&self.log.process.reader, &checkpoint, bytes),
         );
         let context = "cannot delete old checkpoints and expired segments, so the bucket grows";
         self.deletion_problem.record_outcome(context, &outcome);
