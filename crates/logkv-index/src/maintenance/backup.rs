@@ -1,10 +1,11 @@
 //! Copies a running store, as of one position of its log (journal/tenant-operations.md).
 //!
 //! Objects are immutable, but the cluster deletes them. So each *round* reads the newest state, and copies
-//! what that needs and the destination lacks. A round that finds nothing deleted is the last. No process
+//! what that needs and the destination lacks. A round that finds nothing deleted is the last. If
+//! layers keep being replaced before they are copied, the copy gets its own, built from its log. No process
 //! opens the copy until it is verified; see [`super::backup_runs`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,6 +17,7 @@ use logkv_log::format::{
     StoreLocation, TIME_INDEX_PREFIX, is_log_object,
 };
 use logkv_log::reader::SEGMENT_SIZE_HINT_BYTES;
+use logkv_log::shard::{ShardId, ShardState};
 use logkv_log::state::{Checkpoint, TimeChunk};
 use logkv_storage::envelope::{FormatVersion, Stored};
 use logkv_storage::{BucketClient, BucketError, CreateOutcome, Priority, TransferWindow};
@@ -23,11 +25,14 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use super::backup_runs::BackupRun;
+use super::rebuild::{iterate_snapshots, rebuild_copied_shards};
 use super::{Progress, verify_store};
 use crate::IndexContext;
 use crate::manifest::{ClosedWindow, Manifest, RunMeta, WindowMeta};
 
 const MAX_ROUNDS: u64 = 50;
+/// The rounds that need the source's own layers. The second shows whether a missing one is lost.
+const LAYER_COPY_ROUNDS: u64 = 2;
 const CONCURRENT_COPY_COUNT: usize = 512;
 
 /// The result of [`back_up_store`].
@@ -42,6 +47,9 @@ pub struct BackupReport {
     /// Above 1 if the cluster deleted objects before they were copied.
     pub round_count: u64,
 }
+
+/// The shards whose layers were not copied. See [`rebuild_copied_shards`].
+type IncompleteShards = BTreeMap<ShardId, Option<Manifest>>;
 
 struct Backup<'a> {
     source: &'a BucketClient,
@@ -87,7 +95,16 @@ pub async fn back_up_store(
         progress,
     };
     loop {
-        let state = backup.run_rounds(&log, &mut run).await?;
+        let (mut state, shards) = backup.run_rounds(&log, &mut run).await?;
+        if !shards.is_empty() {
+            let log =
+                RetainedLog::new(destination.with_priority(Priority::CatchUp), store.store_id);
+            tokio::select! {
+                biased;
+                error = destination.wait_for_refused_upload() => return Err(error),
+                outcome = rebuild_copied_shards(copy, log, &mut state.control, shards, progress) => outcome?,
+            }
+        }
         if !run.confirm_ownership().await? {
             continue;
         }
@@ -147,12 +164,12 @@ async fn create_object(bucket: &BucketClient, name: &str, bytes: Bytes) -> Resul
 }
 
 impl Backup<'_> {
-    /// Returns the state whose objects are all in the destination.
+    /// Returns the state whose objects are all in the destination, apart from the layers of some shards.
     async fn run_rounds(
         &self,
         log: &RetainedLog,
         run: &mut BackupRun<'_>,
-    ) -> Result<Checkpoint, BucketError> {
+    ) -> Result<(Checkpoint, IncompleteShards), BucketError> {
         let (mut known_state, mut copied_end, mut previous_names) =
             (None, Position::default(), BTreeSet::new());
         for round_count in 1..=MAX_ROUNDS {
@@ -164,13 +181,14 @@ impl Backup<'_> {
             }
             if let Some(state) = known_state.as_ref().map(|state| state.create_checkpoint()) {
                 // Manifests are deleted within seconds, so the log does not compete with them.
-                let names = state.control.shards.iter().flat_map(|shard| &shard.manifest_name);
-                let copy_index =
-                    async |name: &String| self.record_absence(self.copy_manifest(name).await);
-                try_join_all(names.map(copy_index)).await?;
+                let copy_index = async |shard: &ShardState| {
+                    let outcome = self.copy_index(shard, round_count > LAYER_COPY_ROUNDS).await;
+                    self.record_absence(outcome)
+                };
+                let shards = try_join_all(state.control.shards.iter().map(copy_index)).await?;
                 self.record_absence(self.copy_log(log, &state, &mut copied_end).await)?;
                 if self.missing_names.lock().is_empty() {
-                    return Ok(state);
+                    return Ok((state, shards.into_iter().flatten().flatten().collect()));
                 }
             }
             let names = std::mem::take(&mut *self.missing_names.lock());
@@ -194,17 +212,40 @@ impl Backup<'_> {
         outcome.map(Some)
     }
 
-    async fn copy_manifest(&self, name: &str) -> Result<(), BucketError> {
-        let (manifest, ()) = futures::try_join!(
-            Manifest::read(self.source, Some(name), None),
-            self.copy_once(name, 0)
-        )?;
-        let open_window = self.copy_window(&manifest.open_window).await;
-        // Newest first, because the oldest may expire meanwhile.
-        for closed in manifest.closed_windows.iter().rev() {
-            self.copy_closed_window(closed).await?;
+    /// Copies the index of `shard`. If a part is gone and `may_rebuild`, it copies what a rebuild needs
+    /// instead, and returns the entry of [`IncompleteShards`].
+    async fn copy_index(
+        &self,
+        shard: &ShardState,
+        may_rebuild: bool,
+    ) -> Result<Option<(ShardId, Option<Manifest>)>, BucketError> {
+        let Some(name) = &shard.manifest_name else { return Ok(None) };
+        let mut usable_manifest = None;
+        let copy_manifest = async {
+            let (manifest, description) = futures::join!(
+                Manifest::read(self.source, Some(name), None),
+                self.copy_once(name, 0)
+            );
+            let manifest = manifest?;
+            let open_window = self.copy_window(&manifest.open_window).await;
+            self.copy_run(&manifest.open_window.image).await?;
+            // Newest first, because the oldest may expire meanwhile.
+            for closed in manifest.closed_windows.iter().rev() {
+                self.copy_closed_window(closed).await?;
+            }
+            usable_manifest = Some(manifest);
+            description.and(open_window)
+        };
+        match copy_manifest.await {
+            Err(BucketError::NotFound(_)) if may_rebuild => {}
+            outcome => return outcome.map(|()| None),
         }
-        open_window
+        if usable_manifest.is_none() {
+            for snapshot in iterate_snapshots(shard) {
+                self.copy_run(&*RunMeta::read(self.source, &snapshot.name).await?).await?;
+            }
+        }
+        Ok(Some((shard.id, usable_manifest)))
     }
 
     async fn copy_closed_window(&self, closed: &ClosedWindow) -> Result<(), BucketError> {
@@ -223,11 +264,13 @@ impl Backup<'_> {
 
     /// A run that a merge has replaced does not stop the others, which later rounds need too.
     async fn copy_window(&self, window: &WindowMeta) -> Result<(), BucketError> {
-        let copy_run = async |run: &Arc<RunMeta>| {
-            let files = run.iterate_files().map(|(_, object)| (&object.name, object.size_bytes));
-            self.copy_all(files.chain(run.description_name.iter().map(|name| (name, 0)))).await
-        };
-        futures::future::join_all(window.iterate_runs().map(copy_run)).await.into_iter().collect()
+        let copies = window.iterate_runs().map(|run| self.copy_run(run));
+        futures::future::join_all(copies).await.into_iter().collect()
+    }
+
+    async fn copy_run(&self, run: &RunMeta) -> Result<(), BucketError> {
+        let files = run.iterate_files().map(|(_, object)| (&object.name, object.size_bytes));
+        self.copy_all(files.chain(run.description_name.iter().map(|name| (name, 0)))).await
     }
 
     /// Copies the claims, the time index, and the segments from `copied_end` on, which it advances.

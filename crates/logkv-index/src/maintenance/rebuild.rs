@@ -52,28 +52,48 @@ struct ShardRebuild {
     next_position: Position,
 }
 
-fn iterate_snapshots(state: &ShardState) -> impl Iterator<Item = &SnapshotReference> {
+pub(super) fn iterate_snapshots(state: &ShardState) -> impl Iterator<Item = &SnapshotReference> {
     state.snapshots.iter().flat_map(|coverage| &coverage.snapshot)
 }
 
 impl ShardRebuild {
     /// Starts at the shard's oldest snapshot, which covers all of its deleted segments.
     async fn start(context: &Arc<IndexContext>, state: &ShardState) -> Result<Self, BucketError> {
-        let ShardState { id: shard_id, range, generation, .. } = *state;
-        let writer = LayerWriter::new(context, shard_id, range, generation);
         let (mut manifest, mut snapshot_names) = (Manifest::default(), BTreeSet::new());
         if let Some(base) = state.snapshots.first().and_then(|coverage| coverage.snapshot.as_ref())
         {
             manifest.open_window.image = RunMeta::read(&context.bucket, &base.name).await?;
             snapshot_names.insert(base.name.clone());
         }
-        Ok(Self {
-            writer,
+        Ok(Self::new(context, state, manifest, snapshot_names))
+    }
+
+    /// Starts at the image of the open window of `manifest`, which is the shard's, and keeps its closed windows.
+    fn start_at_image(
+        context: &Arc<IndexContext>,
+        state: &ShardState,
+        mut manifest: Manifest,
+    ) -> Self {
+        manifest.open_window.deltas.clear();
+        let snapshot_names =
+            iterate_snapshots(state).map(|snapshot| snapshot.name.clone()).collect();
+        Self::new(context, state, manifest, snapshot_names)
+    }
+
+    fn new(
+        context: &Arc<IndexContext>,
+        state: &ShardState,
+        manifest: Manifest,
+        snapshot_names: BTreeSet<String>,
+    ) -> Self {
+        let ShardState { id: shard_id, range, generation, .. } = *state;
+        Self {
+            writer: LayerWriter::new(context, shard_id, range, generation),
             state: state.clone(),
             manifest,
             snapshot_names,
             next_position: Position::default(),
-        })
+        }
     }
 
     /// Returns whether the work so far can be extended to `state`.
@@ -286,6 +306,38 @@ pub async fn rebuild_index(
         error = context.bucket.wait_for_refused_upload() => Err(convert_bucket_error(error)),
         outcome = run_rounds(context, log, progress) => outcome,
     }
+}
+
+/// Builds the layers of a backup's shards from its own log, and puts their manifests into `control`.
+///
+/// `manifests` has each shard to rebuild, with its manifest if the backup holds that one's closed windows and
+/// its last image. The backup holds the snapshots of every other.
+pub(super) async fn rebuild_copied_shards(
+    context: &Arc<IndexContext>,
+    retained_log: RetainedLog,
+    control: &mut ControlState,
+    mut manifests: BTreeMap<ShardId, Option<Manifest>>,
+    progress: Progress<'_>,
+) -> Result<(), BucketError> {
+    let (pending, finished, report) = Default::default();
+    let mut rebuild = Rebuild { context, retained_log, pending, finished, report, progress };
+    for state in &control.shards {
+        match manifests.remove(&state.id) {
+            None => rebuild.finished.extend([state.id]),
+            Some(manifest) => rebuild.pending.extend(manifest.map(|manifest| {
+                (state.id, ShardRebuild::start_at_image(context, state, manifest))
+            })),
+        }
+    }
+    rebuild.build_manifests(control).await?;
+    for state in &mut control.shards {
+        if let Some(shard) = rebuild.pending.remove(&state.id) {
+            let commit =
+                ManifestEdit::new(&shard.writer, shard.manifest).prepare_commit(None).await;
+            (state.manifest_name, state.summary) = (Some(commit.manifest_name), commit.summary);
+        }
+    }
+    Ok(())
 }
 
 async fn run_rounds(
