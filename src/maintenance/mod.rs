@@ -135,6 +135,12 @@ fn format_verify_report(report: &logkv_index::VerifyReport) -> String {
             report.image_count, report.delta_count, report.compared_delta_count
         ),
     ];
+    if report.skipped_delta_count > 0 {
+        lines.push(format!(
+            "index: the {} newest deltas were not checked, because the cluster replaced them first",
+            report.skipped_delta_count
+        ));
+    }
     if !report.is_create_tested {
         lines.push(
             "bucket: If-None-Match was not tested, because the bucket refuses PUTs or is full"

@@ -27,8 +27,10 @@ use crate::layer::Run;
 use crate::manifest::{Manifest, RunMeta, WindowMeta};
 
 const CONCURRENT_SHARDS: usize = 16;
-/// A shard whose layers are replaced faster than they are read is abandoned after this many rounds.
+/// After this many rounds, the newest deltas of a shard are skipped if they are replaced before they are read.
 const MAX_ROUNDS: usize = 10;
+/// The check fails if manifests, images or closed windows still go missing after this many.
+const MAX_ROUNDS_WITH_SKIPS: usize = 20;
 
 /// The result of [`verify_store`].
 #[derive(Debug, Default, Serialize)]
@@ -45,6 +47,8 @@ pub struct VerifyReport {
     pub delta_count: u64,
     /// Those deltas whose segments are retained, and that equal them.
     pub compared_delta_count: u64,
+    /// The newest deltas that the cluster replaced before they were read, and that are not checked.
+    pub skipped_delta_count: u64,
     /// Whether the bucket's create-if-absent was tested, which needs permission and space to write.
     pub is_create_tested: bool,
     /// What is missing, corrupt or different. Empty for an intact store.
@@ -62,6 +66,9 @@ struct ShardAudit {
     errors: Vec<BucketError>,
     /// The errors of the round before.
     previous_errors: Vec<BucketError>,
+    /// Those of `errors` that concern a delta of the open window, which a merge may replace at any time.
+    open_delta_errors: Vec<BucketError>,
+    skipped_delta_count: u64,
 }
 
 impl ShardAudit {
@@ -74,19 +81,33 @@ impl ShardAudit {
             images,
             errors,
             previous_errors,
+            open_delta_errors: Vec::new(),
+            skipped_delta_count: 0,
         }
     }
 
     /// Returns whether the manifest of `state` may explain an object that was missing.
     fn needs_another_round(&self, state: &ShardState) -> bool {
-        let is_new = |error| {
-            matches!(error, &BucketError::NotFound(_)) && !self.previous_errors.contains(error)
-        };
-        state.manifest_name != self.state.manifest_name && self.errors.iter().any(is_new)
+        state.manifest_name != self.state.manifest_name
+            && self.errors.iter().any(|error| self.is_new_absence(error))
+    }
+
+    fn is_new_absence(&self, error: &BucketError) -> bool {
+        matches!(error, BucketError::NotFound(_)) && !self.previous_errors.contains(error)
+    }
+
+    /// Forgets the deltas of the open window that went missing in this round.
+    fn skip_replaced_deltas(&mut self) {
+        let (skipped, errors): (Vec<_>, _) =
+            std::mem::take(&mut self.errors).into_iter().partition(|error| {
+                self.is_new_absence(error) && self.open_delta_errors.contains(error)
+            });
+        (self.errors, self.skipped_delta_count) = (errors, skipped.len() as u64);
     }
 
     async fn run_round(mut self) -> Self {
         self.previous_errors = std::mem::take(&mut self.errors);
+        self.open_delta_errors.clear();
         if let Err(error) = self.verify_manifest().await {
             self.errors.push(error);
         }
@@ -113,7 +134,8 @@ impl ShardAudit {
             };
             snapshots
                 .retain(|snapshot| Some(&snapshot.name) != current.image.description_name.as_ref());
-            self.verify_window(&current, window.as_ref()).await;
+            let is_open = current.image.through_txid == manifest.get_image_txid();
+            self.verify_window(&current, window.as_ref(), is_open).await;
         }
         let cause = match snapshots.first() {
             Some(snapshot) => format!("it does not reference the snapshot {}", snapshot.name),
@@ -127,13 +149,21 @@ impl ShardAudit {
         Err(BucketError::corrupt(&name.unwrap_or_default(), cause))
     }
 
-    async fn verify_window(&mut self, window: &WindowMeta, previous: Option<&WindowMeta>) {
+    async fn verify_window(
+        &mut self,
+        window: &WindowMeta,
+        previous: Option<&WindowMeta>,
+        is_open: bool,
+    ) {
         for delta in window.deltas.iter().rev() {
             let txids = (delta.after_txid, delta.through_txid);
             if !self.deltas.contains_key(&txids) {
                 match verify_delta(&Run::open(&self.context, delta), self.state.range).await {
                     Ok(checksum_sum) => self.deltas.extend([(txids, checksum_sum)]),
-                    Err(error) => self.errors.push(error),
+                    Err(error) => {
+                        self.open_delta_errors.extend(is_open.then(|| error.clone()));
+                        self.errors.push(error);
+                    }
                 }
             }
         }
@@ -248,6 +278,7 @@ pub async fn verify_store(
     for (audit, sums) in audits.into_values().zip(sums) {
         report.image_count += audit.images.len() as u64;
         report.delta_count += audit.deltas.len() as u64;
+        report.skipped_delta_count += audit.skipped_delta_count;
         for (txids @ (after, through), checksum_sum) in audit.deltas {
             match sums.find_sum(txids) {
                 Some(expected) if expected != checksum_sum => report.problems.push(format!(
@@ -269,10 +300,23 @@ async fn audit_shards(
     progress: Progress<'_>,
 ) -> Result<(BTreeMap<ShardId, ShardAudit>, Checkpoint), BucketError> {
     let mut audits = BTreeMap::<ShardId, ShardAudit>::new();
-    for _ in 0..MAX_ROUNDS {
-        let (state, mut pending) = (log.read_state().await?, Vec::new());
+    let mut known_state = None;
+    for round_count in 0.. {
+        // A manifest is deleted seconds after its successor, so each round reads only the new segments.
+        known_state = log.update_state(known_state).await.ok();
+        let state = match &known_state {
+            Some(state) => state.committed.clone(),
+            None => log.read_state().await?,
+        };
+        let mut pending = Vec::new();
         audits.retain(|id, _| state.control.find_shard(*id).is_some());
         for shard in &state.control.shards {
+            if round_count >= MAX_ROUNDS
+                && let Some(audit) =
+                    audits.get_mut(&shard.id).filter(|audit| audit.needs_another_round(shard))
+            {
+                audit.skip_replaced_deltas();
+            }
             if audits.get(&shard.id).is_none_or(|audit| audit.needs_another_round(shard)) {
                 let audit =
                     audits.remove(&shard.id).unwrap_or_else(|| ShardAudit::new(context, shard));
@@ -282,6 +326,9 @@ async fn audit_shards(
         if pending.is_empty() {
             return Ok((audits, state));
         }
+        if round_count == MAX_ROUNDS_WITH_SKIPS {
+            break;
+        }
         let start_round = |audit: ShardAudit| context.environment.spawn_task(audit.run_round());
         let mut rounds = stream::iter(pending).map(start_round).buffer_unordered(CONCURRENT_SHARDS);
         while let Some(audit) = rounds.next().await {
@@ -290,7 +337,7 @@ async fn audit_shards(
         }
     }
     Err(BucketError::Transient(format!(
-        "the cluster replaced layers faster than they were read, in each of {MAX_ROUNDS} rounds"
+        "the cluster replaced layers faster than they were read, in each of {MAX_ROUNDS_WITH_SKIPS} rounds"
     )))
 }
 

@@ -1,6 +1,7 @@
 //! Tests of the index through its public interface.
 
 mod backups;
+mod busy_stores;
 mod cold_scans;
 mod cost;
 mod diffs;

@@ -34,6 +34,8 @@ pub struct CountingBucket {
     pub latency: Mutex<Range<Duration>>,
     /// Added to each read of a snapshot.
     pub snapshot_delay: Mutex<Duration>,
+    /// Added to each read under `index/`, and whether that includes manifests.
+    pub index_delay: Mutex<(Duration, bool)>,
     /// Added to each read of over 64 KiB.
     pub large_read_delay: Mutex<Duration>,
     /// If set, the outcome of every GET.
@@ -49,6 +51,7 @@ impl CountingBucket {
             objects,
             latency,
             snapshot_delay,
+            index_delay: Mutex::default(),
             large_read_delay,
             read_error,
             counts,
@@ -86,6 +89,12 @@ impl Bucket for CountingBucket {
         self.read_error.lock().clone().map_or(Ok(()), Err)?;
         let delay = *self.snapshot_delay.lock();
         if name.starts_with("snapshots/") && !delay.is_zero() {
+            self.environment.sleep(delay).await;
+        }
+        let (delay, delays_manifests) = *self.index_delay.lock();
+        let is_delayed =
+            name.starts_with("index/") && (delays_manifests || !name.ends_with(".manifest"));
+        if is_delayed && !delay.is_zero() {
             self.environment.sleep(delay).await;
         }
         let bytes = self.objects.get(name, range).await?;
