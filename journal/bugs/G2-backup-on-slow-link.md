@@ -1,6 +1,6 @@
 # G2: `backup` times out on a slow link
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the operator's tools, at 100 Mbit/s.
 
@@ -13,7 +13,12 @@ The verification read 64 segments in the same way.
 
 **Cost.** A backup on a fast link needs four more round trips to reach its full concurrency.
 
-**What remains.** The minimum window takes longer than the longest timeout of a segment below about 30 Mbit/s (an estimate). A backup still fails if a running cluster replaces layers faster than it copies them,
-and it has not run at the peak load.
+**Slower links and larger segments** needed the fixes of [H5](H5-resuming-watches-never-catch-up.md) and [RX5](RX5-flush-fails-on-10-mbit-link.md); see [N2O1](N2O1-backup-of-large-segments.md).
 
-**Test.** `backup_and_its_verification_complete_on_a_slow_link` in `crates/logkv-index/tests/index/backups.rs`.
+**Layers that are replaced faster than they are copied.** Each round needed the newest layers, so none of the 50 completed. From the third round on, a shard whose layers have gone gets new ones in the
+copy, built from the copy's log: from the last image if its closed windows were copied, and otherwise from its snapshots. The copy's checkpoint names the new manifest. The first two rounds still report a lost object.
+This costs another pass over the copy's log. A pin in the sequencer was rejected, because a killed backup would hold the store's deletions back.
+
+**Not measured.** A backup at the peak load. One that is slower than the log's growth can still lose its oldest segments to the retention in every round.
+
+**Tests.** `backup_and_its_verification_complete_on_a_slow_link` and `backup_builds_the_layers_that_are_replaced_before_it_copies_them`.

@@ -1,6 +1,6 @@
 # H4: a flush that took over 20 s never completed
 
-Status: partly fixed
+Status: fixed
 
 - **Found by** independent model tests of the index and of slow links.
 - **Symptom.** After 30 s of index lag on a link of 100 Mbit/s, a shard was never indexed again.
@@ -12,5 +12,5 @@ Status: partly fixed
 - **Rejected.** Smaller flushes alone do not help, since all of a node's shards share its link.
 - **Cost.** The uploads of a replaced indexer are still lost, which can triple the time of the flush (an estimate). A stalled upload of a
   large layer is repeated only after its timeout.
-- **Remains.** At 10 or 20 Mbit/s a flush still fails ([RX5](RX5-flush-fails-on-10-mbit-link.md)).
+- **Later.** At 10 or 20 Mbit/s a flush needed a second fix ([RX5](RX5-flush-fails-on-10-mbit-link.md)).
 - **Tests.** `flush_that_takes_longer_than_the_stall_timeout_commits` and `slow_flush_uploads_each_layer_once_and_few_at_a_time`.
