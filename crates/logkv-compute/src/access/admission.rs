@@ -10,11 +10,12 @@ use std::time::Duration;
 
 use logkv_log::activity::ActivitySampler;
 use logkv_protocol::{Error, Result, Tenant, TenantHash};
-use logkv_runtime::{Environment, Instant, RateLimiter, get_wake_interval};
+use logkv_runtime::{Environment, Instant, get_wake_interval};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::overload::{OverloadDetector, TARGET_DELAY};
+use super::tenant_limits::ReadQuota;
 use super::usage::{DECAY_INTERVAL, TenantUsages, UsageLimit};
 use crate::memory::{MemoryLimits, MemoryPools};
 
@@ -34,7 +35,7 @@ pub(crate) struct Admission {
     has_refused: AtomicBool,
     intervals_since_refusal: AtomicU64,
     /// For the tenants with a `reads_per_s`.
-    pub(super) read_limiters: Mutex<BTreeMap<TenantHash, RateLimiter>>,
+    pub(super) read_limiters: Mutex<BTreeMap<TenantHash, ReadQuota>>,
     pub(super) watch_counts: Arc<Mutex<WatchCounts>>,
     /// One permit for each pipelined request that has a task of its own, and more for a scan.
     pub waiting_requests: Arc<Semaphore>,

@@ -3,11 +3,20 @@
 use std::time::Duration;
 
 use logkv_protocol::{Error, Result, Tenant, TenantHash};
+use logkv_runtime::RateLimiter;
 
 use super::admission::WatchPermit;
 use crate::node::NodeState;
 
 const MAX_WATCHES_PER_NODE: u64 = 1_000_000;
+
+/// The use of one `reads_per_s` by one incarnation of a tenant.
+#[derive(Default)]
+pub(super) struct ReadQuota {
+    incarnation: u32,
+    reads_per_s: u64,
+    limiter: RateLimiter,
+}
 
 impl NodeState {
     /// Admits one read that this node serves in a task of its own.
@@ -41,15 +50,17 @@ impl NodeState {
     ) -> Result<()> {
         let now = self.environment.get_instant();
         let mut limiters = self.admission.read_limiters.lock();
-        limiters
-            .entry(tenant.hash)
-            .or_default()
-            .admit_request(read_count, reads_per_s, now)
-            .map_err(|delay| {
-                self.admission.activity.count_refusal(tenant);
-                let message = format!("tenant {tenant} is over its limit of {reads_per_s} reads/s");
-                Error::throttled(message, delay)
-            })
+        let (quota, incarnation) =
+            (limiters.entry(tenant.hash).or_default(), tenant.get_incarnation());
+        // A limiter stores its overdraft as a time, which means nothing at another rate.
+        if (quota.incarnation, quota.reads_per_s) != (incarnation, reads_per_s) {
+            *quota = ReadQuota { incarnation, reads_per_s, limiter: RateLimiter::default() };
+        }
+        quota.limiter.admit_request(read_count, reads_per_s, now).map_err(|delay| {
+            self.admission.activity.count_refusal(tenant);
+            let message = format!("tenant {tenant} is over its limit of {reads_per_s} reads/s");
+            Error::throttled(message, delay)
+        })
     }
 
     /// Admits one watch. A forwarded one was counted against its tenant by the first node.
