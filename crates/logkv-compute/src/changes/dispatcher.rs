@@ -126,10 +126,10 @@ impl Dispatcher {
         state.dispatched_txid = txid;
     }
 
-    /// Sends a progress mark to the idle topics of the tenants whose hash is `phase` modulo `period`.
-    pub fn publish_progress(&self, phase: u64, period: u64) {
+    /// Sends a progress mark to the idle topics of the tenants that `is_due` selects.
+    pub fn publish_progress(&self, is_due: impl Fn(TenantHash) -> bool) {
         let state = self.state.lock();
-        let tenants = state.tenants.iter().filter(|(hash, _)| hash.0 % period == phase);
+        let tenants = state.tenants.iter().filter(|(hash, _)| is_due(**hash));
         let topics = tenants.flat_map(|(_, list)| list).flat_map(TenantTopics::iterate_topics);
         let topics: Vec<&WatchedTopic> = topics.filter(|topic| topic.is_progress_due()).collect();
         topics.iter().for_each(|topic| topic.subscribers.prefetch_mailboxes());
@@ -265,7 +265,7 @@ mod tests {
         dispatcher
             .append_slice(create_record(ACME, 1, &[Mutation::put(&key, vec![0; 1 << 20])]).into());
         dispatcher.commit_through(Txid(1));
-        dispatcher.publish_progress(0, 1);
+        dispatcher.publish_progress(|_| true);
         assert_eq!(read_changes(&mailboxes[0]), format!("1:{key} 1"));
         for mailbox in &mailboxes[1..] {
             let (context, mut position) = (Context::from_waker(Waker::noop()), Txid::ZERO);
@@ -343,7 +343,7 @@ mod tests {
         dispatcher.commit_through(Txid(1));
         dispatcher.commit_through(Txid(9));
         for expected in ["1:a 1", "9"] {
-            dispatcher.publish_progress(0, 1);
+            dispatcher.publish_progress(|_| true);
             assert_eq!(read_changes(&mailbox), expected);
         }
     }

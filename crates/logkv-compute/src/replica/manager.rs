@@ -10,8 +10,9 @@ use futures::future::join;
 use logkv_index::{IndexLog, ShardIndex, run_garbage_collector, run_indexer};
 use logkv_log::feed::{ClusterView, NodeReport, ShardReport, ShardRoute};
 use logkv_log::shard::{Generation, ShardId};
+use logkv_log::state::StoreSettings;
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
-use logkv_protocol::{Error, HashRange, Txid};
+use logkv_protocol::{Error, HashRange, TenantHash, Txid};
 use logkv_runtime::{Instant, Problem, Task, ThreadPool};
 
 use super::Replica;
@@ -367,9 +368,8 @@ impl Manager {
     /// Sends a share of the watches a progress mark, and ends those of a replica that has stalled.
     fn check_watches(&mut self) {
         let (log, now) = (&self.state.log, self.state.environment.get_instant());
-        let retention_ticks = self.view.settings.retention.as_millis() / TICK_INTERVAL.as_millis();
-        let period = (retention_ticks as u64 / 4).clamp(1, PROGRESS_TICK_COUNT);
         self.tick_count += 1;
+        let is_due = create_progress_filter(&self.view.settings, self.tick_count);
         for (id, managed) in &mut self.replicas {
             let (replica, progress) =
                 (managed.get_serving_replica().clone(), &mut managed.progress);
@@ -386,12 +386,34 @@ impl Manager {
             } else if now - progress.0 > AVAILABILITY_TIMEOUT {
                 format!("shard {id} has received no commit for {AVAILABILITY_TIMEOUT:?}")
             } else {
-                replica.dispatcher.publish_progress(self.tick_count % period, period);
+                replica.dispatcher.publish_progress(&is_due);
                 continue;
             };
             replica
                 .dispatcher
                 .end_subscriptions(&SubscriptionEnd::Failed(Error::unavailable(message)));
         }
+    }
+}
+
+/// Selects the tenants whose watches get a progress mark at `tick_count`. Each gets four in its retention,
+/// so that a watch's resume txid stays above its floor.
+fn create_progress_filter(
+    settings: &StoreSettings,
+    tick_count: u64,
+) -> impl Fn(TenantHash) -> bool {
+    let get_period = |retention: Duration| {
+        ((retention.as_millis() / TICK_INTERVAL.as_millis()) as u64 / 4)
+            .clamp(1, PROGRESS_TICK_COUNT)
+    };
+    let store_period = get_period(settings.retention);
+    let shortest_class = settings.retention_classes.get_min();
+    let has_short_retention =
+        shortest_class.is_some_and(|(retention, _)| get_period(*retention) < store_period);
+    move |hash| {
+        let entries = has_short_retention.then(|| settings.tenants.get(&hash)).flatten();
+        let retentions = entries.into_iter().flatten().filter_map(|(_, state)| state.retention);
+        let period = retentions.map(get_period).fold(store_period, u64::min);
+        hash.0 % period == tick_count % period
     }
 }
