@@ -1,6 +1,7 @@
 //! The call that replays a txid range, on a replica or through one.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream;
 use futures::{StreamExt, TryStreamExt};
@@ -8,13 +9,16 @@ use logkv_protocol::limits::STREAM_WINDOW_BYTES;
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::validate_selector;
 use logkv_protocol::{Error, ErrorCode, KeySelector, Result, Txid};
-use logkv_runtime::ThreadPool;
+use logkv_runtime::{Instant, ThreadPool};
 
 use super::encoding::EncodedBatch;
 use super::replay::{BatchStream, replay_locally};
 use super::topics::Topic;
 use crate::read::get_point_kind;
 use crate::{MemoryPurpose, Session};
+
+/// A replay that starts at a moving floor has this long to get ahead of it. A floor may trail by as much.
+const FLOOR_GRACE_PERIOD: Duration = Duration::from_secs(10);
 
 pub(super) fn authorize_topic(
     session: &Session,
@@ -29,6 +33,30 @@ pub(super) fn authorize_topic(
     Ok(Arc::new(Topic { tenant_hash: tenant.hash, tenant: stored_name, selector }))
 }
 
+/// Fails unless the stream of `topic` may continue after `position`.
+pub(super) fn check_access(session: &Session, topic: &Topic, position: Txid) -> Result<()> {
+    session.check_token()?;
+    let state = session.get_state();
+    state.log.check_view_lease(state.environment.get_instant())?;
+    state.check_incarnation(topic.get_tenant(), position)
+}
+
+/// Fails if `batch`, of a replay that started at `start`, holds a transaction that has expired since.
+pub(super) fn check_batch_retention(
+    session: &Session,
+    topic: &Topic,
+    batch: &EncodedBatch,
+    start: Instant,
+) -> Result<()> {
+    let state = session.get_state();
+    match batch.first_txid {
+        Some(txid) if state.environment.get_instant() - start > FLOOR_GRACE_PERIOD => {
+            state.check_retention(topic.get_tenant(), Txid(txid.0 - 1))
+        }
+        _ => Ok(()),
+    }
+}
+
 pub(super) async fn open_history(
     session: &Session,
     mut request: v1::HistoryRequest,
@@ -41,14 +69,12 @@ pub(super) async fn open_history(
     })?;
     let batches = start_history(session, topic.clone(), request);
     let batches = session.get_state().limit_wait(batches).await?;
+    let start = session.get_state().environment.get_instant();
     let (session, mut resume_txid) = (session.clone(), None);
     let batches = batches.map(move |batch| {
         let batch = batch.and_then(|batch| {
-            session.check_token()?;
-            let state = session.get_state();
-            state.log.check_view_lease(state.environment.get_instant())?;
-            let position = resume_txid.map_or(batch.resume_txid, Txid);
-            state.check_incarnation(topic.get_tenant(), position).map(|()| batch)
+            check_access(&session, &topic, resume_txid.map_or(batch.resume_txid, Txid))?;
+            check_batch_retention(&session, &topic, &batch, start).map(|()| batch)
         });
         batch.inspect(|batch| resume_txid = Some(batch.resume_txid.0)).map_err(|mut error| {
             error.resume_txid = resume_txid;

@@ -108,6 +108,13 @@ impl Fanout {
         self.start.cancel();
     }
 
+    /// Publishes a progress mark that does not advance.
+    pub fn repeat_progress(&self) {
+        let state = self.state.lock();
+        let mark = BatchBuilder { resume_txid: state.relayed_txid, ..BatchBuilder::default() };
+        state.subscribers.publish_batch(&mark, &mut Default::default());
+    }
+
     pub fn publish_batch(&self, batch: &v1::ChangeBatch) {
         let (batch, mut state) = (BatchBuilder::from(batch), self.state.lock());
         state.subscribers.publish_batch(&batch, &mut Default::default());

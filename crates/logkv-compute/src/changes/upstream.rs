@@ -1,6 +1,7 @@
 //! The watch on another node that feeds a relay.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use logkv_protocol::{Error, ErrorCode, v1};
@@ -10,6 +11,9 @@ use super::relay::{Fanout, Relay};
 use super::topics::Topic;
 use crate::node::NodeState;
 use crate::routing::Location;
+
+/// An idle upstream sends nothing, but a watch checks its token only when it receives a batch.
+const IDLE_PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Returns the relay of `topic`, once its upstream watch has started.
 pub(super) async fn acquire_relay(state: &Arc<NodeState>, topic: &Arc<Topic>) -> Arc<Relay> {
@@ -28,7 +32,12 @@ async fn run_upstream(state: Arc<NodeState>, topic: Arc<Topic>, fanout: Arc<Fano
     let mut batches = state.routing.peers.watch_once(request);
     let mut has_started = false;
     let end = loop {
-        let next = state.shutdown.run_until_cancelled(batches.next()).await.flatten();
+        let next = state.shutdown.run_until_cancelled(batches.next());
+        let Ok(next) = state.environment.timeout(IDLE_PROGRESS_INTERVAL, next).await else {
+            fanout.repeat_progress();
+            continue;
+        };
+        let next = next.flatten();
         match next.unwrap_or_else(|| Err(Error::unavailable("the node is shutting down"))) {
             Ok(_)
                 if has_started

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_protocol::{Error, ErrorCode, Result, Txid, v1};
-use logkv_runtime::{Backoff, ThreadPool};
+use logkv_runtime::{Backoff, Instant, ThreadPool};
 
 use super::budget::UNCOUNTED_BYTES;
 use super::dispatcher::Dispatcher;
 use super::encoding::EncodedBatch;
-use super::history::authorize_topic;
+use super::history::{authorize_topic, check_access, check_batch_retention};
 use super::mailbox::{Mailbox, SubscriptionEnd};
 use super::relay::Relay;
 use super::remote_replay::replay_remotely;
@@ -53,7 +53,8 @@ struct WatchCursor {
     mailbox: Arc<Mailbox>,
     /// Invariant: it receives every match above the end of `catch_up`, or else above `position`.
     subscription: Option<Subscription>,
-    catch_up: Option<BatchStream>,
+    /// With the instant of its start.
+    catch_up: Option<(BatchStream, Instant)>,
     memory: MemoryAccount,
     _permit: WatchPermit,
 }
@@ -94,10 +95,13 @@ impl WatchCursor {
     async fn read_batch(&mut self) -> Result<EncodedBatch> {
         loop {
             let batch = match (&mut self.catch_up, &self.subscription) {
-                (Some(catch_up), _) => {
+                (Some((catch_up, start)), _) => {
                     let batch = catch_up.try_next().await?;
-                    if batch.is_none() {
-                        self.finish_catch_up();
+                    match &batch {
+                        Some(batch) => {
+                            check_batch_retention(&self.session, &self.topic, batch, *start)?
+                        }
+                        None => self.finish_catch_up(),
                     }
                     batch
                 }
@@ -127,7 +131,7 @@ impl WatchCursor {
                 // Boxed, so that a live watch does not hold the memory of this future.
                 (None, None) => Box::pin(self.subscribe_to_topic()).await.map(|()| None)?,
             };
-            self.check_access()?;
+            check_access(&self.session, &self.topic, self.position)?;
             if let Some(batch) = batch.filter(|batch| batch.resume_txid > self.position) {
                 self.position = batch.resume_txid;
                 let statistics = &self.session.get_state().statistics;
@@ -135,11 +139,6 @@ impl WatchCursor {
                 return Ok(EncodedBatch { through_txid: None, ..batch });
             }
         }
-    }
-
-    fn check_access(&self) -> Result<()> {
-        self.session.check_token()?;
-        self.session.get_state().check_incarnation(self.topic.get_tenant(), self.position)
     }
 
     /// A subscriber that is still catching up is not cut off: it replays what its mailbox lost.
@@ -185,15 +184,16 @@ impl WatchCursor {
         if state.log.get_settings_txid() < start_txid {
             state.request_barrier().await?;
         }
-        self.check_access()?;
+        check_access(&self.session, &self.topic, self.position)?;
         let txids = (self.position, start_txid);
-        self.catch_up = (self.position < start_txid).then(|| match subscription.source {
+        let catch_up = (self.position < start_txid).then(|| match subscription.source {
             // The catch-up is usually one small page, so that page has the normal priority.
             Source::Local(..) => {
                 replay_locally(&self.session, &self.topic, txids, ThreadPool::Request)
             }
             Source::Remote(_) => replay_remotely(&self.session, &self.topic, txids),
         });
+        self.catch_up = catch_up.map(|batches| (batches, state.environment.get_instant()));
         self.subscription = Some(subscription);
         Ok(())
     }
