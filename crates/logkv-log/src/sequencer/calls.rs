@@ -70,12 +70,12 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
         }
         // The predecessor becomes a standby just after the handoff, and the next handoff needs it.
         Call::Handoff(epoch) => {
-            require_other_holder(&active, epoch).await?;
             let environment = &active.log.process.environment;
             let deadline = environment.get_instant() + STANDBY_RETURN_TIMEOUT;
             while !has_standby(&active) && environment.get_instant() < deadline {
                 environment.sleep(STANDBY_POLL_INTERVAL).await;
             }
+            require_other_holder(&active, epoch).await?;
         }
     }
     Ok(Reply::Done)
@@ -98,25 +98,33 @@ async fn require_one_release(active: &ActiveSequencer) -> Result<()> {
     Ok(())
 }
 
-/// Fails if this sequencer held `epoch` too, so that its end has made no standby active.
+/// Fails if this sequencer held `epoch` too, unless a standby has been active since and one is connected.
 async fn require_other_holder(active: &ActiveSequencer, epoch: Epoch) -> Result<()> {
-    if epoch == Epoch(0) {
+    if epoch == Epoch(0) || !is_own_epoch(active, epoch).await? {
         return Ok(());
     }
+    // The holder of a later epoch than that of the log's previous end has never been active.
+    let later_epochs = epoch.0 + 1..=active.origin.start.end.epoch.0;
+    for later_epoch in later_epochs.filter(|_| has_standby(active)) {
+        if !is_own_epoch(active, Epoch(later_epoch)).await? {
+            return Ok(());
+        }
+    }
+    Err(Error::invalid_argument(format!(
+        "epoch {epoch} has ended, but its sequencer {} is active again instead of a standby; \
+         check the standbys' logs and their access to the bucket",
+        active.log.process.config.address
+    )))
+}
+
+async fn is_own_epoch(active: &ActiveSequencer, epoch: Epoch) -> Result<bool> {
     let (process, name) = (&active.log.process, EpochClaim::get_object_name(epoch));
     let claim: EpochClaim = process.bucket.get_stored(&name).await.map_err(|error| {
         let message =
             format!("cannot read the claim of epoch {epoch}: {}", error.get_public_message());
         Error::new(ErrorCode::OutcomeUnknown, message)
     })?;
-    if claim.address == process.config.address {
-        return Err(Error::invalid_argument(format!(
-            "epoch {epoch} has ended, but its sequencer {} is active again instead of a standby; \
-             check the standbys' logs and their access to the bucket",
-            claim.address
-        )));
-    }
-    Ok(())
+    Ok(claim.address == process.config.address)
 }
 
 fn has_standby(active: &ActiveSequencer) -> bool {

@@ -30,3 +30,16 @@ async fn status_has_the_problems_of_a_standby_until_they_end() {
     sleep_ms(1000).await;
     assert!(!node.has_problem("older release").await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn repeated_handoff_succeeds_after_the_role_has_returned() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let epoch = node.client.get_view().epoch;
+    node.client.end_epoch(epoch).await.unwrap();
+    node.client.request_handoff().await.unwrap();
+    let status = node.client.get_status().await.unwrap();
+    assert_eq!(status.sequencer_address, "a");
+    node.client.end_epoch(epoch).await.unwrap();
+    assert_eq!(node.client.get_status().await.unwrap().epoch, status.epoch);
+}
