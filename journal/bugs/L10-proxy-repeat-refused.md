@@ -7,8 +7,12 @@ Status: partly fixed
 - **Cause.** A node's refusal described its own attempt, although the caller sees one request.
 - **Fix.** For a change that shows a proxy, a node turns `unavailable` and its own `throttled` into `outcome_unknown`, in HTTP and in unary gRPC.
   A pipeline is exempt, since a proxy cannot replay a stream that has been answered.
-- **What remains.** The sequencer's `throttled` stays 429, and now has the `request_id` to retry with. The sequencer has looked that ID up, so no attempt is in the log, but
-  one that a stalled node still holds can commit later. Refusing the ID for good would refuse the retry too, and `outcome_unknown` would hide every tenant limit behind a proxy.
-  A refusal of the token also says nothing of an earlier attempt.
-- **Cost.** Behind a proxy, an outage or an overloaded node gives writes 504 instead of 503 or 429.
-- **Test.** `proxied_write_without_a_sequencer_is_undecided_and_a_direct_one_is_unavailable`.
+- **The sequencer's `throttled`** stayed 429 at first. No attempt is in the log then, but one that a stalled node holds can commit later. It is now `outcome_unknown`, with its
+  `retry_after_ms`, unless the ID is within 1 s of the store's time: a proxy abandons a stalled node only after a timeout.
+- **What remains.** A proxy that repeats within that second, or an ID whose lead equals the proxy's timeout, can still get a 429 before an earlier attempt commits. That attempt and the
+  caller's own retry are the same bytes, so refusing the ID for good would refuse the retry too, and `outcome_unknown` for every ID would hide all tenant limits behind a proxy.
+  A refusal of the token also says nothing of an earlier attempt, which may have committed before the token ended. Looking its ID up would answer a caller without a valid token.
+- **Cost.** Behind a proxy, an outage or an overloaded node gives writes 504 instead of 503 or 429. So does a limit, for a retry and for a caller whose clock is wrong by over 1 s.
+- **Tests.** `proxied_write_without_a_sequencer_is_undecided_and_a_direct_one_is_unavailable` and `refusal_of_a_proxied_write_is_definite_only_if_no_other_attempt_can_commit`.
+
+`test_throttled_write_does_not_commit_after_immediate_repeat_by_proxy` in `tests/known_issues` shows what is still open, as an expected failure.

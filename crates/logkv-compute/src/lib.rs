@@ -20,6 +20,7 @@ mod memory;
 mod node;
 mod pipeline;
 mod read;
+mod repeats;
 mod replica;
 mod routing;
 mod session;

@@ -179,7 +179,9 @@ impl Session {
     pub async fn transact(&self, request: v1::TransactRequest) -> Result<v1::WriteResponse> {
         let run = async {
             self.check_token()?;
-            self.run_write(self.prepare_write(request)?).await
+            let write = self.prepare_write(request)?;
+            let convert_refusal = self.create_refusal_converter(write.request_id);
+            self.run_write(write).await.map_err(convert_refusal)
         };
         self.get_state().measure_request(OperationKind::Write, run).await
     }

@@ -29,6 +29,7 @@ impl Session {
     ) -> Result<T> {
         let (environment, is_id_generated) = (&self.get_state().environment, request_id.is_empty());
         let mut request_id = self.resolve_request_id(&request_id, is_id_required)?;
+        let convert_refusal = self.create_refusal_converter(request_id);
         loop {
             let start = environment.get_instant();
             let mut error = match commit(request_id).await {
@@ -47,7 +48,7 @@ impl Session {
                     error.request_id = None;
                     return Err(error);
                 }
-                _ => return Err(error),
+                _ => return Err(convert_refusal(error)),
             }
         }
     }
