@@ -6,10 +6,7 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 - `workloads/faults/rolling_restart.toml` misses its success limits, without a violation, and perhaps by more than in release 0.2. In one run each on the same machine,
   60% of the gets succeeded with cfa3720 and 83% with d08c5ed. The cause is unknown.
-- A direct change of a retention without a request ID, abandoned at a paused node, replaced a later one in 1 of 3 tries. The node creates the ID on arrival.
-- Repeating `handoff` for an epoch whose role has since gone to the standby and back says that no standby took over.
 - On an overloaded machine, a handoff's predecessor once claimed the next epoch itself, and the upgrade tests saw unexpected takeovers.
-- An idle HTTP watch stays open after its token's revocation, until its next change. No data leaked.
 - On Python 3.12.1, a first call from `atexit` still fails under gevent with a host name, and inside a running event loop.
 - After a damaged manifest and `rebuild-index`, gets stayed 404 while scans were right, perhaps from the row cache.
 - A handoff on a MinIO of four servers timed out about 20 s after one of them was killed.
@@ -19,11 +16,8 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 ## From reading
 
-- `invalid_argument` for a request ID from the future is not final: a delayed copy can commit once that time has come. A refusal of the token says nothing of earlier attempts.
-- An undecided change of a setting whose ID is ahead of the sequencer's clock can replace a change within that lead.
 - `restore`: with the admin token it can write into a tenant that was deleted meanwhile; it misses a concurrent put of the same value with a time to live; with `--json` it
   prints no undo point before it writes; its final read of the history can fail under a short retention.
-- An open replay does not check a tenant's retention floor again.
 - The error for a txid in a restored backup's gap gives the gap's end as `retention_floor_txid`, although earlier history is readable.
 - The check of a virtual-hosted endpoint refuses a host name that does not start with the bucket's, such as a CNAME.
 - A successor that pauses for longer than the retention before it seals may announce a low start, after which a node of the older epoch stops serving.

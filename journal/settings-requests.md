@@ -35,7 +35,8 @@ sequencer also keeps the IDs, and answers a repeat with success. A tenant's sett
 
 ## Limits
 
-- At most once holds whatever the clocks do. The order of two different calls rests on their IDs: an undecided attempt whose ID leads the
-  sequencer's clock can replace a change that was made within that lead. The clients take the time from the nodes.
+- At most once holds whatever the clocks do. The order of two different calls rests on their IDs, and on when each reached its node
+  ([D2R1](bugs/D2R1-leading-id-replaces-later-change.md)). An attempt that the network delays, and whose ID leads the sequencer's clock, can replace a change that was made within that lead.
+  The clients take the time from the nodes.
 - After a takeover, a repeat whose setting has changed again gets `request_id_expired`, since the successor cannot tell which change was whose.
 - A client of release 0.2 sends no ID, so each of its attempts is a new call.

@@ -1,6 +1,6 @@
 # L1: a repeated change of a setting replaced a later one
 
-Status: fixed
+Status: partly fixed
 
 - **Found by** independent fault tests of the sequencer, of recorded histories and of the clients.
 - **Symptom.** After a partition of a few seconds, an old retention was applied again over an acknowledged one, and destroyed history.
@@ -11,3 +11,15 @@ Status: fixed
 - **Tests.** `settings::*` of the log and of the simulator, and `proxied_change_of_a_setting_needs_a_request_id_and_its_repeat_undoes_nothing`.
   The simulator's random workload now changes a limit to distinct values, and checks their number and order in the log.
   With the fix removed, seeds 9 and 40 were the first of their ranges to fail.
+
+## A change without a request ID
+
+- **Symptom.** A direct call without an ID, abandoned at a paused node, replaced a later change. The node created the ID when it resumed.
+- **Fix.** A node notices its own pauses, and dates what it reads in the next 2 s by the pause's start. The sequencer refuses an attempt that is over 1 s old
+  if its setting has changed since. A deletion gets an ID of that time.
+- **Rejected.** Dating a request by its connection's previous response would refuse consecutive calls of a client that keeps connections to two nodes.
+- **Cost.** For 2 s after a pause of a node, a second change of one setting through it can be `unavailable`.
+- **Tests.** `change_without_an_id_at_a_paused_node_replaces_no_later_one` and `deletion_without_an_id_at_a_paused_node_spares_the_next_tenant` in `crates/logkv-server/tests/isolation`.
+- **Remains.** If the network delays such a request, a running node receives the same bytes at the same time as from a caller that has just sent them, so it cannot refuse only one.
+  The only fix is to require an ID, which would refuse every such call of release 0.2 and of `curl`. `test_change_without_id_that_a_link_delays_replaces_no_later_one` in
+  `tests/known_issues` shows it, as an expected failure.

@@ -10,7 +10,5 @@ Status: fixed
   passes `condition_failed` on after it has sent a write twice, instead of `outcome_unknown`.
 - **Formats 1 and 2** have no record for it, so at first a takeover between the refusal and the delayed attempt forgot it. They now log it as an
   [embedded record](../embedded-records.md).
-- **The same mistake.** A tenant deletion's `condition_failed` was sent before the deletion that caused it had committed, which a takeover could then discard. It now waits for that commit.
 - **Cost.** Such a refusal takes a commit, and on an idle store a PUT. The same write with the same ID keeps failing, so a new try needs a new ID.
-- **Test.** `attempt_whose_condition_holds_again_is_refused_by_every_later_sequencer`, `failed_condition_is_final_after_takeovers_in_formats_1_and_2` and
-  `deletion_is_not_refused_for_another_that_never_commits`, in the log's tests.
+- **Test.** `attempt_whose_condition_holds_again_is_refused_by_every_later_sequencer` and `failed_condition_is_final_after_takeovers_in_formats_1_and_2`, in the log's tests.

@@ -72,6 +72,14 @@ impl Session {
                  confirm with destroy_history (--destroy-history)"
             )));
         }
+        // A deletion that has waited out a pause of this node is not meant for the name's next tenant.
+        let state = self.get_state();
+        let request_id = match state.log.find_recent_pause() {
+            Some(time) if request_id.is_empty() && !self.may_be_proxied => {
+                RequestId::new(time, state.environment.get_random_u128()).to_bytes()
+            }
+            _ => request_id,
+        };
         let commit = |request_id| self.commit_deletion(&tenant, request_id);
         let response = self.run_change(request_id, self.may_be_proxied, commit).await?;
         // The acknowledgement may arrive before the view that refuses the tenant's older txids. The

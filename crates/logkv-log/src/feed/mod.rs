@@ -12,6 +12,7 @@ mod durable_log;
 mod fallback;
 mod latest_txid;
 mod lineage;
+mod pauses;
 mod peer_routes;
 mod peers;
 mod received;
@@ -30,9 +31,11 @@ use logkv_protocol::v1::Status;
 use logkv_protocol::{Error, RequestId, Result, Timestamp, Txid};
 use logkv_runtime::{Connection, Task, ThreadPool};
 use logkv_storage::BucketClient;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 pub use self::latest_txid::{ClientClockReadings, LatestTxid};
+use self::pauses::{PauseDetector, run_pause_detector};
 use self::state::LogClientState;
 pub use self::tenant_filter::TenantFilter;
 use self::writes::{WRITE_CONNECTION_COUNT, WriteLane};
@@ -55,6 +58,7 @@ pub struct LogClient {
     shared: Arc<LogClientState>,
     write_lanes: [Arc<WriteLane>; WRITE_CONNECTION_COUNT],
     submitted_bytes: AtomicUsize,
+    pause_detector: Arc<Mutex<PauseDetector>>,
     _tasks: Vec<Task>,
 }
 
@@ -72,11 +76,15 @@ impl LogClient {
         let control = environment.spawn_task(control::run_control_connection(shared.clone()));
         let peers =
             environment.with_pool(ThreadPool::Stream).spawn_task(peers::run_peers(shared.clone()));
+        let pause_detector = Arc::new(Mutex::new(PauseDetector::new(shared.get_store_time())));
+        let pauses =
+            environment.spawn_task(run_pause_detector(shared.clone(), pause_detector.clone()));
         Self {
-            _tasks: lanes.chain([peers, control]).collect(),
+            _tasks: lanes.chain([pauses, peers, control]).collect(),
             shared,
             write_lanes,
             submitted_bytes: 0.into(),
+            pause_detector,
         }
     }
 
@@ -275,13 +283,16 @@ impl LogClient {
         self.call_sequencer(Call::ConfirmLog, |_| Some(())).await
     }
 
-    /// Commits `request` at most once for `request_id`, unless its setting was changed after that was created.
+    /// Commits `request` at most once for `request_id`, unless its setting was changed after that was created
+    /// or while this attempt was delayed.
     pub async fn commit_settings_request(
         &self,
         request_id: RequestId,
         request: SettingsRequest,
     ) -> Result<()> {
-        self.call_sequencer(Call::CommitSettingsRequest(request_id, request), |_| Some(())).await
+        let arrival_time = self.find_recent_pause().unwrap_or_else(|| self.get_store_time());
+        let call = Call::CommitSettingsRequest { request_id, request, arrival_time };
+        self.call_sequencer(call, |_| Some(())).await
     }
 
     /// Commits `change` at least once, so it must be one whose repeat can undo nothing.

@@ -33,8 +33,8 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
                 .map_err(Error::invalid_argument)?;
             active.log.wait_until_accepted_is_committed().await;
         }
-        Call::CommitSettingsRequest(request_id, request) => {
-            active.log.commit_settings_request(request_id, request).await?
+        Call::CommitSettingsRequest { request_id, request, arrival_time } => {
+            active.log.commit_settings_request(request_id, request, arrival_time).await?
         }
         Call::ResolveTime(time) => return active.times.resolve_time(time).await.map(Reply::Txid),
         Call::FindCommitTime(txid) => {

@@ -240,7 +240,12 @@ pub enum Call {
     CommitManifest(ManifestCommit),
     /// For a change whose repeat has no effect, whatever was changed in between.
     ChangeSettings(SettingsChange),
-    CommitSettingsRequest(RequestId, SettingsRequest),
+    CommitSettingsRequest {
+        request_id: RequestId,
+        request: SettingsRequest,
+        /// The earliest time at which this attempt may have reached the node.
+        arrival_time: Timestamp,
+    },
     ResolveTime(Timestamp),
     /// Answered with the earliest retained time that resolves to this txid or a higher one.
     FindCommitTime(Txid),
@@ -262,7 +267,7 @@ impl Call {
             self,
             Self::CommitManifest(_)
                 | Self::ChangeSettings(_)
-                | Self::CommitSettingsRequest(..)
+                | Self::CommitSettingsRequest { .. }
                 | Self::Handoff(_)
                 | Self::RenewGeneration(..)
         )

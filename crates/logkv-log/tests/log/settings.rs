@@ -179,3 +179,19 @@ async fn change_that_waits_for_the_time_of_its_id_does_not_replace_a_later_one()
     assert_eq!(outcomes, (Ok(()), Err(ErrorCode::ConditionFailed)));
     assert_eq!(read_retention(&node).await, DAY);
 }
+
+#[tokio::test(start_paused = true)]
+async fn delayed_change_whose_id_is_ahead_does_not_replace_a_change_within_that_lead() {
+    let store = Store::new(1);
+    let ((_active, _standby, node), other) =
+        (store.start_cluster().await, store.start_node("other").await);
+    store.network.partition_hosts("node", "a");
+    let leading_id = RequestId::new(node.get_time() + Duration::from_secs(4), 1);
+    let (outcome, ()) = tokio::join!(force_retention(&node, leading_id, DAY), async {
+        sleep_ms(1500).await;
+        force_retention(&other, create_request_id(&other), 2 * DAY).await.unwrap();
+        store.network.heal_partitions();
+    });
+    assert!(outcome.is_err());
+    assert_eq!(read_retention(&other).await, 2 * DAY);
+}

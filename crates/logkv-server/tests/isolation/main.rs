@@ -2,6 +2,9 @@
 
 mod access;
 mod conditions;
+mod delayed_attempts;
+mod open_streams;
+mod read_limits;
 mod reflection;
 mod slow_links;
 mod streams;

@@ -49,6 +49,7 @@ pub struct Cluster {
     pub network: Arc<TestNetwork>,
     pub sequencer: TestHost,
     pub nodes: Vec<Node>,
+    pub node_hosts: Vec<TestHost>,
     pub buckets: Vec<Arc<TestBucket>>,
     /// On the first node.
     pub admin: Session,
@@ -77,9 +78,11 @@ impl Cluster {
         environment.spawn(async {
             drop(run_sequencer(bucket, listener, config, Default::default()).await)
         });
-        let (mut nodes, mut buckets) = (Vec::new(), Vec::new());
+        let (mut nodes, mut node_hosts, mut buckets) = (Vec::new(), Vec::new(), Vec::new());
         for name in (0..node_count).map(get_host_name) {
-            let environment = network.create_host(&name).get_environment();
+            let host = network.create_host(&name);
+            let environment = host.get_environment();
+            node_hosts.push(host);
             let cache = CacheConfig {
                 directory: directory.path().join(&name),
                 capacity_bytes: 1 << 30,
@@ -104,7 +107,7 @@ impl Cluster {
         }
         sleep_s(20).await;
         let admin = nodes[0].open_session(ADMIN_TOKEN).unwrap();
-        Self { network, sequencer, nodes, buckets, admin, _directory: directory }
+        Self { network, sequencer, nodes, node_hosts, buckets, admin, _directory: directory }
     }
 
     /// Returns the name of a tenant whose reads the node with `node_index` forwards.

@@ -2,6 +2,9 @@
 //!
 //! A request is refused if its setting was changed after its ID was created. Its record commits at or after
 //! that creation time, so the log itself makes every later epoch refuse a repeat (journal/settings-requests.md).
+//!
+//! That time may be too late: the caller's clock may lead, and a node that generates the ID may have been
+//! paused. So a delayed attempt is also refused if its setting was changed after it reached its node.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -62,11 +65,12 @@ pub(super) fn add_new_request_id(mut error: Error, refused_id: RequestId, now: T
 
 impl<R> Appender<R> {
     /// Proposes the record of `request`, unless it is a repeat. The outcome holds once everything accepted
-    /// is committed.
+    /// is committed. A delayed attempt has reached its node at `delay_start_time`.
     fn propose_settings_request(
         &mut self,
         request_id: RequestId,
         request: SettingsRequest,
+        delay_start_time: Option<Timestamp>,
         now: Timestamp,
     ) -> Result<()> {
         let creation_time = request_id.get_creation_time();
@@ -105,6 +109,15 @@ impl<R> Appender<R> {
             return Err(Error::new(ErrorCode::RequestIdExpired, message));
         }
         history.check_order(setting.clone(), creation_time)?;
+        // This refuses only the attempt, since a repeat shows that the caller still intends the change.
+        if let Some(time) = delay_start_time
+            && history.check_order(setting.clone(), time).is_err()
+        {
+            return Err(Error::unavailable(format!(
+                "this attempt may have waited at its node since {time}, and another call has \
+                 changed {setting} meanwhile; it is not applied"
+            )));
+        }
         let record =
             ControlRecord::ChangeSettings(request.create_change(&settings, self.min_commit_time)?);
         self.propose_record(record).map_err(Error::invalid_argument)?;
@@ -123,8 +136,11 @@ impl ActiveLog {
         &self,
         request_id: RequestId,
         request: SettingsRequest,
+        arrival_time: Timestamp,
     ) -> Result<()> {
         let (creation_time, now) = (request_id.get_creation_time(), self.get_store_time());
+        let delay_start_time =
+            Some(arrival_time).filter(|time| now - *time > CONCURRENT_CHANGE_WINDOW);
         if creation_time - now > MAX_REQUEST_ID_LEAD {
             let error = Error::invalid_argument(format!(
                 "request_id was created at {creation_time}, over {MAX_REQUEST_ID_LEAD:?} after {now}"
@@ -136,12 +152,17 @@ impl ActiveLog {
         // The commit time must reach the creation time, and must not advance faster than time passes.
         self.process.environment.sleep(creation_time - self.get_store_time()).await;
         let now = self.get_store_time();
-        let outcome = self.appender.lock().propose_settings_request(request_id, request, now);
+        let outcome = self.appender.lock().propose_settings_request(
+            request_id,
+            request,
+            delay_start_time,
+            now,
+        );
         drop(decision_guard);
         self.signal.notify_one();
         self.wait_until_accepted_is_committed().await;
         outcome.map_err(|error| match error.get_code() {
-            ErrorCode::InvalidArgument => error,
+            ErrorCode::InvalidArgument | ErrorCode::Unavailable => error,
             _ => add_new_request_id(error, request_id, self.get_store_time()),
         })
     }

@@ -1,0 +1,95 @@
+//! An attempt that has waited in a stalled node replaces no later change, and follows no definite refusal.
+
+use std::time::Duration;
+
+use logkv_compute::Session;
+use logkv_protocol::ErrorCode::{
+    self, ConditionFailed, InvalidArgument, OutcomeUnknown, Throttled, Unavailable,
+};
+use logkv_protocol::{RequestId, Timestamp, v1};
+
+use crate::support::*;
+
+async fn set_retention(session: &Session, retention_ms: u64) -> Result<(), ErrorCode> {
+    let request =
+        v1::SetRetentionRequest { retention_ms, destroy_history: true, ..Default::default() };
+    session.set_retention(request).await.map(drop).map_err(|error| error.get_code())
+}
+
+/// Pauses the second node during `change`. The caller then sends what has waited in its socket.
+async fn pause_node_during(cluster: &Cluster, is_clock_stopped: bool, change: impl Future) {
+    let start = tokio::time::Instant::now();
+    cluster.node_hosts[1].pause_process();
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    change.await;
+    sleep_s(3).await;
+    let stop_duration = if is_clock_stopped { start.elapsed() } else { Duration::ZERO };
+    cluster.node_hosts[1].resume_process(stop_duration);
+}
+
+#[tokio::test(start_paused = true)]
+async fn change_without_an_id_at_a_paused_node_replaces_no_later_one() {
+    for (is_clock_stopped, read_delay_ms) in [(false, 0), (false, 500), (true, 500)] {
+        let cluster = Cluster::start(2, |_| {}).await;
+        let session = cluster.nodes[1].open_session(ADMIN_TOKEN).unwrap();
+        let later_change = async { set_retention(&cluster.admin, 900_000).await.unwrap() };
+        pause_node_during(&cluster, is_clock_stopped, later_change).await;
+        tokio::time::sleep(Duration::from_millis(read_delay_ms)).await;
+        // The call is undecided if the node first sends it on a connection that has timed out.
+        let outcome = set_retention(&session, 1000).await;
+        assert!(matches!(outcome, Err(Unavailable | OutcomeUnknown)), "{outcome:?}");
+        sleep_s(3).await;
+        let request = v1::GetTenantRetentionRequest { tenant: "acme".into() };
+        assert_eq!(session.get_tenant_retention(request).await.unwrap().retention_ms, 900_000);
+        assert_eq!(set_retention(&session, 800_000).await, Ok(()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn change_without_an_id_at_a_paused_node_is_applied_if_no_other_came_first() {
+    let cluster = Cluster::start(2, |_| {}).await;
+    let session = cluster.nodes[1].open_session(ADMIN_TOKEN).unwrap();
+    pause_node_during(&cluster, false, async {}).await;
+    assert_eq!(set_retention(&session, 900_000).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_without_an_id_at_a_paused_node_spares_the_next_tenant() {
+    let cluster = Cluster::start(2, |_| {}).await;
+    let session = cluster.nodes[1].open_session(ADMIN_TOKEN).unwrap();
+    let reuse_name = async {
+        cluster.delete_tenant("acme").await;
+        cluster.put_value("acme", "key", 1).await;
+    };
+    pause_node_during(&cluster, false, reuse_name).await;
+    let (tenant, destroy_history) = ("acme".into(), true);
+    let request = v1::DeleteTenantRequest { tenant, destroy_history, ..Default::default() };
+    let outcome = session.delete_tenant(request).await;
+    assert_eq!(outcome.map_err(|error| error.get_code()), Err(ConditionFailed));
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusal_of_a_proxied_write_is_definite_only_if_no_other_attempt_can_commit() {
+    let cluster = Cluster::start(1, |_| {}).await;
+    let limits = v1::TenantLimits { writes_per_s: Some(0), ..Default::default() };
+    cluster.set_limits("acme", limits).await;
+    for (is_proxied, lead_s, expected_code) in [
+        (true, 0, Throttled),
+        (true, -3, OutcomeUnknown),
+        (true, 3, OutcomeUnknown),
+        (true, 8, OutcomeUnknown),
+        (true, 3600, InvalidArgument),
+        (false, -3, Throttled),
+        (false, 8, InvalidArgument),
+    ] {
+        let mut session = cluster.admin.clone();
+        (session.is_proxied, session.may_be_proxied) = (is_proxied, is_proxied);
+        let now = Timestamp::from(cluster.sequencer.get_environment().get_wall_time());
+        let request_id = RequestId::new(Timestamp(now.0.strict_add_signed(lead_s * 1_000_000)), 1);
+        let write = create_transaction("acme", vec![v1::Mutation::put("key", "value")]);
+        let request = v1::TransactRequest { request_id: request_id.to_bytes(), ..write };
+        let error = session.transact(request).await.unwrap_err();
+        assert_eq!(error.get_code(), expected_code, "with a lead of {lead_s} s: {error}");
+        assert_eq!(error.retry_after_ms.is_some(), lead_s < 5, "{error}");
+    }
+}
