@@ -117,12 +117,13 @@ impl Client {
         .map(drop)
     }
 
-    /// Creates a token for one tenant, or a read token for all.
+    /// Creates a token for one tenant, or a read token for all. An attempt whose response is lost leaves a
+    /// listed token that nobody has.
     pub async fn create_token(
         &self,
         request: v1::CreateTokenRequest,
     ) -> Result<v1::CreateTokenResponse> {
-        self.call_admin(Effect::None, request, |mut admin, request| async move {
+        self.call_admin(Effect::Idempotent, request, |mut admin, request| async move {
             admin.create_token(request).await
         })
         .await
@@ -170,7 +171,8 @@ impl Client {
         let mut request_id = match tenant {
             _ if is_id_given => RequestId::from_slice(given_id)?,
             Some(name) => {
-                self.get_tenant_retention(name).await.map(|_| self.create_request_id())?
+                let request = v1::GetTenantLimitsRequest { tenant: name.into() };
+                self.get_tenant_limits(request).await.map(|_| self.create_request_id())?
             }
             None => self.get_status().await.map(|_| self.create_request_id())?,
         };

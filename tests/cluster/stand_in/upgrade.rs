@@ -210,6 +210,7 @@ async fn check_rollback(previous_format: u32) {
     let (valid, revoked) = (deployment.create_token().await, deployment.create_token().await);
     deployment.cluster.check_command(&["token", "revoke", &revoked]).await;
     deployment.replace_all_processes(&previous, &mut workload).await;
+    deployment.cluster.check_command(&["tenant", "limits", "other", "--watch-count=9"]).await;
     assert!(deployment.is_token_valid(&valid).await && !deployment.is_token_valid(&revoked).await);
     workload.finish_and_verify(&deployment.cluster).await;
 }
