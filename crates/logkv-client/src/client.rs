@@ -59,6 +59,11 @@ impl Client {
         self.get_router().connector.store_identity.get()
     }
 
+    /// Returns the settings that the client was created with.
+    pub fn get_config(&self) -> &ClientConfig {
+        &self.get_router().config
+    }
+
     /// Routes by `topology` from now on. With `is_direct`, nothing else replaces it.
     pub fn set_topology(&self, topology: v1::Topology) {
         self.get_router().set_topology(topology);

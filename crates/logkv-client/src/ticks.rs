@@ -8,3 +8,6 @@ pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The silence after which a connection is replaced, because a partition may have stalled it.
 pub(crate) const RECONNECT_TICK_COUNT: u32 = 100;
+
+/// The silence after which a watch or a replay leaves a load balancer's node. That is three heartbeats.
+pub(crate) const MISSED_HEARTBEAT_TICK_COUNT: u32 = 30;

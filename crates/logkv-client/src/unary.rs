@@ -1,6 +1,7 @@
 //! Unary calls that belong to no tenant, with retries and failover.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use logkv_protocol::{Error, ErrorCode, Result};
 use tonic::{Response, Status};
@@ -28,14 +29,25 @@ impl Router {
         let environment = &self.environment;
         let deadline = environment.get_instant() + self.config.timeout;
         let mut node = first_node.unwrap_or_else(|| self.select_node(None, None));
-        let (mut may_be_applied, mut retry_count) = (false, 0);
+        let (undecided_count, mut retry_count) = (&AtomicUsize::new(0), 0);
         let mut previous_error = None::<Error>;
+        let call = &call;
+        let attempt = |node: Arc<Node>| async move {
+            tokio::select! {
+                biased;
+                result = self.attempt_call(&node, call, undecided_count) => result,
+                error = self.wait_for_failure(&node) => Err(error),
+            }
+        };
         let error = loop {
-            let mut is_outcome_unknown = false;
+            let attempts =
+                self.run_hedged_call((node.clone(), None), effect != Effect::None, attempt);
             let result = tokio::select! {
                 biased;
-                result = self.attempt_call(&node, &call, &mut is_outcome_unknown) => result,
-                error = self.wait_for_failure(&node) => Err(error),
+                (last_node, result) = attempts => {
+                    node = last_node;
+                    result
+                }
                 () = environment.sleep_until(deadline) => {
                     // A node that waits for a sequencer names the cause only after seconds.
                     let mut error = self.create_timeout_error(&node);
@@ -46,7 +58,6 @@ impl Router {
                 }
             };
             let Err(error) = result else { return result };
-            may_be_applied |= is_outcome_unknown && effect != Effect::None;
             let retry_time =
                 environment.get_instant() + retry::get_delay(environment, retry_count, &error);
             if !retry::is_transient(&error) || retry_time >= deadline {
@@ -58,24 +69,24 @@ impl Router {
             node = self.select_node(None, Some(&node));
             retry_count += 1;
         };
-        Err(if may_be_applied {
+        Err(if effect != Effect::None && undecided_count.load(Relaxed) > 0 {
             Error::new(ErrorCode::OutcomeUnknown, &error.message)
         } else {
             error
         })
     }
 
-    /// Keeps `is_outcome_unknown` current, since the caller may cancel the attempt at any point.
+    /// Counts in `undecided_count` from the send until a refusal, since it may be cancelled at any point.
     async fn attempt_call<T, F: Future<Output = Result<Response<T>, Status>>>(
         &self,
         node: &Node,
         call: &impl Fn(Channel) -> F,
-        is_outcome_unknown: &mut bool,
+        undecided_count: &AtomicUsize,
     ) -> Result<T> {
         let channel = node.acquire_channel(&self.connector).await?;
-        *is_outcome_unknown = true;
+        undecided_count.fetch_add(1, Relaxed);
         let response = call(channel.clone()).await.map_err(|status| {
-            *is_outcome_unknown = !is_refusal(&status);
+            undecided_count.fetch_sub(is_refusal(&status).into(), Relaxed);
             node.convert_status(&status)
         })?;
         node.release_channel(channel, self.environment.get_instant());

@@ -40,3 +40,6 @@ pub mod v1 {
 /// The response metadata key that holds the sequencer's clock, in microseconds since the Unix
 /// epoch. Clients use it to create request IDs when their own clock is wrong.
 pub const SERVER_TIME_HEADER: &str = "logkv-time-us";
+
+/// The request header with which a `Watch` or `History` call asks for heartbeats, and their interval.
+pub const HEARTBEAT_HEADER: &str = "logkv-heartbeat-ms";

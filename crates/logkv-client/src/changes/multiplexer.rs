@@ -19,15 +19,13 @@ use prost::Message;
 use super::multiplexer_state::Multiplexer;
 use super::subscribers::{ConsumedBytes, WatchSink};
 use crate::routing::{Node, Router};
-use crate::ticks::RECONNECT_TICK_COUNT;
+use crate::transport::Channel;
 
 /// The product of these two is below the message limit, so that no request ends the call.
 const MAX_BATCH_COMMANDS: usize = 256;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 /// The updates that one turn looks up.
 const MAX_UPDATES_PER_TURN: usize = 256;
-/// The silence after which the node is probed. Its heartbeats are too rare to detect a pause.
-const PROBE_TICK_COUNT: u32 = 2;
 /// The time without updates after which the topology is fetched from another node. A node that reaches
 /// no sequencer has left it by then, but still sends heartbeats. Progress marks come more often.
 const STALL_TICK_COUNT: u32 = 25;
@@ -77,7 +75,6 @@ impl Multiplexer {
             subscribers: Mutex::default(),
             error: OnceLock::new(),
             next_watch_id: AtomicU64::new(0),
-            silent_tick_count: AtomicU32::new(0),
             stalled_tick_count: AtomicU32::new(0),
         };
         (Arc::new(multiplexer), receiver)
@@ -101,10 +98,11 @@ impl Multiplexer {
         node: Arc<Node>,
         commands: UnboundedReceiver<v1::WatchCommand>,
     ) {
+        let channel = OnceLock::new();
         let error = tokio::select! {
             biased;
-            error = self.monitor_call(&router, &node) => error,
-            Err(error) = self.receive_updates(&router, &node, commands) => error,
+            error = self.monitor_call(&router, &node, &channel) => error,
+            Err(error) = self.receive_updates(&router, &node, &channel, commands) => error,
         };
         self.error.get_or_init(|| error);
         self.subscribers.lock().close_queues();
@@ -114,17 +112,25 @@ impl Multiplexer {
         &self,
         router: &Router,
         node: &Node,
+        channel: &OnceLock<Channel>,
         commands: UnboundedReceiver<v1::WatchCommand>,
     ) -> Result<Infallible> {
-        let channel = router.connector.open_channel(&node.endpoint).await?;
+        let new_channel = router.connector.open_channel(&node.endpoint).await?;
+        let channel = channel.get_or_init(|| new_channel);
         let batches = commands.ready_chunks(MAX_BATCH_COMMANDS);
         let batches = batches
             .map(|commands| v1::WatchCommandBatch { commands, accepts_shared_updates: true });
         let response = channel.create_key_value_client().multiplex_watches(batches).await;
         let mut updates = response.map_err(|status| node.convert_status(&status))?.into_inner();
+        let mut was_isolated = false;
         loop {
             let mut batch = node.require_message(updates.message().await)?;
-            self.silent_tick_count.store(0, Ordering::Relaxed);
+            // If the endpoint's pipeline has a sequencer at two such heartbeats, it leads to another node.
+            let is_isolated = batch.lacks_sequencer && node.has_sequencer() && !node.is_listed();
+            if std::mem::replace(&mut was_isolated, is_isolated) && is_isolated {
+                let message = format!("the node behind {} has no sequencer", node.endpoint);
+                return Err(Error::unavailable(message));
+            }
             let mut updates = &mut batch.updates[..];
             while !updates.is_empty() {
                 self.stalled_tick_count.store(0, Ordering::Relaxed);
@@ -142,16 +148,21 @@ impl Multiplexer {
     }
 
     /// Returns when the node has failed or the call has no watches.
-    async fn monitor_call(&self, router: &Arc<Router>, node: &Arc<Node>) -> Error {
-        let (mut idle_tick_count, mut was_listed) = (0, node.is_listed());
+    async fn monitor_call(
+        &self,
+        router: &Arc<Router>,
+        node: &Arc<Node>,
+        channel: &OnceLock<Channel>,
+    ) -> Error {
+        let (mut idle_tick_count, mut silent_tick_count, mut was_listed) = (0, 0, node.is_listed());
         loop {
             router.environment.sleep(router.get_tick_interval()).await;
-            let silent_tick_count = self.silent_tick_count.fetch_add(1, Ordering::Relaxed) + 1;
-            if silent_tick_count.is_multiple_of(PROBE_TICK_COUNT) {
-                if silent_tick_count >= RECONNECT_TICK_COUNT || router.should_fail_over(node) {
-                    return node.create_silence_error();
-                }
-                router.request_probe(node);
+            // Updates that wait in the client's buffers show no new data on the connection.
+            let has_progress = channel.get().is_some_and(Channel::take_progress)
+                | (self.stalled_tick_count.load(Ordering::Relaxed) == 0);
+            silent_tick_count = if has_progress { 1 } else { silent_tick_count + 1 };
+            if let Err(error) = router.check_silent_call(node, silent_tick_count) {
+                return error;
             }
             if self.stalled_tick_count.fetch_add(1, Ordering::Relaxed) == STALL_TICK_COUNT {
                 router.refresh_from_other_node(node);

@@ -16,7 +16,6 @@ pub(crate) struct Multiplexer {
     /// Why the call ended. Invariant: set before any subscriber's queue is closed without an error.
     pub(super) error: OnceLock<Error>,
     pub(super) next_watch_id: AtomicU64,
-    pub(super) silent_tick_count: AtomicU32,
     /// The ticks since the last message that was not a heartbeat.
     pub(super) stalled_tick_count: AtomicU32,
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use logkv_protocol::{Error, Result, Tenant, Txid, v1};
+use logkv_protocol::{Error, Result, Tenant, TenantHash, Txid, v1};
 use logkv_runtime::Instant;
 
 use super::multiplexer::Subscription;
@@ -165,10 +165,16 @@ impl ChangeStream {
             let node = router.select_node(Some(hash), avoided.as_deref());
             let attempt_deadline =
                 deadline.unwrap_or_else(|| environment.get_instant() + router.config.timeout);
-            let result = environment.timeout_at(attempt_deadline, self.open_source(&node)).await;
-            match result.unwrap_or_else(|_| Err(router.create_timeout_error(&node))) {
-                Ok(batch) => return Ok(batch),
-                Err(error) => failure = Some((node, error)),
+            match environment
+                .timeout_at(attempt_deadline, self.open_source(node.clone(), hash))
+                .await
+            {
+                Ok((node, Ok((source, batch)))) => {
+                    self.connection = Some((node, source));
+                    return Ok(batch);
+                }
+                Ok((node, Err(error))) => failure = Some((node, error)),
+                Err(_) => failure = Some((node.clone(), router.create_timeout_error(&node))),
             }
         }
     }
@@ -189,18 +195,27 @@ impl ChangeStream {
         Ok(())
     }
 
-    async fn open_source(&mut self, node: &Arc<Node>) -> Result<v1::ChangeBatch> {
+    /// Returns a source with its first batch, and the node that it or the error came from.
+    async fn open_source(
+        &mut self,
+        node: Arc<Node>,
+        hash: TenantHash,
+    ) -> (Arc<Node>, Result<(Source, v1::ChangeBatch)>) {
         let router = self.client.get_router();
-        let mut source = match &self.request {
+        match &self.request {
             ChangeRequest::Watch(request) | ChangeRequest::WatchOnce(request) => {
-                Source::Watch(Multiplexer::open_watch(router, node, request.clone())?)
+                let open = async {
+                    let mut subscription = Multiplexer::open_watch(router, &node, request.clone())?;
+                    let batch = subscription.receive_batch().await?;
+                    Ok((Source::Watch(subscription), batch))
+                };
+                (node.clone(), open.await)
             }
             ChangeRequest::History(request) => {
-                Source::Replay(Box::pin(Replay::open(router, node, request.clone())).await?.into())
+                let open = |node| Replay::open(router, node, request.clone());
+                let (node, result) = router.run_hedged_call((node, Some(hash)), false, open).await;
+                (node, result.map(|(replay, batch)| (Source::Replay(replay.into()), batch)))
             }
-        };
-        let batch = source.receive_batch().await?;
-        self.connection = Some((node.clone(), source));
-        Ok(batch)
+        }
     }
 }

@@ -3,7 +3,8 @@
 //! While a request is outstanding, each tick after a response sends an empty batch, which a live
 //! node answers at once however slow its requests are. After [`FAILOVER_TICK_COUNT`] ticks without
 //! a response the node is unavailable, and its requests move to another node if there is one. The
-//! connection stays open, so a node that resumes is available again at its first response.
+//! connection stays open, so a node that resumes is available again at its first response. `replacement`
+//! handles an endpoint with several nodes behind it.
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -16,15 +17,16 @@ use futures::future::{BoxFuture, Fuse, FusedFuture, FutureExt};
 use futures::stream::FuturesUnordered;
 use logkv_protocol::fields::GRPC_HEADER_BYTES;
 use logkv_protocol::limits::BATCH_SIZE_BYTES;
-use logkv_protocol::pipeline::{append_request, decode_responses};
+use logkv_protocol::pipeline::append_request;
 use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{Error, ErrorCode, Result, Timestamp, v1};
 use logkv_runtime::{Backoff, Instant};
 
 use super::PendingRequest;
 use super::in_flight::InFlightRequests;
-use super::stream::{PipelineStream, start_unary_call};
-use super::streams::{BatchSenders, StreamEvent, TrafficMeter, split_stream};
+use super::replacement::ReplacementPolicy;
+use super::stream::{PipelineStream, decode_batch, start_unary_call};
+use super::streams::{BatchReceivers, BatchSenders, StreamEvent, TrafficMeter, split_stream};
 use super::throttle::Throttle;
 use crate::retry;
 use crate::routing::{Node, Router, UnansweredBatches, is_latest_read};
@@ -34,7 +36,7 @@ use crate::transport::Channel;
 /// The silence after which a request moves to another node. It doubles with each move, so that a
 /// large request on a slow link, which delays the probes behind it, is not moved forever.
 const FAILOVER_TICK_COUNT: u32 = 5;
-const MAX_FAILOVER_DOUBLINGS: u8 = 4;
+const MAX_FAILOVER_DOUBLINGS: u8 = 10;
 /// A request of this age makes the client ask another node for the topology, once per interval.
 const SLOW_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 const RECONNECT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(5));
@@ -51,6 +53,7 @@ pub(super) struct Driver {
     in_flight: InFlightRequests,
     unanswered_batches: UnansweredBatches,
     throttle: Throttle,
+    replacement: ReplacementPolicy,
     unary_calls: FuturesUnordered<BoxFuture<'static, v1::Response>>,
     /// The ticks since the last response, counted only while one is expected.
     silent_tick_count: u32,
@@ -78,6 +81,7 @@ impl Driver {
             in_flight: InFlightRequests::default(),
             unanswered_batches: UnansweredBatches::default(),
             throttle: Throttle::new(&router.environment),
+            replacement: ReplacementPolicy::default(),
             unary_calls: FuturesUnordered::new(),
             silent_tick_count: 0,
             is_probe_due: false,
@@ -91,9 +95,6 @@ impl Driver {
     async fn run_connections(mut self) {
         while let Err(error) = self.run_connection().await {
             tracing::debug!(endpoint = %self.node.endpoint, %error, "the pipeline failed");
-            self.unary_calls.clear();
-            self.blocked_instant = None;
-            self.unsent.extend(self.in_flight.abandon_requests(|_| true));
             let is_token_refused = error.get_code() == ErrorCode::Unauthenticated;
             if is_token_refused || (!retry::is_transient(&error) && self.node.is_seed) {
                 self.refuse_requests(&error);
@@ -117,29 +118,47 @@ impl Driver {
         let now = self.router.environment.get_instant();
         self.unanswered_batches.record_connection(&self.node.read_delay, now);
         let mut open = pin!(PipelineStream::open(self.router.connector.clone(), self.node.clone()));
-        let stream = loop {
+        let mut stream = loop {
             match self.router.environment.timeout(self.router.get_tick_interval(), &mut open).await
             {
                 Ok(stream) => break stream?,
-                Err(_) => self.count_silent_tick()?,
+                Err(_) => self.count_silent_tick(),
+            }
+            if self.silent_tick_count >= RECONNECT_TICK_COUNT {
+                return Err(self.node.create_silence_error());
             }
             self.sweep_requests();
         };
-        (self.silent_tick_count, self.is_probe_due, self.topology_version) = (1, true, None);
-        self.serve_stream(stream).await
+        loop {
+            (self.silent_tick_count, self.is_probe_due, self.topology_version) = (1, true, None);
+            let (mut senders, mut receivers) = split_stream(stream);
+            let result = self.serve_streams(&mut senders, &mut receivers).await;
+            self.replacement.record_end(senders.get_worst_health(), !self.in_flight.is_empty());
+            self.unary_calls.clear();
+            self.blocked_instant = None;
+            self.unsent.extend(self.in_flight.abandon_requests(|_| true));
+            let Some(replacement) = result? else { return Ok(()) };
+            stream = replacement;
+            let now = self.router.environment.get_instant();
+            self.unanswered_batches.record_connection(&self.node.read_delay, now);
+        }
     }
 
-    async fn serve_stream(&mut self, stream: PipelineStream) -> Result<()> {
-        let (mut senders, mut receivers) = split_stream(stream);
+    /// Returns the pipeline that replaces these, or `None` when the driver has been released.
+    async fn serve_streams(
+        &mut self,
+        senders: &mut BatchSenders,
+        receivers: &mut BatchReceivers,
+    ) -> Result<Option<PipelineStream>> {
         let mut tick = Fuse::terminated();
         let mut response_count = 0;
         let mut traffic = TrafficMeter::new(self.router.environment.get_instant());
         loop {
             self.drain_queue();
-            self.send_requests(&mut senders, &mut traffic);
+            self.send_requests(senders, &mut traffic);
             self.blocked_instant.take_if(|_| self.unsent.is_empty());
             if self.try_stop() {
-                return Ok(());
+                return Ok(None);
             }
             if tick.is_terminated() && self.expects_response() {
                 tick = self.router.environment.sleep(self.router.get_tick_interval()).fuse();
@@ -160,20 +179,20 @@ impl Driver {
                         let open = PipelineStream::open(self.router.connector.clone(), self.node.clone());
                         receivers.opening.get_or_insert(open.boxed());
                     }
-                    self.handle_tick()?;
+                    if let Some(replacement) = self.handle_tick(senders)? {
+                        return Ok(Some(replacement));
+                    }
                 }
                 event = receivers.receive_event() => match event {
-                    StreamEvent::Received(result) => {
-                        let message = self.node.require_message(result)?;
-                        traffic.size_bytes += message.len();
-                        let batch = decode_responses(&message).map_err(|error| {
-                            Error::unavailable(format!("{} sent a malformed batch: {error}", self.node.endpoint))
-                        })?;
+                    StreamEvent::Received(index, result) => {
+                        let (batch, size_bytes) = decode_batch(&self.node, result)?;
+                        traffic.size_bytes += size_bytes;
+                        senders.record_response(index, batch.lacks_sequencer);
                         response_count += batch.responses.len();
                         traffic.record_response(self.find_start(&batch), self.router.environment.get_instant());
                         self.handle_batch(batch);
                     }
-                    StreamEvent::Opened(Some(stream)) => senders.add_stream(&mut receivers, *stream),
+                    StreamEvent::Opened(Some(stream)) => senders.add_stream(receivers, *stream),
                     StreamEvent::Opened(None) => {}
                 },
                 Some(response) = self.unary_calls.next() => self.handle_response(response),
@@ -232,6 +251,7 @@ impl Driver {
                 self.router.connector.sequencer_clock.stamp_batch(&mut batch, fields);
             }
             traffic.size_bytes += batch.len();
+            self.replacement.record_batch(batch.len());
             permit.send(batch);
         }
     }
@@ -287,6 +307,7 @@ impl Driver {
 
     fn handle_batch(&mut self, batch: v1::ResponseBatch) {
         self.silent_tick_count = 0;
+        self.node.set_has_sequencer(!batch.lacks_sequencer);
         if batch.time_us > 0 {
             self.router.connector.clock.set_time(Timestamp(batch.time_us));
         }
@@ -316,6 +337,7 @@ impl Driver {
     fn handle_response(&mut self, response: v1::Response) {
         // A request that timed out or moved to another node is no longer in flight here.
         let Some(mut request) = self.in_flight.remove_request(response.id) else { return };
+        self.replacement.record_response(!self.in_flight.is_empty());
         match &response.outcome {
             // Only the node can tell a miss from a hit, which must not be refused with it.
             Some(Outcome::Error(error))
@@ -334,14 +356,24 @@ impl Driver {
         self.router.retry_or_fail(request, error, &self.node);
     }
 
-    fn handle_tick(&mut self) -> Result<()> {
+    /// Returns the pipeline that replaces those of `senders`, if one does.
+    fn handle_tick(&mut self, senders: &mut BatchSenders) -> Result<Option<PipelineStream>> {
         if self.expects_response() {
+            // A large response takes many ticks on a slow link.
+            let is_receiving = senders.count_tick();
             self.is_probe_due |= self.silent_tick_count == 0;
-            self.count_silent_tick()?;
+            if is_receiving {
+                self.silent_tick_count = 0;
+            }
+            self.count_silent_tick();
+        }
+        let health = senders.get_worst_health();
+        if self.replacement.is_reconnect_due(health) {
+            return Err(self.node.create_silence_error());
         }
         self.sweep_requests();
         self.check_slow_requests();
-        Ok(())
+        Ok(self.replacement.poll_replacement(&self.router, &self.node, health))
     }
 
     /// A node that reaches no sequencer does not know that it has left the topology.
@@ -354,15 +386,11 @@ impl Driver {
         }
     }
 
-    fn count_silent_tick(&mut self) -> Result<()> {
+    fn count_silent_tick(&mut self) {
         self.silent_tick_count += 1;
         if self.silent_tick_count >= FAILOVER_TICK_COUNT {
             self.mark_unavailable();
         }
-        if self.silent_tick_count >= RECONNECT_TICK_COUNT {
-            return Err(self.node.create_silence_error());
-        }
-        Ok(())
     }
 
     fn mark_unavailable(&self) {

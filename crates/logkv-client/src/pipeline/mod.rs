@@ -10,6 +10,7 @@ mod budget;
 mod driver;
 mod in_flight;
 mod queue;
+mod replacement;
 mod request;
 mod response_reader;
 mod retry_budget;

@@ -2,15 +2,17 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, select_all};
 use http::header::{CONTENT_TYPE, TE};
 use http::{Request, Response, StatusCode};
 use http_body_util::StreamBody;
 use hyper::body::{Frame, Incoming};
-use logkv_protocol::fields::finish_grpc_message;
+use logkv_protocol::fields::{GRPC_HEADER_BYTES, finish_grpc_message};
+use logkv_protocol::pipeline::decode_responses;
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{Error, ErrorCode, Result, v1};
@@ -30,6 +32,10 @@ const PIPELINE_PATH: &str = "/logkv.v1.KeyValue/Pipeline";
 /// The encoded batches that may wait for the connection. Later requests stay in the driver, where
 /// they are known not to be applied.
 const MAX_BUFFERED_BATCHES: usize = 2;
+/// The time between attempts to reach another node behind a load balancer.
+pub(super) const OPEN_INTERVAL: Duration = Duration::from_secs(1);
+/// Beyond this, the second oldest attempt is dropped. The first stays, for a slow handshake.
+const MAX_CONCURRENT_OPENS: usize = 3;
 
 /// An open `Pipeline` call on a connection of its own.
 pub(super) struct PipelineStream {
@@ -38,12 +44,34 @@ pub(super) struct PipelineStream {
     /// Each item is an encoded `ResponseBatch`.
     pub responses: ResponseReader,
     pub channel: Channel,
+    /// From the answer to the first probe.
+    pub lacks_sequencer: bool,
 }
 
 impl PipelineStream {
+    /// Returns the first pipeline that answers a probe. An endpoint that the topology does not list may be
+    /// a load balancer, so its silence starts further attempts.
     pub async fn open(connector: Arc<Connector>, node: Arc<Node>) -> Result<Self> {
+        let mut attempts = Vec::new();
+        loop {
+            if attempts.is_empty() || !node.is_listed() {
+                if attempts.len() == MAX_CONCURRENT_OPENS {
+                    drop(attempts.remove(1));
+                }
+                attempts.push(Box::pin(Self::open_call(&connector, &node)));
+            }
+            let first = select_all(attempts.iter_mut());
+            if let Ok((result, ..)) = connector.environment.timeout(OPEN_INTERVAL, first).await {
+                return result;
+            }
+        }
+    }
+
+    async fn open_call(connector: &Arc<Connector>, node: &Node) -> Result<Self> {
         let channel = connector.open_channel(&node.endpoint).await?;
         let (batches, receiver) = mpsc::channel(MAX_BUFFERED_BATCHES);
+        // A proxy may hold back the response headers until the response has data.
+        batches.try_send(create_probe()).expect("the queue is empty and open");
         let frames = ReceiverStream::new(receiver).map(|mut batch: Vec<u8>| {
             finish_grpc_message(&mut batch);
             Ok::<_, Infallible>(Frame::data(Bytes::from(batch)))
@@ -55,8 +83,26 @@ impl PipelineStream {
             take_body(call.await.map_err(Status::from_error)?)
         };
         let body = body.await.map_err(|status| node.convert_status(&status))?;
-        Ok(Self { batches, responses: ResponseReader::new(body), channel })
+        let mut responses = ResponseReader::new(body);
+        let (batch, _) = decode_batch(node, responses.next().await.transpose())?;
+        Ok(Self { batches, responses, channel, lacks_sequencer: batch.lacks_sequencer })
     }
+}
+
+pub(super) fn create_probe() -> Vec<u8> {
+    vec![0; GRPC_HEADER_BYTES]
+}
+
+/// Returns the batch that a pipeline to `node` has received, and its size in bytes.
+pub(super) fn decode_batch(
+    node: &Node,
+    result: Result<Option<Bytes>, Status>,
+) -> Result<(v1::ResponseBatch, usize)> {
+    let message = node.require_message(result)?;
+    let batch = decode_responses(&message).map_err(|error| {
+        Error::unavailable(format!("{} sent a malformed batch: {error}", node.endpoint))
+    })?;
+    Ok((batch, message.len()))
 }
 
 /// Fails if the node or a proxy refused the call.

@@ -17,7 +17,7 @@ use tokio::sync::mpsc::{Permit, Sender};
 use tonic::Status;
 
 use super::response_reader::ResponseReader;
-use super::stream::PipelineStream;
+use super::stream::{PipelineStream, create_probe};
 use crate::transport::Channel;
 
 /// Two machines carry two to three times as much as one of their connections.
@@ -25,6 +25,26 @@ const MAX_STREAM_COUNT: usize = 4;
 /// A congestion window follows the shortest round trip, so a connection that carries more than this in
 /// one stalls whenever the round trip rises.
 const MAX_BYTES_PER_ROUND_TRIP: f64 = (32 << 10) as f64;
+
+/// The period of the probes on a silent pipeline, which the driver's own may not reach.
+const PROBE_TICK_COUNT: u32 = 3;
+
+/// The state of one pipeline, or the worst among several. A proxy may send each to another node.
+#[derive(Clone, Copy, Default)]
+pub(super) struct StreamHealth {
+    /// The ticks without a byte of a response.
+    pub silent_tick_count: u32,
+    /// The ticks for which the node has reported that it has no sequencer.
+    pub isolated_tick_count: u32,
+}
+
+struct StreamSender {
+    batches: Sender<Vec<u8>>,
+    /// Keeps the connection open.
+    channel: Channel,
+    lacks_sequencer: bool,
+    health: StreamHealth,
+}
 
 /// The traffic with one node, from which the number of pipelines follows. It does no I/O.
 pub(super) struct TrafficMeter {
@@ -58,8 +78,8 @@ impl TrafficMeter {
 
 /// The sending halves of the pipelines.
 pub(super) struct BatchSenders {
-    /// Invariant: not empty. Each channel keeps its connection open.
-    senders: Vec<(Sender<Vec<u8>>, Channel)>,
+    /// Invariant: not empty.
+    senders: Vec<StreamSender>,
     last_index: usize,
     /// Only this many of the first pipelines get batches. Invariant: from 1 to `senders.len()`.
     used_count: usize,
@@ -73,23 +93,59 @@ pub(super) struct BatchReceivers {
 }
 
 pub(super) enum StreamEvent {
-    Received(Result<Option<Bytes>, Status>),
+    /// With the index of the pipeline.
+    Received(usize, Result<Option<Bytes>, Status>),
     /// A pipeline that fails to open is left out, since the others still work.
     Opened(Option<Box<PipelineStream>>),
 }
 
 pub(super) fn split_stream(stream: PipelineStream) -> (BatchSenders, BatchReceivers) {
-    let senders = vec![(stream.batches, stream.channel)];
-    (
-        BatchSenders { senders, last_index: 0, used_count: 1 },
-        BatchReceivers { receivers: vec![stream.responses], last_index: 0, opening: None },
-    )
+    let mut senders = BatchSenders { senders: Vec::new(), last_index: 0, used_count: 1 };
+    let mut receivers = BatchReceivers { receivers: Vec::new(), last_index: 0, opening: None };
+    senders.add_stream(&mut receivers, stream);
+    (senders, receivers)
 }
 
 impl BatchSenders {
     pub fn add_stream(&mut self, receivers: &mut BatchReceivers, stream: PipelineStream) {
-        self.senders.push((stream.batches, stream.channel));
-        receivers.receivers.push(stream.responses);
+        let PipelineStream { batches, responses, channel, lacks_sequencer } = stream;
+        let health = StreamHealth::default();
+        self.senders.push(StreamSender { batches, channel, lacks_sequencer, health });
+        receivers.receivers.push(responses);
+    }
+
+    /// Records a response on the pipeline at `index`.
+    pub fn record_response(&mut self, index: usize, lacks_sequencer: bool) {
+        let sender = &mut self.senders[index];
+        (sender.lacks_sequencer, sender.health.silent_tick_count) = (lacks_sequencer, 0);
+    }
+
+    /// Counts a tick in which a response was expected. Returns whether any pipeline has received data.
+    pub fn count_tick(&mut self) -> bool {
+        let mut has_progress = false;
+        for StreamSender { batches, channel, lacks_sequencer, health } in &mut self.senders {
+            health.isolated_tick_count =
+                if *lacks_sequencer { health.isolated_tick_count + 1 } else { 0 };
+            if channel.take_progress() {
+                (health.silent_tick_count, has_progress) = (0, true);
+                continue;
+            }
+            health.silent_tick_count += 1;
+            if health.silent_tick_count.is_multiple_of(PROBE_TICK_COUNT) {
+                // If the queue is full, a later tick sends the probe.
+                batches.try_send(create_probe()).ok();
+            }
+        }
+        has_progress
+    }
+
+    pub fn get_worst_health(&self) -> StreamHealth {
+        self.senders.iter().fold(StreamHealth::default(), |worst, StreamSender { health, .. }| {
+            StreamHealth {
+                silent_tick_count: worst.silent_tick_count.max(health.silent_tick_count),
+                isolated_tick_count: worst.isolated_tick_count.max(health.isolated_tick_count),
+            }
+        })
     }
 
     /// Reserves one batch on the next pipeline that has capacity.
@@ -97,15 +153,15 @@ impl BatchSenders {
         let Self { senders, last_index, used_count } = self;
         (0..*used_count).find_map(|_| {
             *last_index = (*last_index + 1) % *used_count;
-            let (sender, channel) = &senders[*last_index];
-            Some((sender.try_reserve().ok()?, channel))
+            let sender = &senders[*last_index];
+            Some((sender.batches.try_reserve().ok()?, &sender.channel))
         })
     }
 
     /// Waits until a pipeline has capacity. One that has ended reports that through its responses.
     pub async fn wait_for_capacity(&self) {
-        let reserve = |(sender, _): &(Sender<_>, _)| {
-            let sender = sender.clone();
+        let reserve = |sender: &StreamSender| {
+            let sender = sender.batches.clone();
             Box::pin(async move {
                 if sender.reserve().await.is_err() {
                     std::future::pending().await
@@ -137,7 +193,7 @@ impl BatchReceivers {
                 self.last_index = (self.last_index + 1) % self.receivers.len();
                 if let Poll::Ready(item) = self.receivers[self.last_index].poll_next_unpin(context)
                 {
-                    return Poll::Ready(StreamEvent::Received(item.transpose()));
+                    return Poll::Ready(StreamEvent::Received(self.last_index, item.transpose()));
                 }
             }
             Poll::Pending

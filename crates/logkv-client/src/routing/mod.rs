@@ -1,6 +1,7 @@
 //! Selects the node for each request. Any node answers any request, so routing affects only speed.
 
 mod balancer;
+mod hedging;
 mod hot_tenants;
 mod node;
 mod read_delay;
@@ -28,13 +29,15 @@ use topology_signal::TopologySignal;
 
 use crate::ClientConfig;
 use crate::pipeline::{MAX_UNBUDGETED_RETRIES, MemoryBudget, RetryBudget};
-use crate::ticks::TICK_INTERVAL;
+use crate::ticks::{MISSED_HEARTBEAT_TICK_COUNT, RECONNECT_TICK_COUNT, TICK_INTERVAL};
 use crate::transport::{Connector, Endpoint};
 
 /// A client has a connection to each node, so its ticks lengthen by one interval for each multiple of
 /// this count. Otherwise a slow cluster of hundreds of nodes would get more probes than requests.
 const NODES_PER_TICK_INTERVAL: usize = 48;
 const MAX_TICK_FACTOR: usize = 10;
+/// The silence of a call after which its node is probed. Heartbeats are too rare to detect a pause.
+const PROBE_TICK_COUNT: u32 = 2;
 
 /// The state that a client's handles and tasks share.
 pub(crate) struct Router {
@@ -133,6 +136,27 @@ impl Router {
             }
             self.request_probe(node);
         }
+    }
+
+    /// Runs once in each tick for a call with heartbeats, and fails if that should be opened again.
+    pub fn check_silent_call(
+        self: &Arc<Self>,
+        node: &Arc<Node>,
+        silent_tick_count: u32,
+    ) -> Result<()> {
+        if silent_tick_count == 0 || !silent_tick_count.is_multiple_of(PROBE_TICK_COUNT) {
+            return Ok(());
+        }
+        // An endpoint that answers probes but not this call may be a proxy with several nodes.
+        let limit = match node.is_available() && !node.is_listed() {
+            true => MISSED_HEARTBEAT_TICK_COUNT,
+            false => RECONNECT_TICK_COUNT,
+        };
+        if silent_tick_count >= limit || self.should_fail_over(node) {
+            return Err(node.create_silence_error());
+        }
+        self.request_probe(node);
+        Ok(())
     }
 
     pub fn close(&self) {

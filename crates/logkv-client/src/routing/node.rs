@@ -28,6 +28,8 @@ pub(crate) struct Node {
     /// True until the node fails. Invariant: while it is false and the node is in use, the
     /// pipeline driver probes the node, and sets it at the first response.
     is_available: AtomicBool,
+    /// As of the last response on a pipeline.
+    has_sequencer: AtomicBool,
     /// When a request first found the node unavailable, since it was last available.
     outage_instant: Mutex<Option<Instant>>,
     /// Set when the topology no longer lists the node.
@@ -49,6 +51,7 @@ impl Node {
             read_delay: ReadDelay::default(),
             multiplexer: Mutex::default(),
             is_available: AtomicBool::new(true),
+            has_sequencer: AtomicBool::new(false),
             outage_instant: Mutex::default(),
             is_retired: AtomicBool::new(false),
             is_listed: AtomicBool::new(false),
@@ -64,6 +67,14 @@ impl Node {
     pub fn set_available(&self, is_available: bool) {
         *self.outage_instant.lock() = None;
         self.is_available.store(is_available, Ordering::Relaxed);
+    }
+
+    pub fn has_sequencer(&self) -> bool {
+        self.has_sequencer.load(Ordering::Relaxed)
+    }
+
+    pub fn set_has_sequencer(&self, has_sequencer: bool) {
+        self.has_sequencer.store(has_sequencer, Ordering::Relaxed);
     }
 
     /// Returns the time since the first call in the current outage.

@@ -1,5 +1,6 @@
 //! One HTTP/2 connection as a gRPC service.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
@@ -19,6 +20,7 @@ use tonic::Status;
 use tonic::body::Body;
 use tower::BoxError;
 
+use super::data_meter::DataMeter;
 use super::{Connector, Endpoint};
 
 /// The record type and major version of a TLS alert. An HTTP/2 server starts with a short frame's length.
@@ -36,6 +38,7 @@ struct SharedState {
     endpoint: Endpoint,
     /// Whether the server's first bytes were a TLS alert.
     requires_tls: Arc<OnceLock<bool>>,
+    has_new_data: Arc<AtomicBool>,
     _task_guard: DropGuard,
 }
 
@@ -60,9 +63,16 @@ impl Channel {
         let _task_guard = cancellation.clone().drop_guard();
         let executor = ChannelExecutor { environment: connector.environment.clone(), cancellation };
         let requires_tls = Arc::new(OnceLock::new());
+        let has_new_data = Arc::<AtomicBool>::default();
         let connection = InspectReader::new(connection, {
-            let requires_tls = requires_tls.clone();
-            move |bytes| _ = requires_tls.set(bytes.starts_with(&TLS_ALERT_PREFIX))
+            let (requires_tls, has_new_data) = (requires_tls.clone(), has_new_data.clone());
+            let mut meter = DataMeter::default();
+            move |bytes| {
+                _ = requires_tls.set(bytes.starts_with(&TLS_ALERT_PREFIX));
+                if meter.inspect_bytes(bytes) {
+                    has_new_data.store(true, Ordering::Relaxed);
+                }
+            }
         });
         let (sender, dispatcher) = Builder::new(executor.clone())
             .initial_stream_window_size(stream_window_bytes)
@@ -73,8 +83,19 @@ impl Channel {
         executor.execute(dispatcher);
         Ok(Self {
             sender,
-            shared: Arc::new(SharedState { connector, endpoint, requires_tls, _task_guard }),
+            shared: Arc::new(SharedState {
+                connector,
+                endpoint,
+                requires_tls,
+                has_new_data,
+                _task_guard,
+            }),
         })
+    }
+
+    /// Returns whether any byte of a response's body has arrived since the previous call.
+    pub fn take_progress(&self) -> bool {
+        self.shared.has_new_data.swap(false, Ordering::Relaxed)
     }
 
     pub fn is_closed(&self) -> bool {

@@ -3,6 +3,7 @@
 mod channel;
 mod clock;
 mod connector;
+mod data_meter;
 mod endpoint;
 mod sequencer_clock;
 mod trust_store;

@@ -126,6 +126,11 @@ impl EncodedBatch {
         Self { resume_txid, ..Self::default() }
     }
 
+    /// Returns a batch with the same txids, and no transactions.
+    pub fn to_progress_mark(&self) -> Self {
+        Self { through_txid: self.through_txid, ..Self::create_progress_mark(self.resume_txid) }
+    }
+
     /// Returns the message, whose values share this batch's memory.
     pub fn decode_batch(self) -> v1::ChangeBatch {
         let mut batch = self.get_txid_fields();

@@ -56,6 +56,12 @@ impl Session {
         multiplexer::multiplex_watches(self, commands)
     }
 
+    /// Returns `progress_mark` to be sent again, or the error that ends its stream instead.
+    pub fn create_heartbeat(&self, progress_mark: &EncodedBatch) -> Result<EncodedBatch> {
+        self.check_token().map_err(|error| error.with_resume_txid(progress_mark.resume_txid))?;
+        Ok(progress_mark.clone())
+    }
+
     /// Replays the transactions of a txid range. The first batch has none, and names the range.
     pub async fn history(&self, request: v1::HistoryRequest) -> Result<BatchStream> {
         history::open_history(self, request).await

@@ -139,7 +139,8 @@ impl Multiplexer {
             return Poll::Ready(Ok(false));
         }
         while self.heartbeat.poll_unpin(context).is_ready() {
-            self.outbox.lock_writer().write_heartbeat();
+            let lacks_sequencer = !self.session.get_state().log.is_connected();
+            self.outbox.lock_writer().write_heartbeat(lacks_sequencer);
             if !self.has_access_ended && self.session.has_access_ended() {
                 self.has_access_ended = true;
                 self.watches.values().for_each(|watch| watch.waker.wake_by_ref());

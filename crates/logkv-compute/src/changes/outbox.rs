@@ -221,9 +221,10 @@ impl OutboxWriter<'_> {
     }
 
     /// Queues an empty message unless one is queued.
-    pub fn write_heartbeat(&mut self) {
+    pub fn write_heartbeat(&mut self, lacks_sequencer: bool) {
         if self.state.messages.is_empty() {
-            self.append_fields(|_| {});
+            let heartbeat = v1::WatchUpdateBatch { updates: Vec::new(), lacks_sequencer };
+            self.append_fields(|message| prost::Message::encode_raw(&heartbeat, message));
         }
     }
 

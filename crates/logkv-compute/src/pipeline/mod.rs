@@ -112,6 +112,7 @@ impl Session {
                     state.routing.get_table().topology.version,
                     state.get_time().0,
                     clock,
+                    !state.log.is_connected(),
                 )
             })
         });

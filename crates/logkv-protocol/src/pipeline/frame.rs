@@ -72,9 +72,16 @@ impl ResponseFrame {
         topology_version: u64,
         time_us: u64,
         clock: Option<ClockSample>,
+        lacks_sequencer: bool,
     ) -> Bytes {
         self.reserve_bytes(0);
-        let fields = ResponseBatch { responses: Vec::new(), topology_version, time_us, clock };
+        let fields = ResponseBatch {
+            responses: Vec::new(),
+            topology_version,
+            time_us,
+            clock,
+            lacks_sequencer,
+        };
         fields.encode_raw(&mut *self.bytes);
         finish_grpc_message(&mut self.bytes);
         Bytes::from_owner(self.bytes)

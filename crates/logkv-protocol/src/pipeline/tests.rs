@@ -102,11 +102,11 @@ proptest! {
         damage: (Index, u8),
     ) {
         let responses = outcomes.into_iter().map(|(id, outcome)| v1::Response { id, outcome: Some(outcome) });
-        let batch = ResponseBatch { responses: responses.collect(), topology_version: 3, time_us: 4, clock: None };
+        let batch = ResponseBatch { responses: responses.collect(), topology_version: 3, time_us: 4, clock: None, lacks_sequencer: true };
         let mut frame = ResponseFrame::default();
         frame.reserve_bytes(16 << 10);
         batch.responses.iter().for_each(|response| frame.push_response(response));
-        let encoded = frame.finish_frame(3, 4, None)[5..].to_vec();
+        let encoded = frame.finish_frame(3, 4, None, true)[5..].to_vec();
         prop_assert_eq!(&ResponseBatch::decode(&encoded[..]).unwrap(), &batch);
         for bytes in [encoded, batch.encode_to_vec()].iter().flat_map(|bytes| list_variants(bytes, damage)) {
             prop_assert_eq!(decode_responses(&bytes).ok(), ResponseBatch::decode(&bytes[..]).ok());

@@ -72,6 +72,7 @@ const CHANGING_OPERATIONS: &[&str] = &[
     "set_tenant_limits",
     "set_tenant_retention",
     "delete_tenant",
+    "create_token",
     "revoke_token",
     "revoke_tenant_tokens",
     "set_retention",
@@ -184,8 +185,7 @@ impl Services {
     ) -> Result<Response<Body>> {
         if streams::OPERATIONS.contains(&operation) && !is_admin {
             let environment = self.context.get_environment();
-            return streams::serve_stream(environment, &service, operation, request.into_body())
-                .await;
+            return streams::serve_stream(environment, &service, operation, request).await;
         }
         let limit = MAX_MESSAGE_BYTES;
         let Ok(response) = if is_admin {

@@ -1,19 +1,21 @@
 //! The calls with a stream of responses. Those are already encoded, so they bypass the generated service.
 
 use std::convert::Infallible;
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use http::header::CONTENT_TYPE;
-use http::{HeaderMap, Response};
+use http::{HeaderMap, Request, Response};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
-use logkv_compute::{EncodedBatch, MemoryAccount, MemoryPurpose};
+use logkv_compute::{EncodedBatch, MemoryAccount, MemoryPurpose, Session};
 use logkv_protocol::limits::MAX_MESSAGE_BYTES;
 use logkv_protocol::pipeline::FrameDecoder;
-use logkv_protocol::{BoundedCodec, Error, Result, v1};
+use logkv_protocol::{BoundedCodec, Error, HEARTBEAT_HEADER, Result, v1};
 use logkv_runtime::{Environment, ThreadPool};
 use prost::Message;
 use tonic::body::Body;
@@ -30,13 +32,19 @@ pub(super) const OPERATIONS: [&str; 4] = ["pipeline", "multiplex_watches", "watc
 /// Messages in gRPC's framing, or consecutive parts of them.
 type Messages = BoxStream<'static, Result<Bytes>>;
 
+const HEARTBEAT_INTERVALS_MS: RangeInclusive<u64> = 500..=60_000;
+
+/// The parts of each batch's message, and the progress mark that repeats its txids.
+type FramedBatches = BoxStream<'static, Result<(Vec<Bytes>, EncodedBatch)>>;
+
 /// Serves `operation`, one of [`OPERATIONS`].
 pub(super) async fn serve_stream(
     environment: &Environment,
     SessionService(session, memory): &SessionService,
     operation: &str,
-    body: Body,
+    request: Request<Body>,
 ) -> Result<Response<Body>> {
+    let (interval, body) = (parse_heartbeat_interval(request.headers())?, request.into_body());
     let get_account = |tenant: &str| session.get_memory_account(MemoryPurpose::Changes, tenant);
     let track_messages =
         |messages: Messages, account: MemoryAccount| match session.get_token_tenant() {
@@ -64,13 +72,15 @@ pub(super) async fn serve_stream(
         "watch" => {
             let request: v1::WatchRequest = decode_request(body).await?;
             let tenant = request.tenant.clone();
-            (frame_batches(get_account(&tenant), session.watch(request).await?), tenant)
+            let batches = frame_batches(get_account(&tenant), session.watch(request).await?);
+            (add_heartbeats(environment, session, get_account(&tenant), interval, batches), tenant)
         }
         _ => {
             let request: v1::HistoryRequest = decode_request(body).await?;
             let tenant = request.tenant.clone();
-            let messages = frame_batches(get_account(&tenant), session.history(request).await?);
-            (poll_in_background(environment, messages), tenant)
+            let batches = frame_batches(get_account(&tenant), session.history(request).await?);
+            let batches = poll_in_background(environment, batches);
+            (add_heartbeats(environment, session, get_account(&tenant), interval, batches), tenant)
         }
     };
     let mut response = create_response(messages);
@@ -91,19 +101,67 @@ async fn decode_request<T: Message + Default + 'static>(body: Body) -> Result<T>
 fn frame_batches(
     account: MemoryAccount,
     batches: BoxStream<'static, Result<EncodedBatch>>,
-) -> Messages {
-    batches
-        .map_ok(move |batch| stream::iter(batch.into_grpc_message(&account).map(Ok)))
-        .try_flatten()
-        .boxed()
+) -> FramedBatches {
+    let frame_batch = move |batch: EncodedBatch| {
+        let progress_mark = batch.to_progress_mark();
+        (batch.into_grpc_message(&account).collect(), progress_mark)
+    };
+    batches.map_ok(frame_batch).boxed()
 }
 
-/// Returns `items`, which a background task polls at most four items, or two batches, ahead of the connection.
+fn parse_heartbeat_interval(headers: &HeaderMap) -> Result<Option<Duration>> {
+    let Some(value) = headers.get(HEARTBEAT_HEADER) else { return Ok(None) };
+    match value.to_str().ok().and_then(|text| text.parse().ok()) {
+        Some(interval_ms) if HEARTBEAT_INTERVALS_MS.contains(&interval_ms) => {
+            Ok(Some(Duration::from_millis(interval_ms)))
+        }
+        _ => Err(Error::invalid_argument(format!(
+            "header {HEARTBEAT_HEADER} is {:.80}; expected an integer in {HEARTBEAT_INTERVALS_MS:?}",
+            format!("{value:?}")
+        ))),
+    }
+}
+
+/// Repeats the last batch's progress mark after each `interval` without a batch. Behind a proxy, only the
+/// call itself can show its client that the node is alive.
+fn add_heartbeats(
+    environment: &Environment,
+    session: &Session,
+    account: MemoryAccount,
+    interval: Option<Duration>,
+    batches: FramedBatches,
+) -> Messages {
+    let Some(interval) = interval else {
+        return batches.map_ok(|(parts, _)| stream::iter(parts).map(Ok)).try_flatten().boxed();
+    };
+    let state = (environment.clone(), session.clone(), account, batches, None);
+    let messages = stream::try_unfold(state, move |mut state| async move {
+        let (environment, session, account, batches, last_mark) = &mut state;
+        let parts: Vec<Bytes> = loop {
+            match (environment.timeout(interval, batches.next()).await, &*last_mark) {
+                (Ok(None), _) => return Ok::<_, Error>(None),
+                (Ok(Some(batch)), _) => {
+                    let (parts, progress_mark) = batch?;
+                    *last_mark = Some(progress_mark);
+                    break parts;
+                }
+                (Err(_), Some(mark)) => {
+                    break session.create_heartbeat(mark)?.into_grpc_message(account).collect();
+                }
+                (Err(_), None) => {}
+            }
+        };
+        Ok(Some((stream::iter(parts).map(Ok), state)))
+    });
+    messages.try_flatten().boxed()
+}
+
+/// Returns `items`, which a background task polls at most two items ahead of the connection.
 fn poll_in_background<T: Send + 'static>(
     environment: &Environment,
     items: BoxStream<'static, T>,
 ) -> BoxStream<'static, T> {
-    let (sender, receiver) = mpsc::channel(2);
+    let (sender, receiver) = mpsc::channel(0);
     let forward = items.map(Ok).forward(sender).map(drop);
     let task = environment.with_pool(ThreadPool::Background).spawn_task(forward);
     let keep_task = move |_: &T| {
