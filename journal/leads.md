@@ -12,7 +12,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - A handoff on a MinIO of four servers timed out about 20 s after one of them was killed.
 - Backups of a store under repeated `rebuild-index` reported unindexed shards for about 120 s once started.
 - On an idle store, a node that is cut off from the sequencer stays ready, and a load balancer keeps using it.
-- Through HAProxy, a slowly read Python replay delays the same client's gets by 1.1 s.
 
 ## From reading
 

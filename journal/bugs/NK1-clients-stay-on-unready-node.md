@@ -1,8 +1,17 @@
-# NK1: behind a load balancer, clients stay on an unready node
+# NK1: behind a load balancer, clients stayed on an unready node
 
-Status: open
+Status: fixed
 
 - **Found by** independent testing of release 0.2 on the running programs.
-- **Symptom.** HAProxy 2.6 with `option httpchk GET /readyz` marks the node down within 2 s, and new clients work. An open Python client with `is_direct` fails every put and get for as long as the partition lasts, and `logkv watch --direct` prints and reports nothing. `on-marked-down shutdown-sessions` avoids it.
-- **Cause.** The unready node keeps `Pipeline` and `MultiplexWatches` open and answers probes (`logkv-compute/src/pipeline/mod.rs`). The clients retry `unavailable` on the same stream, because its URL is their only one.
-- **Test.** `test_client_behind_load_balancer_leaves_unready_node` in `tests/known_issues/test_partitions.py`, an expected failure. It shows the Python client, behind a TCP load balancer.
+- **Symptom.** HAProxy 2.6 with `option httpchk GET /readyz` marked the node down within 2 s, and new clients worked. An open Python client with `is_direct` failed every put and get
+  for as long as the partition lasted, and `logkv watch --direct` printed and reported nothing.
+- **Cause.** The unready node keeps `Pipeline` and `MultiplexWatches` open and answers probes. The clients retried `unavailable` on the same stream, because its URL was their only one.
+- **Fix.** Each `ResponseBatch` has `lacks_sequencer`. After 1 s of it, a client opens a new connection to an endpoint that the topology does not list, and moves if only that
+  one's node has a sequencer. The heartbeats of `MultiplexWatches` have the field too, and the Rust client opens that call again once its pipeline has a sequencer.
+  A Python watch on another node than its pipeline resumes when that node ends it, after about 10 s.
+- **Failed attempt.** The Rust watches first waited for those 10 s too, which was too late for the script that found the bug.
+- **Rejected.** If the node ended its streams, release 0.2's clients would move too. But while the whole cluster lacks a sequencer, that would end the reads at a txid and make
+  the outcome of every waiting write unknown. So those clients still need `on-marked-down shutdown-sessions`.
+- **Cost.** While no node has a sequencer, a busy client with `is_direct` opens about one connection per second.
+- **Tests.** `open_client_leaves_a_node_without_a_sequencer_behind_a_proxy` in `crates/logkv-server/tests/isolation/client_paths.rs`, and Python's
+  `test_write_leaves_a_node_without_a_sequencer`.

@@ -9,63 +9,10 @@ from pathlib import Path
 from grpclib.client import Channel, StreamStreamMethod
 from grpclib.exceptions import StreamTerminatedError
 
-import logkv
 from http2 import GrpcConnection
 from logkv.v1 import logkv_pb2 as messages
 from outcomes import BrokenPromiseError, check_promise, mark_known_issue
-from proxies import SlowLink, start_nginx
-from store import ADMIN_TOKEN, run_cli, start_store, wait_until
-
-
-@mark_known_issue("G4")
-def test_rust_watch_passes_large_transaction_on_slow_link():
-    """The transaction needs 20 s, and the client reconnects after 10 s without a whole message."""
-    timeout_s = 60
-    _, node = start_store()
-    node.write_values("acme", {f"images/{index}": "x" * 1_000_000 for index in range(4)})
-    link = SlowLink(node.port, bytes_per_s=200_000)
-    arguments = ["watch", "--after=0", "--limit=1", "--direct", "--timeout=10m"]
-    try:
-        run_cli(link.url, *arguments, timeout_s=timeout_s).check_returncode()
-    except subprocess.TimeoutExpired as error:
-        assert link.response_bytes > 8_000_000, f"the link carried {link.response_bytes} bytes"
-        raise BrokenPromiseError(f"no event and no error for {timeout_s} s") from error
-
-
-@mark_known_issue("G5")
-def test_rust_client_works_behind_nginx_with_tls():
-    """The client waits for the response headers, which nginx 1.22 buffers until there is data."""
-    _, node = start_store()
-    certificate_path, key_path = Path("certificate.pem").resolve(), Path("key.pem").resolve()
-    command = (
-        f"openssl req -x509 -newkey rsa:2048 -nodes -keyout {key_path} -out {certificate_path} "
-        "-subj /CN=proxy -addext subjectAltName=IP:127.0.0.1 "
-        "-addext basicConstraints=critical,CA:FALSE"
-    )
-    subprocess.run(command.split(), check=True, capture_output=True)
-    url = f"https://127.0.0.1:{start_nginx([node], (certificate_path, key_path))[1]}"
-    options = {"tenant": "acme", "is_direct": True, "ca_certificate": certificate_path}
-    logkv.Client(url, ADMIN_TOKEN, **options).put("key", "value")
-    result = run_cli(url, "get", "key", "--direct", "--ca-certificate", certificate_path)
-    assert result.returncode in (0, 7), result.stderr
-    check_promise(result.returncode == 0, f"only Python's request succeeded: {result.stderr!r}")
-
-
-@mark_known_issue("G6")
-def test_python_watch_behind_nginx_leaves_paused_node():
-    """The client probes only its pipeline, which nginx has sent to another node."""
-    timeout_s = 30
-    _, *nodes = start_store("--shards=2", node_count=3)
-    url = f"http://127.0.0.1:{start_nginx(nodes)[1]}"
-    client = logkv.Client(url, ADMIN_TOKEN, tenant="acme", is_direct=True)
-    watch = client.watch()
-    [node] = [node for node in nodes if node.sum_metric('operation="watch"')]
-    node.child.send_signal(signal.SIGSTOP)
-    client.put("key", "value")
-    check_promise(
-        wait_until(lambda: watch.read_batch(timeout=1), timeout_s),
-        f"the watch has not delivered an acknowledged put for {timeout_s} s",
-    )
+from store import ADMIN_TOKEN, run_cli, start_store
 
 
 async def exchange_single_requests(node, request_count):

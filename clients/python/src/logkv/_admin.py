@@ -30,6 +30,7 @@ _OrderedChange = (
     admin.SetTenantRetentionRequest | admin.DeleteTenantRequest | admin.RevokeTenantTokensRequest
 )
 """The requests that are applied at most once for their ID, and never over a later change."""
+_TokenChange = admin.CreateTokenRequest | admin.RevokeTokenRequest
 _CONCURRENT_CHANGE_WINDOW_S = 1.0
 """A change that is refused within this time has only lost a race, and is sent with a new ID."""
 
@@ -166,7 +167,7 @@ class AdminCalls(abc.ABC):
         deadline = id_time + router.config.timeout
         change = request if isinstance(request, _OrderedChange) else None
         is_id_given = change is not None and bool(change.request_id)
-        has_effect = change is not None or isinstance(request, admin.RevokeTokenRequest)
+        has_effect = change is not None or isinstance(request, _TokenChange)
         silence_count = 0
         for retry_count in itertools.count():
             url, is_sent = router.select_url(self.tenant, url), False
@@ -174,7 +175,9 @@ class AdminCalls(abc.ABC):
                 connection = await router.open_connection(url, deadline, silence_count)
                 if change is not None and not change.request_id:
                     change.request_id, id_time = connection.create_request_id(), time.monotonic()
-                call = connection.stream_responses(method, request, response_type, silence_count)
+                call = connection.stream_responses(
+                    method, request, response_type, silence_count, has_effect
+                )
                 is_sent = True
                 async with contextlib.aclosing(call):
                     return await anext(call)

@@ -8,6 +8,9 @@ in seconds, so a blocked event loop does not look like a failed node.
 
 A node that reaches no sequencer answers probes but no request, and does not know that it has left
 the topology. So the connection reports slow requests, and its owner asks another node.
+
+A proxy may send each call to another node. So a watch or a replay also fails if it misses its
+heartbeats while the pipeline answers.
 """
 
 import asyncio
@@ -16,15 +19,24 @@ import os
 import time
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Sequence
-from typing import Generic, TypeVar
+from dataclasses import dataclass
+from typing import Any, TypeVar
 
 from google.protobuf.message import Message
 from grpclib.client import Stream
 
 from logkv._config import Config
-from logkv._errors import LogkvError, SilentNodeError, ThrottledError, UnavailableError
+from logkv._errors import (
+    NODE_FAILURES,
+    TRANSIENT_ERRORS,
+    LogkvError,
+    SilentNodeError,
+    ThrottledError,
+    UnavailableError,
+)
 from logkv._sockets import AddressFailures
-from logkv._transport import Transport
+from logkv._streaming_call import StreamingCall
+from logkv._transport import ProgressMeter, Transport
 from logkv.v1 import logkv_pb2 as v1
 
 MAX_MESSAGE_BYTES = 8 << 20
@@ -35,14 +47,23 @@ M = TypeVar("M", bound=Message)
 _MAX_TIMEOUT_MS = (1 << 32) - 1
 _TICK_INTERVAL_S = 0.1
 _STREAM_PROBE_INTERVAL_S = 1.0
+_MISSED_HEARTBEAT_COUNT = 3
+_CALLS_PER_HEARTBEAT_SECOND = 50
+_MAX_HEARTBEAT_INTERVAL_S = 30
+_REPEAT_INTERVAL_S = 2.0
+_MAX_CONCURRENT_CALLS = 8
 _SLOW_REQUEST_INTERVAL_S = 1.0
 """A request of this age is reported, once per interval."""
 _IDLE_TIMEOUT_S = 60.0
 """Releases the connections to nodes that have left, and those of a client that is never closed."""
+_BLOCKED_TICK_COUNT = 3
+"""The first probe has had a tick for its answer by then."""
 _FAILOVER_TICK_COUNT = 10
 """Doubles with a call's `silence_count`, which is how many of its attempts ended at this limit, so
 that a large request on a slow link is not abandoned forever."""
 _MAX_FAILOVER_DOUBLINGS = 4
+_MAX_REQUEST_DOUBLINGS = 10
+"""The client cannot see the progress of an upload, and a request's deadline ends its wait."""
 
 
 class Exchange:
@@ -51,7 +72,8 @@ class Exchange:
     def __init__(self, ids: range, deadline: float, silence_count: int) -> None:
         self.ids = ids
         self.deadline = deadline
-        self.silent_tick_limit = _FAILOVER_TICK_COUNT << min(silence_count, _MAX_FAILOVER_DOUBLINGS)
+        max_doublings = _MAX_REQUEST_DOUBLINGS if ids else _MAX_FAILOVER_DOUBLINGS
+        self.silent_tick_limit = _FAILOVER_TICK_COUNT << min(silence_count, max_doublings)
         self.responses: dict[int, v1.Response] = {}
         self.completion: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self.error: LogkvError | None = None
@@ -62,39 +84,15 @@ class Exchange:
             self.completion.set_result(None)
 
 
-class StreamingCall(Generic[M]):
-    """A call beside the pipeline, whose task reads one response ahead of the caller."""
+@dataclass(slots=True)
+class ConnectionHooks:
+    """What a connection tells and asks its owner."""
 
-    def __init__(
-        self, transport: Transport, method: str, request: Message, response_type: type[M]
-    ) -> None:
-        self.has_started = False
-        self._outcomes: asyncio.Queue[M | LogkvError | None] = asyncio.Queue()
-        self.task = asyncio.create_task(
-            self._read_responses(transport, method, request.SerializeToString(), response_type)
-        )
-        self.task.add_done_callback(lambda _: self._outcomes.put_nowait(None))
-
-    async def receive_response(self) -> M | None:
-        """Returns `None` if the call has ended without an error, or `task` was cancelled."""
-        outcome = await self._outcomes.get()
-        self._outcomes.task_done()
-        if isinstance(outcome, LogkvError):
-            raise outcome
-        return outcome
-
-    async def _read_responses(
-        self, transport: Transport, method: str, request: bytes, response_type: type[M]
-    ) -> None:
-        try:
-            async with transport.open_call(method, response_type) as call:
-                self.has_started = True
-                await call.send_message(request, end=True)
-                async for response in call:
-                    self._outcomes.put_nowait(response)
-                    await self._outcomes.join()
-        except LogkvError as error:
-            self._outcomes.put_nowait(error)
+    on_version: Callable[[int], None]
+    on_slow_request: Callable[[], None]
+    on_isolation: Callable[[], None]
+    """Called once per second while the node reports that it has no sequencer."""
+    may_be_proxy: Callable[[], bool]
 
 
 class Connection:
@@ -103,8 +101,7 @@ class Connection:
         url: str,
         config: Config,
         address_failures: AddressFailures,
-        on_version: Callable[[int], None],
-        on_slow_request: Callable[[], None],
+        hooks: ConnectionHooks,
     ) -> None:
         self.url = url
         self.error: LogkvError | None = None
@@ -113,10 +110,13 @@ class Connection:
         """Set by the first response, which proves the token and supplies the node's time."""
         self.is_idle = False
         """Whether nothing was sent or received since the last idle check."""
+        self.lacks_sequencer = False
+        """As of the last response."""
         self._idle_timer = asyncio.get_running_loop().call_later(_IDLE_TIMEOUT_S, self._check_idle)
         self._timeout = config.timeout
-        self._on_version = on_version
-        self._on_slow_request = on_slow_request
+        self._hooks = hooks
+        self._next_isolation_report_time = math.inf
+        self._pipeline_meter = ProgressMeter()
         self._next_slow_report_time = 0.0
         self._transport = Transport(url, config, address_failures)
         self._is_closed = asyncio.Event()
@@ -128,9 +128,9 @@ class Connection:
         self._exchanges: set[Exchange] = set()
         self._exchanges_by_id: dict[int, Exchange] = {}
         self._probes: list[Exchange] = []
-        self._call_tasks: set[asyncio.Task[None]] = set()
-        """The tasks of the open calls beside the pipeline."""
-        self._silence_counts_by_waiting_call: dict[object, int] = {}
+        self._calls_by_task: dict[asyncio.Task[None], StreamingCall[Any]] = {}
+        """The open calls beside the pipeline."""
+        self._silence_counts_by_waiting_call: dict[StreamingCall[Any], int] = {}
         self._silent_tick_count = 0
         self._timer: asyncio.TimerHandle | None = None
         self.task = asyncio.create_task(self._run_tasks())
@@ -161,35 +161,99 @@ class Connection:
             raise error
 
     async def stream_responses(
-        self, method: str, request: Message, response_type: type[M], silence_count: int
+        self,
+        method: str,
+        request: Message,
+        response_type: type[M],
+        silence_count: int,
+        has_effect: bool = False,
     ) -> AsyncGenerator[M, None]:
         """Yields the responses of a call beside the pipeline, and raises when the call ends.
 
         The first response must arrive within the timeout. After it, the node need only stay live.
         """
-        if self.error is not None:
-            raise self.error
-        call = StreamingCall(self._transport, method, request, response_type)
-        self._call_tasks.add(call.task)
-        call.task.add_done_callback(self._call_tasks.discard)
+        calls: list[StreamingCall[M]] = []
+
+        def start_call() -> StreamingCall[M]:
+            if self.error is not None:
+                raise self.error
+            interval_s = self._select_heartbeat_interval_s()
+            call = StreamingCall(self._transport, method, request, response_type, interval_s)
+            calls.append(call)
+            self._calls_by_task[call.task] = call
+            call.task.add_done_callback(self._calls_by_task.pop)
+            return call
+
         try:
             async with asyncio.timeout(self._timeout):
-                first_response = await self._receive_response(call, silence_count)
-            yield first_response
+                call, response = await self._race_calls(start_call, silence_count, has_effect)
+            for other in calls:
+                if other is not call:
+                    other.task.cancel()
+            yield response
             # A watch's first response is empty, so only the second shows that a large one arrives.
             yield await self._receive_response(call, silence_count)
             while True:
                 yield await self._receive_response(call, silence_count=0)
         except TimeoutError:
-            if call.has_started:
+            if calls[0].has_started:
                 raise self._create_timeout_error() from None
             raise ThrottledError(
-                f"too many open watches and replays: this client has {len(self._call_tasks)}, "
+                f"too many open watches and replays: this client has {len(self._calls_by_task)}, "
                 f"which is more than {self.url} allows on one connection; close some, watch a "
                 "common prefix, or divide them among several clients"
             ) from None
         finally:
-            call.task.cancel()
+            for each in calls:
+                each.task.cancel()
+
+    def _select_heartbeat_interval_s(self) -> int | None:
+        """Thousands of heartbeats per second would take all of the event loop's time."""
+        interval_s = 1 + len(self._calls_by_task) // _CALLS_PER_HEARTBEAT_SECOND
+        return min(interval_s, _MAX_HEARTBEAT_INTERVAL_S) if self._hooks.may_be_proxy() else None
+
+    async def _race_calls(
+        self, start_call: Callable[[], StreamingCall[M]], silence_count: int, has_effect: bool
+    ) -> tuple[StreamingCall[M], M]:
+        """Returns the first call that has a response, and that response.
+
+        Before it, a slow node cannot be told from a silent one behind a proxy. So a slow call is
+        repeated, and not abandoned. With `has_effect`, only the refusal of every call is raised.
+        """
+        calls_by_task: dict[asyncio.Task[M], StreamingCall[M]] = {}
+        errors: list[LogkvError] = []
+
+        def add_call() -> None:
+            call = start_call()
+            calls_by_task[asyncio.create_task(self._receive_response(call, silence_count))] = call
+
+        try:
+            add_call()
+            while calls_by_task:
+                done, _ = await asyncio.wait(
+                    calls_by_task, timeout=_REPEAT_INTERVAL_S, return_when="FIRST_COMPLETED"
+                )
+                for task in done:
+                    call = calls_by_task.pop(task)
+                    try:
+                        return call, task.result()
+                    except LogkvError as error:
+                        if not (has_effect or isinstance(error, TRANSIENT_ERRORS)):
+                            raise
+                        errors.append(error)
+                if (
+                    not done
+                    and len(calls_by_task) < _MAX_CONCURRENT_CALLS
+                    and all(call.has_started for call in calls_by_task.values())
+                    and all(isinstance(error, TRANSIENT_ERRORS) for error in errors)
+                    and self._hooks.may_be_proxy()
+                ):
+                    add_call()
+        finally:
+            # Cancelling a task that has failed keeps asyncio from logging its exception.
+            for task in calls_by_task:
+                task.cancel()
+        raise next((each for each in errors if isinstance(each, NODE_FAILURES)), errors[-1])
 
     async def _receive_response(self, call: StreamingCall[M], silence_count: int) -> M:
         self.is_idle = False
@@ -206,11 +270,15 @@ class Connection:
         if self.error is None:
             self.error = error
             if isinstance(error, SilentNodeError) or not self.is_open:
-                self._transport.record_failure()
+                self.record_failure()
             self._is_closed.set()
             self._idle_timer.cancel()
             for exchange in self._exchanges:
                 exchange.complete_with(error)
+
+    def record_failure(self) -> None:
+        """Makes later connections try the host's other addresses first."""
+        self._transport.record_failure()
 
     def abandon_requests(self, error: LogkvError) -> None:
         """Fails the requests that have no response with `error`, and keeps the connection."""
@@ -218,6 +286,9 @@ class Connection:
         for exchange in self._exchanges:
             if exchange.ids:
                 exchange.complete_with(error)
+        if self.lacks_sequencer:
+            for call in self._silence_counts_by_waiting_call:
+                call.fail_with(error)
 
     async def _run_exchange(
         self, requests: Sequence[v1.Request], deadline: float, silence_count: int
@@ -258,13 +329,14 @@ class Connection:
         finally:
             self.close_with(UnavailableError(f"the connection to {self.url} was cancelled"))
             try:
-                await cancel_tasks([*tasks, *self._call_tasks])
+                await cancel_tasks([*tasks, *self._calls_by_task])
             finally:
                 self._transport.close()
 
     async def _run_pipeline(self) -> None:
         try:
             async with self._transport.open_call("Pipeline", v1.ResponseBatch) as call:
+                self._pipeline_meter.call = call
                 writer = asyncio.create_task(self._write_batches(call))
                 try:
                     async for batch in call:
@@ -307,11 +379,52 @@ class Connection:
             await asyncio.sleep(_STREAM_PROBE_INTERVAL_S)
             if silence_counts := self._silence_counts_by_waiting_call.values():
                 await self.probe_node(math.inf, max(silence_counts))
+                if self._hooks.may_be_proxy():
+                    self._fail_silent_calls()
+
+    def _fail_silent_calls(self) -> None:
+        has_silent_call = False
+        for call, silence_count in self._silence_counts_by_waiting_call.items():
+            interval_s = call.heartbeat_interval_s
+            if interval_s and call.has_response:
+                missed_count = call.count_silent_check() / interval_s
+                has_silent_call |= missed_count > 1
+                limit = _MISSED_HEARTBEAT_COUNT << min(silence_count, _MAX_FAILOVER_DOUBLINGS)
+                if missed_count >= limit:
+                    call.fail_with(SilentNodeError(f"the node behind {self.url} does not respond"))
+            has_silent_call |= not call.has_response
+        if has_silent_call:
+            self._fail_unread_calls()
+
+    def _fail_unread_calls(self) -> None:
+        """HAProxy holds back a node's other calls behind an unread one, which can resume later."""
+        for call in self._calls_by_task.values():
+            if call not in self._silence_counts_by_waiting_call and call.is_window_full():
+                call.fail_with(UnavailableError(f"the stream from {self.url} was not read"))
+
+    def _record_isolation(self, lacks_sequencer: bool) -> None:
+        self.lacks_sequencer = lacks_sequencer
+        if not lacks_sequencer:
+            self._next_isolation_report_time = math.inf
+            return
+        now = time.monotonic()
+        is_due = now >= self._next_isolation_report_time
+        if is_due or self._next_isolation_report_time == math.inf:
+            self._next_isolation_report_time = now + _SLOW_REQUEST_INTERVAL_S
+        if is_due:
+            self._hooks.on_isolation()
+
+    def _is_receiving_message(self) -> bool:
+        """Returns whether a message has grown, behind which a probe's answer may be queued."""
+        meters = [call.message_meter for call in self._silence_counts_by_waiting_call]
+        return sum(meter.take_progress() for meter in [self._pipeline_meter, *meters]) > 0
 
     def _handle_batch(self, batch: v1.ResponseBatch) -> None:
         self.is_open, self._silent_tick_count = True, 0
         self._clock_offset_ns = batch.time_us * 1000 - time.monotonic_ns()
-        self._on_version(batch.topology_version)
+        self._pipeline_meter.take_progress()
+        self._record_isolation(batch.lacks_sequencer)
+        self._hooks.on_version(batch.topology_version)
         while self._probes:
             self._probes.pop().complete_with(None)
         for response in batch.responses:
@@ -330,10 +443,13 @@ class Connection:
         self._timer = None
         if not self._exchanges or self.error is not None:
             return
-        self._silent_tick_count += 1
+        if self._silent_tick_count <= 1 or not self._is_receiving_message():
+            self._silent_tick_count += 1
         if self._silent_tick_count > max(each.silent_tick_limit for each in self._exchanges):
             self.close_with(SilentNodeError(f"{self.url} does not respond"))
             return
+        if self._silent_tick_count == _BLOCKED_TICK_COUNT and self._hooks.may_be_proxy():
+            self._fail_unread_calls()
         if self._silent_tick_count > 1:
             self._is_write_due.set()
         now = time.monotonic()
@@ -348,7 +464,7 @@ class Connection:
         is_due = now >= self._next_slow_report_time
         if is_due and any(each.ids and each.deadline <= slow_deadline for each in self._exchanges):
             self._next_slow_report_time = now + _SLOW_REQUEST_INTERVAL_S
-            self._on_slow_request()
+            self._hooks.on_slow_request()
 
     def _check_idle(self) -> None:
         self._idle_timer = asyncio.get_running_loop().call_later(_IDLE_TIMEOUT_S, self._check_idle)

@@ -93,12 +93,15 @@ async def generate_change_pages(
             connection = await router.open_connection(url, deadline or math.inf, silence_count)
             batches = connection.stream_responses(method, request, v1.ChangeBatch, silence_count)
             async with contextlib.aclosing(batches):
+                is_first = True
                 async for batch in batches:
                     if batch.resume_txid != resume_txid:
                         resume_txid, retry_count, silence_count = batch.resume_txid, 0, 0
                         deadline = math.inf if is_watch else None
-                    elif not is_watch:
-                        continue  # The first batch of a new connection repeats the position.
+                    elif not (is_watch and is_first):
+                        # A heartbeat, or the first batch of a new connection, repeats the position.
+                        continue
+                    is_first = False
                     yield _advance_request(request, batch)
         except LogkvError as error:
             deadline = deadline or time.monotonic() + router.config.timeout

@@ -1,7 +1,6 @@
 """The retry loop of pipelined requests."""
 
 import asyncio
-import itertools
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from uuid import UUID
@@ -15,6 +14,7 @@ from logkv._errors import (
     OutcomeUnknownError,
     RequestIdExpiredError,
     SilentNodeError,
+    ThrottledError,
     TooLargeError,
     UnavailableError,
     decode_error,
@@ -34,6 +34,7 @@ _EARLY_ID_LEAD_MS = 2500
 _GROUP_REQUEST_COUNT = 1000
 _GROUP_SIZE_BYTES = 1 << 20
 _CONCURRENT_GROUP_COUNT = 16
+_MIN_RETRY_REQUEST_COUNT = 16
 
 
 class PendingRequest:
@@ -174,27 +175,41 @@ async def _repeat_attempts(
     start, budget = time.monotonic(), router.retry_budget
     budget.record_requests(len(requests), start)
     deadline = start + router.config.timeout
-    avoided_url, silence_count = None, 0
-    for retry_count in itertools.count():
+    avoided_url, silence_count, retry_count, send_count = None, 0, 0, len(requests)
+    while True:
+        sent, unsent = requests[:send_count], requests[send_count:]
         url = router.select_url(tenant, avoided_url)
         try:
             connection = await router.open_connection(url, deadline, silence_count)
         except LogkvError as error:
             for request in requests:
                 request.outcome = error
+            sent, unsent = requests, []
         else:
-            await _send_attempt(connection, requests, deadline, silence_count)
-        requests = [each for each in requests if isinstance(each.outcome, TRANSIENT_ERRORS)]
-        errors = [each.outcome for each in requests if isinstance(each.outcome, LogkvError)]
+            await _send_attempt(connection, sent, deadline, silence_count)
+        failed = [each for each in sent if isinstance(each.outcome, TRANSIENT_ERRORS)]
+        errors = [each.outcome for each in failed if isinstance(each.outcome, LogkvError)]
+        requests = failed + unsent
         if not errors:
-            return
+            if not requests or time.monotonic() >= deadline:
+                return
+            send_count *= 2
+            continue
+        refusals = [error for error in errors if isinstance(error, ThrottledError)]
+        if refusals:
+            # Sending all of a large group again would multiply the load of a node that refuses it.
+            send_count = max(2 * (len(sent) - len(failed)), _MIN_RETRY_REQUEST_COUNT)
         delay = max(get_retry_delay(retry_count, error) for error in errors)
         retry_time = time.monotonic() + delay
+        is_overload = any(not getattr(error, "uncached", False) for error in refusals)
         is_late = retry_time >= (start + deadline) / 2
-        if retry_time >= deadline or not budget.try_take_retries(call, len(requests), is_late):
+        if retry_time >= deadline or not budget.try_take_retries(
+            call, len(requests), is_late, is_overload
+        ):
             return
         avoided_url = url if any(isinstance(error, NODE_FAILURES) for error in errors) else None
         silence_count += any(isinstance(error, SilentNodeError) for error in errors)
+        retry_count += 1
         await asyncio.sleep(delay)
 
 

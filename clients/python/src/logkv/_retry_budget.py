@@ -22,15 +22,18 @@ class RetryBudget:
         self._retry_count += _RETRIES_PER_REQUEST * request_count
         self._update_time = now
 
-    def try_take_retries(self, call: object, request_count: int, is_late: bool) -> bool:
+    def try_take_retries(
+        self, call: object, request_count: int, is_late: bool, is_overload: bool = False
+    ) -> bool:
         """Returns whether `call` may retry `request_count` requests.
 
         Many calls that have used half of their timeout would queue behind a backlog and fail again.
+        Retrying the refusals of an overloaded node sustains the overload.
         """
         if call in self.unbudgeted_calls or len(self.unbudgeted_calls) < _MAX_UNBUDGETED_CALLS:
             self.unbudgeted_calls.add(call)
             return True
-        if is_late or self._retry_count < request_count:
+        if is_late or is_overload or self._retry_count < request_count:
             return False
         self._retry_count -= request_count
         return True

@@ -14,7 +14,7 @@ from typing import Any
 import xxhash
 
 from logkv._config import Config, parse_endpoint
-from logkv._connection import Connection
+from logkv._connection import Connection, ConnectionHooks
 from logkv._errors import (
     ClientClosedError,
     InvalidArgumentError,
@@ -34,6 +34,8 @@ _INITIAL_RETRY_DELAY_S = 0.01
 _MAX_RETRY_DELAY_S = 1.0
 _MIN_TOPOLOGY_INTERVAL_S = 0.2
 _TOPOLOGY_PROBE_INTERVAL_S = 5.0
+_REPLACEMENT_DELAY_S = 0.3
+"""A node that has just found a sequencer reports that on its old connection within this time."""
 
 
 def get_retry_delay(retry_count: int, error: LogkvError) -> float:
@@ -107,6 +109,10 @@ class Router:
         self._candidate_urls: set[str] | None = set(config.endpoints)
         """The endpoints without a `TlsMismatchError`. `None` once a node has responded,
         which shows that the client's settings are right."""
+        self._replaced_urls: set[str] = set()
+        """Each has a task that looks for a node with a sequencer behind it."""
+        self._discarded_connections: weakref.WeakSet[Connection] = weakref.WeakSet()
+        """The end of one of these says nothing of its URL."""
         self._topology_version: int | None = None
         self._is_fetching_topology = False
         self._last_tenant = ""
@@ -177,11 +183,39 @@ class Router:
             if other_urls:
                 self._refresh_topology(random.choice(list(other_urls)))
 
-        connection = Connection(
-            url, self.config, self._address_failures, handle_version, handle_slow_request
-        )
+        def may_be_proxy() -> bool:
+            return url not in self._table.listed_urls
+
+        def handle_isolation() -> None:
+            handle_slow_request()
+            if may_be_proxy() and url not in self._replaced_urls and not self._is_closed:
+                self._replaced_urls.add(url)
+                self._spawn_task(self._replace_connection(connection))
+
+        hooks = ConnectionHooks(handle_version, handle_slow_request, handle_isolation, may_be_proxy)
+        connection = Connection(url, self.config, self._address_failures, hooks)
         connection.task.add_done_callback(lambda _: self._handle_disconnect(connection))
         return connection
+
+    async def _replace_connection(self, old: Connection) -> None:
+        """Moves from `old` to a new connection, if only the node behind that has a sequencer."""
+        old.record_failure()
+        unused = candidate = self._create_connection(old.url)
+        self._discarded_connections.add(candidate)
+        try:
+            with contextlib.suppress(LogkvError):
+                deadline = time.monotonic() + self.config.timeout
+                await candidate.probe_node(deadline, silence_count=1)
+                await asyncio.sleep(_REPLACEMENT_DELAY_S)
+                await old.probe_node(deadline, silence_count=0)
+                is_usable = candidate.error is None and not candidate.lacks_sequencer
+                if is_usable and old.lacks_sequencer and self._connections[old.url] is old:
+                    self._connections[old.url], unused = candidate, old
+                    self._discarded_connections ^= {candidate, old}
+        finally:
+            self._replaced_urls.discard(old.url)
+            unused.close_with(UnavailableError(f"the node behind {old.url} has no sequencer"))
+            await asyncio.wait([unused.task])
 
     def _spawn_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         task = asyncio.create_task(coroutine)
@@ -189,6 +223,8 @@ class Router:
         task.add_done_callback(self._tasks.discard)
 
     def _handle_disconnect(self, connection: Connection) -> None:
+        if connection in self._discarded_connections:
+            return
         url = connection.url
         is_expected = self._is_closed or connection.is_idle or connection.task.cancelling()
         # A node that refuses the token works. Avoiding it would send the calls to a failed one.

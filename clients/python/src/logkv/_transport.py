@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator
-from typing import TypeVar
+from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
 from google.protobuf.message import Message
@@ -74,6 +74,20 @@ class _Channel(Channel):
         return protocol
 
 
+class ProgressMeter:
+    """Detects the bytes that a call receives, also within a message."""
+
+    def __init__(self) -> None:
+        self.call: Stream[bytes, Any] | None = None
+        self._size_bytes = 0
+
+    def take_progress(self) -> bool:
+        """Returns whether a byte has arrived since the previous call of this method."""
+        previous_bytes = self._size_bytes
+        self._size_bytes = self.call._stream.data_received if self.call else 0
+        return self._size_bytes != previous_bytes
+
+
 class Transport:
     """Connects to `url` at the first call, and never through a proxy."""
 
@@ -97,7 +111,7 @@ class Transport:
 
     @contextlib.asynccontextmanager
     async def open_call(
-        self, method: str, response_type: type[M]
+        self, method: str, response_type: type[M], heartbeat_interval_s: int | None = None
     ) -> AsyncIterator[Stream[bytes, M]]:
         """Starts a call, once the connection is below the node's limit of open calls.
 
@@ -105,13 +119,17 @@ class Transport:
         """
         service = "KeyValue" if method in _KEY_VALUE_METHODS else "Admin"
         path, cardinality = f"/logkv.v1.{service}/{method}", Cardinality.STREAM_STREAM
-        call = self._channel.request(
-            path, cardinality, bytes, response_type, metadata=self._metadata
-        )
+        metadata = self._metadata
+        if heartbeat_interval_s is not None:
+            metadata = metadata | {"logkv-heartbeat-ms": str(heartbeat_interval_s * 1000)}
+        call = self._channel.request(path, cardinality, bytes, response_type, metadata=metadata)
         try:
             async with call:
                 await call.send_request()
                 yield call
+                # HAProxy ends a failed node's call without trailers, for which grpclib would wait.
+                if call._stream.trailers is None and not call._trailers_only:
+                    raise StreamTerminatedError("the response ended without a status")
         except GRPCError as status:
             # grpclib keeps no metadata of a call that the node has refused and reset.
             names_store = STORE_HEADER in dict(call._stream.headers or ())
