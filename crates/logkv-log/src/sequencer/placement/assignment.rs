@@ -86,16 +86,20 @@ impl Replicas {
         loads.entry(node).and_modify(|load| *load -= self.weight);
     }
 
-    /// Moves a replica from a node with `source_load`, if that lowers the higher of the two loads.
+    /// Moves a replica from a node with `source_load`, if that lowers the higher of the two loads
+    /// and the target's is below `max_load`.
     fn move_replica(
         &mut self,
         loads: &mut Loads,
         source_load: u64,
+        max_load: u64,
         may_move: impl Fn(NodeId) -> bool,
     ) -> Option<()> {
         let source =
             *self.staying.iter().find(|node| loads[node] >= source_load && may_move(**node))?;
-        let is_gain = |target: &NodeId| loads[target] + self.weight < loads[&source];
+        let is_gain = |target: &NodeId| {
+            loads[target] < max_load && loads[target] + self.weight < loads[&source]
+        };
         let target = self.find_least_loaded_other(loads).filter(is_gain)?;
         self.remove_node(source, loads);
         self.add_node(target, loads);
@@ -223,9 +227,11 @@ impl Placement {
                 replicas.remove_node(node, &mut loads);
             }
         }
+        // The reads of a lost replica raise the weight of its peer only until it returns.
+        let max_load = if absent_node_count > 0 { node_share as u64 } else { u64::MAX };
         // Moving a replica that is not warm yet saves its load.
-        self.balance_loads(&mut loads, |node, shard| !is_warm(node, shard));
-        self.balance_loads(&mut loads, |_, _| true);
+        self.balance_loads(&mut loads, max_load, |node, shard| !is_warm(node, shard));
+        self.balance_loads(&mut loads, max_load, |_, _| true);
         for (shard, Replicas { staying, leaving, .. }) in &mut self.shards {
             let is_replaced = staying.iter().all(|node| is_warm(*node, *shard));
             leaving.retain(|node| !is_replaced && is_warm(*node, *shard));
@@ -269,11 +275,16 @@ impl Placement {
     }
 
     /// Moves replicas from the most loaded nodes first, so that none is moved twice.
-    fn balance_loads(&mut self, loads: &mut Loads, may_move: impl Fn(NodeId, ShardId) -> bool) {
+    fn balance_loads(
+        &mut self,
+        loads: &mut Loads,
+        max_load: u64,
+        may_move: impl Fn(NodeId, ShardId) -> bool,
+    ) {
         let min_load = loads.values().copied().min().unwrap_or(0);
         for source_load in (min_load + 2..=loads.values().copied().max().unwrap_or(0)).rev() {
             for (shard, replicas) in &mut self.shards {
-                replicas.move_replica(loads, source_load, |node| may_move(node, *shard));
+                replicas.move_replica(loads, source_load, max_load, |node| may_move(node, *shard));
             }
         }
     }
