@@ -1,9 +1,15 @@
 # Q4: tests that avoid the behavior which had failed them
 
-Status: open
+Status: partly fixed
 
-- **Found by** a review of the tests' history.
-- **Symptom.** Each of these gained a wait, a sleep or an accepted outcome after a failure: `tests/cli/audit.rs` (15c059e), `tests/cluster/stand_in/bucket_settings.rs` (ffa3488),
-  two tests in `tests/python/test_procedures.py` (0c065c2, 56fe4ad), and `crates/logkv-server/tests/api/failover.rs`. That of `tests/python/test_client_faults.py` (e669bdd) is strict again.
-- **Cause.** The test was changed instead of the system. Whether each behavior breaks a promise was not investigated.
-- **Test.** None. Reverting each change may show the behavior again.
+**Found by** a model's review of the tests' history. Each of these gained a wait, a sleep or an accepted outcome after a failure.
+
+| Test | The behavior | Verdict |
+|---|---|---|
+| `tests/python/test_client_faults.py` (e669bdd) | A throttled call kept the client on a silent node | A bug, G8. The test is strict again |
+| `tests/python/test_procedures.py` (0c065c2) | A copy within the same second passed for its original | A bug, [L17](L17-clone-passes-for-original.md) |
+| `tests/cluster/stand_in/bucket_settings.rs` (ffa3488) | A successor listed across the delete markers of an interrupted deletion | A bug, [H22](H22-limits-of-large-clusters.md) |
+| `tests/python/test_procedures.py` (56fe4ad) | A deleted value stayed for more than 60 s | The test was wrong. It now waits for the documented bound, and no longer |
+| `tests/cli/audit.rs` (15c059e) | One node served a txid that another had already refused as expired | The test was wrong. The answer is right, and each node has 20 s to learn a floor |
+| `crates/logkv-server/tests/api/failover.rs` | A latest read succeeded within a read horizon after the sequencer's death | The test was wrong. Nothing can commit within a horizon, so the answer is right |
+| The same | The Rust client reported `outcome_unknown` for a write without a sequencer | The test was wrong. The client's timeout passed with an attempt unanswered, so it cannot know more |

@@ -4,10 +4,11 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use logkv_protocol::limits::MIN_BACKLOG_AGE;
 use logkv_storage::testing::Fault;
 use tokio::time::Instant;
 
-use crate::support::{Node, Store, Write, get_txid, sleep_ms, start_indexer, wait_until};
+use crate::support::{Node, Store, Write, get_txid, sleep_ms, start_indexer};
 
 /// Starts a write every 5 ms, and returns the start and the end of each.
 async fn time_writes(node: &Node, write_count: usize) -> Vec<(Instant, Instant)> {
@@ -177,11 +178,17 @@ async fn new_write_commits_before_most_of_the_backlog_of_an_outage() {
         backlog.push(node.submit_write(&write));
         sleep_ms(40).await;
     }
-    let restarted = store.start_sequencer("a");
-    // A write that waits for the whole start, which takes about a second, may be backlog itself.
-    wait_until(10, || restarted.bucket.count_requests("PUT", "log/0000000002/") > 0).await;
-    let txid = node.put_key("new").await;
+    let _restarted = store.start_sequencer("a");
+    let mut new_writes = Vec::new();
+    while !node.client.is_connected() {
+        new_writes.push((Instant::now(), node.submit_write(&node.create_write("acme", "new"))));
+        sleep_ms(10).await;
+    }
+    new_writes.retain(|(start, _)| start.elapsed() < MIN_BACKLOG_AGE);
+    assert!(new_writes.len() > 50, "the start took only {} intervals", new_writes.len());
+    let new_txids = join_all(new_writes.into_iter().map(|(_, write)| write)).await;
+    let last_txid = new_txids.into_iter().map(get_txid).max().unwrap();
     let txids = join_all(backlog).await.into_iter().map(get_txid);
-    let later_count = txids.filter(|other| *other > txid).count();
-    assert!(later_count > 50, "only {later_count} of 100 old writes followed the new one");
+    let later_count = txids.filter(|other| *other > last_txid).count();
+    assert!(later_count > 50, "only {later_count} of 100 old writes followed the new ones");
 }
