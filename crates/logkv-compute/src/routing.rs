@@ -7,7 +7,8 @@
 //!
 //! In a large cluster, hundreds of nodes would do that at once and take the bucket and the sequencer's
 //! link from everyone. There a request waits for the sequencer to replace the replicas, unless the node
-//! has no sequencer (journal/cold-restart.md).
+//! has no sequencer (journal/cold-restart.md). So does a request on a node that is still loading its own
+//! shards, since each further one would delay those.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -123,11 +124,11 @@ impl Routing {
     }
 
     /// Chooses how to forward, for the node with `node_id`.
-    pub fn update_forwarding(&self, node_id: NodeId, has_sequencer: bool) {
+    pub fn update_forwarding(&self, node_id: NodeId, has_sequencer: bool, is_cold: bool) {
         let is_large = self.get_table().topology.node_urls.len() > self.max_small_cluster_nodes;
         // One replica of each shard halves the connections between the nodes.
         let offset = NonZeroUsize::MIN.saturating_add(node_id.0 as u16 as usize);
-        self.peers.restrict_to_replicas((is_large && has_sequencer).then_some(offset));
+        self.peers.restrict_to_replicas(((is_large || is_cold) && has_sequencer).then_some(offset));
     }
 
     pub fn publish_table(&self, table: RoutingTable) {

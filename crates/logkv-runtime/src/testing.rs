@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::{Poll, Waker};
 use std::time::{Duration, SystemTime};
@@ -15,7 +15,7 @@ use rand::{RngCore, SeedableRng};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, watch};
 
-use crate::{Connection, Environment, Instant, Listener, Network, Platform};
+use crate::{Connection, Environment, Instant, Listener, Network, Platform, ThreadPool};
 
 const SOCKET_BUFFER_BYTES: usize = 64 << 10;
 const START_TIME: Duration = Duration::from_secs(1_800_000_000);
@@ -48,6 +48,7 @@ impl TestNetwork {
             network: self.clone(),
             is_killed: watch::Sender::new(false),
             pause: Mutex::default(),
+            pauses_control_pool: true.into(),
             frozen_us: 0.into(),
             wall_offset_s: 0.into(),
         }))
@@ -94,6 +95,7 @@ struct HostState {
     is_killed: watch::Sender<bool>,
     /// While paused, the tasks to wake.
     pause: Mutex<Option<Vec<Waker>>>,
+    pauses_control_pool: AtomicBool,
     /// The time that this host's clocks did not count.
     frozen_us: AtomicU64,
     wall_offset_s: AtomicI64,
@@ -116,6 +118,13 @@ impl TestHost {
 
     /// Runs no task until [`Self::resume_process`].
     pub fn pause_process(&self) {
+        self.0.pauses_control_pool.store(true, Relaxed);
+        self.0.pause.lock().unwrap().get_or_insert_default();
+    }
+
+    /// Runs only the tasks of [`ThreadPool::Control`] until [`Self::resume_process`].
+    pub fn saturate_pools(&self) {
+        self.0.pauses_control_pool.store(false, Relaxed);
         self.0.pause.lock().unwrap().get_or_insert_default();
     }
 
@@ -162,10 +171,16 @@ impl Platform for TestHost {
         self.0.network.random.lock().unwrap().next_u64()
     }
 
-    fn spawn(&self, mut task: BoxFuture<'static, ()>) {
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.spawn_in_pool(ThreadPool::Request, task);
+    }
+
+    fn spawn_in_pool(&self, pool: ThreadPool, mut task: BoxFuture<'static, ()>) {
         let (host, mut is_killed) = (self.clone(), self.0.is_killed.subscribe());
         let task = std::future::poll_fn(move |context| {
-            if let Some(wakers) = &mut *host.0.pause.lock().unwrap() {
+            if let Some(wakers) = &mut *host.0.pause.lock().unwrap()
+                && (pool != ThreadPool::Control || host.0.pauses_control_pool.load(Relaxed))
+            {
                 wakers.push(context.waker().clone());
                 return Poll::Pending;
             }

@@ -32,6 +32,9 @@ static PROCESS_THREAD_COUNT: OnceLock<usize> = OnceLock::new();
 pub enum ThreadPool {
     /// Short tasks that a caller waits for.
     Request,
+    /// A node's control connection. The sequencer gives a silent node's shards to others, so its
+    /// heartbeats must not queue behind requests.
+    Control,
     /// Work that must keep up with the log but may wait a few milliseconds, such as indexing slices
     /// and delivering them to watches.
     Stream,
@@ -47,23 +50,25 @@ impl ThreadPool {
 
     /// Starts the other pools now. Each needs file descriptors, which may have run out by its first task.
     pub fn start_pools(request_thread_count: usize) {
-        for pool in [Self::Stream, Self::Background] {
+        for pool in [Self::Control, Self::Stream, Self::Background] {
             pool.get_runtime(request_thread_count);
         }
     }
 
     /// Returns the pool's runtime, which the first call starts. Requests use the caller's own.
     pub(crate) fn get_runtime(self, request_thread_count: usize) -> Option<&'static Runtime> {
+        static CONTROL: OnceLock<Runtime> = OnceLock::new();
         static STREAM: OnceLock<Runtime> = OnceLock::new();
         static BACKGROUND: OnceLock<Runtime> = OnceLock::new();
-        let (runtime, name) = match self {
+        // Each commit wakes all stream threads at once, and they must leave cores for requests.
+        let half_count = PROCESS_THREAD_COUNT.get().unwrap_or(&request_thread_count).div_ceil(2);
+        let (runtime, name, thread_count) = match self {
             Self::Request => return None,
             Self::Stream if are_cores_shared() => return None,
-            Self::Stream => (&STREAM, STREAM_THREAD_NAME),
-            Self::Background => (&BACKGROUND, "background"),
+            Self::Control => (&CONTROL, "control", 1),
+            Self::Stream => (&STREAM, STREAM_THREAD_NAME, half_count),
+            Self::Background => (&BACKGROUND, "background", half_count),
         };
-        // Each commit wakes all stream threads at once, and they must leave cores for requests.
-        let thread_count = PROCESS_THREAD_COUNT.get().unwrap_or(&request_thread_count).div_ceil(2);
         let start = || self.build_runtime(name, thread_count).expect("a thread pool must start");
         Some(runtime.get_or_init(start))
     }
@@ -80,6 +85,8 @@ impl ThreadPool {
         if self == Self::Request && name == WORKER_THREAD_NAME {
             // Threads for blocking calls never park.
             builder.on_thread_park(claim_request_core);
+            coalesce_wakes(&mut builder);
+        } else if self == Self::Control {
             coalesce_wakes(&mut builder);
         } else if name == STREAM_THREAD_NAME {
             builder.on_thread_park(prioritize_stream_thread);
@@ -105,8 +112,8 @@ impl ThreadPool {
     /// Makes the kernel schedule the calling thread as one of this pool. It needs no privilege.
     pub fn schedule_current_thread(self) {
         let (policy, nice_increment) = match self {
-            Self::Request if are_cores_shared() => (Policy::Batch, 0),
-            Self::Request => (Policy::Preempting(REQUEST_SLICE), 0),
+            Self::Request | Self::Control if are_cores_shared() => (Policy::Batch, 0),
+            Self::Request | Self::Control => (Policy::Preempting(REQUEST_SLICE), 0),
             Self::Stream => (Policy::Batch, 5),
             Self::Background if are_cores_reserved() => (Policy::Idle, 15),
             Self::Background => (Policy::Batch, 15),

@@ -133,7 +133,8 @@ pub(crate) async fn run_replica_manager(state: Arc<NodeState>) {
     let mut tick = environment.sleep(TICK_INTERVAL);
     loop {
         manager.update_replicas();
-        state.routing.update_forwarding(state.log.get_node_id(), state.log.is_connected());
+        let (node_id, has_sequencer) = (state.log.get_node_id(), state.log.is_connected());
+        state.routing.update_forwarding(node_id, has_sequencer, manager.is_cold());
         manager.update_indexers();
         manager.send_report();
         tokio::select! {
@@ -221,6 +222,13 @@ impl Manager {
         split_routes
             .filter_map(|old| Some((old.range, replicas.remove(&old.id)?.into_parent()?)))
             .collect()
+    }
+
+    /// Returns whether an assigned replica is not warm yet.
+    fn is_cold(&self) -> bool {
+        let node_id = self.state.log.get_node_id();
+        let mut routes = self.view.shards.iter().filter(|route| route.assigned.contains(&node_id));
+        routes.any(|route| !self.replicas.get(&route.id).is_some_and(ManagedReplica::is_warm))
     }
 
     fn has_new_index(&self) -> bool {

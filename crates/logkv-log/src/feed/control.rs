@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use logkv_runtime::{Backoff, Task};
+use logkv_runtime::{Backoff, Task, ThreadPool};
 
 use super::fallback::follow_bucket;
 use super::lineage::{KnownLog, LostLog};
@@ -29,6 +29,7 @@ const MAX_KNOWN_ADDRESSES: usize = 8;
 type Connection = Result<(Sender<NodeMessage>, Receiver, Arc<ClusterView>, EpochOrigin), LostLog>;
 
 pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
+    let environment = shared.environment.with_pool(ThreadPool::Control);
     let (mut addresses, mut known_log) = (Vec::new(), None);
     let mut search = find_sequencer(&shared, Vec::new(), known_log).boxed();
     loop {
@@ -56,7 +57,7 @@ pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
         });
         shared.link.send_replace(Some(link));
         let _client_reports = start_client_reports(&shared, sender.clone());
-        let _heartbeats = shared.environment.spawn_task(send_heartbeats(shared.clone(), sender));
+        let _heartbeats = environment.spawn_task(send_heartbeats(shared.clone(), sender));
         let earlier_txid = known_log.map(|log| log.committed_txid);
         let get_known_log = || {
             let (acknowledgement_epoch, acknowledged_txid) = *shared.last_acknowledgement.lock();
@@ -178,6 +179,7 @@ async fn wait_for_sequencer(
     address: String,
     known_log: Option<KnownLog>,
 ) -> Connection {
+    let environment = shared.environment.with_pool(ThreadPool::Control);
     let min_epoch = known_log.map_or(Epoch(0), |log| log.origin.epoch);
     let mut backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(200));
     loop {
@@ -193,8 +195,7 @@ async fn wait_for_sequencer(
         let earlier_knowledge = get_knowledge();
         let connect = async {
             let (sender, mut receiver) =
-                open_connection(&shared.environment, &shared.credentials, &address, purpose)
-                    .await?;
+                open_connection(&environment, &shared.credentials, &address, purpose).await?;
             let _client_reports = start_client_reports(shared, sender.clone());
             let _contact = shared.fallback.contact.clone();
             let origin = loop {

@@ -73,7 +73,9 @@ impl LogClient {
         let lanes = write_lanes
             .iter()
             .map(|lane| environment.spawn_task(writes::run_lane(shared.clone(), lane.clone())));
-        let control = environment.spawn_task(control::run_control_connection(shared.clone()));
+        let control = environment
+            .with_pool(ThreadPool::Control)
+            .spawn_task(control::run_control_connection(shared.clone()));
         let peers =
             environment.with_pool(ThreadPool::Stream).spawn_task(peers::run_peers(shared.clone()));
         let pause_detector = Arc::new(Mutex::new(PauseDetector::new(shared.get_store_time())));

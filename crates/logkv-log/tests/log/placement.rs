@@ -215,6 +215,19 @@ async fn shards_of_a_silent_node_move_to_the_others() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn node_whose_request_threads_are_saturated_keeps_its_shards() {
+    let store = create_store();
+    let _active = store.start_sequencer("a");
+    let nodes = start_nodes(&store, 4, &Arc::default()).await;
+    sleep_ms(10_000).await;
+    nodes[3].host.saturate_pools();
+    for _ in 0..100 {
+        sleep_ms(100).await;
+        assert!(is_balanced(&nodes[0].client.get_view(), 4) && nodes[3].client.is_connected());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn busy_cluster_keeps_the_shards_of_silent_nodes_for_them_until_a_timeout() {
     let store = create_store();
     let _active = store.start_sequencer("a");
@@ -242,36 +255,42 @@ async fn busy_cluster_keeps_the_shards_of_silent_nodes_for_them_until_a_timeout(
 #[tokio::test(start_paused = true)]
 async fn no_node_gets_another_shard_when_the_sequencer_loses_most_nodes_or_is_replaced() {
     // Three nodes reach only the standby, or one reaches neither sequencer while the active one fails.
-    for (node_count, sequencers) in [(3, &["a"][..]), (1, &["a", "b"])] {
+    let single_nodes = (0..3).map(|index| (index..index + 1, &["a", "b"][..]));
+    for (lost_indexes, sequencers) in single_nodes.chain([(0..3, &["a"][..])]) {
         let store = create_store();
         let active = store.start_sequencer("a");
         let nodes = start_nodes(&store, 4, &Arc::new(AtomicU64::new(100_000))).await;
         let standby = store.start_sequencer("b");
         sleep_ms(10_000).await;
+        // The reads of the hot shard need two replicas, so it alone gets another for one that is lost.
+        let hot_nodes = nodes[3].client.get_view().shards[0].assigned.clone();
+        let loses_hot_replica = lost_indexes.len() == 1
+            && hot_nodes.contains(&nodes[lost_indexes.start].client.get_node_id());
         let list_replicas = || -> BTreeSet<_> {
             let routes = nodes[3].client.get_view().shards.clone().into_iter();
+            let routes = routes.skip(loses_hot_replica.into());
             routes.flat_map(|route| std::iter::repeat(route.id).zip(route.assigned)).collect()
         };
         let expected = list_replicas();
-        // The reads of a lost replica of the hot shard would overload the other, which does move shards.
-        let mut indexes = [0, 1, 2];
-        let hot_nodes = nodes[3].client.get_view().shards[0].assigned.clone();
-        indexes.sort_by_key(|index| hot_nodes.contains(&nodes[*index].client.get_node_id()));
         for sequencer in sequencers {
-            indexes[..node_count].iter().for_each(|index| {
+            lost_indexes.clone().for_each(|index| {
                 store.network.partition_hosts(sequencer, &format!("node{index}"))
             });
         }
-        if node_count == 1 {
+        if lost_indexes.len() == 1 {
             active.host.kill_process();
         }
         for _ in 0..1000 {
             sleep_ms(10).await;
-            assert!(list_replicas().is_subset(&expected), "{node_count} nodes are cut off");
+            let new_replicas = &list_replicas() - &expected;
+            assert!(new_replicas.is_empty(), "without nodes {lost_indexes:?}: {new_replicas:?}");
         }
         assert_eq!(nodes[3].client.get_view().epoch.0, 2);
         store.network.heal_partitions();
-        wait_until(5, || list_replicas() == expected).await;
+        // A third replica of the hot shard changes the weights, and so the balance.
+        let has_all_nodes = || count_replicas(&nodes[3].client.get_view()).len() == nodes.len();
+        wait_until(5, || has_all_nodes() && (loses_hot_replica || list_replicas() == expected))
+            .await;
         let hosts = nodes.iter().map(|node| &node.host).chain([&active.host, &standby.host]);
         hosts.for_each(TestHost::kill_process);
     }

@@ -1,4 +1,4 @@
-//! The rules that apply above 48 nodes or 64 shards.
+//! The rules that apply above 48 nodes or 64 shards, and to a cold node.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +12,7 @@ use logkv_protocol::{TenantHash, v1};
 use logkv_simulator::Settings;
 use logkv_simulator::cluster::{DiskState, Server};
 use logkv_simulator::faults::{Direction, Fault, Peers};
+use logkv_simulator::world::{Effect, Method};
 
 use crate::support::{Scenario, run_scenario};
 
@@ -99,6 +100,37 @@ fn no_node_loads_a_shard_whose_replicas_still_reach_the_sequencer() {
         let (expected, actual) =
             (count_replicas(&status), count_replicas(&client.get_status().await?));
         ensure!(actual <= expected, "the nodes hold {actual} replicas; expected {expected}");
+        Ok(())
+    });
+}
+
+#[test]
+fn cold_node_of_a_small_cluster_loads_no_shard_of_other_nodes() {
+    let configure = |settings: &mut Settings| {
+        (settings.node_count, settings.sequencer.shard_count) = (4, 8);
+        settings.tenant_count = 16;
+    };
+    run_scenario(configure, |scenario| async move {
+        scenario.sleep_ms(10_000).await;
+        let (node, client) = (&scenario.cluster.get_nodes()[0], &scenario.workload.clients[0]);
+        let kill = Fault::Kill(DiskState::Empty);
+        scenario.affect_requests(Some(node), (Method::Get, ".manifest"), Effect::Fail, 8000);
+        scenario.inject_fault(node, kill, Duration::from_millis(100)).await;
+        scenario.sleep_ms(1500).await;
+        block_peers(&scenario, node, scenario.cluster.get_nodes());
+        let count_replicas = async {
+            let mut max_count = 0;
+            for _ in 0..25 {
+                scenario.sleep_ms(200).await;
+                let mut nodes = client.get_status().await?.nodes.into_iter();
+                let status = nodes.find(|status| status.url.contains(&node.name));
+                max_count = max_count.max(status.map_or(0, |status| status.shard_count));
+            }
+            Ok(max_count)
+        };
+        let gets = require_gets(&scenario, std::slice::from_ref(node), 2 * FAULT_DURATION);
+        let ((), replica_count) = futures::try_join!(gets, count_replicas)?;
+        ensure!(replica_count == 4, "the node held {replica_count} replicas; expected 4");
         Ok(())
     });
 }
