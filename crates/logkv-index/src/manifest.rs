@@ -2,6 +2,8 @@
 //!
 //! A manifest is rewritten by every flush, so it stays small: a run with many files, each closed
 //! window, and each list of older closed windows has an object of its own, which is written once.
+//! The name of a manifest, a window or a list ends in the checksum of its bytes, so each reference proves
+//! its target. A run's description and a layer's footer hold their own names instead.
 
 use std::sync::Arc;
 
@@ -9,9 +11,30 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use logkv_log::shard::ShardState;
 use logkv_protocol::{HashRange, Timestamp, Txid};
-use logkv_storage::envelope::Stored;
+use logkv_storage::envelope::{OTHER_OBJECT_CAUSE, Stored};
 use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Precedes the checksum in a name. The names that releases 0.1 and 0.2 wrote have none.
+const CHECKSUM_SEPARATOR: &str = "-xxh";
+
+/// Returns the name of the object of `kind` that holds `bytes`.
+pub(crate) fn create_checksummed_name(name_prefix: &str, kind: &str, bytes: &[u8]) -> String {
+    format!("{name_prefix}{CHECKSUM_SEPARATOR}{:016x}.{kind}", xxh3_64(bytes))
+}
+
+/// Reads an object, and compares it with the checksum in its name.
+async fn read_checksummed<T: Stored>(bucket: &BucketClient, name: &str) -> Result<T, BucketError> {
+    let bytes = bucket.get(name, 0).await?;
+    let value = T::decode(name, &bytes)?;
+    match name.split_once(CHECKSUM_SEPARATOR) {
+        Some((_, suffix)) if !suffix.starts_with(&format!("{:016x}", xxh3_64(&bytes))) => {
+            Err(BucketError::corrupt(name, OTHER_OBJECT_CAUSE))
+        }
+        _ => Ok(value),
+    }
+}
 
 /// An immutable object.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -179,7 +202,7 @@ fn is_contiguous(windows: &[ClosedWindow], start: Txid, end: Txid) -> bool {
 impl ClosedWindow {
     /// Reads the window, at level 0.
     pub async fn read_window(&self, bucket: &BucketClient) -> Result<WindowMeta, BucketError> {
-        let window: WindowMeta = bucket.get_stored(&self.name).await?;
+        let window: WindowMeta = read_checksummed(bucket, &self.name).await?;
         let txids = (window.image.through_txid, window.get_end_txid());
         require_valid(&self.name, window.is_valid() && txids == (self.image_txid, self.end_txid))?;
         Ok(window)
@@ -187,7 +210,7 @@ impl ClosedWindow {
 
     /// Reads the list, above level 0.
     pub async fn read_list(&self, bucket: &BucketClient) -> Result<Vec<Self>, BucketError> {
-        let WindowList(windows) = bucket.get_stored(&self.name).await?;
+        let WindowList(windows) = read_checksummed(bucket, &self.name).await?;
         let is_valid = is_contiguous(&windows, self.image_txid, self.end_txid)
             && windows.iter().all(|window| window.level < self.level);
         require_valid(&self.name, is_valid).map(|()| windows)
@@ -233,6 +256,12 @@ impl Manifest {
         self.closed_windows.first().map_or(self.get_image_txid(), |window| window.image_txid)
     }
 
+    /// Returns the size of the layers that hold a tenant of `range`.
+    pub fn get_size(&self, range: HashRange) -> u64 {
+        let closed_sizes = self.closed_windows.iter().map(|window| window.size_bytes);
+        self.open_window.get_size(range) + closed_sizes.sum::<u64>()
+    }
+
     pub fn encode(&self, max_inline_file_count: usize) -> Vec<u8> {
         let store_run = |run: &Arc<RunMeta>| match &run.description_name {
             Some(name) if run.get_file_count() > max_inline_file_count => {
@@ -252,7 +281,7 @@ impl Manifest {
         previous: Option<&Self>,
     ) -> Result<Self, BucketError> {
         let Some(name) = name else { return Ok(Self::default()) };
-        let StoredManifest { closed_windows, runs } = bucket.get_stored(name).await?;
+        let StoredManifest { closed_windows, runs } = read_checksummed(bucket, name).await?;
         let load_run = async |run| match run {
             StoredRun::Inline(run) => Ok(run),
             StoredRun::Named(name) => {
@@ -272,7 +301,8 @@ impl Manifest {
         require_valid(name, is_valid).map(|()| manifest)
     }
 
-    /// Like [`Self::read`], for the manifest of `shard`. Refuses the bytes of one with another watermark.
+    /// Like [`Self::read`], for the manifest of `shard`. Refuses one whose watermark or size differs from
+    /// the log's record, which also protects a manifest whose name has no checksum.
     pub async fn read_committed(
         bucket: &BucketClient,
         shard: &ShardState,
@@ -284,6 +314,13 @@ impl Manifest {
         if actual != expected {
             let cause = format!("it ends at txid {actual}; expected {expected}");
             return Err(BucketError::corrupt(name.unwrap_or_default(), cause));
+        }
+        // After a split, the record has the size for the parent's range.
+        let own_name = name.filter(|name| name.contains(&format!("/{}/", shard.id)));
+        let (actual, expected) = (manifest.get_size(shard.range), shard.summary.stored_size_bytes);
+        if let Some(name) = own_name.filter(|_| actual != expected) {
+            let cause = format!("its layers have {actual} bytes; expected {expected}");
+            return Err(BucketError::corrupt(name, cause));
         }
         Ok(manifest)
     }

@@ -16,6 +16,9 @@ use crate::BucketError;
 /// The bytes before the body.
 pub const PREAMBLE_BYTES: usize = 20;
 
+/// Why an intact object under a wrong name is corrupt.
+pub const OTHER_OBJECT_CAUSE: &str = "it has the bytes of another object";
+
 /// A version of the stored formats. A release reads every version up to [`Self::NEWEST`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FormatVersion(pub u32);
@@ -82,6 +85,11 @@ pub trait Stored: Serialize + DeserializeOwned {
         decode_postcard(body)
     }
 
+    /// Returns whether this value may be stored as `name`. It tells another object's bytes from its own.
+    fn matches_name(&self, _name: &str) -> bool {
+        true
+    }
+
     /// Returns the envelope.
     fn encode(&self) -> Vec<u8> {
         let (version, body) = (self.get_format_version(), self.encode_body());
@@ -101,7 +109,12 @@ pub trait Stored: Serialize + DeserializeOwned {
         let body = bytes.get(PREAMBLE_BYTES..size_bytes);
         let body = body.filter(|body| format_version.compute_checksum(body) == checksum);
         let body = body.ok_or_else(|| BucketError::corrupt(name, "checksum mismatch"))?;
-        Self::decode_body(format_version, body).map_err(|cause| BucketError::corrupt(name, cause))
+        let value = Self::decode_body(format_version, body)
+            .map_err(|cause| BucketError::corrupt(name, cause))?;
+        match value.matches_name(name) {
+            true => Ok(value),
+            false => Err(BucketError::corrupt(name, OTHER_OBJECT_CAUSE)),
+        }
     }
 }
 

@@ -12,7 +12,9 @@ use logkv_storage::{BucketError, Priority};
 
 use super::writer::{INDEX_PREFIX, LayerWriter};
 use crate::layer::{FileSink, NewFile, build_delta};
-use crate::manifest::{ClosedWindow, Manifest, RunMeta, WindowList, WindowMeta};
+use crate::manifest::{
+    ClosedWindow, Manifest, RunMeta, WindowList, WindowMeta, create_checksummed_name,
+};
 
 pub(crate) struct ManifestEdit<'a> {
     writer: &'a LayerWriter,
@@ -123,7 +125,7 @@ impl<'a> ManifestEdit<'a> {
     }
 
     fn add_description(&mut self, kind: &str, bytes: Vec<u8>) -> String {
-        let name = format!("{}.{kind}", self.writer.create_name(INDEX_PREFIX));
+        let name = create_checksummed_name(&self.writer.create_name(INDEX_PREFIX), kind, &bytes);
         self.descriptions.push(NewFile { name: name.clone(), bytes: bytes.into() });
         name
     }
@@ -163,12 +165,10 @@ impl<'a> ManifestEdit<'a> {
 
     fn summarize_manifest(&self) -> IndexSummary {
         let (window, range) = (&self.manifest.open_window, self.writer.range);
-        let closed_size_bytes: u64 =
-            self.manifest.closed_windows.iter().map(|window| window.size_bytes).sum();
         IndexSummary {
             unmerged_delta_count: window.deltas.len() as u64,
             live_size_bytes: window.image.get_size(range),
-            stored_size_bytes: window.get_size(range) + closed_size_bytes,
+            stored_size_bytes: self.manifest.get_size(range),
             median_hash: self.find_median_hash(),
         }
     }

@@ -7,6 +7,7 @@ mod cost;
 mod diffs;
 mod faults;
 mod fixture;
+mod misplaced_objects;
 mod past_reads;
 mod properties;
 mod ranges;

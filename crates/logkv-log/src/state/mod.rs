@@ -71,6 +71,11 @@ impl Stored for Checkpoint {
         self.control.settings.format_version
     }
 
+    /// Its terminator has the same bytes.
+    fn matches_name(&self, name: &str) -> bool {
+        name.contains(&self.head.end.get_descending_name("/"))
+    }
+
     fn encode_body(&self) -> Vec<u8> {
         match self.get_format_version() {
             FormatVersion::V1 => encode_postcard(&Format1Checkpoint::from(self.clone())),

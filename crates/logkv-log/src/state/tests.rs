@@ -23,7 +23,11 @@ fn checkpoint_with_inconsistent_shards_is_corrupt() {
     let decode = |damage: fn(&mut Vec<ShardState>)| {
         let mut checkpoint = create_state().create_checkpoint();
         damage(&mut checkpoint.control.shards);
-        Checkpoint::decode("checkpoint", &checkpoint.encode()).map(drop)
+        Checkpoint::decode(
+            &checkpoint.head.end.get_descending_name("checkpoints/state/"),
+            &checkpoint.encode(),
+        )
+        .map(drop)
     };
     assert_eq!(decode(|_| {}), Ok(()));
     let outcomes = [

@@ -41,6 +41,10 @@ pub struct TimeChunk {
 
 impl Stored for TimeChunk {
     const MAGIC: [u8; 4] = *b"LKTI";
+
+    fn matches_name(&self, name: &str) -> bool {
+        name == Self::get_object_name(self.get_last_time())
+    }
 }
 
 impl Default for TimeChunk {
