@@ -9,13 +9,20 @@ txids were reused. `verify` and `backup` exited with 0.
 
 **Cause.** Recovery and both commands consulted only checkpoints and `log/`.
 
-**Fix.** No manifest may end beyond the log. `verify`, `backup` and `rebuild-index` check all of them, and a starting
-sequencer exits with the name of the first lost segment. What remains: the sequencer checks only the first 10,000
-objects of `index/`, for at most 10 s, and starts if the bucket fails that check. Segments that were not indexed yet
-leave no proof at all.
+**Fix.** No manifest may end beyond the log. `verify`, `backup`, `rebuild-index` and a starting sequencer check all of
+them, and the sequencer exits with the name of the first lost segment. Its first version checked only 10,000 objects,
+for 10 s, and started if the bucket failed. It now repeats the check until the bucket answers.
 
-**Cost.** A sequencer's start takes up to 10 more listings, a read of each manifest in them, and a search for the log's
-end. A takeover by a running standby takes nothing more.
+**Survivors.** A standby that has seen a lost segment claims no further epoch, and a node that has seen one stops serving
+and names the loss ([L9](L9-node-joins-restored-copy.md)). The node does not stop the new sequencer, because it cannot tell
+a loss from a deliberate restore, which one forgotten node must not undo.
+
+**What remains, and why no fix is possible.** If no surviving object or process records a segment, the bucket is byte for byte
+one in which that segment was never written. A second copy of each commit would only have to be deleted too. The guarantees
+assume that only logkv deletes objects, and bucket versioning makes such a deletion reversible.
+
+**Cost.** A sequencer's start lists all of `index/`, in up to 10 parallel sequences of one request per 1,000 objects, and
+reads each manifest. A takeover by a running standby takes nothing more.
 
 **Test.** `index_proves_the_loss_of_the_last_segments` in the cluster tests.
 

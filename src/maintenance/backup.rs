@@ -28,7 +28,7 @@ pub struct BackupArguments {
 /// Copies the store, and verifies the copy.
 pub fn run_backup(BackupArguments { destination, source }: &BackupArguments) -> ExitCode {
     let outcome = source.run_command(async |store, progress| {
-        find_lost_segment(&store.bucket, usize::MAX).await?.map_or(Ok(()), Err)?;
+        find_lost_segment(&store.bucket).await?.map_or(Ok(()), Err)?;
         let (bucket, _lock) = open_destination(destination).await?;
         let bucket = BucketClient::new(store.bucket.get_environment().clone(), bucket);
         bucket.set_request_budget(BUCKET_REQUESTS_PER_S);

@@ -11,7 +11,7 @@ use clap::Args;
 use logkv_index::find_lost_segment;
 use logkv_log::sequencer::SequencerConfig;
 use logkv_protocol::limits::MIN_RETENTION;
-use logkv_runtime::ThreadPool;
+use logkv_runtime::{Backoff, ThreadPool};
 use logkv_storage::{BucketClient, BucketError};
 
 use super::machine;
@@ -19,9 +19,6 @@ use super::network::{Endpoint, NetworkArguments};
 use super::process::{ProcessArguments, announce_readiness, parse_socket_address};
 use super::storage::StorageArguments;
 
-/// The index and its delete markers grow with the store, and the time to start must not.
-const MAX_CHECKED_INDEX_OBJECTS: usize = 10_000;
-const INDEX_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// Shards never merge, and each costs requests, so a size without its unit must not split them all.
 const MIN_SPLIT_SIZE: ByteSize = ByteSize::mib(64);
 
@@ -173,7 +170,9 @@ pub fn run_sequencer(arguments: SequencerArguments) -> Result<ExitCode> {
             1,
         )?);
         arguments.storage.check_access(&bucket).await?;
-        require_indexed_segments(&bucket).await.context("cannot open the store")?;
+        let check = shutdown.run_until_cancelled(require_indexed_segments(&bucket));
+        let Some(outcome) = check.await else { return Ok(()) };
+        outcome.context("cannot open the store")?;
         let (bucket, _reserve) = logkv_log::reserve::start_reserve(&bucket);
         announce_readiness("sequencer", &config.address);
         let sequencer = logkv_log::sequencer::run_sequencer(bucket, listener, config, shutdown);
@@ -184,13 +183,21 @@ pub fn run_sequencer(arguments: SequencerArguments) -> Result<ExitCode> {
 /// Fails if the index proves that the log has lost its last segments, whose txids an epoch would reuse.
 /// Other damage is left to the recovery, which reports it and waits for its repair.
 async fn require_indexed_segments(bucket: &BucketClient) -> Result<(), BucketError> {
-    let check = find_lost_segment(bucket, MAX_CHECKED_INDEX_OBJECTS);
-    match bucket.get_environment().timeout(INDEX_CHECK_TIMEOUT, check).await {
-        Ok(Ok(loss)) => return loss.map_or(Ok(()), Err),
-        Ok(Err(error)) => tracing::warn!(%error, "cannot compare the log's end with the index"),
-        Err(error) => tracing::warn!(%error, "cannot list the index in time"),
+    let mut backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(5));
+    loop {
+        match find_lost_segment(bucket).await {
+            Ok(loss) => return loss.map_or(Ok(()), Err),
+            Err(error @ (BucketError::Transient(_) | BucketError::SlowDown(_))) => {
+                tracing::warn!(%error, "cannot compare the log's end with the index")
+            }
+            Err(error @ BucketError::Refused(_)) => return Err(error),
+            Err(error) => {
+                tracing::warn!(%error, "cannot read the end of the log");
+                return Ok(());
+            }
+        }
+        backoff.wait_for_delay(bucket.get_environment()).await;
     }
-    Ok(())
 }
 
 fn create_config(arguments: &SequencerArguments, address: String) -> SequencerConfig {

@@ -3,6 +3,7 @@
 //! An indexer flushes only transactions that are durable, so no manifest, committed or not, may end
 //! beyond the log. The manifests are read first, because the log of a running store grows meanwhile.
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::audit::RetainedLog;
 use logkv_protocol::Txid;
@@ -12,20 +13,23 @@ use crate::indexer::{MANIFEST_PREFIX, is_manifest_name};
 use crate::manifest::Manifest;
 
 const OBJECTS_PER_LISTING: usize = 1000;
-const CONCURRENT_READS: usize = 64;
+const CONCURRENT_READS: usize = 16;
 
-/// Returns an error that names the first lost segment, if a manifest among about the first
-/// `max_object_count` objects of the index ends beyond the log.
-pub async fn find_lost_segment(
+/// Returns an error that names the first lost segment, if a manifest ends beyond the log.
+pub async fn find_lost_segment(bucket: &BucketClient) -> Result<Option<BucketError>, BucketError> {
+    // Each shard's directory starts with a digit, so these listings cover the index in parallel.
+    let searches = (0..10).map(|digit| search_prefix(bucket, format!("{MANIFEST_PREFIX}{digit}")));
+    Ok(try_join_all(searches).await?.into_iter().flatten().next())
+}
+
+async fn search_prefix(
     bucket: &BucketClient,
-    max_object_count: usize,
+    prefix: String,
 ) -> Result<Option<BucketError>, BucketError> {
     let (mut start_after, mut log_txid) = (Some(String::new()), Txid::ZERO);
-    for _ in 0..max_object_count.div_ceil(OBJECTS_PER_LISTING) {
-        let Some(previous) = start_after else { break };
+    while let Some(previous) = start_after {
         let mut ranks = 0..OBJECTS_PER_LISTING;
-        let objects =
-            bucket.list_while(MANIFEST_PREFIX, &previous, |_| ranks.next().is_some()).await?;
+        let objects = bucket.list_while(&prefix, &previous, |_| ranks.next().is_some()).await?;
         start_after = objects.get(OBJECTS_PER_LISTING - 1).map(|object| object.name.clone());
         let mut names: Vec<_> = objects.into_iter().map(|object| object.name).collect();
         names.retain(|name| is_manifest_name(name));

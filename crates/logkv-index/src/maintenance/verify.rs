@@ -261,7 +261,7 @@ pub async fn verify_store(
         .await?
         .into_iter()
         .try_for_each(|error| record_problem(&mut report, error))?;
-    if let Some(error) = find_lost_segment(&context.bucket, usize::MAX).await.unwrap_or_else(Some) {
+    if let Some(error) = find_lost_segment(&context.bucket).await.unwrap_or_else(Some) {
         record_problem(&mut report, error)?;
     }
     let (audits, state) = match audit_shards(context, &log, progress).await {
