@@ -94,8 +94,9 @@ impl<'a> BackupRun<'a> {
     /// read the source's state again. Fails if that run is the earlier of the two, or has completed the copy.
     pub async fn confirm_ownership(&mut self) -> Result<bool, BucketError> {
         let is_last = !self.has_marker(self.index + 1).await?;
-        if !is_last {
-            self.create_next_marker().await?;
+        match is_last {
+            true => self.require_incomplete().await?,
+            false => self.create_next_marker().await?,
         }
         Ok(is_last)
     }
@@ -126,6 +127,9 @@ impl<'a> BackupRun<'a> {
     /// Creates the marker at `self.index`, or returns the one that is there unless that completes the copy.
     async fn create_marker(&self) -> Result<Option<Marker>, BucketError> {
         let name = get_marker_name(self.index);
+        if !self.has_marker(self.index).await? {
+            self.require_incomplete().await?;
+        }
         let outcome = self.destination.create(&name, self.marker.encode().into()).await?;
         let CreateOutcome::Occupied(bytes) = outcome else { return Ok(None) };
         let marker = Marker::decode(&name, &bytes)?;
@@ -135,6 +139,17 @@ impl<'a> BackupRun<'a> {
         Err(create_refusal(format!(
             "the destination holds a backup that was verified up to txid {txid}; expected an empty root"
         )))
+    }
+
+    /// Fails if an operator has completed the copy without a marker. It may be a running store by now.
+    async fn require_incomplete(&self) -> Result<(), BucketError> {
+        match self.destination.head(BACKUP_COMPLETION_NAME).await {
+            Err(BucketError::NotFound(_)) => Ok(()),
+            Err(error) => Err(error),
+            Ok(_) => Err(create_refusal(format!(
+                "the destination holds a complete backup, with {BACKUP_COMPLETION_NAME}; expected an empty root"
+            ))),
+        }
     }
 
     /// Shows to every process, with one request, that the last marker completes the copy.
