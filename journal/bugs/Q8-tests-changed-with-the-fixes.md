@@ -14,3 +14,21 @@ The last row hid a bug. The loss of a hot replica doubled its peer's weight, and
 moves none to a node that has its share.
 
 The simulator's tolerance for early expiry is 2% and up to 1 s, which exceeds the earlier 4 s for a time to live above about 200 s.
+- **Found by** an independent model review of every changed test.
+- **Fixed.** With W4's fix, the client reports a refused write with the caller's ID as `outcome_unknown`. Every simulated write has such an ID, so the
+  simulator no longer checked that a write which got `throttled` or `unavailable` is absent from the log, and its counter of throttled writes hid that. The client's
+  message now says that the call was not applied, and the simulator records it as a refusal. `stalled_indexers_throttle_writes_at_the_tail_bound` requires such refusals again.
+- **Remains.** Two tests passed only with their seeds, failed when other fixes changed the schedule, and now avoid the case:
+  - `new_write_commits_before_most_of_the_backlog_of_an_outage` no longer sends its write during the sequencer's start, where it can count as backlog.
+  - `no_node_gets_another_shard_when_the_sequencer_loses_most_nodes_or_is_replaced` no longer loses only a replica of the hot shard, which does move shards.
+- **Also.** The simulator's tolerance for early expiry is 2% and up to 1 s, which exceeds the earlier 4 s for a time to live above about 200 s.
+
+## Three tests that depended on their seed
+
+They failed when [L17](L17-clone-passes-for-original.md) changed the schedule, and also without that change on other seeds. Their assertions and limits are unchanged.
+
+| Test | Failed with, of 24 seeds | Why | Now |
+|---|---|---|---|
+| `busy_cluster_keeps_the_shards_of_silent_nodes_for_them_until_a_timeout` | 8 | The silent node might hold the hot shard, whose replicas are rightly replaced at once | It silences a node without that shard |
+| `restarted_sequencer_prefetches_the_tail_only_for_nodes_without_shards` | 12 | 300 writes made fewer than 200 segments in some runs, and another number in each of the two that it compares | It writes 600, and subtracts each run's segments |
+| `damaged_time_chunk_is_an_error_until_it_is_restored` | 1 | The sequencer might have cached the first chunk, which might also hold no write | A new sequencer also resolves a time within the damaged chunk |

@@ -241,13 +241,19 @@ async fn busy_cluster_keeps_the_shards_of_silent_nodes_for_them_until_a_timeout(
         get_view().shards.iter().filter(is_held).map(|route| route.id).collect()
     };
     let expected: Vec<_> = nodes.iter().map(list_shards).collect();
-    store.network.partition_hosts("a", "node5");
+    // The reads of the first shard need each of its replicas, so those are replaced at once.
+    let hot_id = get_view().shards[0].id;
+    let silent_index = (1..6).rfind(|index| !expected[*index].contains(&hot_id)).unwrap();
+    let silent_name = format!("node{silent_index}");
+    store.network.partition_hosts("a", &silent_name);
     sleep_ms(10_000).await;
-    assert_eq!(Vec::from_iter(nodes[..5].iter().map(list_shards)), expected[..5]);
+    for index in (0..6).filter(|index| *index != silent_index) {
+        assert_eq!(list_shards(&nodes[index]), expected[index]);
+    }
     assert!(get_view().shards.iter().all(|route| !route.serving.is_empty()));
     store.network.heal_partitions();
     wait_until(5, || Vec::from_iter(nodes.iter().map(list_shards)) == expected).await;
-    store.network.partition_hosts("a", "node5");
+    store.network.partition_hosts("a", &silent_name);
     sleep_ms(20_000).await;
     assert!(get_view().shards.iter().all(|route| route.serving.len() == 2));
 }
@@ -351,12 +357,12 @@ async fn node_of_a_large_cluster_tolerates_a_longer_silence() {
 
 #[tokio::test(start_paused = true)]
 async fn restarted_sequencer_prefetches_the_tail_only_for_nodes_without_shards() {
-    let mut read_counts = Vec::new();
+    let mut extra_read_counts = Vec::new();
     for restarts_node in [false, true] {
         let store = create_store();
         let active = store.start_sequencer("a");
         let mut node = start_node(&store, 0, Arc::default()).await;
-        node.put_keys("k", 300).await;
+        node.put_keys("k", 600).await;
         // Every successor reads the last segments, so the others must be older than those.
         sleep_ms(1000).await;
         node.put_keys("last", 1).await;
@@ -365,12 +371,15 @@ async fn restarted_sequencer_prefetches_the_tail_only_for_nodes_without_shards()
             node.host.kill_process();
             node = start_node(&store, 1, Arc::default()).await;
         }
+        // The number of segments varies with the uploads' latencies, and a recovery reads each header.
+        let segment_count = store.list_names("log/").await.len() as i64;
         let restarted = store.start_sequencer("a");
         sleep_ms(5000).await;
-        read_counts.push(restarted.bucket.count_requests("GET", "log/"));
+        extra_read_counts
+            .push(restarted.bucket.count_requests("GET", "log/") as i64 - segment_count);
         [restarted.host, node.host].iter().for_each(TestHost::kill_process);
     }
-    assert!(read_counts[1] > read_counts[0] + 200, "{read_counts:?}");
+    assert!(extra_read_counts[1] > extra_read_counts[0] + 200, "{extra_read_counts:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -58,12 +58,20 @@ async fn count_unresolved_times(node: &Node, commits: &[(Timestamp, Txid)]) -> u
 async fn damaged_time_chunk_is_an_error_until_it_is_restored() {
     for (chunk_index, is_deleted) in [(0, true), (1, true), (0, false), (1, false)] {
         let mut store = Store::new(1);
-        let (node, commits) = archive_commits(&mut store).await;
+        let (node, mut commits) = archive_commits(&mut store).await;
         let name = store.list_names(TIME_INDEX_PREFIX).await.remove(chunk_index);
+        // The first chunk may hold only segments of control records.
+        let time = Timestamp(name[TIME_INDEX_PREFIX.len()..].parse::<u64>().unwrap() - 1);
+        let previous = commits.iter().rfind(|(commit_time, _)| *commit_time <= time);
+        commits.push((time, previous.map_or(Txid::ZERO, |(_, txid)| *txid)));
         match is_deleted {
             true => store.get_client().delete(std::slice::from_ref(&name)).await.unwrap(),
             false => corrupt_object(&store, &name).await,
         }
+        // The floor's maintenance may have cached the first chunk before its damage.
+        let _successor = store.start_sequencer("c");
+        sleep_ms(3000).await;
+        node.client.request_handoff().await.unwrap();
         assert!(count_unresolved_times(&node, &commits).await > 0);
         let log = open_log(&store).await;
         let state = log.read_state().await.unwrap();
