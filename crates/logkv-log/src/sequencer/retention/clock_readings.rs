@@ -18,8 +18,8 @@ use crate::state::Checkpoint;
 
 /// The bucket's clock is read again when the wall clock moves this far against the monotonic one.
 const CLOCK_STEP_THRESHOLD: Duration = Duration::from_secs(1);
-/// The intervals between readings while the clocks disagree.
-const OFFSET_BACKOFF: Backoff = Backoff::new(MAINTENANCE_INTERVAL, Duration::from_secs(60));
+/// The intervals between readings while the clocks disagree. A step that is held back needs one to be followed.
+const OFFSET_BACKOFF: Backoff = Backoff::new(MAINTENANCE_INTERVAL, Duration::from_secs(15));
 /// The readings that a takeover adds if its claim was too slow to tell the time.
 const MAX_TAKEOVER_PROBES: usize = 2;
 /// A standby's report that took longer says too little.
