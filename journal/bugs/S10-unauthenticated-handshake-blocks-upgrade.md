@@ -1,12 +1,14 @@
 # S10: weaknesses of the handshake and of old tokens
 
-Status: open
+Status: partly fixed
 
 - **Found by** a review of the code and the journal.
-- **Symptom.** Whoever reaches a sequencer's port can block `upgrade-format` with handshakes that name another protocol version. Tokens of release 0.1 are valid on every copy of the store, and a rollback undoes `token revoke release-0.1` ([token-issuers.md](../token-issuers.md)). A panic outside the wrapped parsers aborts a node, and failover carries the request to the others; no trigger is known ([panics.md](../panics.md)).
-- **Cause.** The version is recorded before the peer's proof is checked (`logkv-log/src/wire/version.rs`). Tokens of release 0.1 name no issuer, and that release ignores the revocation.
-- **Test.** `test_unauthenticated_handshake_does_not_block_format_upgrade` in `tests/known_issues/test_administration.py`, an expected failure. It shows only the handshake.
-- **An attempt, not merged.** An earlier release sends its proof only to a server of its own version. So the server answered in the peer's version every 5 s, checked the
-  proof, and held the connection for 1.5 s, since an old standby takes an early close for a vacant epoch. Its unit test passed, and real processes of 0.1 were still detected.
-  But on an overloaded machine, 8 of 20 runs of the upgrade tests failed with it and 2 of 12 without it; each failure that was read was an unexpected takeover. The loads differed, and
-  the one takeover that was traced came from a starved bucket, so this proves no harm. It needs a comparison on an idle machine.
+- **Symptom.** Whoever reached a sequencer's port could block `upgrade-format` with handshakes that name another protocol version.
+- **Cause.** The version was recorded before the peer's proof was checked. An earlier release sends its proof only to a server of its own version.
+- **Fix.** The server answers such a peer in the peer's version, checks its proof, and sends nothing more. For the next 5 s it answers with its own version, so that the peer reports the mismatch too.
+- **A first attempt** closed that connection after 1.5 s. An old standby takes a close for a vacant epoch unless its own timeout of 1 s came first, and on an overloaded machine the upgrade tests saw unexpected takeovers. The server now waits for the standby to close.
+- **Test.** `peer_of_another_protocol_version_is_refused_with_the_upgrade_order` in `crates/logkv-log/src/wire/tests.rs`.
+- **What remains, and why no fix is possible.** A token of release 0.1 names no issuer, and its key is in every copy, so a copy cannot tell it from its own. `token revoke release-0.1` ends them all, but release 0.1 ignores that after a rollback
+  ([token-issuers.md](../token-issuers.md)). The manual states both. A panic outside the wrapped parsers aborts a node; no trigger is known ([panics.md](../panics.md)).
+
+`test_copy_refuses_token_of_release_0_1` in `tests/known_issues` shows what is still open, as an expected failure.

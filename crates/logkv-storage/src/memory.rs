@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::{Bound, Range};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::SystemTime;
 
 use async_trait::async_trait;
@@ -17,12 +18,28 @@ pub struct MemoryBucket {
     environment: Environment,
     objects: Mutex<BTreeMap<String, (Bytes, SystemTime)>>,
     capacity_bytes: Mutex<Option<usize>>,
+    hides_directories: AtomicBool,
 }
 
 impl MemoryBucket {
     /// Creates an empty bucket whose clock is the wall clock of `environment`.
     pub fn new(environment: Environment) -> Self {
-        Self { environment, objects: Mutex::default(), capacity_bytes: Mutex::default() }
+        Self {
+            environment,
+            objects: Mutex::default(),
+            capacity_bytes: Mutex::default(),
+            hides_directories: false.into(),
+        }
+    }
+
+    /// Returns a bucket with the same objects and modification times, as a disk snapshot has.
+    pub fn clone_objects(&self) -> Self {
+        Self { objects: self.objects.lock().clone().into(), ..Self::new(self.environment.clone()) }
+    }
+
+    /// Makes each later listing of `a/` empty while the object `a` exists, as on MinIO.
+    pub fn hide_directories(&self) {
+        self.hides_directories.store(true, Relaxed);
     }
 
     /// Makes each later create fail that would store more bytes than the bucket holds now.
@@ -83,6 +100,11 @@ impl Bucket for MemoryBucket {
             Bound::Excluded(start_after)
         };
         let objects = self.objects.lock();
+        if self.hides_directories.load(Relaxed)
+            && prefix.strip_suffix('/').is_some_and(|name| objects.contains_key(name))
+        {
+            return Ok(Vec::new());
+        }
         let matches = objects.range::<str, _>((start, Bound::Unbounded));
         let matches = matches.take_while(|(name, _)| name.starts_with(prefix)).take(limit);
         Ok(matches.map(|(name, object)| describe_object(name, object)).collect())

@@ -1,14 +1,18 @@
 //! Mutual authentication: each side proves that it has read the store's secret from the bucket.
 //!
 //! A copy of the bucket has the same secret, and claims that name the original's sequencers. The key
-//! therefore also depends on the store's location, so that the two clusters refuse each other.
+//! therefore also depends on the store's location, so that the two clusters refuse each other. A clone
+//! has that location too, and fails a [test of the bucket](super::bucket_test).
 //!
 //! ```text
-//! client: nonce, version ──▶   ◀── server: nonce, proof, version   client: proof, purpose ──▶
+//! client: nonce, version ──▶   ◀── server: nonce, proof, version   client: proof, purpose, test ──▶
 //! ```
 //!
 //! The first two messages keep this layout in every release, and nothing else is decoded unless the
 //! versions are equal. A proof covers the version, so release 0.1, which reads none, refuses it.
+//!
+//! A peer of another version blocks `upgrade-format`, so it must be authenticated too. It sends its proof only
+//! to a server of its own version, so now and then the server answers in that version, and then sends nothing.
 
 use std::io;
 use std::sync::Arc;
@@ -19,6 +23,7 @@ use logkv_storage::BucketClient;
 use serde::{Deserialize, Deserializer};
 use tokio::io::AsyncWriteExt;
 
+use super::bucket_test::{BucketTests, TEST_TIMEOUT};
 use super::channel::create_channel;
 use super::location_key::LocationKey;
 use super::version::{ProtocolVersion, VersionRefusals};
@@ -28,6 +33,10 @@ use crate::format::StoreDescriptor;
 /// The first byte that a node sends to the port of another node. No HTTP request starts with it.
 pub const PEER_PREFACE: u8 = 0;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The index of [`Purpose::Control`] in every release.
+const CONTROL_PURPOSE_INDEX: u8 = 0;
+/// A standby takes a close for a vacant epoch, so it must give up first, however slowly it runs.
+const OTHER_RELEASE_CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The version at the end of a peer's first message, if it has one.
 struct PeerVersion(ProtocolVersion);
@@ -43,11 +52,16 @@ impl<'de> Deserialize<'de> for PeerVersion {
 pub struct Credentials {
     key: Arc<LocationKey>,
     refusals: Arc<VersionRefusals>,
+    bucket_tests: Arc<BucketTests>,
 }
 
 impl Credentials {
     pub fn new(bucket: &BucketClient, store: &StoreDescriptor) -> Self {
-        Self { key: LocationKey::new(bucket, store), refusals: Arc::default() }
+        Self {
+            key: LocationKey::new(bucket, store),
+            refusals: Arc::default(),
+            bucket_tests: BucketTests::new(bucket).into(),
+        }
     }
 
     /// Returns whether a process with another protocol version was met in the last seconds.
@@ -55,14 +69,28 @@ impl Credentials {
         self.refusals.has_recent_refusal()
     }
 
-    fn create_proof(&self, side: &str, nonce: u128) -> blake3::Hash {
-        let version = ProtocolVersion::CURRENT.0;
-        blake3::keyed_hash(&self.key.get_key(), format!("{side} {nonce} {version}").as_bytes())
+    pub(super) fn create_proof(
+        &self,
+        version: ProtocolVersion,
+        side: &str,
+        nonce: u128,
+    ) -> blake3::Hash {
+        let text = match version {
+            ProtocolVersion::UNNAMED => format!("{side} {nonce}"),
+            ProtocolVersion(number) => format!("{side} {nonce} {number}"),
+        };
+        blake3::keyed_hash(&self.key.get_key(version), text.as_bytes())
     }
 
-    fn check_proof(&self, side: &str, nonce: u128, proof: [u8; 32]) -> io::Result<()> {
+    fn check_proof(
+        &self,
+        version: ProtocolVersion,
+        side: &str,
+        nonce: u128,
+        proof: [u8; 32],
+    ) -> io::Result<()> {
         // `Hash` compares in constant time.
-        if self.create_proof(side, nonce) != proof {
+        if self.create_proof(version, side, nonce) != proof {
             self.key.start_refresh();
             let message = format!("the {side} belongs to another store, or to a copy of this one");
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
@@ -83,9 +111,11 @@ pub async fn open_connection<T>(
     address: &str,
     purpose: Purpose,
 ) -> io::Result<(Sender<T>, Receiver)> {
+    let is_peer = matches!(purpose, Purpose::Peer(_));
+    let test_state =
+        if is_peer { None } else { credentials.bucket_tests.register_address(address) };
     let handshake = async {
         let mut connection = environment.get_network().connect(address).await?;
-        let is_peer = matches!(purpose, Purpose::Peer(_));
         if is_peer {
             connection.write_u8(PEER_PREFACE).await?;
         }
@@ -95,14 +125,18 @@ pub async fn open_connection<T>(
         let (peer_nonce, proof, PeerVersion(version)) = receiver.receive_handshake().await?;
         let peer = format!("the {} at {address}", if is_peer { "node" } else { "sequencer" });
         credentials.refusals.check_version(environment, &peer, version)?;
-        credentials.check_proof("server", nonce, proof)?;
-        sender
-            .cast_message_type()
-            .send(&(*credentials.create_proof("client", peer_nonce).as_bytes(), purpose));
-        receiver.start_writer(environment);
-        Ok((sender.cast_message_type(), receiver))
+        credentials.check_proof(version, "server", nonce, proof)?;
+        let proof = *credentials.create_proof(version, "client", peer_nonce).as_bytes();
+        sender.cast_message_type().send(&(proof, purpose, test_state.is_some()));
+        io::Result::Ok((sender, receiver))
     };
-    environment.timeout(CONNECT_TIMEOUT, handshake).await.map_err(|_| io::ErrorKind::TimedOut)?
+    let (sender, mut receiver) = limit_duration(environment, CONNECT_TIMEOUT, handshake).await?;
+    receiver.start_writer(environment);
+    if let Some(state) = test_state {
+        let test = credentials.bucket_tests.test_server(address, state, &sender, &mut receiver);
+        limit_duration(environment, TEST_TIMEOUT, test).await?;
+    }
+    Ok((sender.cast_message_type(), receiver))
 }
 
 /// Authenticates the peer of an accepted connection.
@@ -115,23 +149,55 @@ pub async fn accept_connection(
         let (sender, mut receiver) = create_channel(environment, connection);
         let (nonce, (peer_nonce, PeerVersion(version))) =
             (environment.get_random_u128(), receiver.receive_handshake().await?);
-        let proof = credentials.create_proof("server", peer_nonce);
-        sender.cast_message_type().send(&(nonce, *proof.as_bytes(), ProtocolVersion::CURRENT));
+        let authenticates_other_release = version != ProtocolVersion::CURRENT
+            && credentials.refusals.needs_authentication(environment.get_instant());
+        let reply_version =
+            if authenticates_other_release { version } else { ProtocolVersion::CURRENT };
+        let proof = credentials.create_proof(reply_version, "server", peer_nonce);
+        sender.cast_message_type().send(&(nonce, *proof.as_bytes(), reply_version));
         let peer = "a process that connects to the sequencer";
+        if authenticates_other_release {
+            let (proof, purpose_index): (_, u8) = receiver.receive_handshake().await?;
+            credentials.check_proof(version, "client", nonce, proof)?;
+            credentials.refusals.record_authentication(environment.get_instant());
+            if purpose_index != CONTROL_PURPOSE_INDEX {
+                environment.spawn(hold_connection(environment.clone(), receiver));
+            }
+            let refusal = credentials.refusals.check_version(environment, peer, version);
+            return Err(refusal.expect_err("the versions differ"));
+        }
         if let Err(error) = credentials.refusals.check_version(environment, peer, version) {
             // This writes the reply, after which the peer closes the connection.
             drop(receiver.receive_handshake::<()>().await);
             return Err(error);
         }
         // A client that has another key closes the connection here.
-        let (proof, purpose): (_, Purpose) =
+        let (proof, purpose, has_test): (_, Purpose, bool) =
             receiver.receive_handshake().await.inspect_err(|_| credentials.key.start_refresh())?;
-        credentials.check_proof("client", nonce, proof)?;
-        receiver.start_writer(&environment.with_pool(purpose.get_pool()));
-        Ok((purpose, sender, receiver))
+        credentials.check_proof(version, "client", nonce, proof)?;
+        Ok((purpose, has_test, sender, receiver))
     };
-    environment
-        .timeout(CONNECT_TIMEOUT * 4, handshake)
-        .await
-        .map_err(|_| io::ErrorKind::TimedOut)?
+    let (purpose, has_test, sender, mut receiver) =
+        limit_duration(environment, CONNECT_TIMEOUT * 4, handshake).await?;
+    receiver.start_writer(&environment.with_pool(purpose.get_pool()));
+    if has_test {
+        let test = credentials.bucket_tests.answer_test(&sender, &mut receiver);
+        limit_duration(environment, TEST_TIMEOUT, test).await?;
+    }
+    Ok((purpose, sender, receiver))
+}
+
+/// Sends nothing until the peer, which runs another release, closes the connection.
+async fn hold_connection(environment: Environment, mut receiver: Receiver) {
+    receiver.set_silence_timeout(OTHER_RELEASE_CLOSE_TIMEOUT);
+    let discard_messages = async { while receiver.receive::<()>().await.is_ok() {} };
+    environment.timeout(OTHER_RELEASE_CLOSE_TIMEOUT, discard_messages).await.ok();
+}
+
+async fn limit_duration<T>(
+    environment: &Environment,
+    timeout: Duration,
+    step: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    environment.timeout(timeout, step).await.map_err(|_| io::ErrorKind::TimedOut)?
 }

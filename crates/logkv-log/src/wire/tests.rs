@@ -127,7 +127,9 @@ fn only_a_peer_of_the_same_store_is_accepted() {
 #[test]
 fn peer_of_another_protocol_version_is_refused_with_the_upgrade_order() {
     // The bytes after the fields that every release sends.
-    for (suffix, expected) in [(&[][..], "an older release"), (&[99, 7, 7], "a newer release")] {
+    for (suffix, version, expected) in
+        [(&[][..], 1, "an older release"), (&[99, 7, 7], 99, "a newer release")]
+    {
         run_test(async |environment| {
             let bucket = std::sync::Arc::new(MemoryBucket::new(environment.clone()));
             let bucket = BucketClient::new(environment.clone(), bucket);
@@ -138,10 +140,29 @@ fn peer_of_another_protocol_version_is_refused_with_the_upgrade_order() {
                 let message = [&vec![1; length], suffix].concat();
                 [&(message.len() as u64).to_le_bytes(), &message[..]].concat()
             });
-            let (mut client, connection) = tokio::io::duplex(1024);
-            client.write_all(&request).await.unwrap();
-            let accepted = accept_connection(&environment, &own, Box::new(connection));
-            let (accepted, _) = futures::join!(accepted, client.shutdown());
+            let connect = async |has_secret: bool| {
+                let (mut client, connection) = tokio::io::duplex(1024);
+                client.write_all(&request).await.unwrap();
+                let (sender, mut receiver) = create_channel(&environment, Box::new(client));
+                let send_proof = async {
+                    let nonce: u128 = receiver.receive_handshake().await.unwrap();
+                    let proof =
+                        *own.create_proof(ProtocolVersion(version), "client", nonce).as_bytes();
+                    sender
+                        .cast_message_type()
+                        .send(&(if has_secret { proof } else { [0; 32] }, 0u8));
+                    drop(receiver.receive_handshake::<()>().await);
+                };
+                futures::join!(
+                    accept_connection(&environment, &own, Box::new(connection)),
+                    send_proof
+                )
+                .0
+            };
+            assert!(connect(false).await.is_err());
+            assert!(!own.has_met_other_release() && environment.list_problems().is_empty());
+            let accepted = connect(true).await;
+            assert!(own.has_met_other_release());
             let mut listener = environment.get_network().listen("").await.unwrap();
             let (opened, _server) = futures::join!(
                 open_connection::<()>(&environment, &own, "a", Purpose::Heartbeats(Epoch(1))),

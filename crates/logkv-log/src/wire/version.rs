@@ -4,12 +4,14 @@ use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use logkv_runtime::{Environment, Problem, Task};
+use logkv_runtime::{Environment, Instant, Problem, Task};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 /// Several times the interval at which a refused process connects again.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// After a peer of another version has proved that it has the store's secret, others count for this long.
+const AUTHENTICATION_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A version of the sequencer's messages, and of the requests that nodes forward to each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -41,6 +43,7 @@ impl ProtocolVersion {
 pub(super) struct VersionRefusals {
     /// The problem, and the task that holds it until [`REFUSAL_TIMEOUT`] after the last refusal.
     current: Mutex<(Weak<Problem>, Option<Task>)>,
+    authentication_instant: Mutex<Option<Instant>>,
 }
 
 impl VersionRefusals {
@@ -62,6 +65,15 @@ impl VersionRefusals {
         });
         *current = (handle, Some(task));
         Err(io::Error::new(io::ErrorKind::Unsupported, message))
+    }
+
+    /// Returns whether the next connection of another version counts only with a proof.
+    pub fn needs_authentication(&self, now: Instant) -> bool {
+        self.authentication_instant.lock().is_none_or(|last| now - last >= AUTHENTICATION_INTERVAL)
+    }
+
+    pub fn record_authentication(&self, now: Instant) {
+        *self.authentication_instant.lock() = Some(now);
     }
 
     pub fn has_recent_refusal(&self) -> bool {

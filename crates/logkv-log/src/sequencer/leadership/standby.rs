@@ -27,6 +27,9 @@ const MAX_QUEUED_HEADERS: usize = 4096;
 /// the bucket's request rate.
 const INITIAL_HEADER_READS: usize = 64;
 const FIRST_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Several heartbeats.
+const CLOCK_ORIGIN_TIMEOUT: Duration = Duration::from_millis(300);
+const CLOCK_ORIGIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// How long a holder that was never reached may leave a challenge unanswered.
@@ -201,7 +204,9 @@ impl Follower {
                 stages.mark_changed();
                 let _health =
                     environment.spawn_task(report_health(process.clone(), sender.clone()));
+                let origin = wait_for_clock_origin(process.clone());
                 let _stages = environment.spawn_task(async move {
+                    origin.await;
                     while stages.changed().await.is_ok() {
                         sender.send(&StandbyUpdate::Stage(*stages.borrow_and_update()));
                     }
@@ -237,6 +242,16 @@ impl Follower {
                 (StandbyMessage::Stage(HolderStage::Resigned(head)), _) => return Ok(head),
             }
         }
+    }
+}
+
+/// Delays the offer of an epoch to a new standby. Without the commit clock's origin, it would follow any
+/// step of the bucket's clock.
+async fn wait_for_clock_origin(process: Arc<Process>) {
+    let deadline = process.environment.get_instant() + CLOCK_ORIGIN_TIMEOUT;
+    while process.clock_origin_time.lock().is_none() && process.environment.get_instant() < deadline
+    {
+        process.environment.sleep(CLOCK_ORIGIN_POLL_INTERVAL).await;
     }
 }
 

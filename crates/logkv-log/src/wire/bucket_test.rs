@@ -1,0 +1,171 @@
+//! Proof that a sequencer uses this process's bucket, and not a clone of it.
+//!
+//! A disk-level clone has the same URL, bytes and modification times, and its newest claim names the
+//! original's sequencer. Only a new object tells them apart. So in its first handshake a process creates
+//! one, which the sequencer must find. If the process's bucket is full, the two exchange these roles.
+//! Addresses that it learns afterwards come from that sequencer or from newer claims, and need no test.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use logkv_storage::{BucketClient, BucketError};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::{Receiver, Sender};
+
+/// Allows for a PUT and a HEAD on a slow bucket.
+pub(super) const TEST_TIMEOUT: Duration = Duration::from_secs(30);
+const LATE_UPLOAD_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Whether one address has passed. It is locked during a test, so that concurrent handshakes share one.
+type AddressState = Arc<tokio::sync::Mutex<bool>>;
+
+#[derive(Serialize, Deserialize)]
+enum TestMessage {
+    /// The sender has created this object.
+    Object(u128),
+    /// The sender's bucket is full.
+    Full,
+    /// Ends the test, with whether the buckets are the same.
+    Verdict(bool),
+}
+
+pub(super) struct BucketTests {
+    bucket: BucketClient,
+    state: Mutex<TestState>,
+}
+
+#[derive(Default)]
+struct TestState {
+    has_passed: bool,
+    /// Known since before any test passed, and so possibly the original's.
+    untested_addresses: BTreeMap<String, AddressState>,
+}
+
+/// Dropping it deletes the object.
+struct TestObject {
+    id: u128,
+    bucket: BucketClient,
+}
+
+impl Drop for TestObject {
+    fn drop(&mut self) {
+        let (bucket, names) = (self.bucket.clone(), [get_object_name(self.id)]);
+        // After an error, its one byte remains.
+        self.bucket.get_environment().spawn(async move {
+            drop(bucket.delete(&names).await);
+            // A hedged or cancelled PUT may land after the first deletion.
+            bucket.get_environment().sleep(LATE_UPLOAD_TIMEOUT).await;
+            drop(bucket.delete(&names).await);
+        });
+    }
+}
+
+fn get_object_name(id: u128) -> String {
+    format!("checkpoints/probes/handshake-{id:032x}")
+}
+
+fn require_same_bucket(is_same: bool) -> io::Result<()> {
+    let message = "the peer uses a clone of this process's bucket";
+    is_same.then_some(()).ok_or_else(|| io::Error::new(io::ErrorKind::PermissionDenied, message))
+}
+
+impl BucketTests {
+    pub fn new(bucket: &BucketClient) -> Self {
+        // Its requests wait for no transfer of segments or headers.
+        let probe_bucket = bucket.get_probe_bucket().clone();
+        let bucket = BucketClient::new(bucket.get_environment().clone(), probe_bucket);
+        Self { bucket, state: Mutex::default() }
+    }
+
+    /// Returns the state of `address`, if the sequencer there must pass a test.
+    pub fn register_address(&self, address: &str) -> Option<AddressState> {
+        let mut state = self.state.lock();
+        match state.has_passed {
+            true => state.untested_addresses.get(address).cloned(),
+            false => Some(state.untested_addresses.entry(address.into()).or_default().clone()),
+        }
+    }
+
+    /// Runs the client's side of the test of the sequencer at `address`.
+    pub async fn test_server(
+        &self,
+        address: &str,
+        address_state: AddressState,
+        sender: &Sender<()>,
+        receiver: &mut Receiver,
+    ) -> io::Result<()> {
+        let (sender, mut has_passed) = (sender.cast_message_type(), address_state.lock().await);
+        if *has_passed {
+            sender.send(&TestMessage::Verdict(true));
+            return Ok(());
+        }
+        let _object = self.offer_object(&sender).await?;
+        let is_same = match receiver.receive().await?.0 {
+            TestMessage::Verdict(is_same) => is_same,
+            TestMessage::Object(id) => self.send_verdict(id, &sender).await?,
+            // A node must be able to start and serve reads while the bucket is full.
+            TestMessage::Full => {
+                sender.send(&TestMessage::Verdict(true));
+                true
+            }
+        };
+        require_same_bucket(is_same)?;
+        *has_passed = true;
+        let mut state = self.state.lock();
+        state.has_passed = true;
+        state.untested_addresses.remove(address);
+        Ok(())
+    }
+
+    /// Runs the server's side.
+    pub async fn answer_test(
+        &self,
+        sender: &Sender<()>,
+        receiver: &mut Receiver,
+    ) -> io::Result<()> {
+        let (sender, mut _object) = (sender.cast_message_type(), None);
+        loop {
+            match receiver.receive().await?.0 {
+                TestMessage::Object(id) if self.send_verdict(id, &sender).await? => return Ok(()),
+                // The client closes the connection once it has the verdict.
+                TestMessage::Object(_) => {}
+                TestMessage::Full => _object = self.offer_object(&sender).await?,
+                TestMessage::Verdict(is_same) => return require_same_bucket(is_same),
+            }
+        }
+    }
+
+    async fn offer_object(&self, sender: &Sender<TestMessage>) -> io::Result<Option<TestObject>> {
+        let id = self.bucket.get_environment().get_random_u128();
+        let object = TestObject { id, bucket: self.bucket.clone() };
+        match self.bucket.create(&get_object_name(id), "1".into()).await {
+            Ok(_) => sender.send(&TestMessage::Object(id)),
+            Err(BucketError::Full(_)) => {
+                sender.send(&TestMessage::Full);
+                return Ok(None);
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot create the object of a handshake");
+                return Err(io::Error::other(error));
+            }
+        }
+        Ok(Some(object))
+    }
+
+    /// Tells the peer, and returns, whether this process's bucket has the object with `id`.
+    async fn send_verdict(&self, id: u128, sender: &Sender<TestMessage>) -> io::Result<bool> {
+        let is_same = match self.bucket.head(&get_object_name(id)).await {
+            Err(BucketError::NotFound(_)) => false,
+            outcome => outcome.map(|_| true).map_err(io::Error::other)?,
+        };
+        if !is_same {
+            tracing::warn!("refusing a process that uses a clone of this bucket");
+        }
+        sender.send(&TestMessage::Verdict(is_same));
+        Ok(is_same)
+    }
+}
