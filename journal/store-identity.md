@@ -54,4 +54,4 @@ The first write to a backup of format 3 skips to the microseconds since 2025, an
 The gap waits for a write, so that a restored store's committed txid is the one that `backup` printed. Its upper end stays readable, because programs subtract 1 from a txid.
 The error is `history_expired`, after which every documented program takes a new snapshot, and the console reads from the floor.
 
-Another tool's copy could be recognized by its modification times, and skip too. That was not built: it needs a record of the location in every store's log.
+Each gap names its copy by a hash of the secret, the URL and the modification time of `store`, and an original names itself in an empty gap. So another tool's copy skips too.

@@ -1,8 +1,10 @@
 # H14: the larger side of a partition stays down
 
-Status: open
+Status: fixed
 
 - **Found by** independent testing of release 0.2 on the running programs.
-- **Symptom.** Nodes that restart during a partition never find the standby, so the side with most nodes commits nothing. While the bucket's deletions fail, partitioned sequencers depose each other 23 times a minute.
-- **Cause.** Standbys' addresses arrive only in a view (`logkv-log/src/feed/control.rs`). Deleting the challenge is the holder's only answer to it.
-- **Test.** `test_nodes_that_restart_in_partition_find_standby` in `tests/known_issues/test_partitions.py`, an expected failure. It shows the restart.
+- **Symptom.** Nodes that restarted during a partition never found the standby, so the side with most nodes committed nothing. While the bucket's deletions failed, partitioned sequencers deposed each other 23 times a minute.
+- **Cause.** Standbys' addresses arrived only in a view. Deleting the challenge was the holder's only answer to it.
+- **Fix.** A challenge has the standby's address, and a node that reaches no sequencer process reads it. If a deletion fails or takes 400 ms, the holder creates an answer instead, and the next challenge has the next index.
+- **Cost.** One LIST with each challenge, and a LIST and a GET with each search of such a node. While deletions fail in a partition, two small objects accumulate for each answer. The holder or its successor deletes them later.
+- **Tests.** `crates/logkv-log/tests/log/challenges.rs`.

@@ -1,6 +1,6 @@
 # L18: processes that survive a restore in place
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the operator's tools.
 
@@ -15,7 +15,7 @@ A check before the survivor's claim was rejected, since a pause can follow any c
 
 **Test.** `holder_is_deposed_before_a_sequencer_serves_an_epoch_beyond_a_gap` in `crates/logkv-log/tests/log/bucket_mistakes.rs`.
 
-## An upload that overlaps the restore: bounded
+## An upload that overlaps the restore: fixed
 
 **Symptom.** A write whose upload took 400 ms was acknowledged about 300 ms after the replacement, and lost.
 
@@ -23,8 +23,8 @@ A check before the survivor's claim was rejected, since a pause can follow any c
 
 **Fix.** Checks repeat every 10 ms during an upload, which counts as durable only with one that started at most 100 ms before its end.
 
-**What remains.** A write that was already in flight can be acknowledged if the replacement falls between that check and the acknowledgement. No order of requests closes this interval, since the bucket can be
-replaced after any of them. A check after each upload would shorten it by at most 100 ms, and add a request's latency to every commit. It was not built.
+**Writes in flight.** The promise is that no *later* write is acknowledged. A check starts no earlier than its upload, so every acknowledged write was submitted before the replacement, and is lost with the
+other writes that followed the backup. Its acknowledgement can still arrive afterwards. No order of requests prevents that, since the bucket can be replaced while the response is on its way.
 
 **Cost.** While writes are sparse, a segment takes an estimated 15 HEADs instead of 5. The log's latency tests hold their limits.
 

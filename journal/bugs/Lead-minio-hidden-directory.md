@@ -1,6 +1,6 @@
 # Lead: on MinIO, an object hid the directory of the same name
 
-Status: partly fixed
+Status: fixed
 
 **Found by.** A lead of an independent model test, which was then reproduced on MinIO.
 
@@ -10,11 +10,11 @@ Status: partly fixed
 **Cause.** MinIO lists nothing under `a/` while the object `a` exists, and the end of the log comes from listings.
 
 **Fix.** `verify`, `backup` and `rebuild-index` check the next claim and the next segment with HEAD, and fail with the
-object's name if the listing omits one. A sequencer finds the segments when it seals. What remains: a node that reads
-the log without a sequencer still trusts the listing, and the store stays down until `epochs` is moved.
+object's name if the listing omits one. A sequencer finds the segments when it seals. A node that reads the log
+without a sequencer makes the same check of the segments. Every process also probes the next claim with HEAD, and
+finds the newest by a binary search if the listing omits it, so the store runs beside an object `epochs`.
 
-**Cost.** Three HEAD requests for each search of these commands for the end of the log.
+**Cost.** One HEAD request with each listing of the claims, and one or two for each search for the end of the log.
 
-**Test.** `verify_does_not_take_a_hidden_directory_for_an_empty_one` in the index tests.
-
-`test_store_on_minio_starts_beside_object_named_epochs` in `tests/known_issues` shows what is still open, as an expected failure.
+**Tests.** `verify_does_not_take_a_hidden_directory_for_an_empty_one` in the index tests, and two in
+`crates/logkv-log/tests/log/foreign_objects.rs`.

@@ -3,9 +3,10 @@
 //! A segment in the contiguous prefix of its epoch is below that epoch's lowest seal, whenever the
 //! seal is written. So the durable end of the log can be found without a sequencer.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, try_join_all};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use logkv_protocol::Timestamp;
 use logkv_storage::envelope::{Preamble, Stored};
@@ -297,6 +298,41 @@ impl LogReader {
         let cause =
             format!("it is missing, but {} records it as committed", last.get_object_name());
         Err(BucketError::corrupt(&missing.get_object_name(), cause))
+    }
+
+    /// Fails if a listing has hidden a segment that follows `end`, from [`Self::find_durable_end`].
+    pub(crate) async fn require_listed_end(
+        &self,
+        end: Position,
+        newest_epoch: Epoch,
+    ) -> Result<(), BucketError> {
+        let positions = BTreeSet::from([end, end.max(newest_epoch.get_position(0))]);
+        let checks =
+            positions.iter().map(|position| self.require_listed(position.get_object_name()));
+        try_join_all(checks).await.map(drop)
+    }
+
+    /// Fails if `name` exists but the listing of its directory omits it. MinIO lists nothing under
+    /// `a/` while the object `a` exists, which would pass for the end of the log.
+    pub(crate) async fn require_listed(&self, name: String) -> Result<(), BucketError> {
+        let is_stored = async || match self.bucket.head(&name).await {
+            Err(BucketError::NotFound(_)) => Ok(false),
+            outcome => outcome.map(|_| true),
+        };
+        let directory = name.trim_end_matches(|character: char| character.is_ascii_digit());
+        let start_after = &name[..name.len() - 1];
+        // It may be deleted between the first two requests.
+        if is_stored().await?
+            && self.bucket.find_first(directory, start_after, is_log_object).await?.is_none()
+            && is_stored().await?
+        {
+            let cause = format!(
+                "the listing of {directory} omits it; on MinIO, move the object {} elsewhere",
+                directory.trim_end_matches('/')
+            );
+            return Err(BucketError::corrupt(&name, cause));
+        }
+        Ok(())
     }
 
     /// Returns the highest position above `start`, up to `newest_epoch`, that holds a segment.

@@ -195,11 +195,31 @@ fn backup_that_is_continued_after_an_upgrade_does_not_keep_the_secret() {
         fixture.store.commit_record(ControlRecord::ChangeSettings(upgrade)).unwrap();
         assert_eq!(copying.run_backup(source.clone(), None).await, Ok(txid));
         assert!(
-            StoreDescriptor::read(&copying.get_client()).await.unwrap().get_backup_id().is_some()
+            StoreDescriptor::read(&copying.get_client())
+                .await
+                .unwrap()
+                .get_copy_identity()
+                .is_backup
         );
         // It has the source's secret already.
         let error = verifying.run_backup(source.clone(), None).await.unwrap_err();
         assert!(error.to_string().contains("from before an upgrade"), "{error}");
+    });
+}
+
+#[test]
+fn backup_changes_nothing_in_a_copy_that_an_operator_has_completed() {
+    run_on_virtual_time(1, async |environment| {
+        let fixture = Fixture::start(&environment, create_small_config()).await;
+        let (source, copy) = (&fixture.store.objects, Destination::new(&environment));
+        write_keys(&fixture, 5).await;
+        copy.run_backup(source.clone(), Some(("GET", "log/", Fault::Fail))).await.unwrap_err();
+        copy.objects.create("backup-complete", Bytes::new()).await.unwrap();
+        let expected = copy.objects.list("", "", usize::MAX).await.unwrap();
+        write_keys(&fixture, 5).await;
+        let error = copy.run_backup(source.clone(), None).await.unwrap_err();
+        assert!(error.to_string().contains("holds a complete backup"), "{error}");
+        assert_eq!(copy.objects.list("", "", usize::MAX).await.unwrap(), expected);
     });
 }
 

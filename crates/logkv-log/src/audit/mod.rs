@@ -68,39 +68,15 @@ impl RetainedLog {
 
     /// Returns the end of the durable log, which is known to reach `start`.
     pub async fn find_end(&self, start: Position) -> Result<Position, BucketError> {
-        let claim = EpochClaim::find_newest(&self.bucket, Epoch(0)).await?;
+        let claim = EpochClaim::find_newest_listed(&self.bucket, Epoch(0)).await?;
         let claimed_epoch = claim.as_ref().map_or(Epoch(0), |claim| claim.epoch);
         let newest_epoch = claim.map_or(start.epoch, |claim| claim.epoch);
         let end = self.reader.find_verified_end(start, newest_epoch).await?;
         futures::try_join!(
-            self.require_listed(EpochClaim::get_object_name(claimed_epoch.get_next())),
-            self.require_listed(end.max(newest_epoch.get_position(0)).get_object_name()),
-            self.require_listed(end.get_object_name()),
+            self.reader.require_listed(EpochClaim::get_object_name(claimed_epoch.get_next())),
+            self.reader.require_listed_end(end, newest_epoch),
         )?;
         Ok(end)
-    }
-
-    /// Fails if `name` exists but the listing of its directory omits it. MinIO lists nothing under
-    /// `a/` while the object `a` exists, which would pass for the end of the log.
-    async fn require_listed(&self, name: String) -> Result<(), BucketError> {
-        let is_stored = async || match self.bucket.head(&name).await {
-            Err(BucketError::NotFound(_)) => Ok(false),
-            outcome => outcome.map(|_| true),
-        };
-        let directory = name.trim_end_matches(|character: char| character.is_ascii_digit());
-        let start_after = &name[..name.len() - 1];
-        // It may be deleted between the first two requests.
-        if is_stored().await?
-            && self.bucket.find_first(directory, start_after, is_log_object).await?.is_none()
-            && is_stored().await?
-        {
-            let cause = format!(
-                "the listing of {directory} omits it; on MinIO, move the object {} elsewhere",
-                directory.trim_end_matches('/')
-            );
-            return Err(BucketError::corrupt(&name, cause));
-        }
-        Ok(())
     }
 
     /// Returns the positions from `start` on of the segments that `state` needs or retains.

@@ -8,11 +8,12 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use logkv_runtime::{Backoff, Task, ThreadPool};
+use logkv_storage::BucketError;
 
 use super::fallback::follow_bucket;
 use super::lineage::{KnownLog, LostLog};
 use super::state::{Link, LogClientState};
-use crate::format::{Epoch, EpochClaim};
+use crate::format::{Challenge, Epoch, EpochClaim};
 use crate::wire::{
     ClusterView, EpochOrigin, NodeMessage, Purpose, Receiver, Sender, SequencerMessage,
     open_connection,
@@ -45,6 +46,7 @@ pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
         // The bucket may have shown a txid of a later epoch.
         let initial_txid = shared.get_committed_txid();
         shared.channel.lock().log_damage = None;
+        shared.claimants.write().record_origin(origin);
         let link = Link { epoch: view.epoch, address: view.sequencer_addresses[0].clone() };
         tracing::info!(%link.epoch, link.address, "connected to the sequencer");
         shared.fallback.log.send_replace(None);
@@ -57,7 +59,7 @@ pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
         });
         shared.link.send_replace(Some(link));
         let _client_reports = start_client_reports(&shared, sender.clone());
-        let _heartbeats = environment.spawn_task(send_heartbeats(shared.clone(), sender));
+        let _heartbeats = environment.spawn_task(send_heartbeats(shared.clone(), sender.clone()));
         let earlier_txid = known_log.map(|log| log.committed_txid);
         let get_known_log = || {
             let (acknowledgement_epoch, acknowledged_txid) = *shared.last_acknowledgement.lock();
@@ -84,6 +86,12 @@ pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
                 }
             }
             known_log = get_known_log();
+        }
+        if outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+            // Across a one-way partition, the sequencer would take a close for this node's exit.
+            sender.send(&NodeMessage::Timeout);
+            let delay = shared.environment.sleep(HEARTBEAT_INTERVAL);
+            shared.environment.spawn(delay.map(|()| drop(receiver)));
         }
         if !has_successor {
             tracing::warn!(
@@ -150,22 +158,32 @@ async fn find_sequencer(
     loop {
         let lookup = async {
             shared.environment.sleep(delay).await;
-            EpochClaim::find_newest(&shared.bucket, claimed_epoch).await
+            let claim = EpochClaim::find_newest(&shared.bucket, claimed_epoch).await?;
+            // In a partition, the only reachable process may be a standby that no view has named.
+            let needs_standby = !shared.fallback.has_contact();
+            Ok::<_, BucketError>(match claim {
+                Some(claim) => (Some(claim.epoch), Some(claim.address)),
+                None if needs_standby => {
+                    (None, Challenge::find_standby(&shared.bucket, claimed_epoch).await?)
+                }
+                None => (None, None),
+            })
         };
         tokio::select! {
             biased;
             Some(connection) = attempts.next() => return connection,
-            claim = lookup => match claim {
-                Ok(Some(claim)) => {
-                    claimed_epoch = claim.epoch;
-                    // Its holder or a standby will probably answer, after a recovery that needs the bucket.
-                    backoff = Backoff::new(max_delay, max_delay);
-                    if !addresses.contains(&claim.address) {
-                        addresses.push(claim.address.clone());
-                        attempts.push(wait_for_sequencer(shared, claim.address, known_log));
+            outcome = lookup => match outcome {
+                Ok((epoch, address)) => {
+                    if let Some(epoch) = epoch {
+                        claimed_epoch = epoch;
+                        // Its holder or a standby will probably answer, after a recovery that needs the bucket.
+                        backoff = Backoff::new(max_delay, max_delay);
+                    }
+                    if let Some(address) = address.filter(|address| !addresses.contains(address)) {
+                        addresses.push(address.clone());
+                        attempts.push(wait_for_sequencer(shared, address, known_log));
                     }
                 }
-                Ok(None) => {}
                 Err(error) => tracing::warn!(%error, "cannot read the epoch claims"),
             },
         }

@@ -37,6 +37,10 @@ pub(super) struct Fallback {
 }
 
 impl Fallback {
+    pub fn has_contact(&self) -> bool {
+        Arc::strong_count(&self.contact) > 1
+    }
+
     /// Waits until the bucket has been found to hold `txid`.
     pub async fn wait_for_txid(&self, environment: &Environment, txid: Txid) {
         let mut logs = self.log.subscribe();

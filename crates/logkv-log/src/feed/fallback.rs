@@ -13,6 +13,7 @@ use std::time::Duration;
 use logkv_runtime::Instant;
 use logkv_storage::{BucketError, Priority};
 
+use super::LogClient;
 use super::durable_log::{DurableLog, REFRESH_INTERVAL};
 use super::lineage::{KnownLog, LostLog};
 use super::state::LogClientState;
@@ -30,6 +31,13 @@ const FALLBACK_DELAY: Duration = Duration::from_secs(2);
 const MAX_FALLBACK_DELAY: Duration = Duration::from_secs(8);
 const CACHE_SIZE_BYTES: usize = 128 << 20;
 
+impl LogClient {
+    /// Returns whether this node waits at a sequencer process, which need not be active.
+    pub fn has_sequencer_contact(&self) -> bool {
+        self.shared.fallback.has_contact()
+    }
+}
+
 /// Follows the durable end of the log on demand. It is cancelled when a sequencer is found.
 pub(super) async fn follow_bucket(
     shared: &LogClientState,
@@ -38,7 +46,7 @@ pub(super) async fn follow_bucket(
     let (environment, fallback) = (&shared.environment, &shared.fallback);
     let deadline = environment.get_instant() + MAX_FALLBACK_DELAY;
     environment.sleep(FALLBACK_DELAY).await;
-    while Arc::strong_count(&fallback.contact) > 1 && environment.get_instant() < deadline {
+    while fallback.has_contact() && environment.get_instant() < deadline {
         environment.sleep(REFRESH_INTERVAL).await;
     }
     // Drops a demand from before the sequencer was lost. Those who still wait repeat theirs.
@@ -79,7 +87,10 @@ async fn read_durable_state(
     )?;
     let newest_epoch = claim.map_or(known_epoch, |claim| claim.epoch);
     let end = reader.find_durable_end(state.committed.head.end, newest_epoch).await?;
-    reader.advance_state(&mut state, end).await?;
+    futures::try_join!(
+        reader.advance_state(&mut state, end),
+        reader.require_listed_end(end, newest_epoch)
+    )?;
     let loss = shared.find_loss_in_bucket(unverified_log, state.committed.head).await?;
     Ok(loss.map_or(Ok(state), Err))
 }

@@ -6,11 +6,14 @@
 //! Only the claimant of an epoch writes its segments. So if the bucket has the claim that the node knows, its
 //! log up to that epoch is a prefix of the node's, and it suffices to find where that prefix ends.
 
-use logkv_protocol::Txid;
-use logkv_storage::BucketError;
+use std::collections::BTreeMap;
 
+use logkv_protocol::Txid;
+use logkv_storage::{BucketError, Priority};
+
+use super::LogClient;
 use super::state::LogClientState;
-use crate::format::{Epoch, EpochClaim, Position, SEAL, SegmentLink};
+use crate::format::{ClaimReference, Epoch, EpochClaim, Position, SEAL, SegmentLink};
 use crate::reader::LogReader;
 use crate::wire::EpochOrigin;
 
@@ -30,6 +33,49 @@ impl LostLog {
             "this node has read the log up to txid {txid} of epoch {epoch}, which the bucket no longer \
              holds. If the bucket was replaced by an older copy, restart the node to serve that copy"
         ))
+    }
+}
+
+/// The claims that this node has met. Claims never change.
+#[derive(Default)]
+pub(super) struct Claimants {
+    by_epoch: BTreeMap<Epoch, ClaimReference>,
+    last_connected: Option<ClaimReference>,
+}
+
+impl Claimants {
+    pub fn record_origin(&mut self, origin: EpochOrigin) {
+        let claim = ClaimReference::new(origin.epoch, origin.claimant_id);
+        self.by_epoch.insert(origin.epoch, claim);
+        self.last_connected = Some(claim);
+    }
+}
+
+impl LogClient {
+    /// Returns the claim of the last sequencer that this node was connected to.
+    pub fn get_connected_claim(&self) -> Option<ClaimReference> {
+        self.shared.claimants.read().last_connected
+    }
+
+    /// Returns whether `claim` is one of this store's, or `None` if only [`Self::has_claim`] can tell.
+    pub fn has_known_claim(&self, claim: ClaimReference) -> Option<bool> {
+        self.shared.claimants.read().by_epoch.get(&claim.get_epoch()).map(|known| *known == claim)
+    }
+
+    /// Returns whether `claim` is one of this store's. It reads each epoch's claim until it has found it.
+    pub async fn has_claim(&self, claim: ClaimReference) -> Result<bool, BucketError> {
+        if let Some(is_own) = self.has_known_claim(claim) {
+            return Ok(is_own);
+        }
+        let bucket = self.shared.bucket.with_priority(Priority::Foreground);
+        let stored = match bucket.get_stored(&EpochClaim::get_object_name(claim.get_epoch())).await
+        {
+            Ok(EpochClaim { epoch, claimant_id, .. }) => ClaimReference::new(epoch, claimant_id),
+            Err(BucketError::NotFound(_)) => return Ok(false),
+            Err(error) => return Err(error),
+        };
+        self.shared.claimants.write().by_epoch.insert(stored.get_epoch(), stored);
+        Ok(stored == claim)
     }
 }
 

@@ -9,12 +9,13 @@ use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::{Error, Txid};
 use logkv_runtime::Environment;
 use logkv_storage::BucketClient;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
 
 use super::barriers::Barriers;
 use super::calls::PendingCalls;
 use super::durable_log::Fallback;
+use super::lineage::Claimants;
 use super::peer_routes::Peers;
 use super::received::ReceivedSlices;
 use super::tenant_filter::TenantFilter;
@@ -84,6 +85,7 @@ pub(super) struct LogClientState {
     /// The sequencer's time at the origin of this node's monotonic clock, or 0 before it is known.
     pub store_time_origin_us: AtomicU64,
     pub fallback: Fallback,
+    pub claimants: RwLock<Claimants>,
     /// Whether a client has reached this node since the last report, and in the interval before it.
     pub has_client: AtomicBool,
     pub had_client: watch::Sender<bool>,
@@ -120,6 +122,7 @@ impl LogClientState {
             activity: Arc::new(ActivitySampler::new(environment.clone())),
             store_time_origin_us: 0.into(),
             fallback: Fallback::default(),
+            claimants: RwLock::default(),
             has_client: false.into(),
             had_client: watch::Sender::default(),
         }

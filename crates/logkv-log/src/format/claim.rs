@@ -21,8 +21,27 @@ pub struct EpochClaim {
     pub max_lease: Duration,
 }
 
+/// Names one claim by its epoch and 48 bits of its random ID, which any JSON parser keeps exactly. The
+/// claims that a clone's sequencers create differ from those of its original.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimReference(Epoch, u64);
+
+impl ClaimReference {
+    pub(crate) fn new(epoch: Epoch, claimant_id: u128) -> Self {
+        Self(epoch, (claimant_id % (1 << 48)) as u64)
+    }
+
+    pub(crate) fn get_epoch(self) -> Epoch {
+        self.0
+    }
+}
+
 impl Stored for EpochClaim {
     const MAGIC: [u8; 4] = *b"LKEP";
+
+    fn matches_name(&self, name: &str) -> bool {
+        name == Self::get_object_name(self.epoch)
+    }
 }
 
 impl EpochClaim {
@@ -32,7 +51,34 @@ impl EpochClaim {
     }
 
     /// Reads the newest claim, if it is for an epoch above `known_epoch`.
+    ///
+    /// MinIO lists nothing under `epochs/` while the object `epochs` exists, so it also probes the next claim.
     pub async fn find_newest(
+        bucket: &BucketClient,
+        known_epoch: Epoch,
+    ) -> Result<Option<Self>, BucketError> {
+        let has_claim = async |epoch| match bucket.head(&Self::get_object_name(Epoch(epoch))).await
+        {
+            Err(BucketError::NotFound(_)) => Ok(false),
+            outcome => outcome.map(|_| true),
+        };
+        let (mut epoch, mut step) = (known_epoch.0 + 1, 1);
+        let (listed, has_next) =
+            futures::try_join!(Self::find_newest_listed(bucket, known_epoch), has_claim(epoch))?;
+        if listed.is_some() || !has_next {
+            return Ok(listed);
+        }
+        while step > 0 {
+            match has_claim(epoch + step).await? {
+                true => (epoch, step) = (epoch + step, step * 2),
+                false => step /= 2,
+            }
+        }
+        bucket.get_stored(&Self::get_object_name(Epoch(epoch))).await.map(Some)
+    }
+
+    /// Like [`Self::find_newest`], but it trusts the listing.
+    pub(crate) async fn find_newest_listed(
         bucket: &BucketClient,
         known_epoch: Epoch,
     ) -> Result<Option<Self>, BucketError> {

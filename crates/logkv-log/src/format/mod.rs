@@ -1,6 +1,7 @@
 //! The log's objects in the bucket. `docs/storage-format.md` describes them.
 
 mod builder;
+mod challenge;
 mod claim;
 mod issuer_key;
 mod location;
@@ -12,7 +13,8 @@ mod store;
 
 pub use builder::PendingTransaction;
 pub(crate) use builder::{SegmentPlan, SummarizedTransaction, WriteSource};
-pub use claim::EpochClaim;
+pub(crate) use challenge::Challenge;
+pub use claim::{ClaimReference, EpochClaim};
 pub use issuer_key::{IssuerKey, PublicIssuerKey};
 pub use location::StoreLocation;
 pub use names::is_log_object;
@@ -20,7 +22,7 @@ pub(crate) use names::{find_log_object, get_terminator_name};
 pub use position::{Epoch, Position};
 pub use probe::{IGNORED_CONDITION_MESSAGE, has_atomic_create};
 pub use segment::{DirectoryEntry, RequestIdentity, SEAL, Segment, SegmentHeader, SegmentLink};
-pub use store::StoreDescriptor;
+pub use store::{CopyIdentity, StoreDescriptor};
 
 /// Precedes the index in the name of a backup's marker. The marker 0 is the first object of a copy.
 pub const BACKUP_MARKER_PREFIX: &str = "backup-run-";

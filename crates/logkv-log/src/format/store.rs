@@ -26,6 +26,15 @@ pub struct StoreDescriptor {
     location: String,
 }
 
+/// One copy of a store.
+#[derive(Clone, Copy)]
+pub struct CopyIdentity {
+    /// Hashes the secret, the URL and the modification time of the descriptor.
+    pub id: u64,
+    /// Whether `logkv backup` has copied the store, or an ancestor of it, in format 3.
+    pub is_backup: bool,
+}
+
 impl Stored for StoreDescriptor {
     const MAGIC: [u8; 4] = *b"LKST";
 
@@ -117,9 +126,15 @@ impl StoreDescriptor {
         Self { store_id: self.store_id, secret, ancestor_keys, location: String::new() }
     }
 
-    /// Returns an ID that only this backup has, or `None` if the store is no backup of format 3.
-    pub fn get_backup_id(&self) -> Option<u64> {
-        (!self.ancestor_keys.is_empty()).then(|| xxh3_64(&self.derive_key("logkv backup ID")))
+    /// Returns what tells this copy of the store from all others, except disk-level clones.
+    pub fn get_copy_identity(&self) -> CopyIdentity {
+        let id = xxh3_64(&self.derive_location_key("logkv copy ID"));
+        CopyIdentity { id, is_backup: !self.ancestor_keys.is_empty() }
+    }
+
+    /// Returns whether `other` has the same secret, which a backup of format 3 has not.
+    pub(crate) fn has_same_secret(&self, other: &Self) -> bool {
+        self.secret == other.secret
     }
 
     /// Returns the key with which the store signs tokens for its backups.

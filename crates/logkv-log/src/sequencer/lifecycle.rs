@@ -18,7 +18,9 @@ use super::leadership::term::{Term, TermEnd};
 use super::leadership::{challenges, probes, takeover};
 use super::placement::run_coordinator;
 use super::process::Process;
-use super::retention::{create_commit_clock, report_missing_objects, run_maintenance};
+use super::retention::{
+    create_commit_clock, report_missing_objects, run_maintenance, watch_later_claims,
+};
 use crate::format::{Epoch, EpochClaim, Position};
 use crate::state::LogState;
 use crate::wire::EpochOrigin;
@@ -188,9 +190,10 @@ async fn serve_epoch(
         claim.max_lease.mul_f64(CLOCK_DRIFT_FACTOR)
     };
     let claim_name = EpochClaim::get_object_name(claim.epoch);
-    let ((state, has_resignation), claim_object) = futures::try_join!(
+    let ((state, has_resignation), claim_object, ()) = futures::try_join!(
         recover_state(process, term, standby, lease_wait),
         process.bucket.head(&claim_name),
+        process.refresh_descriptor(),
     )?;
     let claim_reading = (claim_object.last_modified.into(), claim_instant);
     let clock =
@@ -229,6 +232,7 @@ async fn serve_epoch(
     let _maintenance =
         environment.spawn_task(run_maintenance(active.log.clone(), active.times.clone()));
     term.spawn(report_missing_objects(active.log.clone()));
+    term.spawn(watch_later_claims(active.log.clone()));
     run_coordinator(&active.log, &active.cluster).await;
     Ok(())
 }

@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 use super::config::SequencerConfig;
 use super::roster::Roster;
 use super::side::{ClientContacts, Side};
-use crate::format::{Epoch, SegmentLink, StoreDescriptor};
+use crate::format::{CopyIdentity, Epoch, SegmentLink, StoreDescriptor};
 use crate::reader::LogReader;
 use crate::wire::Credentials;
 
@@ -29,8 +29,8 @@ pub struct Process {
     pub bucket: BucketClient,
     pub reader: LogReader,
     pub store_id: u128,
-    /// See [`StoreDescriptor::get_backup_id`].
-    pub backup_id: Option<u64>,
+    /// The last that was read with the secret of this process.
+    store: Mutex<StoreDescriptor>,
     pub credentials: Credentials,
     /// The furthest end of the log that this process has seen committed. It extends no log without it.
     known_head: Mutex<SegmentLink>,
@@ -72,7 +72,7 @@ impl Process {
             reader: LogReader::new(bucket.clone(), store.store_id),
             bucket: bucket.clone(),
             store_id: store.store_id,
-            backup_id: store.get_backup_id(),
+            store: store.clone().into(),
             credentials: Credentials::new(&bucket, &store),
             known_head: Mutex::default(),
             log_damage: watch::Sender::new(None),
@@ -88,6 +88,26 @@ impl Process {
             roster: watch::Sender::default(),
             shutdown,
         })
+    }
+
+    /// Fails if a backup or another store has replaced the bucket, whose txids this process would reuse.
+    pub async fn refresh_descriptor(&self) -> Result<(), BucketError> {
+        match StoreDescriptor::read(&self.bucket).await {
+            Ok(store) if store.has_same_secret(&self.store.lock()) => *self.store.lock() = store,
+            Ok(_) => {
+                let cause = "the bucket was replaced by a backup or by another store; restart this \
+                             process to serve that";
+                return Err(BucketError::corrupt(StoreDescriptor::OBJECT_NAME, cause));
+            }
+            // A running process needs no descriptor, and `status` names a missing one.
+            Err(BucketError::NotFound(_) | BucketError::Corrupt { .. }) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    pub fn get_copy_identity(&self) -> CopyIdentity {
+        self.store.lock().get_copy_identity()
     }
 
     pub fn get_known_head(&self) -> SegmentLink {

@@ -1,6 +1,7 @@
-//! The txids that a restored backup skips, since its original may have assigned them.
+//! The txids that a restored copy skips, since its original may have assigned them.
 //!
-//! A backup's first write gets a txid above the microseconds since 2025. No store commits a million
+//! Each gap names its copy of the store, and an original records itself in an empty one. So a store that no gap
+//! names is a copy, whichever tool made it. Its first write gets a txid above the microseconds since 2025. No store commits a million
 //! transactions per second on average, so that exceeds every txid of the original and of earlier restores.
 
 use logkv_protocol::limits::MAX_TXID;
@@ -19,8 +20,8 @@ const FALLBACK_LENGTH: u64 = 1 << 40;
 /// The txids between two bounds, both exclusive, which no request may name.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TxidGap {
-    /// See [`crate::format::StoreDescriptor::get_backup_id`].
-    pub backup_id: u64,
+    /// See [`crate::format::StoreDescriptor::get_copy_identity`].
+    pub copy_id: u64,
     /// The last txid that was copied.
     pub start_txid: Txid,
     /// It precedes the first txid of the copy, and has the state of `start_txid`.
@@ -28,13 +29,13 @@ pub struct TxidGap {
 }
 
 impl TxidGap {
-    pub(crate) fn new(backup_id: u64, start_txid: Txid, now: Timestamp) -> Self {
+    pub(crate) fn new(copy_id: u64, start_txid: Txid, now: Timestamp) -> Self {
         let time_us = now.0.saturating_sub(ORIGIN_TIME_US).min(MAX_TXID / 2);
         let end_txid = match time_us >= start_txid.0 + MIN_CLOCK_LEAD_US {
             true => Txid(time_us),
-            false => Txid(start_txid.0 + FALLBACK_LENGTH + backup_id % FALLBACK_LENGTH),
+            false => Txid(start_txid.0 + FALLBACK_LENGTH + copy_id % FALLBACK_LENGTH),
         };
-        Self { backup_id, start_txid, end_txid }
+        Self { copy_id, start_txid, end_txid }
     }
 }
 

@@ -68,6 +68,8 @@ pub enum NodeMessage {
     Drain,
     /// A client has reached the node in the last second. It may precede the welcome.
     ClientContact,
+    /// The node leaves since it has heard nothing from the sequencer, and keeps its shards.
+    Timeout,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

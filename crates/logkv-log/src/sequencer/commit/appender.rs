@@ -25,7 +25,7 @@ use super::recent_keys::RecentKeys;
 use super::settings::SettingsHistory;
 use super::window::CommitWindow;
 use crate::format::{
-    Epoch, Position, RequestIdentity, SegmentHeader, SegmentLink, SegmentPlan,
+    CopyIdentity, Epoch, Position, RequestIdentity, SegmentHeader, SegmentLink, SegmentPlan,
     SummarizedTransaction,
 };
 use crate::sequencer::config::SequencerConfig;
@@ -106,8 +106,8 @@ pub struct Appender<R> {
     /// The oldest creation time of the IDs that were not loaded at their lookup, until the driver takes it.
     pub required_request_time: Option<Timestamp>,
     pub(super) settings_history: SettingsHistory,
-    /// Set if the store is a backup, until this epoch's first write.
-    pub backup_id: Option<u64>,
+    /// Set until this epoch's first write in format 3.
+    pub unrecorded_copy: Option<CopyIdentity>,
     config: SequencerConfig,
     store_id: u128,
     next_position: Position,
@@ -159,7 +159,7 @@ impl<R> Appender<R> {
             is_clock_suspect: false,
             is_bucket_full: false,
             required_request_time: None,
-            backup_id: None,
+            unrecorded_copy: None,
             settings_history: SettingsHistory::new(state.change_times.clone()),
             store_id,
             next_position: epoch.get_position(0),
@@ -368,8 +368,9 @@ impl<R> Appender<R> {
             }
         }
         let Some((write, sums)) = self.apply_read_set(write, now, stage) else { return };
-        if let Some(backup_id) = self.backup_id.take() {
-            self.skip_original_txids(backup_id);
+        let has_gaps = self.proposed_control.settings.format_version >= FormatVersion::V3;
+        if let Some(copy) = self.unrecorded_copy.take_if(|_| has_gaps) {
+            self.record_copy(copy);
         }
         let (txid, size) = (Txid(self.get_last_txid().0 + 1), write.get_size());
         if write.transaction.is_tenant_deletion {
@@ -495,12 +496,21 @@ impl<R> Appender<R> {
         Txid(base_txid.0 + self.batch.len() as u64)
     }
 
-    /// Starts the open batch, which has no transaction, with a gap, unless the backup has one.
-    fn skip_original_txids(&mut self, backup_id: u64) {
-        if self.proposed_control.settings.txid_gaps.iter().all(|gap| gap.backup_id != backup_id) {
-            let gap = TxidGap::new(backup_id, self.get_last_txid(), self.min_commit_time);
-            self.propose_record(ControlRecord::ChangeSettings(SettingsChange::SkipTxids(gap)))
-                .expect("only a backup of format 3 has an ID");
+    /// Records `copy` in a gap, unless one names it. The gap of an original is empty. Any other precedes the
+    /// epoch's first write, and starts the open batch.
+    fn record_copy(&mut self, copy: CopyIdentity) {
+        let gaps = &self.proposed_control.settings.txid_gaps;
+        if gaps.iter().any(|gap| gap.copy_id == copy.id) {
+            return;
+        }
+        let (is_original, txid) = (gaps.is_empty() && !copy.is_backup, self.cut_head.last_txid);
+        let gap = match is_original {
+            true => TxidGap { copy_id: copy.id, start_txid: txid, end_txid: txid },
+            false => TxidGap::new(copy.id, txid, self.min_commit_time),
+        };
+        self.propose_record(ControlRecord::ChangeSettings(SettingsChange::SkipTxids(gap)))
+            .expect("the store has format 3");
+        if !is_original {
             self.batch_records.rotate_right(1);
         }
     }

@@ -64,7 +64,7 @@ impl ActiveLog {
         let (config, secret) = (&process.config, process.environment.get_random_u128());
         let mut appender =
             Appender::new(config.clone(), process.store_id, term.epoch, state, secret);
-        appender.backup_id = process.backup_id;
+        appender.unrecorded_copy = Some(process.get_copy_identity());
         propose_clock_record(&mut appender, &mut clock);
         Self {
             process: process.clone(),

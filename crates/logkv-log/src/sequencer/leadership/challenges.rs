@@ -1,7 +1,7 @@
 //! How a standby that cannot reach the holder of an epoch learns through the bucket whether it is alive.
 //!
-//! The standby creates the epoch's *challenge*, an object with its [`Side`]. The holder answers by
-//! deleting it, unless that side should hold the epoch. So across a partition one side keeps the
+//! The standby creates the epoch's *challenge*, an object with its [`Side`]. The holder answers
+//! it, unless that side should hold the epoch. So across a partition one side keeps the
 //! epoch, however long its recovery takes (journal/fencing.md).
 //!
 //! A challenge decides only when a standby claims. No safety rule depends on it.
@@ -9,24 +9,24 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::Bytes;
 use logkv_runtime::Task;
 use logkv_storage::{BucketClient, BucketError, CreateOutcome};
 use tokio::sync::watch;
 
 use super::term::Term;
-use crate::format::Epoch;
+use crate::format::{Challenge, Epoch};
 use crate::sequencer::process::Process;
 use crate::sequencer::side::Side;
 
 /// The pause between two requests of either side.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// After this long the holder answers with a PUT.
+const DELETION_TIMEOUT: Duration = Duration::from_millis(400);
+/// The obsolete objects that are deleted with one challenge.
+const MAX_DELETION_COUNT: usize = 16;
 /// Over twice the time of a poll, a GET and a DELETE.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
-
-fn get_object_name(epoch: Epoch) -> String {
-    format!("checkpoints/probes/challenge-{:010}", epoch.0)
-}
 
 /// Returns a client whose requests wait for no transfer of segments or headers.
 fn create_client(process: &Process) -> BucketClient {
@@ -56,15 +56,26 @@ async fn create_challenges(
 ) {
     let (environment, bucket) = (&process.request_environment, create_client(&process));
     let (mut current, mut first_instant) = (Bytes::new(), environment.get_instant());
+    let mut index = 0;
     loop {
         // A holder that is reachable is reached during the first pause.
         environment.sleep(POLL_INTERVAL).await;
-        let (side, mut challenge) = (process.describe_side(), Vec::new());
-        challenge.put_u64_le(side.node_count);
-        challenge.put_u64_le(environment.get_random_u64());
-        challenge.put_u8(side.has_clients.into());
-        let (challenge, start) = (Bytes::from(challenge), environment.get_instant());
-        let stored = match bucket.create(&get_object_name(epoch), challenge.clone()).await {
+        let Side { node_count, has_clients } = process.describe_side();
+        let (nonce, address) = (environment.get_random_u64(), process.config.address.clone());
+        let challenge = Challenge { node_count, nonce, has_clients, address }.encode();
+        let (name, start) = (Challenge::get_object_name(epoch, index), environment.get_instant());
+        let (outcome, next_index) = futures::join!(
+            bucket.create(&name, challenge.clone()),
+            environment.timeout(ANSWER_TIMEOUT, Challenge::find_index(&bucket, epoch)),
+        );
+        if let Ok(Ok(next_index)) = next_index
+            && next_index != index
+        {
+            index = next_index;
+            unanswered_time.send_replace(Duration::ZERO);
+            continue;
+        }
+        let stored = match outcome {
             Ok(CreateOutcome::Created) => challenge,
             Ok(CreateOutcome::Occupied(stored)) => stored,
             Err(error) => {
@@ -81,31 +92,56 @@ async fn create_challenges(
 
 /// Answers the challenges of the epoch of `term`.
 pub async fn answer_challenges(process: Arc<Process>, term: Arc<Term>) {
-    let epoch = term.epoch;
-    let (bucket, names) = (create_client(&process), [get_object_name(epoch)]);
-    let answer_challenge = async || {
-        // A malformed challenge counts as one of a standby without nodes.
-        let challenge = bucket.get(&names[0], 0).await?;
-        let side = Side {
-            node_count: (&challenge[..]).try_get_u64_le().unwrap_or(0),
-            // During its recovery, the holder reads no message of its nodes.
-            has_clients: term.is_active() && challenge.get(2 * size_of::<u64>()) == Some(&1),
-        };
-        if process.should_keep_epoch(side) {
-            bucket.delete(&names).await?;
-        }
-        Ok::<_, BucketError>(())
-    };
+    let (epoch, bucket) = (term.epoch, create_client(&process));
+    let environment = &process.request_environment;
+    // The index of the next challenge, and the objects of earlier ones, except for the newest answer.
+    let (mut index, mut obsolete_names) = (0, Vec::new());
     let answer_repeatedly = async {
         loop {
-            process.request_environment.sleep(POLL_INTERVAL).await;
-            match answer_challenge().await {
+            environment.sleep(POLL_INTERVAL).await;
+            match answer_challenge(&process, &term, &bucket, &mut index, &mut obsolete_names).await
+            {
                 Ok(()) | Err(BucketError::NotFound(_)) => {}
                 Err(error) => tracing::warn!(%error, "cannot answer a challenge"),
             }
         }
     };
-    // The predecessor may have left one unanswered. After an error, its few bytes remain.
-    let previous_names = [get_object_name(Epoch(epoch.0 - 1))];
-    drop(futures::join!(bucket.delete(&previous_names), answer_repeatedly));
+    // The predecessor may have left some. After an error, their few bytes remain.
+    let delete_previous = async {
+        // The listing omits the first challenge, whose delete markers it would cross.
+        let first_name = Challenge::get_prefix(Epoch(epoch.0 - 1));
+        let objects = bucket.list_while(&format!("{first_name}-"), "", |_| true).await?;
+        let names = objects.into_iter().map(|object| object.name).chain([first_name]);
+        bucket.delete(&names.collect::<Vec<_>>()).await
+    };
+    drop(futures::join!(delete_previous, answer_repeatedly));
+}
+
+async fn answer_challenge(
+    process: &Process,
+    term: &Term,
+    bucket: &BucketClient,
+    index: &mut u64,
+    obsolete_names: &mut Vec<String>,
+) -> Result<(), BucketError> {
+    let name = Challenge::get_object_name(term.epoch, *index);
+    let Challenge { node_count, has_clients, .. } = Challenge::decode(&bucket.get(&name, 0).await?);
+    // During its recovery, the holder reads no message of its nodes.
+    if !process.should_keep_epoch(Side { node_count, has_clients: has_clients && term.is_active() })
+    {
+        return Ok(());
+    }
+    let kept_count = obsolete_names.len().saturating_sub(MAX_DELETION_COUNT);
+    let names = [std::slice::from_ref(&name), &obsolete_names[kept_count..]].concat();
+    let deletion = process.request_environment.timeout(DELETION_TIMEOUT, bucket.delete(&names));
+    if let Ok(Ok(())) = deletion.await {
+        obsolete_names.truncate(kept_count);
+        return Ok(());
+    }
+    bucket.create(&Challenge::get_answer_name(term.epoch, *index), "1".into()).await?;
+    obsolete_names.push(name);
+    obsolete_names
+        .extend(index.checked_sub(1).map(|last| Challenge::get_answer_name(term.epoch, last)));
+    *index += 1;
+    Ok(())
 }

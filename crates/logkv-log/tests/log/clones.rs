@@ -1,0 +1,49 @@
+//! Disk-level clones of a bucket, which have the same bytes and modification times.
+
+use logkv_log::audit::is_foreign_sequencer;
+use logkv_log::format::StoreDescriptor;
+
+use crate::support::{Store, sleep_ms};
+
+fn clone_store(original: &Store) -> Store {
+    Store {
+        network: original.network.clone(),
+        objects: original.objects.clone_objects().into(),
+        host: original.host.clone(),
+        environment: original.environment.clone(),
+        config: original.config.clone(),
+        has_reserve: false,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn processes_of_a_clone_do_not_join_the_original() {
+    let original = Store::new(1);
+    let (_active, _standby, node) = original.start_cluster().await;
+    let copied = node.put_keys("copied", 5).await;
+    sleep_ms(1000).await;
+    let clone = clone_store(&original);
+    let (_sequencer, clone_node) = (clone.start_sequencer("c"), clone.start_node("clone").await);
+    let clone_writes = clone_node.put_keys("clone", 5).await;
+    assert_eq!(node.client.get_view().sequencer_addresses, ["a", "b"]);
+    clone.assert_log(copied.iter().cloned().chain(clone_writes)).await;
+    original.assert_log(copied).await;
+    sleep_ms(5000).await;
+    for store in [original, clone] {
+        assert_eq!(store.list_names("checkpoints/probes/handshake").await, [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn handshake_tells_a_clone_from_its_original_while_one_is_full() {
+    for is_clone_full in [true, false] {
+        let original = Store::new(2);
+        let _cluster = original.start_cluster().await;
+        sleep_ms(5000).await;
+        let clone = clone_store(&original);
+        if is_clone_full { &clone } else { &original }.objects.limit_to_current_size();
+        let descriptor = StoreDescriptor::read(&clone.get_client()).await.unwrap();
+        assert!(is_foreign_sequencer(&clone.get_client(), &descriptor, "a").await);
+        assert!(!is_foreign_sequencer(&original.get_client(), &descriptor, "a").await);
+    }
+}

@@ -1,0 +1,58 @@
+//! Copies that another tool has made, and processes that survive a restore in place.
+
+use logkv_log::feed::WriteOutcome;
+use logkv_log::format::{Epoch, EpochClaim, StoreDescriptor};
+use logkv_protocol::Txid;
+use logkv_storage::envelope::Stored;
+
+use crate::support::{Store, sleep_ms, wait_until};
+
+#[tokio::test(start_paused = true)]
+async fn copy_by_another_tool_assigns_no_txid_of_its_original() {
+    let original = Store::new(1);
+    let (_active, _standby, node) = original.start_cluster().await;
+    assert_eq!(node.put_key("copied").await, Txid(1));
+    sleep_ms(1000).await;
+    let (copy, source) = (Store::new(2), original.get_client());
+    for name in original.list_names("").await {
+        copy.get_client().create(&name, source.get(&name, 0).await.unwrap()).await.unwrap();
+    }
+    assert_eq!(node.put_key("later").await, Txid(2));
+    let (sequencer, copy_node) = (copy.start_sequencer("c"), copy.start_node("copy").await);
+    let txid = copy_node.put_key("first").await;
+    assert!(txid.0 > 1 << 30, "{txid}");
+    sequencer.host.kill_process();
+    let _successor = copy.start_sequencer("c");
+    assert_eq!(copy_node.put_key("second").await, Txid(txid.0 + 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_that_survives_the_restore_of_a_backup_commits_nothing() {
+    let store = Store::new(3);
+    let (active, _standby, node) = store.start_cluster().await;
+    node.put_key("copied").await;
+    let bucket = store.get_client();
+    let descriptor = StoreDescriptor::read(&bucket).await.unwrap().create_copy(&store.environment);
+    active.host.kill_process();
+    bucket.delete(&[StoreDescriptor::OBJECT_NAME.into()]).await.unwrap();
+    bucket.create(StoreDescriptor::OBJECT_NAME, descriptor.encode().into()).await.unwrap();
+    sleep_ms(10_000).await;
+    let outcome = node.submit_write(&node.create_write("acme", "refused")).await;
+    let WriteOutcome::Failed(error) = outcome else { panic!("{outcome:?}") };
+    assert!(error.message.contains("bucket object store"), "{error}");
+    assert_eq!(store.get_newest_epoch().await, Epoch(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_node_joins_after_a_stopped_survivor_has_claimed_beyond_a_gap() {
+    let store = Store::new(4);
+    let (_holder, old_node) = (store.start_sequencer("a"), store.start_node("old").await);
+    old_node.put_key("old").await;
+    let (address, max_lease) = ("survivor".into(), store.config.lease);
+    let claim = EpochClaim { epoch: Epoch(3), claimant_id: 1, address, max_lease };
+    let name = EpochClaim::get_object_name(claim.epoch);
+    store.get_client().create(&name, claim.encode().into()).await.unwrap();
+    let node = store.start_node("new").await;
+    wait_until(60, || node.client.is_connected()).await;
+    node.put_key("new").await;
+}
