@@ -1,20 +1,31 @@
 # L17: a disk-level clone passes for its original
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent test of the operator's tools, with a clone that keeps modification times.
 
-**Symptom.** The clone's nodes join the original's sequencer, so a put to the clone overwrites the original's key. The clone's tokens work on the original.
+**Symptom.** The clone's nodes joined the original's sequencer, so a put to the clone overwrote the original's key. The clone's tokens worked on the original.
 
 **Cause.** The clone has the same URL, bytes and modification times, and its newest claim names the original's sequencer. No read of the bucket tells the two apart.
 
-**Attempt.** In its first handshake, a process created a random object, which the sequencer had to find in its own bucket. On real processes the clone then no longer joined the original.
-It was withdrawn for two reasons:
+**Fix.**
 
-- Two simulator scenarios failed with it, for causes that were not found: `planned_handoff_hardly_delays_a_request` (a get took 350 ms) and `partition_of_the_sequencer_moves_no_shard` (one replica moved).
-  The first also fails on some schedules without it. The second failed in all four runs with it and in none of four without, so it is probably an effect of the later joins. A standby's two connections must share one such test, or it is listed before it receives heartbeats.
-- It does not separate the tokens, or the identity that clients check.
+- In its first handshake, a process creates a random object, which the sequencer must find in its own bucket. If the process's bucket is full, the sequencer creates the object.
+- A token names the claim of the sequencer at its creation. The clone's sequencers create other claims, which the original lacks. `LOGKV_ACCEPTED_TOKEN_ISSUERS` admits such a token, since a snapshot may replace its original.
 
-**Next.** Find those causes. For tokens, name the claim of the issuing epoch, which the original's bucket lacks for every token of the clone.
+**Why the first attempt was withdrawn.** Two simulator scenarios failed with it. The handshake was not their cause; it changed the schedule, and with it the first placement.
 
-`test_put_to_cloned_bucket_leaves_original_unchanged` in `tests/known_issues` shows what is still open, as an expected failure.
+- `partition_of_the_sequencer_moves_no_shard` showed a bug of its own. Across a one-way partition, nodes timed out and closed their connections. The sequencer took the closes for exits, and moved shards to the two nodes that it still had.
+  Whether its successor undid exactly those moves depended on ties of the loads. A node now says that it leaves after a timeout, and the sequencer waits as it does for silent nodes.
+- `planned_handoff_hardly_delays_a_request` passes. A standby's two connections share one test. Its state is now often loaded when they open, so it also waits for the commit clock's origin before it accepts a handoff.
+
+Three tests of the log failed too. Without the handshake's test, they failed with 8, 12 and 1 of 24 other seeds, so they were [replaced](Q8-tests-changed-with-the-fixes.md).
+
+**What remains, and why no fix is possible.** A clone that starts is, by every read and write of its bucket, the original after a crash. So it must accept the tokens of the epochs that it has copied, and it has the identity that clients check.
+If both buckets are full, neither side can create an object, and the handshake succeeds so that nodes can start.
+
+**Cost.** A process's first connection takes a PUT and a HEAD longer. A node reads one claim for the first token of each earlier epoch, and answers that token `unavailable` if it cannot.
+
+**Tests.** `crates/logkv-log/tests/log/clones.rs`, and `token_of_a_clone_is_refused_by_its_original` in `crates/logkv-compute/tests/tokens.rs`.
+
+`test_clone_refuses_earlier_token_of_its_original` in `tests/known_issues` shows what is still open, as an expected failure.

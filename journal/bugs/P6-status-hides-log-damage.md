@@ -9,9 +9,13 @@ Status: partly fixed
 **Cause.** The node names the cause after its own timeout, and the client's deadline then ended the next attempt and
 replaced the error.
 
-**Fix.** The timeout keeps the previous error. What remains: the exit code is 7 and not 9, `status` names no problem
-while `index/` is missing, and it forgets a lost node when every sequencer restarts.
+**Fix.** The timeout keeps the previous error. A node answers `status` with `data_corrupt` while the log is damaged, and
+`--check` then exits with 9. The active sequencer looks for one shard's manifest every 3 s, and reports a missing one.
 
-**Test.** `status_names_the_segment_whose_loss_stops_recovery` in the cluster tests.
+**What remains.** The list of nodes is only in the sequencers' memory, so `status` forgets a lost node when every
+sequencer restarts.
 
-`test_status_check_exits_with_9_for_damaged_log` in `tests/known_issues` shows what is still open, as an expected failure.
+**Tests.** `status_names_the_segment_whose_loss_stops_recovery` in the cluster tests, and
+`status_names_a_missing_manifest` in the log's.
+
+`test_status_names_lost_node_after_restart_of_every_sequencer` in `tests/known_issues` shows what is still open, as an expected failure.

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use clap::Args;
 use indicatif::HumanBytes;
-use logkv_protocol::{Timestamp, v1};
+use logkv_protocol::{ErrorCode, Timestamp, v1};
 
 use super::admin::format_retention;
 use super::connection::Connection;
@@ -26,7 +26,13 @@ pub struct StatusArguments {
 }
 
 pub async fn print_status(connection: &Connection, arguments: StatusArguments) -> Result<()> {
-    let status = connection.client.get_status().await.context("cannot get the status")?;
+    let status = match connection.client.get_status().await {
+        // No sequencer is active, since the log is damaged.
+        Err(error) if arguments.check && error.get_code() == ErrorCode::DataCorrupt => {
+            return Err(error).context(Unhealthy(1));
+        }
+        outcome => outcome.context("cannot get the status")?,
+    };
     let print_text = || {
         print_problems(&status.problems)?;
         print_summary(&status)?;

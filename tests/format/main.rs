@@ -226,7 +226,7 @@ async fn check_fixture(fixture: &Fixture) {
 
     let read_with_token = async |token| {
         let request = v1::ScanRequest { tenant: TENANTS[0].into(), ..<_>::default() };
-        node.open_session(token)?.scan(request).await
+        node.authenticate_token(token).await?.scan(request).await
     };
     read_with_token(&expected.valid_token).await.unwrap();
     let error = read_with_token(&expected.revoked_token).await.unwrap_err();

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use logkv_index::IndexContext;
 use logkv_log::feed::LogClient;
 use logkv_log::format::{StoreDescriptor, StoreLocation};
@@ -16,8 +17,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Session;
 use crate::access::{
-    Admission, RevocationLease, TokenAuthority, run_admission_controller, run_lease_renewal,
-    validate_secret,
+    Admission, Principal, RevocationLease, TokenAuthority, run_admission_controller,
+    run_lease_renewal, validate_secret,
 };
 use crate::changes::ChangeResources;
 use crate::config::NodeConfig;
@@ -96,20 +97,58 @@ impl Node {
         self.get_state().log.accept_peer(connection).await
     }
 
-    /// Returns the access that `token` grants.
+    /// Returns the access that `token` grants. It reads the bucket for the first token of each earlier epoch.
+    pub async fn authenticate_token(&self, token: &str) -> Result<Session> {
+        let state = self.get_state();
+        let principal = state.tokens.verify_token(token)?;
+        if let Some(claim) = principal.get_issuing_claim()
+            && state.log.has_known_claim(claim).is_none()
+        {
+            let read = state.log.has_claim(claim).map_err(|error| {
+                let cause = error.get_public_message();
+                Error::unavailable(format!("cannot confirm the token's issuer: {cause}"))
+            });
+            if !Box::pin(state.limit_wait(read)).await? {
+                return Err(state.tokens.create_clone_refusal());
+            }
+        }
+        self.admit_principal(principal)
+    }
+
+    /// Like [`Self::authenticate_token`], but `unavailable` if that would read the bucket.
     pub fn open_session(&self, token: &str) -> Result<Session> {
-        Session::open(self.0.clone(), self.get_state().tokens.verify_token(token)?)
+        self.admit_principal(self.get_state().tokens.verify_token(token)?)
+    }
+
+    fn admit_principal(&self, principal: Principal) -> Result<Session> {
+        let state = self.get_state();
+        match principal
+            .get_issuing_claim()
+            .map_or(Some(true), |claim| state.log.has_known_claim(claim))
+        {
+            Some(true) => Session::open(self.0.clone(), principal),
+            Some(false) => Err(state.tokens.create_clone_refusal()),
+            None => Err(Error::unavailable("the node has not confirmed the token's issuer")),
+        }
     }
 
     /// Returns whether the node has a sequencer, knows a replica of every shard, and is not draining.
     ///
-    /// While the whole cluster lacks a sequencer, no other node would answer more, so the node stays
-    /// ready for the reads that name a txid.
+    /// While the whole cluster lacks a sequencer, no other node would answer more, so the node is
+    /// ready for the reads that name a txid. It loads their shards itself if it knows no replica.
     pub fn is_ready(&self) -> bool {
         let state = self.get_state();
-        state.routing.is_complete()
-            && !state.shutdown.is_cancelled()
-            && (state.log.is_connected() || state.log.is_log_halted())
+        !state.shutdown.is_cancelled()
+            && match (state.log.is_connected(), state.routing.is_complete()) {
+                (true, is_complete) => is_complete,
+                (false, true) => state.log.is_log_halted(),
+                // A sequencer process that recovers the log needs the bucket's request rate.
+                (false, false) => {
+                    !state.log.has_sequencer_contact()
+                        && state.log.is_log_halted()
+                        && !state.log.get_view().shards.is_empty()
+                }
+            }
     }
 
     /// See [`LogClient::get_log_damage`].

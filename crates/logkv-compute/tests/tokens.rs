@@ -77,7 +77,7 @@ impl Store {
     async fn start_replacement(&self, name: &str, token: &str, secrets: &[String]) -> Node {
         let configure = |config: &mut NodeConfig| config.token_secrets = secrets.into();
         let (node, _) = self.start_node(&format!("{name}-before"), configure).await;
-        let error = node.open_session(token).err().unwrap();
+        let error = node.authenticate_token(token).await.err().unwrap();
         let (_, issuer) = error.message.split_once("LOGKV_ACCEPTED_TOKEN_ISSUERS=").unwrap();
         let configure = |config: &mut NodeConfig| {
             (config.accepted_token_issuers, config.token_secrets) =
@@ -131,7 +131,7 @@ async fn read_key(session: &Session) -> Result<(), ErrorCode> {
 }
 
 async fn use_token(node: &Node, token: &str) -> Result<(), ErrorCode> {
-    read_key(&node.open_session(token).map_err(|error| error.get_code())?).await
+    read_key(&node.authenticate_token(token).await.map_err(|error| error.get_code())?).await
 }
 
 #[tokio::test(start_paused = true)]
@@ -347,4 +347,42 @@ async fn open_replay_of_the_admin_ends_on_an_isolated_node() {
     bucket.set_faults(|_| Some(Fault::Fail));
     sleep_s(MAX_REVOCATION_DELAY_S).await;
     assert_eq!(replay.next().await.unwrap().err().map(|error| error.get_code()), Some(Unavailable));
+}
+
+#[tokio::test(start_paused = true)]
+async fn token_of_a_clone_is_refused_by_its_original() {
+    let original = Store::start(None).await;
+    let (node, _) = original.start_node("node", |_| {}).await;
+    let old_token = create_token(&node).await;
+    let (network, objects) = (original.network.clone(), original.objects.clone_objects().into());
+    let sequencer = network.create_host("sequencer-of-the-clone");
+    let clone = Store { network, objects, directory: TempDir::new().unwrap(), sequencer };
+    // Without the original's sequencer, the test depends on no handshake.
+    original.sequencer.kill_process();
+    clone.start_sequencer(&clone.sequencer, "sequencer-of-the-clone").await;
+    let (clone_node, _) = clone.start_node("clone", |_| {}).await;
+    let clone_token = create_token(&clone_node).await;
+    assert_eq!(use_token(&clone_node, &clone_token).await, Ok(()));
+    // The original has no claim for the clone's epoch at first, and then another one.
+    assert_eq!(use_token(&node, &clone_token).await, Err(Unauthenticated));
+    let successor = original.network.create_host("successor");
+    original.start_sequencer(&successor, "successor").await;
+    let (new_node, _) = original.start_node("new", |_| {}).await;
+    assert_eq!(use_token(&new_node, &clone_token).await, Err(Unauthenticated));
+    assert_eq!(use_token(&new_node, &old_token).await, Ok(()));
+    let replacement = original.start_replacement("replacement", &clone_token, &[]).await;
+    assert_eq!(use_token(&replacement, &clone_token).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_starts_without_a_sequencer_becomes_ready() {
+    let store = Store::start(None).await;
+    let token = create_token(&store.start_node("first", |_| {}).await.0).await;
+    store.sequencer.kill_process();
+    let (node, _) = store.start_node("second", |_| {}).await;
+    // The first probe starts a reading of the bucket.
+    node.is_ready();
+    sleep_s(5).await;
+    assert!(node.is_ready());
+    assert_eq!(use_token(&node, &token).await, Ok(()));
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use http::header::AUTHORIZATION;
-use http::{HeaderMap, Request};
+use http::{Extensions, HeaderMap, Request};
 use logkv_compute::{Node, Session};
 use logkv_protocol::{Error, ErrorCode, Result};
 use logkv_runtime::Environment;
@@ -29,8 +29,17 @@ impl Context {
     }
 
     /// Authenticates and admits a request, before any of its body is read.
-    pub fn open_session<B>(&self, request: &Request<B>) -> Result<Session> {
-        let (headers, extensions) = (request.headers(), request.extensions());
+    pub fn open_session<B>(&self, request: &Request<B>) -> impl Future<Output = Result<Session>> {
+        let is_proxied = self.addresses.is_from_proxy(request);
+        self.authenticate_request(request.headers(), request.extensions(), is_proxied)
+    }
+
+    async fn authenticate_request(
+        &self,
+        headers: &HeaderMap,
+        extensions: &Extensions,
+        is_proxied: bool,
+    ) -> Result<Session> {
         if headers.get_all(AUTHORIZATION).iter().nth(1).is_some() {
             return Err(Error::invalid_argument("header Authorization is repeated"));
         }
@@ -38,8 +47,8 @@ impl Context {
             let message = "the request has no header Authorization: Bearer TOKEN";
             Error::new(ErrorCode::Unauthenticated, message)
         })?;
-        let mut session = self.node.open_session(token)?;
-        session.is_proxied = self.addresses.is_from_proxy(request);
+        let mut session = self.node.authenticate_token(token).await?;
+        session.is_proxied = is_proxied;
         session.may_be_proxied = session.is_proxied || !self.listens_on_loopback;
         if let Some(slot) = extensions.get::<Arc<ConnectionSlot>>() {
             slot.assign_owner(session.get_token_tenant())?;

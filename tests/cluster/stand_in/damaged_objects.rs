@@ -151,6 +151,12 @@ async fn index_proves_the_loss_of_the_last_segments() {
     for prefix in ["log", "checkpoints"] {
         fs::remove_dir_all(cluster.get_path("bucket/objects").join(prefix)).ok();
     }
+    // They sort before the manifest.
+    let filler_directory = cluster.get_path("bucket/objects/index/0");
+    fs::create_dir_all(&filler_directory).unwrap();
+    for index in 0..10_000 {
+        fs::write(filler_directory.join(format!("0-{index}.object")), "").unwrap();
+    }
     let [directory, copy] = ["", "copy"].map(|name| cluster.get_path(name).display().to_string());
     for command in [&["verify"][..], &["rebuild-index"], &["backup", &copy]] {
         let output = cluster.run_command(&[command, &["--data-dir", &directory]].concat()).await;
@@ -175,6 +181,7 @@ async fn status_names_the_segment_whose_loss_stops_recovery() {
     let names_segment = async || {
         let output = cluster.run_command(&["status", "--check"]).await;
         String::from_utf8_lossy(&output.stderr).contains("bucket object log/")
+            && output.status.code() == Some(9)
     };
     wait_until("status names a segment", names_segment).await;
 }

@@ -13,6 +13,6 @@ pub(crate) use self::admission::{Admission, WatchPermit, run_admission_controlle
 pub(crate) use self::lease_renewal::run_lease_renewal;
 pub(crate) use self::overload::OverloadDetector;
 pub(crate) use self::revocations::RevocationLease;
-pub(crate) use self::tokens::TokenAuthority;
 pub use self::tokens::{NO_TOKEN_SECRET, validate_secret};
+pub(crate) use self::tokens::{Principal, TokenAuthority};
 pub(crate) use self::usage::UsageLimit;

@@ -8,7 +8,7 @@ use blake3::Hash;
 use jsonwebtoken::dangerous::insecure_decode;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use logkv_log::ProtocolVersion;
-use logkv_log::format::StoreDescriptor;
+use logkv_log::format::{ClaimReference, StoreDescriptor};
 use logkv_protocol::{Error, ErrorCode, Result, Timestamp, contain_panic};
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,10 @@ pub(crate) struct Claims {
     /// The tenant's token generation when the token was created.
     #[serde(default)]
     pub generation: u64,
+    /// The claim of the sequencer at the token's creation, which tells a store from its disk-level clones.
+    /// It is absent in the tokens of earlier releases, and is dropped from those of an accepted issuer.
+    #[serde(default, rename = "claim")]
+    pub issuing_claim: Option<ClaimReference>,
     #[serde(skip)]
     pub has_issuer: bool,
 }
@@ -62,6 +66,15 @@ pub(crate) enum Principal {
     /// This node itself. Unlike those of [`Self::Node`], its requests may be forwarded.
     Internal,
     Tenant(Arc<Claims>),
+}
+
+impl Principal {
+    pub fn get_issuing_claim(&self) -> Option<ClaimReference> {
+        match self {
+            Self::Tenant(claims) => claims.issuing_claim,
+            _ => None,
+        }
+    }
 }
 
 /// Refuses an admin token or a token secret that can be guessed or cannot be sent. `name` is its source in the message.
@@ -194,6 +207,7 @@ impl TokenAuthority {
         })?;
         let is_issued_by = |ids: &[String]| issuers.iter().any(|issuer| ids.contains(issuer));
         let is_own = is_issued_by(&self.issuer_ids);
+        let is_accepted = is_issued_by(&self.accepted_issuer_ids);
         match (claims, issuers.first()) {
             (AnyClaims::Node(_), _) if !is_own => {
                 Err(Error::unavailable("the forwarding node belongs to a copy of this store"))
@@ -202,19 +216,28 @@ impl TokenAuthority {
                 require_current_protocol(protocol_version)?;
                 Ok(Principal::Node)
             }
-            (AnyClaims::Tenant(_), Some(issuer))
-                if !is_own && !is_issued_by(&self.accepted_issuer_ids) =>
-            {
-                Err(create_refusal(format!(
-                    "another copy of this store issued the token; if this store replaces that one, \
-                     its nodes need LOGKV_ACCEPTED_TOKEN_ISSUERS={issuer}"
-                )))
+            (AnyClaims::Tenant(_), Some(issuer)) if !is_own && !is_accepted => {
+                Err(create_copy_refusal(issuer))
             }
-            (AnyClaims::Tenant(claims), issuer) => {
-                Ok(Principal::Tenant(Arc::new(Claims { has_issuer: issuer.is_some(), ..claims })))
-            }
+            (AnyClaims::Tenant(claims), issuer) => Ok(Principal::Tenant(Arc::new(Claims {
+                has_issuer: issuer.is_some(),
+                issuing_claim: claims.issuing_claim.filter(|_| !is_accepted),
+                ..claims
+            }))),
         }
     }
+
+    /// Returns the error for a token whose issuing claim is not in this store.
+    pub fn create_clone_refusal(&self) -> Error {
+        create_copy_refusal(&self.issuer_ids[0])
+    }
+}
+
+fn create_copy_refusal(issuer_id: &str) -> Error {
+    create_refusal(format!(
+        "another copy of this store issued the token; if this store replaces that one, \
+         its nodes need LOGKV_ACCEPTED_TOKEN_ISSUERS={issuer_id}"
+    ))
 }
 
 /// The error is `unavailable`, because the forwarding node passes it to a client whose token is valid.

@@ -74,6 +74,7 @@ impl Session {
                 .token_generation,
             may_write: request.scope() == Scope::Write,
             has_issuer: true,
+            issuing_claim: state.log.get_connected_claim(),
             tenant: tenant.into(),
             prefix: request.prefix().into(),
         };

@@ -63,7 +63,12 @@ impl Session {
     pub async fn get_status(&self, _: v1::GetStatusRequest) -> Result<v1::Status> {
         self.authorize_admin()?;
         let state = self.get_state();
-        Ok(v1::Status { cache: Some(state.get_cache_status()), ..state.log.get_status().await? })
+        let status =
+            state.log.get_status().await.map_err(|error| match state.log.get_log_damage() {
+                Some(_) => Error::new(ErrorCode::DataCorrupt, error.message.clone()),
+                None => error,
+            })?;
+        Ok(v1::Status { cache: Some(state.get_cache_status()), ..status })
     }
 
     /// Returns the busiest and the most throttled tenants, each once.

@@ -160,7 +160,7 @@ impl Services {
         operation: &str,
         request: Request,
     ) -> Result<axum::response::Response> {
-        let session = self.context.open_session(&request)?;
+        let session = self.context.open_session(&request).await?;
         let identity = self.context.node.get_store_identity();
         require_same_store(request.headers(), identity)?;
         reject_unsupported_headers(request.headers(), Resource::GrpcMethod)?;

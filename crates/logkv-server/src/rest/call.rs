@@ -56,7 +56,7 @@ where
         let is_read = request.method() == Method::GET || *name == "batch_get";
         let may_be_repeat =
             !request.method().is_safe() && !is_read && context.addresses.is_from_proxy(&request);
-        let (result, memory) = match parse_call(context, request) {
+        let (result, memory) = match parse_call(context, request).await {
             Ok(call) => {
                 let memory = call.payload.1.clone();
                 let result = handle_call(call).await.and_then(|response| {
@@ -107,8 +107,8 @@ fn decode_path_part(name: &str, text: &str) -> Result<String> {
     })
 }
 
-fn parse_call(context: &Context, request: Request) -> Result<Call> {
-    let session = context.open_session(&request)?;
+async fn parse_call(context: &Context, request: Request) -> Result<Call> {
+    let session = context.open_session(&request).await?;
     let path_tenant = split_path(request.uri().path()).unwrap_or_default().0;
     let memory = CallMemory::reserve(&session, path_tenant, &request)?;
     let (parts, body) = request.into_parts();
