@@ -8,7 +8,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
   60% of the gets succeeded with cfa3720 and 83% with d08c5ed. The cause is unknown.
 - On an overloaded machine, a handoff's predecessor once claimed the next epoch itself, and the upgrade tests saw unexpected takeovers.
 - On Python 3.12.1, a first call from `atexit` still fails under gevent with a host name, and inside a running event loop.
-- After a damaged manifest and `rebuild-index`, gets stayed 404 while scans were right, perhaps from the row cache.
 - A handoff on a MinIO of four servers timed out about 20 s after one of them was killed.
 - Backups of a store under repeated `rebuild-index` reported unindexed shards for about 120 s once started.
 - On an idle store, a node that is cut off from the sequencer stays ready, and a load balancer keeps using it.
@@ -25,7 +24,7 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - Only a warm replica can replace an indexer, so a long cold load may extend a stall.
 - Two nodes' conditional writes may hold all permits while each waits for the other. Their reads bypass the cache's fair queues.
 - Callers without a token can keep the 32 reflection calls, or 4,096 health watches, busy.
-- Time chunks do not hold their own names. No tool repairs a flipped version byte of a checkpoint.
+- No tool repairs a flipped version byte of a checkpoint.
 - These still have a fixed timeout around work that grows: a commit (8 s for a segment of up to 16 MiB), a page of the tenant listing, whose samples are read one after another,
   and the values of one get or page (10 s for up to 4 MiB). A node whose cache disk is stalled when it starts does not start.
 

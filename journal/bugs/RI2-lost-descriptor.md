@@ -1,6 +1,6 @@
 # RI2: a backup no longer has the live store's object `store`
 
-Status: partly fixed
+Status: given up
 
 **Found by** an independent test of the fix of [S4](S4-backup-holds-the-secret.md).
 
@@ -14,3 +14,8 @@ whose secret nobody else has. With that and the accepted issuer, the store's tok
 **Cost.** Without bucket versioning, this repair needs a restart of every process, and ends the tokens of earlier releases.
 
 **Test.** The procedure was run by hand on real processes. `tests/python/test_backup_tokens.py` covers its last step.
+
+**Why no fix is possible.** The object's only content that cannot be derived is the secret, and a backup either holds that or does not. The guarantees assume that only logkv deletes objects.
+A running sequencer could create the object again from memory, but could not tell a loss from a root that an operator empties for a restore.
+
+`test_descriptor_from_backup_repairs_live_store` in `tests/known_issues` shows it, as an expected failure.

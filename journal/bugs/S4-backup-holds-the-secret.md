@@ -1,6 +1,6 @@
 # S4: a reader of a backup can sign tokens for the live store
 
-Status: fixed
+Status: partly fixed
 
 **Found by** a review of [token-issuers.md](../token-issuers.md), which recorded it as a limit.
 
@@ -11,7 +11,8 @@ Status: fixed
 
 **Cost.** A tenant token has about 125 more characters. Tokens that an earlier release created do not work on such a backup. The accepted issuer's ID differs from that of a plain copy.
 
-**Limit.** Backups in formats 1 and 2 keep the secret, since the earlier releases must be able to open them and their tokens. So do other tools' copies. The secret cannot be rotated, so those remain a risk.
+**What remains, and why no fix is possible.** Releases 0.1 and 0.2 must open a backup in format 1 or 2 and accept its tokens. They verify a token with the key that signs it, so that backup keeps the secret.
+Another tool copies every object, and a process starts from the bucket alone, so such a copy holds whatever the store signs with. Only a secret outside the bucket helps, which is `LOGKV_TOKEN_SECRETS`. The manual gives a reader of the bucket the admin's rights.
 
 **Test.** `backup_lacks_the_secret_of_its_original_and_still_verifies_its_tokens` in `crates/logkv-compute/tests/tokens.rs`.
 
