@@ -187,9 +187,10 @@ impl Driver {
                     StreamEvent::Received(index, result) => {
                         let (batch, size_bytes) = decode_batch(&self.node, result)?;
                         traffic.size_bytes += size_bytes;
-                        senders.record_response(index, batch.lacks_sequencer);
+                        let now = self.router.environment.get_instant();
+                        senders.record_response(index, batch.lacks_sequencer, now);
                         response_count += batch.responses.len();
-                        traffic.record_response(self.find_start(&batch), self.router.environment.get_instant());
+                        traffic.record_response(self.find_start(&batch), now);
                         self.handle_batch(batch);
                     }
                     StreamEvent::Opened(Some(stream)) => senders.add_stream(receivers, *stream),

@@ -4,6 +4,7 @@
 //! new one has answered and they still do not work. So an endpoint that is one node keeps its pipelines.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -15,7 +16,9 @@ use super::streams::StreamHealth;
 use crate::routing::{Node, Router};
 use crate::ticks::{RECONNECT_TICK_COUNT, TICK_INTERVAL};
 
-/// The ticks for which a pipeline may be silent, or its node without a sequencer.
+/// Most takeovers end within this time.
+const MAX_ISOLATION_DURATION: Duration = Duration::from_secs(1);
+/// The ticks for which a pipeline may be silent.
 const REPLACEMENT_TICK_COUNT: u32 = 10;
 /// A batch delays the probes behind it, so a pipeline may be silent for a further tick for each of these.
 const MIN_UPLOAD_BYTES_PER_TICK: usize = 10_000;
@@ -69,12 +72,13 @@ impl ReplacementPolicy {
         node: &Arc<Node>,
         health: StreamHealth,
     ) -> Option<PipelineStream> {
-        let is_silent = self.is_silent(health);
-        if node.is_listed() || !is_silent && health.isolated_tick_count < REPLACEMENT_TICK_COUNT {
+        let (is_silent, now) = (self.is_silent(health), router.environment.get_instant());
+        let is_isolated =
+            health.isolation_instant.is_some_and(|start| now - start >= MAX_ISOLATION_DURATION);
+        if node.is_listed() || !(is_silent || is_isolated) {
             self.candidate = None;
             return None;
         }
-        let now = router.environment.get_instant();
         if self.candidate.is_none() && now >= self.next_open_instant {
             self.next_open_instant = now + OPEN_INTERVAL;
             let (connector, node) = (router.connector.clone(), node.clone());

@@ -34,15 +34,14 @@ const PROBE_TICK_COUNT: u32 = 3;
 pub(super) struct StreamHealth {
     /// The ticks without a byte of a response.
     pub silent_tick_count: u32,
-    /// The ticks for which the node has reported that it has no sequencer.
-    pub isolated_tick_count: u32,
+    /// Since when each response has reported that the node has no sequencer.
+    pub isolation_instant: Option<Instant>,
 }
 
 struct StreamSender {
     batches: Sender<Vec<u8>>,
     /// Keeps the connection open.
     channel: Channel,
-    lacks_sequencer: bool,
     health: StreamHealth,
 }
 
@@ -108,24 +107,23 @@ pub(super) fn split_stream(stream: PipelineStream) -> (BatchSenders, BatchReceiv
 
 impl BatchSenders {
     pub fn add_stream(&mut self, receivers: &mut BatchReceivers, stream: PipelineStream) {
-        let PipelineStream { batches, responses, channel, lacks_sequencer } = stream;
+        let PipelineStream { batches, responses, channel, .. } = stream;
         let health = StreamHealth::default();
-        self.senders.push(StreamSender { batches, channel, lacks_sequencer, health });
+        self.senders.push(StreamSender { batches, channel, health });
         receivers.receivers.push(responses);
     }
 
     /// Records a response on the pipeline at `index`.
-    pub fn record_response(&mut self, index: usize, lacks_sequencer: bool) {
-        let sender = &mut self.senders[index];
-        (sender.lacks_sequencer, sender.health.silent_tick_count) = (lacks_sequencer, 0);
+    pub fn record_response(&mut self, index: usize, lacks_sequencer: bool, now: Instant) {
+        let health = &mut self.senders[index].health;
+        health.silent_tick_count = 0;
+        health.isolation_instant = lacks_sequencer.then(|| health.isolation_instant.unwrap_or(now));
     }
 
     /// Counts a tick in which a response was expected. Returns whether any pipeline has received data.
     pub fn count_tick(&mut self) -> bool {
         let mut has_progress = false;
-        for StreamSender { batches, channel, lacks_sequencer, health } in &mut self.senders {
-            health.isolated_tick_count =
-                if *lacks_sequencer { health.isolated_tick_count + 1 } else { 0 };
+        for StreamSender { batches, channel, health } in &mut self.senders {
             if channel.take_progress() {
                 (health.silent_tick_count, has_progress) = (0, true);
                 continue;
@@ -143,7 +141,11 @@ impl BatchSenders {
         self.senders.iter().fold(StreamHealth::default(), |worst, StreamSender { health, .. }| {
             StreamHealth {
                 silent_tick_count: worst.silent_tick_count.max(health.silent_tick_count),
-                isolated_tick_count: worst.isolated_tick_count.max(health.isolated_tick_count),
+                isolation_instant: worst
+                    .isolation_instant
+                    .into_iter()
+                    .chain(health.isolation_instant)
+                    .min(),
             }
         })
     }

@@ -21,6 +21,8 @@ const BALANCER_HOST: &str = "balancer:1";
 struct BalancerConfig {
     /// Whether a node that is not ready gets no new connection.
     checks_readiness: bool,
+    /// Whether every connection goes to the first eligible node.
+    prefers_first_node: bool,
     /// Whether response headers wait for the first data, as in nginx 1.22 with TLS.
     buffers_headers: bool,
     /// Whether the client receives a `WINDOW_UPDATE` every 50 ms, as from nginx while it sends.
@@ -38,6 +40,9 @@ async fn start_balancer(cluster: &Cluster, config: BalancerConfig) {
     tokio::spawn(async move {
         let mut indexes = (0..nodes.len()).cycle();
         while let Ok(client) = listener.accept().await {
+            if config.prefers_first_node {
+                indexes = (0..nodes.len()).cycle();
+            }
             let index = indexes.find(|index| !config.checks_readiness || nodes[*index].is_ready());
             let (network, address) = (network.clone(), get_host_name(index.unwrap()));
             tokio::spawn(async move {
@@ -231,6 +236,23 @@ async fn open_client_leaves_a_node_without_a_sequencer_behind_a_proxy() {
         let txid = require_within(8, client.put("acme", "key", "after")).await.unwrap().txid;
         require_within(6, read_until(&mut watch, txid)).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_that_only_watches_leaves_a_node_without_a_sequencer_behind_a_proxy() {
+    let cluster = Cluster::start(2, |_| {}).await;
+    let config =
+        BalancerConfig { checks_readiness: true, prefers_first_node: true, ..<_>::default() };
+    start_balancer(&cluster, config).await;
+    let mut watch = open_watch(&create_client(&cluster, |_| {}));
+    read_until(&mut watch, cluster.put_value("acme", "key", 1).await).await;
+    sleep_s(1).await;
+
+    cluster.network.partition_hosts(SEQUENCER_HOST, &get_host_name(0));
+    let write = create_transaction("acme", vec![v1::Mutation::put("key", "after")]);
+    let txid =
+        cluster.nodes[1].open_session(ADMIN_TOKEN).unwrap().transact(write).await.unwrap().txid;
+    require_within(7, read_until(&mut watch, txid)).await;
 }
 
 #[tokio::test(start_paused = true)]
