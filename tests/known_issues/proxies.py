@@ -1,15 +1,13 @@
-"""TCP proxies, and nginx with the configuration of docs/api.md."""
+"""TCP proxies."""
 
 import itertools
 import re
 import socket
-import subprocess
 import threading
 import time
 from contextlib import suppress
-from pathlib import Path
 
-from store import PORTS, start_thread, wait_until
+from store import start_thread
 
 
 def create_socket():
@@ -95,37 +93,3 @@ class HttpProxy(TcpProxy):
                 source.sendall(response)
             else:
                 yield head + b"\r\n" + body
-
-
-def start_nginx(nodes, tls_paths=None):
-    """Returns the ports of HTTP/1 and gRPC. With a certificate and its key, gRPC uses TLS."""
-    directory, http_port, grpc_port = Path("nginx").resolve(), next(PORTS), next(PORTS)
-    directory.mkdir()
-    tls = "ssl; ssl_certificate {}; ssl_certificate_key {}".format(*tls_paths) if tls_paths else ""
-    modules = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
-    (directory / "nginx.conf").write_text(f"""
-        daemon off; user root; pid {directory}/pid; error_log {directory}/error.log;
-        events {{ worker_connections 4096; }}
-        http {{
-            {" ".join(f"{name}_temp_path {directory}/{name};" for name in modules)}
-            access_log off;
-            upstream nodes {{ {" ".join(f"server {node.address};" for node in nodes)} }}
-            server {{
-                listen 127.0.0.1:{http_port};
-                listen 127.0.0.1:{grpc_port} http2 {tls};
-                client_max_body_size 0;
-                location /logkv.v1. {{ grpc_pass nodes; }}
-                location / {{
-                    proxy_pass http://nodes;
-                    proxy_set_header X-Forwarded-For $remote_addr;
-                }}
-            }}
-        }}""")
-    subprocess.Popen(["nginx", "-p", directory, "-e", "error.log", "-c", "nginx.conf"])
-
-    def is_listening():
-        with socket.socket() as probe:
-            return probe.connect_ex(("127.0.0.1", grpc_port)) == 0
-
-    assert wait_until(is_listening, 20), "nginx does not listen"
-    return http_port, grpc_port

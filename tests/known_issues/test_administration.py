@@ -1,32 +1,18 @@
 """Admin calls, the command line and their documentation."""
 
 import os
-import re
 import subprocess
 import time
 
-from logkv.v1 import admin_pb2
 from outcomes import check_promise, mark_known_issue
 from store import (
     FIXTURE_DIRECTORY,
-    REPOSITORY,
     Store,
     get_binary,
     run_cli,
     start_store,
     wait_until,
 )
-
-
-@mark_known_issue("P11")
-def test_grpc_has_each_documented_admin_call():
-    text = (REPOSITORY / "docs/admin-api.md").read_text()
-    assert "`GET /v1/retention`" in text, "docs/admin-api.md has no such request"
-    methods = admin_pb2.DESCRIPTOR.services_by_name["Admin"].methods_by_name
-    check_promise(
-        "GetRetention" in methods or not re.search(r"gRPC has the same calls[^.,]*\.", text),
-        "docs/admin-api.md promises the same calls in gRPC, which lacks GET /v1/retention",
-    )
 
 
 def back_up_format_2_store():

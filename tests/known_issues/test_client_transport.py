@@ -1,4 +1,4 @@
-"""The clients on slow links, behind nginx and with unread responses."""
+"""Pipelines with unread responses."""
 
 import asyncio
 import signal

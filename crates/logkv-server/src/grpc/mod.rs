@@ -59,6 +59,8 @@ const OPERATIONS: &[(&str, &str)] = &[
     ("RevokeToken", "revoke_token"),
     ("RevokeTenantTokens", "revoke_tenant_tokens"),
     ("ListTokens", "list_tokens"),
+    ("GetTenantMetrics", "get_tenant_metrics"),
+    ("GetRetention", "get_retention"),
     ("SetRetention", "set_retention"),
     ("UpgradeFormat", "upgrade_format"),
     ("Handoff", "handoff"),

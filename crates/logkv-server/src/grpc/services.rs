@@ -173,6 +173,19 @@ impl Admin for SessionService {
         Ok(self.0.upgrade_format(request.into_inner()).await?.into())
     }
 
+    async fn get_tenant_metrics(
+        &self,
+        _: Request<v1::GetTenantMetricsRequest>,
+    ) -> Reply<v1::TenantMetrics> {
+        Ok(v1::TenantMetrics { tenants: self.0.list_active_tenants().await? }.into())
+    }
+
+    async fn get_retention(&self, _: Request<v1::GetRetentionRequest>) -> Reply<v1::Retention> {
+        let v1::Status { retention_ms, retention_floor_txid, .. } =
+            self.0.get_status(v1::GetStatusRequest {}).await?;
+        Ok(v1::Retention { retention_ms, retention_floor_txid }.into())
+    }
+
     async fn set_retention(
         &self,
         request: Request<v1::SetRetentionRequest>,
