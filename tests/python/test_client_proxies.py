@@ -163,3 +163,17 @@ def test_creation_of_a_token_without_a_response_has_an_unknown_outcome():
             await client.create_token("read")
 
     run_with_proxy(create_token, timeout=2, CreateToken=serve_creation)
+
+
+def test_add_that_the_proxy_has_repeated_is_not_sent_with_a_new_id():
+    """The node has applied the proxy's first attempt, and no longer has its result."""
+    errors = iter([{"error": {"code": v1.ERROR_CODE_REQUEST_ID_EXPIRED, "txid": 5}}])
+
+    def create_outcome(batch):
+        return next(errors, {"write": {"txid": 7}}) if batch.requests else {}
+
+    async def add_once(client):
+        with pytest.raises(logkv.RequestIdExpiredError):
+            await client.transact(adds={"count": 1})
+
+    run_with_proxy(add_once, Pipeline=lambda call: serve_pipeline(call, False, create_outcome))

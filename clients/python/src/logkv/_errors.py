@@ -48,6 +48,8 @@ class RequestIdExpiredError(LogkvError):
     """The request ID is too old to deduplicate. History shows whether it was applied."""
 
     code = "request_id_expired"
+    txid: int | None = None
+    """Set if the write was applied, and the results of its adds are gone."""
 
 
 class HistoryExpiredError(LogkvError):

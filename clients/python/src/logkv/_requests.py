@@ -79,7 +79,8 @@ class PendingRequest:
         """Makes the outcome transient if it refused an ID from a clock that had drifted."""
         if self.write is None or not self.is_id_generated or self.may_be_applied:
             return
-        if isinstance(self.outcome, RequestIdExpiredError) or (
+        # With a txid, a proxy has repeated an attempt that was applied.
+        if (isinstance(self.outcome, RequestIdExpiredError) and self.outcome.txid is None) or (
             isinstance(self.outcome, InvalidArgumentError)
             and int.from_bytes(self.write.request_id[:6]) > cluster_time_ms + _EARLY_ID_LEAD_MS
         ):
