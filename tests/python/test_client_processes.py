@@ -2,6 +2,8 @@
 
 import sqlite3
 
+import pytest
+
 
 def test_children_on_an_inherited_event_loop_leave_the_parents_connection_alone(cluster, tenant):
     source = """
@@ -40,6 +42,8 @@ run(client.close())
 
 def test_child_with_the_process_id_of_its_parent_has_its_own_thread(cluster, tenant):
     source = """
+import pytest
+
 import logkv, os, warnings
 warnings.simplefilter("ignore", DeprecationWarning)
 os.getpid = lambda: 1  # As in a new PID namespace, whose first process has the same ID.
@@ -77,3 +81,33 @@ atexit.register(lambda: print(*(entry.key for entry in client.scan())))
 """
     url = cluster.urls[0].replace("127.0.0.1", "localhost")
     assert cluster.run_program(tenant, source, LOGKV_ENDPOINT=url) == ["a b"]
+
+
+@pytest.mark.parametrize("context", ["gevent", "event loop"])
+def test_first_call_at_exit_succeeds_without_threads_in_any_context(cluster, tenant, context):
+    source = """
+import _thread, atexit, os
+if os.environ["CONTEXT"] == "gevent":
+    from gevent import monkey, threadpool
+    monkey.patch_all()
+import asyncio, logkv
+def refuse_thread(*arguments):
+    raise RuntimeError("can't create new thread at interpreter shutdown")
+def write_key():
+    print(logkv.Client().put("key", "").txid > 0)
+async def write_key_in_loop():
+    loop = asyncio.get_running_loop()
+    write_key()
+    assert asyncio.get_running_loop() is loop
+@atexit.register
+def handle_exit():
+    # As Python 3.12.1 does.
+    if os.environ["CONTEXT"] == "gevent":
+        monkey.saved["_thread"]["start_new_thread"] = threadpool.start_new_thread = refuse_thread
+        write_key()
+    else:
+        _thread.start_new_thread = refuse_thread
+        asyncio.run(write_key_in_loop())
+"""
+    url = cluster.urls[0].replace("127.0.0.1", "localhost")
+    assert cluster.run_program(tenant, source, LOGKV_ENDPOINT=url, CONTEXT=context) == ["True"]

@@ -11,7 +11,7 @@ import threading
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
-from logkv._process import ProcessKey, get_process_key
+from logkv._process import ProcessKey, get_process_key, get_unpatched_function
 
 T = TypeVar("T")
 
@@ -90,13 +90,16 @@ def _wait_for_completion(
 
 
 def _run_until_completion(loop: asyncio.AbstractEventLoop, completion: _thread.LockType) -> None:
-    lock = _locks_by_threadless_loop[loop]
+    lock, caller_loop = _locks_by_threadless_loop[loop], asyncio._get_running_loop()
     while not completion.acquire(blocking=False):
         if lock.acquire(timeout=_TURN_DURATION_S):
             try:
+                # The caller's own loop, which this call blocks, would keep `loop` from running.
+                asyncio._set_running_loop(None)
                 loop.call_later(_TURN_DURATION_S, loop.stop)
                 loop.run_forever()
             finally:
+                asyncio._set_running_loop(caller_loop)
                 lock.release()
 
 
@@ -132,9 +135,8 @@ def _start_loop(process_key: ProcessKey) -> None:
         loop.close()
 
     # In a greenlet, the loop would count as running in all the others, which Django refuses.
-    start_thread = _thread.start_new_thread
-    if monkey := sys.modules.get("gevent.monkey"):
-        start_thread = monkey.get_original("_thread", "start_new_thread")
+    start_thread = get_unpatched_function("_thread", "start_new_thread")
+    if "gevent.monkey" in sys.modules:
         # The first hub imports modules, and waiting for a patched import lock needs a hub. So two
         # threads that create their hubs at once can deadlock.
         sys.modules["gevent"].get_hub()

@@ -7,8 +7,9 @@ owns a connection is found by the key of its process.
 
 import os
 import socket
+import sys
 import weakref
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 ProcessKey: TypeAlias = tuple[int, int]
 
@@ -45,3 +46,10 @@ def _disconnect_inherited_sockets() -> None:
 
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_disconnect_inherited_sockets)
+
+
+def get_unpatched_function(module_name: str, function_name: str) -> Any:
+    """Returns the standard library's function, also if gevent has replaced it."""
+    if monkey := sys.modules.get("gevent.monkey"):
+        return monkey.get_original(module_name, function_name)
+    return getattr(sys.modules[module_name], function_name)

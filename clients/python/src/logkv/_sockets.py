@@ -1,6 +1,5 @@
 """Resolves a host's name, and connects to one of its addresses."""
 
-import _thread
 import asyncio
 import contextlib
 import ipaddress
@@ -9,7 +8,7 @@ from collections import deque
 from collections.abc import Sequence
 from typing import Any, TypeAlias
 
-from logkv._process import create_socket
+from logkv._process import create_socket, get_unpatched_function
 from logkv._streams import schedule_callback
 
 _Address: TypeAlias = tuple[socket.AddressFamily, socket.SocketKind, int, str, Any]
@@ -71,10 +70,13 @@ async def _resolve_host(host: str, port: int) -> Sequence[_Address]:
     loop = asyncio.get_running_loop()
     completion: asyncio.Future[Sequence[_Address] | Exception] = loop.create_future()
 
+    # That of gevent needs a thread pool.
+    resolve_name = get_unpatched_function("socket", "getaddrinfo")
+
     def resolve_on_thread() -> None:
         outcome: Sequence[_Address] | Exception
         try:
-            outcome = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+            outcome = resolve_name(host, port, type=socket.SOCK_STREAM)
         except Exception as error:
             outcome = error
         schedule_callback(
@@ -82,7 +84,7 @@ async def _resolve_host(host: str, port: int) -> Sequence[_Address]:
         )
 
     try:
-        _thread.start_new_thread(resolve_on_thread, ())
+        get_unpatched_function("_thread", "start_new_thread")(resolve_on_thread, ())
     except RuntimeError:
         # Python 3.12.0 to 3.12.2 start no thread once `__main__` has ended.
         resolve_on_thread()
