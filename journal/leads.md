@@ -7,7 +7,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - `workloads/faults/rolling_restart.toml` misses its success limits, without a violation, and perhaps by more than in release 0.2. In one run each on the same machine,
   60% of the gets succeeded with cfa3720 and 83% with d08c5ed. The cause is unknown.
 - On an overloaded machine, a handoff's predecessor once claimed the next epoch itself, and the upgrade tests saw unexpected takeovers.
-- On Python 3.12.1, a first call from `atexit` still fails under gevent with a host name, and inside a running event loop.
 - A handoff on a MinIO of four servers timed out about 20 s after one of them was killed.
 - Backups of a store under repeated `rebuild-index` reported unindexed shards for about 120 s once started.
 - On an idle store, a node that is cut off from the sequencer stays ready, and a load balancer keeps using it.
