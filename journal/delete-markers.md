@@ -13,9 +13,9 @@ one more key to set `IsTruncated`, and finds none. Hedging then ran several such
 |---|---|---|
 | The newest checkpoint, in each recovery | All checkpoints | None: a terminator follows the checkpoint |
 | Older checkpoints, every 2 s | All checkpoints | Not listed. The writer remembers their names |
-| Expired segments, in each epoch's first pass | All segments | Starts where the last complete pass ended. Within one epoch the names are computed |
+| Expired segments, in each epoch's first pass | All segments | The names are computed, and only the end of each epoch is listed |
 | Expired time chunks | All chunks | Starts at the previous floor |
-| The garbage collector | All layers, in each pass | All in a collector's first pass and after a split; later only the directories of shards whose indexer changed or that were split |
+| The garbage collector | All layers, in each pass | The same: listing only changed directories [missed garbage](garbage-collection.md) |
 
 ## Options for the newest checkpoint
 
@@ -45,7 +45,6 @@ MinIO creates no marker for a key that never existed, so my first attempt measur
 ## What remains
 
 - A store of release 0.1 has no terminator, so its first recovery pays for one scan. The first attempt of a listing has 60 s for that.
-- A pass that is interrupted while it crosses an epoch's end is listed again.
 - Layer names are random, so the garbage collector cannot skip the markers inside a directory. That needs names in upload order, or a record of the uploads, and also a record of the pending
   deletions and of the files that split shards share. A paused indexer can upload at any later time, and format 1 has no such records, so the listing would have to stay beside them. No request waits for it.
 - A crash between a terminator's creation and the next DELETE leaves one old checkpoint, which nothing deletes.

@@ -12,8 +12,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt};
 use logkv_runtime::{Backoff, Environment, TimeoutError};
 use parking_lot::Mutex;
 use tokio::sync::{SemaphorePermit, watch};
@@ -41,6 +41,7 @@ const MAX_CONCURRENT_LIST_ATTEMPTS: usize = 2;
 /// The last timeout allows 1 Mbit/s.
 const MAX_TIMEOUT_DOUBLINGS: usize = 6;
 const MAX_FAILED_ATTEMPTS: usize = 8;
+const MAX_CONCURRENT_DELETIONS: usize = 4;
 const LIST_PAGE_OBJECTS: usize = 1000;
 
 /// The definite outcome of [`BucketClient::create`].
@@ -335,7 +336,11 @@ impl BucketClient {
         let batches = names.chunks(LIST_PAGE_OBJECTS);
         let deletions =
             batches.map(|batch| self.run_attempts("delete", 0, || self.bucket.delete(batch)));
-        futures::future::try_join_all(deletions).await.map(drop)
+        let deletions: Vec<_> = deletions.collect();
+        futures::stream::iter(deletions)
+            .buffer_unordered(MAX_CONCURRENT_DELETIONS)
+            .try_collect()
+            .await
     }
 
     /// Returns the number of attempts to start now, and accounts for them.
@@ -383,6 +388,19 @@ impl BucketClient {
         self.repeat_attempts(method, size_bytes, start_attempt).await
     }
 
+    /// Returns the timeout of the first attempt, and how many may run at once.
+    fn get_attempt_limits(&self, method: &str, size_bytes: u64) -> (Duration, usize) {
+        match method {
+            "list" => (FIRST_LIST_TIMEOUT, MAX_CONCURRENT_LIST_ATTEMPTS),
+            "put" if size_bytes > MAX_HEDGED_UPLOAD_BYTES && self.priority != Priority::Control => {
+                (ATTEMPT_TIMEOUT, 1)
+            }
+            // A duplicate of a large deletion doubles the work that makes it slow.
+            "delete" if self.priority == Priority::Background => (ATTEMPT_TIMEOUT, 1),
+            _ => (ATTEMPT_TIMEOUT, MAX_CONCURRENT_ATTEMPTS),
+        }
+    }
+
     async fn repeat_attempts<T, F: Future<Output = Result<T, BucketError>>>(
         &self,
         method: &'static str,
@@ -396,13 +414,7 @@ impl BucketClient {
         let latencies = &self.get_direction(method).latencies;
         let hedge_delay = (latencies.lock().get_hedge_delay() + transfer_time) * slack_factor;
         let mut backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(2));
-        let (first_timeout, max_attempt_count) = match method {
-            "list" => (FIRST_LIST_TIMEOUT, MAX_CONCURRENT_LIST_ATTEMPTS),
-            "put" if size_bytes > MAX_HEDGED_UPLOAD_BYTES && self.priority != Priority::Control => {
-                (ATTEMPT_TIMEOUT, 1)
-            }
-            _ => (ATTEMPT_TIMEOUT, MAX_CONCURRENT_ATTEMPTS),
-        };
+        let (first_timeout, max_attempt_count) = self.get_attempt_limits(method, size_bytes);
         let is_limited = method == "put"
             && size_bytes >= MIN_LIMITED_BYTES
             && self.priority != Priority::Control;
