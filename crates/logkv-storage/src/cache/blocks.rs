@@ -103,6 +103,10 @@ impl<T: Clone> BlockTable<T> {
         self.newest_use
     }
 
+    pub fn contains_object(&self, object: u64) -> bool {
+        self.blocks.range((object, 0)..(object, u64::MAX)).next().is_some()
+    }
+
     pub fn contains_block(&self, key: BlockKey) -> bool {
         self.blocks.contains_key(&key)
     }

@@ -25,7 +25,7 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(Serialize, Deserialize)]
 struct Catalog {
     block_size_bytes: u64,
-    /// Each with its name and its size.
+    /// Each with its name and its size. One that is cached only in blocks has no extents.
     objects: Vec<(String, u64, Extents)>,
     blocks: Vec<(BlockKey, Owner, Extents)>,
 }
@@ -40,7 +40,9 @@ impl ObjectCache {
         let bytes = self.disk.get_sibling_path("catalog").and_then(fs::read).unwrap_or_default();
         let Ok(catalog) = Catalog::decode("catalog", &bytes) else { return };
         for (name, size_bytes, extents) in catalog.objects {
-            if let Some(allocation) = self.disk.claim_extents(extents, size_bytes) {
+            if extents.is_empty() {
+                self.get_object(&name, size_bytes);
+            } else if let Some(allocation) = self.disk.claim_extents(extents, size_bytes) {
                 let object = self.get_object(&name, size_bytes);
                 object.disk_copy.store(Some(Arc::new(allocation)));
                 object.set_residency(Residency::Current);
@@ -63,7 +65,10 @@ impl ObjectCache {
             return Ok(0);
         }
         let objects = self.list_objects().into_iter().filter_map(|object| {
-            let extents = object.disk_copy.load().as_ref()?.extents.clone();
+            let extents = match &*object.disk_copy.load() {
+                Some(allocation) => allocation.extents.clone(),
+                None => self.blocks.lock().contains_object(object.id).then(Extents::new)?,
+            };
             Some((object.get_name().to_owned(), object.get_size(), extents))
         });
         let blocks = (self.blocks.lock().iterate_blocks())

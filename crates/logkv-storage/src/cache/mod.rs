@@ -13,6 +13,7 @@
 
 mod blocks;
 mod catalog;
+mod deletions;
 mod disk;
 mod fair_queue;
 mod fetch;
@@ -80,7 +81,7 @@ pub struct ObjectCache {
     /// Downloads run in the stream pool. Storing one may start a thread, which would stall a request
     /// thread for as long as other threads are in page faults.
     environment: Environment,
-    /// Every object that has a handle or a whole copy.
+    /// Every object that has a handle, a whole copy or a block.
     objects: Mutex<BTreeMap<Arc<str>, Arc<CachedObject>>>,
     /// The objects that are discarded once they have no handle.
     obsolete_names: Mutex<Vec<Arc<str>>>,

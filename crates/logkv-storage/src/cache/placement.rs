@@ -31,8 +31,7 @@ impl ObjectCache {
         self.evict_from_memory();
     }
 
-    /// Makes eviction discard the objects that have no handle and were not read for `timeout`. Nothing
-    /// else tells the cache that the layers of a shard that has moved to another node were deleted.
+    /// Makes eviction discard the objects that have no handle and were not read for `timeout`.
     pub fn set_idle_timeout(&self, timeout: Duration) {
         *self.idle_timeout.lock() = timeout;
     }
@@ -70,7 +69,7 @@ impl ObjectCache {
             if !is_held && idle_time > MAX_UNCLAIMED_TIME {
                 object.set_residency(object.get_residency().min(Residency::History));
             }
-            !is_held && (!object.is_complete() || idle_time > idle_timeout)
+            !is_held && (!self.has_copy(object) || idle_time > idle_timeout)
         };
         let mut objects = self.objects.lock();
         let unused: Vec<_> = objects.extract_if(.., is_unused).collect();
@@ -80,7 +79,13 @@ impl ObjectCache {
         object_count
     }
 
+    /// Returns whether the cache holds all of `object`, or a block of it.
+    pub(super) fn has_copy(&self, object: &CachedObject) -> bool {
+        object.is_complete() || self.blocks.lock().contains_object(object.id)
+    }
+
     pub(super) fn discard_object(&self, object: &CachedObject) {
+        self.blocks.lock().remove_blocks(object.id, 0..u64::MAX);
         self.discard_memory_copy(object);
         self.discard_disk_copy(object);
     }

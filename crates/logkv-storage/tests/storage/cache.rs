@@ -446,3 +446,21 @@ async fn reader_does_not_run_the_download_on_its_own_thread() {
     assert!(fixture.read_range("a", 0..10).now_or_never().is_none());
     assert_eq!(fixture.bucket.count_requests("GET", ""), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn deleted_objects_leave_the_disk_whether_whole_or_in_blocks_and_after_a_restart() {
+    let fixture = Fixture::new().await;
+    for (whole_name, block_name) in [("a", "b"), ("c", "d")] {
+        fixture.read_object(whole_name).await;
+        fixture.read_range(block_name, 0..10).await.unwrap();
+    }
+    fixture.cache.evict_objects();
+    let fixture = fixture.restart_cache(|| {}).await;
+    fixture.client.delete(&["index/a".into(), "index/b".into()]).await.unwrap();
+    fixture.cache.discard_deleted_objects().await.unwrap();
+    fixture.cache.erase_discarded_bytes().unwrap();
+    let bytes = fs::read(fixture.get_path("0.data")).unwrap();
+    let is_on_disk =
+        |name: &&str| bytes.windows(100).any(|part| *part == create_contents(name)[..100]);
+    assert_eq!(Vec::from_iter(["a", "b", "c", "d"].into_iter().filter(is_on_disk)), ["c", "d"]);
+}
