@@ -17,6 +17,8 @@ sequencers keep space for them instead: a *reserve* of 64 incompressible objects
 
 The tests in `crates/logkv-log/tests/log/full_bucket.rs` run on virtual time, with a bucket in memory.
 
+[H8](bugs/H8-full-bucket-stays-full.md) added what the indexers need, and kept idle commits and reads at a time from spending the reserve.
+
 ## A fault of the first version
 
 It ended the refusal only after it had deleted the second copy of the reserve. Failing deletions are one way to fill a bucket, and writes then stayed

@@ -11,3 +11,9 @@ Status: open
 
 This part is fixed. Progress marks followed only the store's retention. Each tenant now gets four in its own, which costs a lookup for each watched tenant every 100 ms while any
 tenant's retention is below 8 s. `resume_txid_of_an_idle_watch_stays_above_a_short_tenant_retention` in `crates/logkv-server/tests/isolation` shows it.
+
+## The split
+
+This part is fixed. The split point came from the ends of the image's files, so a boundary inside a file did not count. An image's compaction now also finds the exact boundary
+(`logkv-index/src/indexer/median.rs`), which is used if no file's end qualifies. A shard that an earlier release indexed gets it with its next image.
+`split_point_may_be_inside_a_file` in `crates/logkv-index/tests/index/cost.rs` shows it.

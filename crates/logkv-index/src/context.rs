@@ -43,6 +43,8 @@ pub struct IndexConfig {
     pub flush_interval: Duration,
     /// A window with fewer bytes of deltas gets no image, unless retention needs one.
     pub min_window_size_bytes: u64,
+    /// That limit starts at this size, and grows with the shard's closed windows.
+    pub first_window_size_bytes: u64,
     /// A manifest names a run with more files than this, instead of describing it.
     pub max_inline_file_count: usize,
     /// The closed windows, or lists of them, that are moved from a manifest into one list.
@@ -71,6 +73,8 @@ impl Default for IndexConfig {
             flush_size_bytes: 512 << 20,
             flush_interval: Duration::from_secs(5),
             min_window_size_bytes: 256 << 20,
+            // The image of a smaller window fits in the reserve of a full bucket.
+            first_window_size_bytes: 2 << 20,
             max_inline_file_count: 64,
             window_list_length: 64,
             min_snapshot_interval: Duration::from_secs(40),

@@ -29,6 +29,8 @@ const CONCURRENT_UPLOADS: usize = 8;
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// Otherwise. Another sequencer may have used a part of it.
 const CHECK_INTERVAL: Duration = Duration::from_secs(3600);
+/// The objects from this index on are also for the snapshots and manifests that let history be deleted.
+const FIRST_SHARED_INDEX: usize = OBJECT_COUNT / 2;
 
 /// A bucket whose creates use the reserve.
 struct ReservingBucket {
@@ -78,14 +80,10 @@ async fn restore_reserve(bucket: &BucketClient, needs_free_space: bool) -> Resul
     let names: Vec<_> = (0..2 * OBJECT_COUNT).map(get_object_name).collect();
     let mut missing_names = names[..OBJECT_COUNT << u8::from(needs_free_space)].to_vec();
     missing_names.retain(|name| objects.iter().all(|object| object.name != *name));
-    let create_object = |name: String| async move {
-        // A bucket may compress or deduplicate other content.
-        let mut payload = vec![0; OBJECT_BYTES];
-        blake3::Hasher::new().update(name.as_bytes()).finalize_xof().fill(&mut payload);
-        bucket.create(&name, payload.into()).await.map(drop)
-    };
     let uploads = stream::iter(missing_names).map(Ok);
-    let outcome = uploads.try_for_each_concurrent(CONCURRENT_UPLOADS, create_object).await;
+    let outcome = uploads
+        .try_for_each_concurrent(CONCURRENT_UPLOADS, |name| create_object(bucket, name))
+        .await;
     if (needs_free_space || objects.len() > OBJECT_COUNT)
         && let Err(error) = bucket.delete(&names[OBJECT_COUNT..]).await
     {
@@ -97,6 +95,40 @@ async fn restore_reserve(bucket: &BucketClient, needs_free_space: bool) -> Resul
 
 fn get_object_name(index: usize) -> String {
     format!("{RESERVE_PREFIX}{index:03}.reserve")
+}
+
+/// Uploads the object `name`.
+async fn create_object(bucket: &BucketClient, name: String) -> Result<(), BucketError> {
+    // A bucket may compress or deduplicate other content.
+    let mut payload = vec![0; OBJECT_BYTES];
+    blake3::Hasher::new().update(name.as_bytes()).finalize_xof().fill(&mut payload);
+    bucket.create(&name, payload.into()).await.map(drop)
+}
+
+/// Returns whether a deletion frees space for the objects that start an epoch. In a versioned bucket it does not.
+pub(crate) async fn can_free_space(bucket: &BucketClient) -> bool {
+    let name = get_object_name(0);
+    bucket.delete(std::slice::from_ref(&name)).await.is_ok()
+        && create_object(bucket, name).await.is_ok()
+}
+
+/// Deletes enough of the shared half of the reserve for an upload of `size_bytes`. Returns whether that
+/// half was large enough.
+pub async fn release_shared_reserve(
+    bucket: &BucketClient,
+    size_bytes: usize,
+) -> Result<bool, BucketError> {
+    let start_after = get_object_name(FIRST_SHARED_INDEX - 1);
+    let objects = bucket.list_while(RESERVE_PREFIX, &start_after, |_| true).await?;
+    let names = select_reserve_names(&objects);
+    let Some(names) = names.get(..size_bytes / OBJECT_BYTES + 1) else { return Ok(false) };
+    bucket.delete(names).await.map(|()| true)
+}
+
+/// Omits foreign objects.
+fn select_reserve_names(objects: &[ObjectInfo]) -> Vec<String> {
+    let names = (0..2 * OBJECT_COUNT).map(get_object_name);
+    names.filter(|name| objects.iter().any(|object| object.name == *name)).collect()
 }
 
 #[async_trait]
@@ -122,8 +154,7 @@ impl Bucket for ReservingBucket {
             return outcome;
         }
         let objects = self.inner.list(RESERVE_PREFIX, "", payload.len() / OBJECT_BYTES + 1).await?;
-        let mut names: Vec<_> = (0..2 * OBJECT_COUNT).map(get_object_name).collect();
-        names.retain(|name| objects.iter().any(|object| object.name == *name));
+        let names = select_reserve_names(&objects);
         if names.is_empty() {
             return outcome;
         }

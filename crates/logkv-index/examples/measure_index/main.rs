@@ -96,6 +96,7 @@ fn main() {
             Command::Layout { mean_value_bytes, write_count, without_images } => {
                 if without_images {
                     config.min_window_size_bytes = u64::MAX;
+                    config.first_window_size_bytes = u64::MAX;
                 }
                 scale::measure_layout(environment, directory, config, mean_value_bytes, write_count)
                     .await

@@ -191,6 +191,7 @@ impl Shard {
         match self.image {
             None if planner::is_image_due(
                 self.image_bytes as u64,
+                self.config.min_window_size_bytes,
                 &self.deltas,
                 schedule,
                 self.now,

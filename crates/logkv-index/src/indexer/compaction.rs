@@ -5,13 +5,14 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
-use logkv_protocol::HashRange;
 use logkv_protocol::limits::MAX_VALUE_BYTES;
+use logkv_protocol::{HashRange, TenantHash};
 use logkv_runtime::Task;
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketError, Priority};
 
 use super::LayerWriter;
+use super::median::MedianFinder;
 use crate::layer::{
     Entry, EntryMerger, Extent, ExtentRead, FileSink, KeyFileBuilder, NewFile, Run, SourceBuilder,
     StoredValue, ValueLocation, parse_tenant_hash, read_extents,
@@ -72,15 +73,14 @@ pub(super) struct Compaction {
     keys: KeyFileBuilder,
     output: RunMeta,
     uploads: FuturesUnordered<Task>,
-    uploaded_names: Vec<String>,
 }
 
 impl Compaction {
-    /// `name_prefix` is a result of [`LayerWriter::create_name`].
+    /// `writer` has a scope of its own, and `name_prefix` is a result of [`LayerWriter::create_name`].
     pub fn new(writer: &LayerWriter, name_prefix: String) -> Self {
-        let (keys, output, uploads, uploaded_names) = Default::default();
+        let (keys, output, uploads) = Default::default();
         let sink = FileSink::new(name_prefix);
-        Self { writer: writer.clone(), sink, keys, output, uploads, uploaded_names }
+        Self { writer: writer.clone(), sink, keys, output, uploads }
     }
 
     /// Merges neighboring deltas into one.
@@ -102,16 +102,18 @@ impl Compaction {
         self.finish_output(outcome, is_large.then_some("run")).await
     }
 
-    /// Builds the state at the end of `runs`, which are an image and the deltas that follow it.
+    /// Builds the state at the end of `runs`, which are an image and the deltas that follow it. Also returns
+    /// the hash that divides it evenly.
     pub async fn build_image(
         mut self,
         runs: Vec<Arc<RunMeta>>,
-    ) -> Result<Arc<RunMeta>, BucketError> {
+    ) -> Result<(Arc<RunMeta>, Option<TenantHash>), BucketError> {
         let context = self.writer.context.clone();
         let _permit = context.image_permits.acquire().await;
         self.output.through_txid = runs[runs.len() - 1].through_txid;
-        let outcome = self.copy_live_entries(&self.open_runs(&runs)).await;
-        self.finish_output(outcome, Some("snapshot")).await
+        let mut median = MedianFinder::default();
+        let outcome = self.copy_live_entries(&self.open_runs(&runs), &mut median).await;
+        Ok((self.finish_output(outcome, Some("snapshot")).await?, median.find_median_hash()))
     }
 
     fn open_runs(&self, runs: &[Arc<RunMeta>]) -> Vec<Run> {
@@ -198,11 +200,21 @@ impl Compaction {
         Ok(moves)
     }
 
-    async fn copy_live_entries(&mut self, runs: &[Run]) -> Result<(), BucketError> {
+    async fn copy_live_entries(
+        &mut self,
+        runs: &[Run],
+        median: &mut MedianFinder,
+    ) -> Result<(), BucketError> {
         let file_size_bytes = self.writer.context.config.file_size_bytes;
         let (mut merger, mut file) =
             (EntryMerger::open(runs, self.writer.range).await?, ValueFile::default());
         while let Some((run_index, mut entry)) = merger.next_live_entry().await? {
+            let value_bytes = match entry.value {
+                ValueLocation::Deleted => 0,
+                ValueLocation::Inline(value) => value.len(),
+                ValueLocation::Source { extent, .. } => extent.length as usize,
+            };
+            median.add_entry(parse_tenant_hash(entry.sort_key), entry.sort_key.len() + value_bytes);
             if let ValueLocation::Source { checksum, .. } = entry.value
                 && let Some(StoredValue::InSource(read)) = runs[run_index].locate_value(&entry)?
             {
@@ -252,7 +264,6 @@ impl Compaction {
             if self.uploads.len() == MAX_CONCURRENT_UPLOADS {
                 self.uploads.next().await;
             }
-            self.uploaded_names.push(file.name.clone());
             let upload = self.writer.clone().upload_file(file, PRIORITY);
             self.uploads.push(self.writer.context.environment.spawn_task(upload));
         }
@@ -274,15 +285,7 @@ impl Compaction {
         }
         while self.uploads.next().await.is_some() {}
         if outcome.is_err() {
-            // The audit finds whatever remains.
-            drop(
-                self.writer
-                    .context
-                    .bucket
-                    .with_priority(PRIORITY)
-                    .delete(&self.uploaded_names)
-                    .await,
-            );
+            self.writer.delete_uploads().await;
         }
         outcome.map(|()| Arc::new(self.output))
     }

@@ -8,20 +8,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use logkv_protocol::Txid;
-use logkv_runtime::{Backoff, Instant, Task};
+use logkv_protocol::{TenantHash, Txid};
+use logkv_runtime::{Backoff, Instant, Problem, Task};
 use logkv_storage::BucketError;
 
 use super::compaction::Compaction;
 use super::planner::{self, DeltaSummary};
 use super::writer::{INDEX_PREFIX, SNAPSHOT_PREFIX, parse_nonce};
 use super::{LayerWriter, ManifestEdit};
-use crate::manifest::{RunMeta, WindowMeta};
+use crate::manifest::{Manifest, RunMeta, WindowMeta};
 
-struct Job {
+struct Job<T = Arc<RunMeta>> {
     /// What the names of its outputs start with.
     name_prefix: String,
-    task: Task<Result<Arc<RunMeta>, BucketError>>,
+    task: Task<Result<T, BucketError>>,
 }
 
 pub(crate) struct Jobs {
@@ -30,17 +30,30 @@ pub(crate) struct Jobs {
     merges: Vec<(Txid, Job)>,
     /// The end of the image that is due. No merge starts at or below it.
     image_txid: Option<Txid>,
-    image: Option<Job>,
+    image: Option<Job<(Arc<RunMeta>, Option<TenantHash>)>>,
+    /// That of the last image, which unlike a manifest's may be inside a file.
+    pub median_hash: Option<TenantHash>,
     /// No job starts before this, after one has failed.
     retry_instant: Instant,
     backoff: Backoff,
+    problem: Problem,
 }
 
 impl Jobs {
     pub fn new(writer: &LayerWriter) -> Self {
         let (merges, image_txid, image, retry_instant) = Default::default();
         let backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
-        Self { writer: writer.clone(), merges, image_txid, image, retry_instant, backoff }
+        let problem = writer.context.environment.create_problem("bucket_full");
+        Self {
+            writer: writer.clone(),
+            problem,
+            median_hash: None,
+            merges,
+            image_txid,
+            image,
+            retry_instant,
+            backoff,
+        }
     }
 
     pub fn is_building_image(&self) -> bool {
@@ -49,8 +62,9 @@ impl Jobs {
 
     /// Returns the nonces in the names that the running jobs upload.
     pub fn list_nonces(&self) -> BTreeSet<u64> {
-        let jobs = self.merges.iter().map(|(_, job)| job).chain(&self.image);
-        jobs.filter_map(|job| parse_nonce(&job.name_prefix)).collect()
+        let merge_prefixes = self.merges.iter().map(|(_, job)| &job.name_prefix);
+        let prefixes = merge_prefixes.chain(self.image.iter().map(|job| &job.name_prefix));
+        prefixes.filter_map(|prefix| parse_nonce(prefix)).collect()
     }
 
     fn is_waiting_to_retry(&self) -> bool {
@@ -82,15 +96,19 @@ impl Jobs {
             };
             let through_txid = deltas[plan.deltas.end - 1].through_txid;
             let name_prefix = self.writer.create_name(INDEX_PREFIX);
-            let merge = Compaction::new(&self.writer, name_prefix.clone())
+            let writer = self.writer.start_scope();
+            let merge = Compaction::new(&writer, name_prefix.clone())
                 .merge_deltas(deltas[plan.deltas].to_vec(), plan.rewrites_sources);
-            let task = context.environment.spawn_background_task(merge);
+            let task = context
+                .environment
+                .spawn_background_task(async move { writer.run_until_full(merge).await? });
             self.merges.push((through_txid, Job { name_prefix, task }));
         }
     }
 
     /// Starts an image if one is due and no merge would replace, and delete, the files that it reads.
-    pub fn start_image(&mut self, window: &WindowMeta, retention: Duration) {
+    pub fn start_image(&mut self, manifest: &Manifest, retention: Duration) {
+        let window = &manifest.open_window;
         let LayerWriter { context, range, .. } = &self.writer;
         if self.image.is_some() || self.is_waiting_to_retry() {
             return;
@@ -101,6 +119,7 @@ impl Jobs {
             let schedule = planner::SnapshotSchedule::new(retention, *range, &context.config);
             planner::is_image_due(
                 window.image.get_size(*range),
+                manifest.closed_windows.iter().map(|closed| closed.size_bytes).sum(),
                 &deltas,
                 schedule,
                 now,
@@ -113,9 +132,12 @@ impl Jobs {
         {
             let runs = window.iterate_runs().filter(|run| run.through_txid <= image_txid);
             let name_prefix = self.writer.create_name(SNAPSHOT_PREFIX);
-            let image = Compaction::new(&self.writer, name_prefix.clone())
-                .build_image(runs.cloned().collect());
-            let task = context.environment.spawn_background_task(image);
+            let writer = self.writer.start_scope();
+            let image =
+                Compaction::new(&writer, name_prefix.clone()).build_image(runs.cloned().collect());
+            let task = context
+                .environment
+                .spawn_background_task(async move { writer.run_until_full(image).await? });
             self.image = Some(Job { name_prefix, task });
         }
     }
@@ -131,7 +153,18 @@ impl Jobs {
         });
         if let Some(output) = self.image.as_mut().and_then(|job| (&mut job.task).now_or_never()) {
             (self.image, self.image_txid) = (None, None);
-            outcomes.push(output.map(|image| edit.close_window(image)));
+            match &output {
+                Err(BucketError::Full(_)) => self.problem.set_message(format_args!(
+                    "the bucket has no space for the next snapshot of shard {}; if a shorter retention \
+                     frees none, add capacity",
+                    self.writer.shard_id
+                )),
+                _ => self.problem.clear_message(),
+            }
+            outcomes.push(output.map(|(image, median_hash)| {
+                self.median_hash = median_hash;
+                edit.close_window(image)
+            }));
         }
         let environment = &self.writer.context.environment;
         let outcome = outcomes.into_iter().collect::<Result<(), _>>();

@@ -8,6 +8,7 @@ mod collector;
 mod compaction;
 mod edit;
 mod jobs;
+mod median;
 pub mod planner;
 mod references;
 mod schedule;
@@ -142,6 +143,8 @@ struct Indexer<'a> {
     needs_snapshot: bool,
     /// No window expires before this, after a failure to read one.
     expiry_instant: Instant,
+    /// Whether the last flush did not fit in the bucket.
+    is_bucket_full: bool,
 }
 
 impl<'a> Indexer<'a> {
@@ -159,13 +162,15 @@ impl<'a> Indexer<'a> {
         let is_shared = (window.image.iterate_files()).any(|(tenants, _)| {
             tenants.first < shard.range.first || shard.range.last < tenants.last
         });
-        let now = writer.context.environment.get_instant();
+        let (now, mut jobs) = (writer.context.environment.get_instant(), Jobs::new(writer));
+        jobs.median_hash = state.summary.median_hash;
         Self {
             needs_snapshot: window.deltas.is_empty() && (!is_covered || is_shared),
             name: state.manifest_name.clone(),
-            jobs: Jobs::new(writer),
+            jobs,
             flush_instant: now,
             expiry_instant: now,
+            is_bucket_full: false,
             shard,
             writer,
             log,
@@ -190,19 +195,51 @@ impl<'a> Indexer<'a> {
                 nonces: self.jobs.list_nonces(),
             });
             self.jobs.start_merges(&self.manifest.open_window);
-            self.jobs.start_image(&self.manifest.open_window, self.log.get_retention());
+            self.jobs.start_image(&self.manifest, self.log.get_retention());
             deletions.start_due_deletion(&self.writer.context);
         }
     }
 
     async fn run_step(&mut self, deletions: &mut Deletions) -> Result<(), String> {
         let environment = &self.writer.context.environment;
-        let mut edit = ManifestEdit::new(self.writer, self.manifest.clone());
+        let needed_snapshot = self.needs_snapshot;
+        let flush = self.take_due_slices();
+        let writer = if flush.is_some() { self.writer.start_scope() } else { self.writer.clone() };
+        let mut edit = ManifestEdit::new(&writer, self.manifest.clone());
+        // A flush that fails must not take with it the changes that free space.
+        if flush.is_none() || !self.is_bucket_full {
+            self.apply_maintenance(&mut edit).await?;
+        }
+        let commit = if let Some((slices, through_txid)) = flush {
+            edit.add_flush(slices, through_txid).await;
+            let outcome = writer.run_until_full(edit.prepare_commit(self.name.clone())).await;
+            self.is_bucket_full = outcome.is_err();
+            if let Err(error) = &outcome {
+                tracing::warn!(%self.shard.id, %error, "cannot flush");
+                (self.flush_instant, self.needs_snapshot) =
+                    (environment.get_instant(), needed_snapshot);
+            }
+            outcome.ok()
+        } else if edit.manifest != self.manifest {
+            Some(edit.prepare_commit(self.name.clone()).await)
+        } else {
+            None
+        };
+        match commit {
+            Some(commit) => self.commit_edit(edit, commit, deletions).await?,
+            None => environment.sleep(self.scale_interval(POLL_INTERVAL)).await,
+        }
+        Ok(())
+    }
+
+    /// Adds the expiry of a window, and the outputs of the finished jobs.
+    async fn apply_maintenance(&mut self, edit: &mut ManifestEdit<'_>) -> Result<(), String> {
+        let environment = &self.writer.context.environment;
         let (floor_txid, mut outcome) = (self.log.get_floor_txid(), Ok(()));
         if environment.get_instant() >= self.expiry_instant {
             outcome = edit.drop_expired_window(floor_txid).await;
         }
-        if let Err(error) = outcome.and(self.jobs.apply_finished_jobs(&mut edit)) {
+        if let Err(error) = outcome.and(self.jobs.apply_finished_jobs(edit)) {
             tracing::warn!(%self.shard.id, %error, "cannot compact or expire layers");
             self.expiry_instant = environment.get_instant() + RETRY_DELAY;
             if self.is_manifest_replaced() {
@@ -210,14 +247,7 @@ impl<'a> Indexer<'a> {
             }
         }
         edit.group_closed_windows(floor_txid);
-        if let Some((slices, through_txid)) = self.take_due_slices() {
-            edit.add_flush(slices, through_txid).await;
-        }
-        if edit.manifest == self.manifest {
-            environment.sleep(self.scale_interval(POLL_INTERVAL)).await;
-            return Ok(());
-        }
-        self.commit_edit(edit, deletions).await
+        Ok(())
     }
 
     /// A rebuild may have replaced the manifest, and with it the objects that a task could not read.
@@ -245,7 +275,13 @@ impl<'a> Indexer<'a> {
             self.flush_instant = now;
         }
         let is_due = now - self.flush_instant >= self.scale_interval(context.config.flush_interval)
-            || planner::is_tail_full(record_count, size_bytes, self.shard.range, &context.config);
+            || !self.is_bucket_full
+                && planner::is_tail_full(
+                    record_count,
+                    size_bytes,
+                    self.shard.range,
+                    &context.config,
+                );
         if !is_due || applied_txid <= watermark {
             return None;
         }
@@ -262,10 +298,11 @@ impl<'a> Indexer<'a> {
 
     async fn commit_edit(
         &mut self,
-        mut edit: ManifestEdit<'_>,
+        edit: ManifestEdit<'_>,
+        mut commit: ManifestCommit,
         deletions: &mut Deletions,
     ) -> Result<(), String> {
-        let commit = edit.prepare_commit(self.name.clone()).await;
+        commit.summary.median_hash = commit.summary.median_hash.or(self.jobs.median_hash);
         let name = commit.manifest_name.clone();
         *self.shard.own_manifest.lock() = Some((name.clone(), edit.manifest.clone()));
         commit_until_resolved(&self.writer.context, self.log, commit)

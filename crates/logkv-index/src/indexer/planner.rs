@@ -94,14 +94,18 @@ impl SnapshotSchedule {
 /// Returns whether the window with `deltas` should end with a new image.
 pub fn is_image_due(
     image_size_bytes: u64,
+    closed_size_bytes: u64,
     deltas: &[DeltaSummary],
     schedule: SnapshotSchedule,
     now: Timestamp,
     config: &IndexConfig,
 ) -> bool {
     let delta_size_bytes: u64 = deltas.iter().map(|delta| delta.size_bytes).sum();
-    let limit_bytes =
-        config.min_window_size_bytes.max(image_size_bytes * DELTA_BYTES_PER_IMAGE_BYTE);
+    // A full bucket has no space for an image, and can delete only closed windows. So a shard's first
+    // windows double in size, and about half of its history is always in closed ones.
+    let min_size_bytes =
+        closed_size_bytes.max(config.first_window_size_bytes).min(config.min_window_size_bytes);
+    let limit_bytes = min_size_bytes.max(image_size_bytes * DELTA_BYTES_PER_IMAGE_BYTE);
     deltas.first().is_some_and(|first| {
         schedule.is_due(first.first_commit_time, now) || delta_size_bytes >= limit_bytes
     })

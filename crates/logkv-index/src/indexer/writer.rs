@@ -2,11 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
+use logkv_log::reserve::release_shared_reserve;
 use logkv_log::shard::{Generation, ShardId};
 use logkv_protocol::HashRange;
-use logkv_storage::{CreateOutcome, Priority};
+use logkv_storage::{BucketClient, BucketError, CreateOutcome, Priority, Residency};
 use parking_lot::Mutex;
+use tokio::sync::SetOnce;
 
 use crate::IndexContext;
 use crate::layer::NewFile;
@@ -15,6 +19,7 @@ use crate::layer::NewFile;
 pub(super) const INDEX_PREFIX: &str = "index/";
 /// The prefix of images, which are the only copy of the state that deleted segments wrote.
 pub(super) const SNAPSHOT_PREFIX: &str = "snapshots/";
+const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Parses `<prefix>/<shard>/<generation>-<nonce>...`. Any other name is foreign, and is never deleted.
 pub(super) fn parse_object_name(name: &str) -> Option<(ShardId, Generation)> {
@@ -33,6 +38,15 @@ fn parse_name_parts(name: &str) -> Option<(ShardId, Generation, u64)> {
     Some((ShardId(shard.parse().ok()?), Generation(generation.parse().ok()?), nonce))
 }
 
+/// The uploads of one flush or compaction, which no commit has named.
+#[derive(Default)]
+struct UploadScope {
+    /// Each with its size.
+    objects: Mutex<Vec<(String, u64)>>,
+    /// Set when one does not fit in the bucket.
+    error: SetOnce<BucketError>,
+}
+
 #[derive(Clone)]
 pub(crate) struct LayerWriter {
     pub context: Arc<IndexContext>,
@@ -41,6 +55,7 @@ pub(crate) struct LayerWriter {
     pub generation: Generation,
     /// Those that were in use when the last audit started, and all later ones.
     recent_nonces: Arc<Mutex<BTreeSet<u64>>>,
+    scope: Option<Arc<UploadScope>>,
 }
 
 impl LayerWriter {
@@ -56,6 +71,7 @@ impl LayerWriter {
             range,
             generation,
             recent_nonces: Arc::default(),
+            scope: None,
         }
     }
 
@@ -80,6 +96,73 @@ impl LayerWriter {
         format!("{}{nonce:016x}", self.get_name_prefix(prefix))
     }
 
+    /// Returns a writer whose uploads can be abandoned together.
+    pub(super) fn start_scope(&self) -> Self {
+        Self { scope: Some(Arc::default()), ..self.clone() }
+    }
+
+    /// Runs `work`, which uploads in this writer's scope and commits nothing. If the bucket is full, deletes
+    /// those uploads and fails: waiting for space would hold up the commits that free it.
+    pub(super) async fn run_until_full<F: Future>(
+        &self,
+        work: F,
+    ) -> Result<F::Output, BucketError> {
+        let scope = self.scope.as_ref().expect("the writer must have a scope");
+        let error = tokio::select! {
+            biased;
+            output = work => return Ok(output),
+            error = scope.error.wait() => error.clone(),
+        };
+        self.delete_uploads().await;
+        Err(error)
+    }
+
+    /// Deletes the uploads of this writer's scope. The audit finds whatever remains.
+    pub(super) async fn delete_uploads(&self) {
+        let take_objects = |scope: &Arc<UploadScope>| std::mem::take(&mut *scope.objects.lock());
+        let mut names = Vec::new();
+        for (name, size_bytes) in self.scope.as_ref().map(take_objects).unwrap_or_default() {
+            self.context.get_object(&name, size_bytes).set_residency(Residency::Obsolete);
+            names.push(name);
+        }
+        drop(self.context.bucket.with_priority(Priority::Background).delete(&names).await);
+    }
+
+    /// Repeats an upload until its outcome is definite.
+    async fn create_object(
+        &self,
+        bucket: &BucketClient,
+        name: &str,
+        bytes: Bytes,
+    ) -> CreateOutcome {
+        // History is deleted only after a snapshot, and after a manifest that is not part of a flush.
+        let may_use_reserve = name.starts_with(SNAPSHOT_PREFIX)
+            || self.scope.is_none()
+                && [".manifest", ".window", ".windows"].iter().any(|kind| name.ends_with(kind));
+        loop {
+            match bucket.create(name, bytes.clone()).await {
+                Ok(outcome) => return outcome,
+                Err(BucketError::Full(_))
+                    if may_use_reserve
+                        && release_shared_reserve(bucket, bytes.len()).await == Ok(true) =>
+                {
+                    continue;
+                }
+                Err(error @ BucketError::Full(_)) => {
+                    self.scope.iter().for_each(|scope| drop(scope.error.set(error.clone())))
+                }
+                Err(error) => tracing::warn!(name, %error, "retrying an upload"),
+            }
+            self.context.environment.sleep(RETRY_DELAY).await;
+            // The refusal may be that of another upload.
+            tokio::select! {
+                biased;
+                _ = bucket.wait_for_refused_upload() => {}
+                outcome = bucket.create_until_resolved(name, bytes.clone()) => return outcome,
+            }
+        }
+    }
+
     /// Uploads a manifest or another description.
     pub(super) async fn upload_description(
         &self,
@@ -87,9 +170,11 @@ impl LayerWriter {
         priority: Priority,
     ) {
         metrics::counter!("logkv_index_bytes_total").increment(bytes.len() as u64);
+        if let Some(scope) = &self.scope {
+            scope.objects.lock().push((name.clone(), bytes.len() as u64));
+        }
         let bucket = self.context.bucket.with_priority(priority);
-        let outcome =
-            self.context.monitor_request(bucket.create_until_resolved(&name, bytes)).await;
+        let outcome = self.context.monitor_request(self.create_object(&bucket, &name, bytes)).await;
         assert!(outcome == CreateOutcome::Created, "{name} has 64 random bits, so it must be new");
     }
 
@@ -97,6 +182,8 @@ impl LayerWriter {
     pub(super) async fn upload_file(self, file: NewFile, priority: Priority) {
         let payload = file.bytes.clone();
         let object = self.context.get_object(&file.name, payload.len() as u64);
+        // Without a handle, the cache would take it for an object that the bucket has deleted.
+        let _handle = object.clone();
         let insert = self.context.environment.run_blocking(move || object.insert(&payload));
         futures::join!(self.upload_description(file, priority), insert);
     }

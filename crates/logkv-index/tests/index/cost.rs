@@ -277,3 +277,24 @@ fn split_point_divides_the_tenants_but_never_isolates_a_small_part() {
         });
     }
 }
+
+#[test]
+fn split_point_may_be_inside_a_file() {
+    let mut names = ["a", "b"];
+    names.sort_by_key(|name| TenantHash::from_name(name.as_bytes()));
+    for lower_count in [1, 28, 50, 77] {
+        run_on_virtual_time(7, async |environment| {
+            let config = IndexConfig { min_window_size_bytes: 1, ..create_small_config() };
+            let fixture = Fixture::start(&environment, config).await;
+            let create_write = |serial| {
+                let tenant = names[usize::from(serial >= lower_count)];
+                create_put(tenant, format_key(serial), create_value(serial, 1000))
+            };
+            fixture.write_range(0..78, create_write).await;
+            fixture.wait_until_indexed().await;
+            let expected =
+                (8..70).contains(&lower_count).then(|| TenantHash::from_name(names[1].as_bytes()));
+            assert_eq!(fixture.store.get_control().shards[0].summary.median_hash, expected);
+        });
+    }
+}

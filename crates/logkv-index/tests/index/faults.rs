@@ -1,5 +1,6 @@
 //! Pauses, splits, expiry and damaged objects.
 
+mod full_bucket;
 mod rebuilds;
 
 use std::time::Duration;

@@ -35,6 +35,7 @@ pub fn create_small_config() -> IndexConfig {
         flush_file_size_bytes: 256 << 10,
         file_size_bytes: 1 << 20,
         min_window_size_bytes: 8 << 20,
+        first_window_size_bytes: u64::MAX,
         ..IndexConfig::default()
     }
 }

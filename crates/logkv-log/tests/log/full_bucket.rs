@@ -62,3 +62,44 @@ async fn added_capacity_ends_the_refusal_of_writes_although_deletions_fail() {
         assert!(!sequencer.environment.list_problems().concat().contains("writes are refused"));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn idle_time_and_reads_at_the_current_time_spend_no_reserve() {
+    let mut store = Store::new(1);
+    (store.has_reserve, store.config.retention) = (true, Duration::from_secs(3600));
+    let (_active, _standby, node) = store.start_cluster().await;
+    node.put_key("k").await;
+    sleep_ms(30_000).await;
+    store.objects.limit_to_current_size();
+    node.submit_write(&node.create_write("acme", "k")).await;
+    sleep_ms(30_000).await;
+    let segment_count = store.list_names("log/").await.len();
+    for _ in 0..10 {
+        let outcome = node.client.resolve_time(node.get_time()).await;
+        assert_eq!(outcome.map_err(|error| error.get_code()), Err(ErrorCode::Throttled));
+        sleep_ms(20_000).await;
+    }
+    assert_eq!(store.list_names("log/").await.len(), segment_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_bucket_whose_deletions_free_nothing_serves_latest_reads() {
+    let mut store = Store::new(1);
+    store.has_reserve = true;
+    let (active, standby, node) = store.start_cluster().await;
+    let txid = node.put_key("k").await;
+    sleep_ms(30_000).await;
+    for sequencer in [&active, &standby] {
+        sequencer.bucket.set_faults(|request| (request.method == "DELETE").then_some(Fault::Fail));
+    }
+    store.get_client().create("filler", vec![0; 16 << 20].into()).await.unwrap();
+    store.objects.limit_to_current_size();
+    assert!(get_error_code(&node.submit_write(&node.create_write("acme", "k")).await).is_some());
+    sleep_ms(120_000).await;
+    let barrier = tokio::time::timeout(Duration::from_secs(1), node.client.request_barrier());
+    assert_eq!(barrier.await, Ok(txid));
+
+    store.get_client().delete(&["filler".into()]).await.unwrap();
+    sleep_ms(30_000).await;
+    assert!(node.put_key("k").await > txid);
+}

@@ -23,6 +23,7 @@ use super::tail_reads::list_recent_headers;
 use super::uploads::UploadQueue;
 use super::writers::{Waiter, WriteMessage};
 use crate::format::{SEAL, Segment, SegmentHeader, SegmentPlan};
+use crate::reserve::can_free_space;
 use crate::sequencer::clock::CommitClock;
 use crate::sequencer::leadership::term::Term;
 use crate::sequencer::process::Process;
@@ -61,6 +62,7 @@ pub fn start_log(
     term.spawn(driver.run_appender(queue));
     term.spawn(run_request_loader(log.clone()));
     term.spawn(check_continuity(log.clone()));
+    term.spawn(end_term_in_full_bucket(log.clone()));
     for header in recent_headers {
         let log = log.clone();
         // After an error, a subscription that needs the segment reads it again.
@@ -73,6 +75,23 @@ pub fn start_log(
 async fn check_continuity(log: Arc<ActiveLog>) {
     let error = log.term.continuity.run_checks(&log.process, || log.get_head().link).await;
     log.term.end_with_error(&error);
+}
+
+fn is_stalled(appender: &Appender<Waiter>, now: Instant) -> bool {
+    appender.get_stall_start().is_some_and(|start| now - start > COMMIT_TIMEOUT)
+}
+
+/// Ends a term whose segment does not fit in the bucket, so that a successor can commit control records.
+/// Where no successor could start, the term continues, because latest reads need a sequencer.
+async fn end_term_in_full_bucket(log: Arc<ActiveLog>) {
+    let (environment, bucket) = (&log.process.environment, &log.process.bucket);
+    let is_blocked = || {
+        bucket.get_bucket().is_full() && is_stalled(&log.appender.lock(), environment.get_instant())
+    };
+    while !(is_blocked() && can_free_space(bucket).await && is_blocked()) {
+        environment.sleep(IDLE_INTERVAL).await;
+    }
+    log.term.end_with("a segment does not fit in the bucket");
 }
 
 struct AppenderDriver {
@@ -178,7 +197,7 @@ impl AppenderDriver {
             self.start_due_uploads(appender, now);
         }
         self.start_due_uploads(appender, now);
-        if appender.get_stall_start().is_some_and(|start| now.instant - start > COMMIT_TIMEOUT) {
+        if !appender.is_bucket_full && is_stalled(appender, now.instant) {
             self.log.term.end_with("a segment upload does not finish");
         }
     }

@@ -53,7 +53,11 @@ pub async fn run_coordinator(log: &Arc<ActiveLog>, cluster: &Arc<Mutex<Cluster>>
             cluster.rebalance_shards(environment.get_instant());
             (cluster.get_view().clone(), cluster.list_nodes_without_bucket())
         };
-        let shards = log.read_state(list_shards);
+        let mut shards = log.read_state(list_shards);
+        // No other indexer could flush either, and each replacement would use up some of the reserve.
+        if log.process.bucket.get_bucket().is_full() {
+            shards.iter_mut().for_each(|(_, oldest_time)| *oldest_time = None);
+        }
         let mut records = plan_splits(&shards, view.nodes.len(), config);
         if records.is_empty() {
             records = indexers.plan_assignments(

@@ -25,7 +25,10 @@ pub async fn run_floor(log: &ActiveLog, times: &TimeResolver) {
         if retention < std::mem::replace(&mut previous_retention, retention) {
             remove_clock_steps(log);
         }
-        commit_idle_time(log, retention);
+        // These commits would use up the reserve.
+        if !log.process.bucket.get_bucket().is_full() {
+            commit_idle_time(log, retention);
+        }
         let pass = async {
             infer_archived_steps(log, retention).await?;
             advance_floor(log, times, retention, &mut floor_instant).await?;

@@ -64,6 +64,8 @@ impl ChunkCache {
     }
 }
 
+const FULL_BUCKET_RETRY_DELAY: std::time::Duration = std::time::Duration::from_secs(1);
+
 pub struct TimeResolver {
     log: Arc<ActiveLog>,
     chunks: ChunkCache,
@@ -82,6 +84,13 @@ impl TimeResolver {
         let log = &self.log;
         if time > log.get_head().link.commit_time {
             check_clock_lead(log, time, log.get_store_time())?;
+            if log.process.bucket.get_bucket().is_full() {
+                let message = format!(
+                    "the bucket is full, so no time after the last commit at {} can be resolved",
+                    log.get_head().link.commit_time
+                );
+                return Err(Error::throttled(message, FULL_BUCKET_RETRY_DELAY));
+            }
             // Closing a time that the commit clock has not reached would make timers due early.
             while let delay = time - log.get_store_time()
                 && !delay.is_zero()
