@@ -45,6 +45,15 @@ or delays a deletion. Releases 0.1 and 0.2 satisfy steps 1 and 2 and know `Assig
 Every simulator run checks, from the bucket's archive and without the manifest's decoder, that no object was deleted while a committed manifest referenced it
 (`checks/references.rs`). `index::erasure` adds paused indexers, late uploads, splits, paused and killed rebuilds, and backups.
 
+| Deliberate fault in the code | Result in `index::erasure` |
+|---|---|
+| The collector ignores generations | All 6 scenarios fail, 5 of them on that check |
+| It also deletes a current generation's unreferenced objects once they are 12 s old | The paused rebuild commits a deleted layer, and the check names it |
+| No audit, and one pass for each generation, as in release 0.2 | All 6 fail |
+| A rebuild does not report itself | The slow rebuild's scenario fails |
+
+The simulator runs one release, so the argument for the earlier ones rests on their code.
+
 ## Cost
 
 Each pass lists every layer and reads the description of every window, once in the collector and at most once in the shard's audit. That is every 6 h by default, and

@@ -4,7 +4,6 @@ import os
 import signal
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 from outcomes import check_promise, mark_known_issue
 from proxies import TcpProxy
@@ -12,34 +11,22 @@ from store import start_minio_store, start_store, start_thread, wait_until
 
 
 @mark_known_issue("H8")
-def test_reads_at_current_time_leave_reserve_of_full_bucket():
-    """Each such read commits a small segment, and any small create spends the reserve."""
-    store, node = start_store(tmpfs_size="24m")
-    store.add_standby()
-    token = node.create_token("tenant-0", "read")
+def test_shorter_retention_frees_bucket_that_filled_before_first_flush():
+    """The first flush does not fit, so no snapshot can replace the segments."""
+    store, node = start_store("--shards=1", profile="instant", tmpfs_size="16m")
     has_reserve = wait_until(lambda: store.get_bucket_counter("reserve", "object_count") == 64, 30)
     assert has_reserve, "the reserve is incomplete"
-    is_full = threading.Event()
+    store.set_bucket_faults([{"method": "PUT", "prefix": "index/", "action": "fail"}])
+    connection = node.open_connection()
 
-    def fill_bucket(tenant):
-        connection = node.open_connection()
-        while not is_full.is_set():
-            if b"the bucket is full" in connection.put_key(tenant, "key", os.urandom(4000))[1]:
-                is_full.set()
+    def write_value():
+        return connection.put_key("acme", "key", os.urandom(500_000))[0] == 200
 
-    def read_at_current_time(interval_s):
-        connection, deadline = node.open_connection(token), time.monotonic() + 45
-        while time.monotonic() < deadline:
-            time.sleep(interval_s)
-            connection.get_key("tenant-0", "key", "?as_of_time=-0s")
-
-    with ThreadPoolExecutor(40) as executor:
-        list(executor.map(fill_bucket, [f"tenant-{index}" for index in range(40)]))
-        assert node.open_connection().get_key("tenant-0", "key")[0] == 200, "no latest read"
-        list(executor.map(read_at_current_time, [0.02 + index * 0.005 for index in range(20)]))
-    time.sleep(25)
-    status, body = node.open_connection().get_key("tenant-0", "key")
-    check_promise(status == 200, f"25 s after the reads, a latest get returned {status} {body}")
+    assert wait_until(lambda: not write_value(), 60, interval_s=0), "the bucket did not fill"
+    store.set_bucket_faults([])
+    time.sleep(15)
+    node.set_retention(5)
+    check_promise(wait_until(write_value, 120, interval_s=1), "writes are still refused")
 
 
 class InterruptedLink(TcpProxy):
