@@ -99,6 +99,14 @@ async fn row_with_a_condition_is_not_imported() {
 }
 
 #[tokio::test]
+async fn row_with_a_delta_is_not_imported() {
+    let cli = Cli::start().await;
+    let row = json!({"key": "k", "value": "1", "delta": 5}).to_string();
+    cli.run_with_input("import", row).expect_failure(2, "field \"delta\"");
+    assert_eq!(cli.count_keys(), 0);
+}
+
+#[tokio::test]
 async fn rows_of_different_namespaces_are_not_merged() {
     let cli = Cli::start().await;
     let command = "import --format consul";

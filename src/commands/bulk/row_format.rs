@@ -206,6 +206,9 @@ fn describe_unsupported_field(format: Format, name: &str, field: &Value) -> Opti
         {
             Some("says that the row is not a put; remove the row")
         }
+        "delta" if number.is_some() => {
+            Some("marks an add, which an import cannot apply; use `logkv txn`")
+        }
         "type" | "action" | "operation" | "event" if is_any_of(&["delete", "del", "remove"]) => {
             Some("says that the row is a delete; remove the row")
         }
