@@ -41,3 +41,22 @@ async fn holder_keeps_its_epoch_while_deletions_fail() {
     sleep_ms(5000).await;
     assert_eq!(store.get_newest_epoch().await, Epoch(2));
 }
+
+/// A standby of release 0.1 or 0.2 knows only the first challenge's name, and no answer.
+#[tokio::test(start_paused = true)]
+async fn holder_deletes_the_challenges_of_an_earlier_release_after_a_slow_deletion() {
+    for address in ["", "standby-of-this-release"] {
+        let store = Store::new(3);
+        let (active, node) = (store.start_sequencer("a"), store.start_node("node").await);
+        node.put_key("key").await;
+        let (bucket, name) = (store.get_client(), "checkpoints/probes/challenge-0000000001");
+        let delay = Fault::Delay(std::time::Duration::from_millis(600));
+        active.bucket.set_faults(move |request| (request.method == "DELETE").then_some(delay));
+        for address in [address, "", ""] {
+            let challenge = [&[0; 17], address.as_bytes()].concat();
+            bucket.create(name, challenge.into()).await.unwrap();
+            sleep_ms(3000).await;
+            assert!(bucket.head(name).await.is_err());
+        }
+    }
+}

@@ -95,15 +95,25 @@ pub async fn answer_challenges(process: Arc<Process>, term: Arc<Term>) {
     let (epoch, bucket) = (term.epoch, create_client(&process));
     let environment = &process.request_environment;
     // The index of the next challenge, and the objects of earlier ones, except for the newest answer.
-    let (mut index, mut obsolete_names) = (0, Vec::new());
+    let (index, mut obsolete_names) = (watch::Sender::new(0), Vec::new());
     let answer_repeatedly = async {
         loop {
             environment.sleep(POLL_INTERVAL).await;
-            match answer_challenge(&process, &term, &bucket, &mut index, &mut obsolete_names).await
-            {
-                Ok(()) | Err(BucketError::NotFound(_)) => {}
-                Err(error) => tracing::warn!(%error, "cannot answer a challenge"),
-            }
+            log_failure(
+                answer_challenge(&process, &term, &bucket, &index, &mut obsolete_names).await,
+            );
+        }
+    };
+    // A standby of an earlier release stays at index 0.
+    let delete_first_repeatedly = async {
+        drop(index.subscribe().wait_for(|index| *index > 0).await);
+        let names = [Challenge::get_object_name(epoch, 0)];
+        loop {
+            environment.sleep(POLL_INTERVAL).await;
+            log_failure(match read_weaker_challenge(&process, &term, &bucket, &names[0]).await {
+                Ok(Some(_)) => bucket.delete(&names).await,
+                outcome => outcome.map(drop),
+            });
         }
     };
     // The predecessor may have left some. After an error, their few bytes remain.
@@ -114,22 +124,45 @@ pub async fn answer_challenges(process: Arc<Process>, term: Arc<Term>) {
         let names = objects.into_iter().map(|object| object.name).chain([first_name]);
         bucket.delete(&names.collect::<Vec<_>>()).await
     };
-    drop(futures::join!(delete_previous, answer_repeatedly));
+    drop(futures::join!(delete_previous, answer_repeatedly, delete_first_repeatedly));
+}
+
+fn log_failure(outcome: Result<(), BucketError>) {
+    match outcome {
+        Ok(()) | Err(BucketError::NotFound(_)) => {}
+        Err(error) => tracing::warn!(%error, "cannot answer a challenge"),
+    }
+}
+
+/// Returns the challenge `name`, unless its side should hold the epoch.
+async fn read_weaker_challenge(
+    process: &Process,
+    term: &Term,
+    bucket: &BucketClient,
+    name: &str,
+) -> Result<Option<Challenge>, BucketError> {
+    let challenge = Challenge::decode(&bucket.get(name, 0).await?);
+    // During its recovery, the holder reads no message of its nodes.
+    let has_clients = challenge.has_clients && term.is_active();
+    let side = Side { node_count: challenge.node_count, has_clients };
+    Ok(process.should_keep_epoch(side).then_some(challenge))
 }
 
 async fn answer_challenge(
     process: &Process,
     term: &Term,
     bucket: &BucketClient,
-    index: &mut u64,
+    next_index: &watch::Sender<u64>,
     obsolete_names: &mut Vec<String>,
 ) -> Result<(), BucketError> {
-    let name = Challenge::get_object_name(term.epoch, *index);
-    let Challenge { node_count, has_clients, .. } = Challenge::decode(&bucket.get(&name, 0).await?);
-    // During its recovery, the holder reads no message of its nodes.
-    if !process.should_keep_epoch(Side { node_count, has_clients: has_clients && term.is_active() })
-    {
+    let index = *next_index.borrow();
+    let name = Challenge::get_object_name(term.epoch, index);
+    let Some(challenge) = read_weaker_challenge(process, term, bucket, &name).await? else {
         return Ok(());
+    };
+    // An earlier release names no address, and reads no answer.
+    if challenge.address.is_empty() {
+        return bucket.delete(&[name]).await;
     }
     let kept_count = obsolete_names.len().saturating_sub(MAX_DELETION_COUNT);
     let names = [std::slice::from_ref(&name), &obsolete_names[kept_count..]].concat();
@@ -138,10 +171,10 @@ async fn answer_challenge(
         obsolete_names.truncate(kept_count);
         return Ok(());
     }
-    bucket.create(&Challenge::get_answer_name(term.epoch, *index), "1".into()).await?;
+    bucket.create(&Challenge::get_answer_name(term.epoch, index), "1".into()).await?;
     obsolete_names.push(name);
     obsolete_names
         .extend(index.checked_sub(1).map(|last| Challenge::get_answer_name(term.epoch, last)));
-    *index += 1;
+    next_index.send_replace(index + 1);
     Ok(())
 }
