@@ -41,8 +41,19 @@ pub struct ShardState {
     /// The process that holds `generation`.
     pub indexer: Option<NodeId>,
     /// In txid order: the newest snapshot at or below the retention floor, and all later ones.
-    /// Never empty: a shard starts with the empty snapshot at txid 0.
+    /// Never empty: a shard starts with the empty snapshot at txid 0. A [`ShardSink`] may get only the last.
     pub snapshots: Vec<SnapshotCoverage>,
+}
+
+impl ShardState {
+    /// Returns a copy with only the newest snapshot. The whole list grows with the retained history.
+    pub(crate) fn copy_for_replica(&self) -> Self {
+        Self {
+            manifest_name: self.manifest_name.clone(),
+            snapshots: self.snapshots.last().cloned().into_iter().collect(),
+            ..*self
+        }
+    }
 }
 
 /// The figures of an index that drive backpressure, splits and status.

@@ -184,3 +184,18 @@ async fn replica_without_a_sequencer_gets_a_manifest_that_follows_the_last_write
     })
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn replica_gets_only_the_newest_snapshot() {
+    let store = Store::new(1);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let shard_id = node.client.get_view().shards[0].id;
+    let (replica, _indexer) = (Replica::start(&node, shard_id), start_indexer(&node, shard_id));
+    for _ in 0..3 {
+        node.put_key("k").await;
+        sleep_ms(3000).await;
+    }
+    let snapshots = node.client.get_control_state().await.unwrap().shards.remove(0).snapshots;
+    let state = replica.inspect_contents(|contents| contents.state.clone()).unwrap();
+    assert_eq!((snapshots.len(), &state.snapshots[..]), (4, &snapshots[3..]));
+}

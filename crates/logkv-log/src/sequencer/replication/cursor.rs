@@ -47,7 +47,7 @@ impl FeedCursor {
     ) -> Option<Self> {
         let txid = applied_txid.unwrap_or_default();
         Some(Self {
-            state: feed.get_control().find_shard(shard_id)?.clone(),
+            state: feed.get_control().find_shard(shard_id)?.copy_for_replica(),
             control: feed.get_control().clone(),
             is_split: false,
             sent_txid: applied_txid,
@@ -77,7 +77,7 @@ impl FeedCursor {
         if !Arc::ptr_eq(&self.control, feed.get_control()) {
             self.control = feed.get_control().clone();
             match self.control.find_shard(self.state.id) {
-                Some(state) => self.state.clone_from(state),
+                Some(state) => self.state = state.copy_for_replica(),
                 None => self.is_split = true,
             }
         }
