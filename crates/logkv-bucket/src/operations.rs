@@ -153,7 +153,13 @@ impl S3 for Operations {
         });
         match schedule.run_effect(commit).await? {
             Ok(metadata) => {
-                Ok(S3Response::new(PutObjectOutput { e_tag: get_etag(metadata), ..<_>::default() }))
+                // No request can read an earlier version, so its ID only shows that the bucket is versioned.
+                let version_id = self.store.is_versioned().then(|| "current".into());
+                Ok(S3Response::new(PutObjectOutput {
+                    e_tag: get_etag(metadata),
+                    version_id,
+                    ..<_>::default()
+                }))
             }
             Err(key) => Err(s3_error!(
                 PreconditionFailed,

@@ -78,6 +78,10 @@ pub(crate) struct Store {
 }
 
 impl Store {
+    pub(crate) fn is_versioned(&self) -> bool {
+        self.delete_markers.is_some()
+    }
+
     /// Opens `directory`, which only one process may use, and loads its keys.
     pub(crate) fn open(directory: &Path, is_versioned: bool) -> io::Result<Self> {
         let directory = std::path::absolute(directory)?;

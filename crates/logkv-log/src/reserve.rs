@@ -141,6 +141,10 @@ impl Bucket for ReservingBucket {
         self.inner.is_url_unique()
     }
 
+    fn is_versioned(&self) -> bool {
+        self.inner.is_versioned()
+    }
+
     fn is_full(&self) -> bool {
         *self.is_full.borrow()
     }

@@ -104,6 +104,11 @@ pub trait Bucket: Send + Sync {
         false
     }
 
+    /// Returns whether an upload has shown that the bucket is versioned, so that deletions leave markers.
+    fn is_versioned(&self) -> bool {
+        false
+    }
+
     /// Returns whether the bucket is known to have no space for new data.
     fn is_full(&self) -> bool {
         false

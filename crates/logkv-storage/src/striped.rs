@@ -114,6 +114,10 @@ fn get_stored_name(name: &str) -> &str {
 
 #[async_trait]
 impl Bucket for StripedBucket {
+    fn is_versioned(&self) -> bool {
+        self.stripes.iter().any(|stripe| stripe.is_versioned())
+    }
+
     async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError> {
         self.get_stripe(name).await?.create(get_stored_name(name), payload).await
     }

@@ -1,4 +1,4 @@
-//! Many segments expire at once, in a versioned bucket that limits the rate of deleted keys.
+//! The deletion of segments in a bucket that throttles it, or that applies uploads late.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
 use logkv_log::state::SettingsChange;
 use logkv_runtime::testing::TestHost;
+use logkv_storage::testing::Fault;
 use logkv_storage::{Bucket, BucketClient, BucketError, MemoryBucket, ObjectInfo};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -28,6 +30,7 @@ struct Deletions {
     recent_instants: Vec<Instant>,
 }
 
+/// A versioned bucket that limits the rate of deleted segments.
 struct LimitedBucket {
     objects: Arc<MemoryBucket>,
     deletions: Mutex<Deletions>,
@@ -35,6 +38,10 @@ struct LimitedBucket {
 
 #[async_trait]
 impl Bucket for LimitedBucket {
+    fn is_versioned(&self) -> bool {
+        true
+    }
+
     async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError> {
         self.objects.create(name, payload).await
     }
@@ -116,4 +123,24 @@ async fn throttled_deletion_completes_across_epochs_and_a_restart_without_listin
         assert!(!store.objects.head(&name).await.is_ok_and(is_segment), "{name} remains");
     }
     assert_eq!(bucket.deletions.lock().scanned_marker_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn segment_whose_upload_takes_effect_after_its_deletion_is_deleted_again() {
+    const DELAY: Duration = Duration::from_secs(100);
+    let mut store = Store::new(1);
+    store.config.retention = Duration::from_secs(5);
+    let (active, _standby, node) = store.start_cluster().await;
+    let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+    let delayed_name = Arc::new(std::sync::OnceLock::new());
+    let name = delayed_name.clone();
+    active.bucket.set_faults(move |request| {
+        let is_first = request.matches("PUT", "log/") && name.set(request.name.clone()).is_ok();
+        is_first.then_some(Fault::Delay(DELAY))
+    });
+    node.put_key("k").await;
+    let exists = || store.objects.head(delayed_name.get().unwrap()).now_or_never().unwrap().is_ok();
+    for (timeout_s, expected) in [(90, false), (DELAY.as_secs(), true), (15, false)] {
+        wait_until(timeout_s, || exists() == expected).await;
+    }
 }

@@ -7,6 +7,7 @@ mod resolver;
 mod signing;
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -41,6 +42,7 @@ pub struct S3Bucket {
     url: String,
     /// Whether the bucket is in Amazon S3, whose bucket names are global.
     has_default_endpoint: bool,
+    is_versioned: AtomicBool,
     /// Empty, or ends with `/`.
     root: String,
     runtime: Handle,
@@ -79,6 +81,7 @@ impl S3Bucket {
             store,
             url: format!("s3://{bucket_name}/{root}"),
             has_default_endpoint,
+            is_versioned: false.into(),
             root,
             runtime,
         })
@@ -141,12 +144,19 @@ impl Bucket for S3Bucket {
         self.has_default_endpoint
     }
 
+    fn is_versioned(&self) -> bool {
+        self.is_versioned.load(Relaxed)
+    }
+
     async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError> {
         let path = self.get_path(name);
-        self.run_request(name, |store| async move {
-            store.put_opts(&path, payload.into(), PutMode::Create.into()).await.map(drop)
-        })
-        .await
+        let upload = self.run_request(name, |store| async move {
+            store.put_opts(&path, payload.into(), PutMode::Create.into()).await
+        });
+        // The version ID of an object in an unversioned bucket is absent or `null`.
+        let is_versioned = upload.await?.version.is_some_and(|version| version != "null");
+        self.is_versioned.fetch_or(is_versioned, Relaxed);
+        Ok(())
     }
 
     async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use logkv_protocol::Timestamp;
 use logkv_storage::{BucketClient, BucketError, Priority};
+use tokio::sync::watch;
 
 use super::expired_names::ExpiredNames;
 use super::series::CheckpointSeries;
@@ -32,7 +33,7 @@ pub struct SegmentDeleter {
     bucket: BucketClient,
     boundaries: CheckpointSeries,
     /// Every segment below this position has been deleted.
-    deleted_end: Position,
+    pub deleted_end: watch::Sender<Position>,
     /// Every time chunk that ends before this time has been deleted.
     deleted_time: Timestamp,
     deletion: Option<Deletion>,
@@ -45,7 +46,7 @@ impl SegmentDeleter {
             // The highest priority would duplicate each slow or throttled request.
             bucket: bucket.with_priority(Priority::Background),
             boundaries: CheckpointSeries::new(bucket, BOUNDARY_PREFIX),
-            deleted_end: Position::default(),
+            deleted_end: watch::Sender::default(),
             deleted_time: Timestamp::default(),
             deletion: None,
             queue: DeletionQueue::default(),
@@ -60,11 +61,11 @@ impl SegmentDeleter {
         bytes: Bytes,
     ) -> Result<bool, BucketError> {
         if let Some(completed) = self.boundaries.list_earlier_checkpoints().await? {
-            self.deleted_end = completed.get_deletion_end();
+            self.deleted_end.send_replace(completed.get_deletion_end());
             self.deleted_time = completed.control.get_floor().commit_time;
         }
         let end = checkpoint.get_deletion_end();
-        if self.deletion.is_none() && end > self.deleted_end {
+        if self.deletion.is_none() && end > *self.deleted_end.borrow() {
             self.deletion = Some(self.start_deletion(reader, checkpoint, bytes).await?);
         }
         let environment = self.bucket.get_environment();
@@ -79,11 +80,12 @@ impl SegmentDeleter {
             } else {
                 let bytes = deletion.boundary_bytes.clone();
                 self.boundaries.replace_older(&deletion.boundary_name, bytes).await?;
-                (self.deleted_end, self.deleted_time) = (deletion.end, deletion.floor_time);
+                self.deleted_end.send_replace(deletion.end);
+                self.deleted_time = deletion.floor_time;
                 self.deletion = None;
             }
         }
-        Ok(end <= self.deleted_end)
+        Ok(end <= *self.deleted_end.borrow())
     }
 
     async fn start_deletion(
@@ -97,8 +99,9 @@ impl SegmentDeleter {
         bucket.create(&boundary_name, boundary_bytes.clone()).await?;
         let (end, floor_time) =
             (checkpoint.get_deletion_end(), checkpoint.control.get_floor().commit_time);
+        let start = *self.deleted_end.borrow();
         let (segment_names, chunk_names) = futures::try_join!(
-            ExpiredNames::find(&self.bucket, reader, self.deleted_end, end),
+            ExpiredNames::find(&self.bucket, reader, start, end),
             self.list_time_chunks(floor_time)
         )?;
         self.queue.add_names(chunk_names.into_iter().filter(|name| is_log_object(name)));

@@ -27,6 +27,11 @@ pub struct ExpiredNames {
 }
 
 impl ExpiredNames {
+    /// Describes every segment that a listing finds below `end`.
+    pub fn list_below(end: Position) -> Self {
+        Self { parts: vec![Part::Listing(String::new(), end)] }
+    }
+
     /// Describes what may remain from `start` to `end`, exclusive.
     pub async fn find(
         bucket: &BucketClient,

@@ -2,6 +2,7 @@
 
 mod deletion;
 mod expired_names;
+mod late_uploads;
 mod series;
 
 use std::sync::Arc;
@@ -49,6 +50,8 @@ pub async fn run_checkpoints(log: &Arc<ActiveLog>) {
         deletion_backoff: Backoff::new(MAINTENANCE_INTERVAL, MAX_DELETION_RETRY_DELAY),
         deletion_problem: environment.create_problem("segment_deletion"),
     };
+    let (term_log, deleted_end) = (log.clone(), writer.deleter.deleted_end.subscribe());
+    log.term.spawn(async move { late_uploads::delete_late_uploads(&term_log, deleted_end).await });
     let problem = environment.create_problem("checkpoint");
     loop {
         problem.record_outcome("cannot write a checkpoint", &writer.run_pass().await);
