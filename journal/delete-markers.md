@@ -14,6 +14,7 @@ one more key to set `IsTruncated`, and finds none. Hedging then ran several such
 | The newest checkpoint, in each recovery | All checkpoints | None: a terminator follows the checkpoint |
 | Older checkpoints, every 2 s | All checkpoints | Not listed. The writer remembers their names |
 | Expired segments, in each epoch's first pass | All segments | The names are computed, and only the end of each epoch is listed |
+| Segments that were uploaded late | Not listed | All segments, every 6 h in a versioned bucket, beside the deletion |
 | Expired time chunks | All chunks | Starts at the previous floor |
 | The garbage collector | All layers, in each pass | The same: listing only changed directories [missed garbage](garbage-collection.md) |
 

@@ -18,7 +18,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - The error for a txid in a restored backup's gap gives the gap's end as `retention_floor_txid`, although earlier history is readable.
 - The check of a virtual-hosted endpoint refuses a host name that does not start with the bucket's, such as a CNAME.
 - A successor that pauses for longer than the retention before it seals may announce a low start, after which a node of the older epoch stops serving.
-- A shard's list of snapshots grows with every image in the retention, and is sent with each change of its manifest.
 - More than 7 standbys, or a shared boot ID, may log a clock record every second.
 - Only a warm replica can replace an indexer, so a long cold load may extend a stall.
 - Two nodes' conditional writes may hold all permits while each waits for the other. Their reads bypass the cache's fair queues.
