@@ -21,6 +21,7 @@ mod state;
 mod subscription;
 mod tenant_filter;
 mod view;
+mod write_shares;
 mod writes;
 
 use std::sync::Arc;

@@ -7,7 +7,7 @@
 //! After an outage, new writes are sent at once, and the backlog only as fast as it commits. All of it at
 //! once would fill the tail, and the sequencer would refuse the new writes too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,6 +22,7 @@ use tokio::sync::Notify;
 
 use super::peer_routes::Peers;
 use super::state::{Link, LogClientState};
+use super::write_shares::{Charges, WriteShares};
 use crate::record;
 use crate::wire::{
     Purpose, ReadSet, Sender, WriteHeader, WriteOutcome, WriteReply, open_connection,
@@ -36,6 +37,8 @@ const WRITE_INTERVAL: Duration = Duration::from_micros(100);
 /// only briefly, get them when the sequencer does.
 const MAX_QUEUED_BYTES: usize = 1 << 20;
 const MAX_PENDING_BYTES: usize = 384 << 20;
+/// While no more than this is pending, writes count against no tenant, and are sent in order of arrival.
+const UNCHARGED_BYTES: usize = 8 << 20;
 /// The part of the backlog that is in flight holds the writes of this long, about half of a commit. So it
 /// adds half of the load that it arrived with, and less when commits slow down.
 const BACKLOG_WINDOW: Duration = Duration::from_millis(100);
@@ -122,6 +125,9 @@ struct PendingBatch {
     /// commit, with an unknown outcome.
     backlog_deadline: Instant,
     send_count: u32,
+    charges: Charges,
+    /// See [`super::write_shares`].
+    virtual_time: u64,
 }
 
 impl PendingBatch {
@@ -155,6 +161,18 @@ impl PendingBatch {
         self.send_count += 1;
     }
 
+    /// Frees the bytes of the writes that were removed from a new batch.
+    fn compact_buffer(&mut self) {
+        let mut buffer = Vec::new();
+        for write in self.writes.iter_mut().flatten() {
+            let start = buffer.len();
+            buffer.extend_from_slice(&self.buffer[write.bytes.clone()]);
+            write.bytes = start..buffer.len();
+        }
+        (self.buffer, self.unanswered_count) =
+            (buffer.into_boxed_slice().into(), self.writes.len());
+    }
+
     fn report_failure(self, error: &Error) {
         let may_be_applied = self.send_count > 0;
         self.sink.complete_writes(&mut self.writes.into_iter().flatten().map(|write| {
@@ -174,8 +192,10 @@ struct LaneState {
     /// By the ID of their first write. A batch's writes have consecutive IDs.
     batches: BTreeMap<u64, PendingBatch>,
     next_id: u64,
-    /// The batches from this ID on have not been sent on the current connection.
-    first_unsent_id: u64,
+    /// The virtual time and the ID of each batch that has not been sent on the current connection, apart
+    /// from the backlog.
+    unsent_batches: BTreeSet<(u64, u64)>,
+    shares: WriteShares,
     /// The unsent batches that were old when the connection opened. All earlier ones are in flight.
     backlog_ids: Range<u64>,
     size_bytes: usize,
@@ -186,12 +206,14 @@ impl LaneState {
     fn send_batches(&mut self, shared: &LogClientState) -> bool {
         let Some(sender) = &self.sender else { return false };
         sender.set_write_interval(shared.view.load().message_interval.max(WRITE_INTERVAL));
-        for (&first_id, batch) in self.batches.range_mut(self.first_unsent_id..) {
+        while let Some(&(virtual_time, first_id)) = self.unsent_batches.first() {
             if sender.get_queued_size() > MAX_QUEUED_BYTES {
                 return true;
             }
+            let batch = self.batches.get_mut(&first_id).expect("an unsent batch is pending");
             batch.send(first_id, sender, &shared.peers);
-            self.first_unsent_id = first_id + 1;
+            self.unsent_batches.pop_first();
+            self.shares.record_send(virtual_time);
         }
         false
     }
@@ -222,12 +244,50 @@ impl LaneState {
     /// Makes every batch unsent, for the new connection of `sender`.
     fn start_connection(&mut self, sender: Sender<Vec<WriteHeader>>, now: Instant) {
         let first_new = self.batches.iter().find(|(_, batch)| now - batch.start < MIN_BACKLOG_AGE);
-        self.first_unsent_id = first_new.map_or(self.next_id, |(first_id, _)| *first_id);
-        (self.sender, self.backlog_ids) = (Some(sender), 0..self.first_unsent_id);
+        let first_new_id = first_new.map_or(self.next_id, |(first_id, _)| *first_id);
+        let new_batches = self.batches.range(first_new_id..);
+        self.unsent_batches = new_batches.map(|(id, batch)| (batch.virtual_time, *id)).collect();
+        (self.sender, self.backlog_ids) = (Some(sender), 0..first_new_id);
     }
 
     fn remove_batch(&mut self, first_id: u64) -> Option<PendingBatch> {
-        self.batches.remove(&first_id).inspect(|batch| self.size_bytes -= batch.buffer.len())
+        let batch = self.batches.remove(&first_id)?;
+        self.size_bytes -= batch.buffer.len();
+        self.unsent_batches.remove(&(batch.virtual_time, first_id));
+        self.shares.release_charges(&batch.charges);
+        Some(batch)
+    }
+
+    /// Queues the writes whose tenants are within their shares, and returns the tags of the others.
+    fn admit_batch(&mut self, mut batch: PendingBatch) -> Vec<u64> {
+        let mut refused_tags = Vec::new();
+        if self.size_bytes + batch.buffer.len() > UNCHARGED_BYTES {
+            let mut free_bytes = MAX_PENDING_BYTES.saturating_sub(self.size_bytes);
+            batch.writes.retain(|write| {
+                let write = write.as_ref().expect("a new batch has no answer");
+                let charge = (write.tenant_hash, write.bytes.len());
+                let is_admitted = self.shares.try_charge_write(charge, free_bytes);
+                if is_admitted {
+                    free_bytes -= write.bytes.len();
+                    batch.charges.push(charge);
+                } else {
+                    refused_tags.push(write.tag);
+                }
+                is_admitted
+            });
+        }
+        if !refused_tags.is_empty() {
+            batch.compact_buffer();
+        }
+        if batch.unanswered_count > 0 {
+            batch.virtual_time = self.shares.compute_virtual_time(&batch.charges);
+            let first_id = self.next_id;
+            self.next_id += batch.unanswered_count as u64;
+            self.size_bytes += batch.buffer.len();
+            self.unsent_batches.insert((batch.virtual_time, first_id));
+            self.batches.insert(first_id, batch);
+        }
+        refused_tags
     }
 }
 
@@ -251,27 +311,30 @@ impl WriteLane {
             buffer: buffer.into(),
             writes,
             unanswered_count,
-            sink,
+            sink: sink.clone(),
             start: now,
             deadline: deadline.unwrap_or(max_deadline).min(max_deadline),
             backlog_deadline: deadline
                 .unwrap_or(max_deadline)
                 .min(max_deadline + AVAILABILITY_TIMEOUT),
             send_count: 0,
+            charges: Charges::new(),
+            virtual_time: 0,
         };
         let mut state = self.state.lock();
-        if state.size_bytes > MAX_PENDING_BYTES {
-            drop(state);
-            let message =
-                format!("over {MAX_PENDING_BYTES} bytes of writes wait for the sequencer");
-            return batch.report_failure(&Error::throttled(message, Duration::from_secs(1)));
-        }
-        let first_id = state.next_id;
-        state.next_id += unanswered_count as u64;
-        state.size_bytes += batch.buffer.len();
-        state.batches.insert(first_id, batch);
+        let refused_tags = state.admit_batch(batch);
         if state.send_batches(shared) {
             self.has_unsent_batches.notify_one();
+        }
+        drop(state);
+        if !refused_tags.is_empty() {
+            let message = format!(
+                "the tenant's writes fill its share of the {MAX_PENDING_BYTES} bytes that may wait \
+                 for the sequencer"
+            );
+            let error = Error::throttled(message, Duration::from_secs(1));
+            let refuse_write = |tag| (tag, WriteOutcome::Failed(error.clone()));
+            sink.complete_writes(&mut refused_tags.into_iter().map(refuse_write));
         }
     }
 
@@ -410,5 +473,63 @@ async fn serve_lane(
         biased;
         outcome = receive_replies => outcome,
         outcome = send_batches => outcome,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct DiscardingSink;
+
+    impl WriteSink for DiscardingSink {
+        fn complete_writes(&self, _: &mut dyn Iterator<Item = (u64, WriteOutcome)>) {}
+    }
+
+    /// Each write has the range of `buffer` from the previous one's end, and its tenant's hash as its tag.
+    fn create_batch(buffer: &Bytes, ends: &[(u64, usize)]) -> PendingBatch {
+        let (mut start, now) = (0, Instant::default());
+        let create_write = |&(tag, end): &(u64, usize)| {
+            Some(PendingWrite {
+                tag,
+                request_id: RequestId::new(Default::default(), 0),
+                content_hash: 0,
+                read_set: None,
+                bytes: std::mem::replace(&mut start, end)..end,
+                tenant_hash: TenantHash(tag),
+            })
+        };
+        PendingBatch {
+            writes: ends.iter().map(create_write).collect(),
+            buffer: buffer.slice(..start),
+            unanswered_count: ends.len(),
+            sink: Arc::new(DiscardingSink),
+            start: now,
+            deadline: now,
+            backlog_deadline: now,
+            send_count: 0,
+            charges: Charges::new(),
+            virtual_time: 0,
+        }
+    }
+
+    #[test]
+    fn full_lane_admits_the_write_of_a_light_tenant_and_sends_it_early() {
+        const MIB: usize = 1 << 20;
+        let buffer = Bytes::from([vec![0; MIB], b"light".to_vec()].concat());
+        let mut lane = LaneState::default();
+        for index in 0..1000 {
+            lane.admit_batch(create_batch(&buffer, &[(index % 4, MIB)]));
+        }
+        assert!((MAX_PENDING_BYTES * 3 / 4..=MAX_PENDING_BYTES).contains(&lane.size_bytes));
+        let light_id = lane.next_id;
+        assert_eq!(lane.admit_batch(create_batch(&buffer, &[(0, MIB), (9, MIB + 5)])), [0]);
+        assert_eq!(lane.batches[&light_id].buffer, "light");
+        let index = lane.unsent_batches.iter().position(|(_, id)| *id == light_id);
+        assert_eq!(index, Some(UNCHARGED_BYTES / MIB));
+        assert_eq!(lane.admit_batch(create_batch(&buffer, &[(0, MIB)])), [0]);
+        (0..lane.next_id).for_each(|id| drop(lane.remove_batch(id)));
+        assert_eq!((lane.size_bytes, lane.unsent_batches.len()), (0, 0));
+        assert!(lane.admit_batch(create_batch(&buffer, &[(0, MIB)])).is_empty());
     }
 }
