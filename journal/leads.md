@@ -20,7 +20,7 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - A successor that pauses for longer than the retention before it seals may announce a low start, after which a node of the older epoch stops serving.
 - More than 7 standbys, or a shared boot ID, may log a clock record every second.
 - Only a warm replica can replace an indexer, so a long cold load may extend a stall.
-- Two nodes' conditional writes may hold all permits while each waits for the other. Their reads bypass the cache's fair queues.
+- The reads of conditional writes bypass the cache's fair queues.
 - Callers without a token can keep the 32 reflection calls, or 4,096 health watches, busy.
 - No tool repairs a flipped version byte of a checkpoint.
 - These still have a fixed timeout around work that grows: a commit (8 s for a segment of up to 16 MiB), a page of the tenant listing, whose samples are read one after another,

@@ -1,13 +1,18 @@
 # H22: limits of large or cold clusters
 
-Status: open
+Status: partly fixed
 
 - **Found by** the project's own fault and load runs.
 - **Symptom.** Each watch that catches up through a node that is no replica takes 4.25 MiB, without a bound ([memory-bound.md](../memory-bound.md)). Without sequencers, a large cluster refuses every tenant token for up to 2 minutes ([revocation-lease.md](../revocation-lease.md)). `tenant list` hangs for minutes on a partly cold cluster ([two-billion-keys.md](../two-billion-keys.md)). A successor lists across the delete markers of an interrupted deletion ([delete-markers.md](../delete-markers.md)).
 - **Cause.** A forwarded catch-up's credit counts in no pool. The entries above describe the other causes.
-- **Test.** `test_forwarded_catch_ups_keep_memory_bound` in `tests/known_issues/test_memory.py`, an expected failure. It shows the catch-ups.
 
 ## The delete markers
 
 This part is fixed. A successor listed the log from the last complete deletion. It now reads each epoch's length from the first segment of the next, computes the names, and lists only beyond
 each epoch's end (`checkpoints/expired_names.rs`). It repeats the deletion of at most 100,000 names. The test of [H11](H11-throttled-bulk-delete-never-completes.md) interrupts a deletion and counts the markers.
+
+## Forwarded catch-ups
+
+This part is fixed. The upstream watch runs in a task that holds its credit in a pool. A permit held for a stalled subscriber would block the others, so while any wait, a task whose batch
+was not taken for 0.5 s discards it and closes its watch. The subscriber later resumes from its own position. With the smallest pool, 60 catch-ups of one tenant run at once,
+which slows a mass resume through a distant node. `unread_forwarded_catch_ups_release_their_upstream_watches_and_lose_nothing` in `crates/logkv-server/tests/isolation` shows it.

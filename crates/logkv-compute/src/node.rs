@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::access::{Admission, RevocationLease, TokenAuthority};
 use crate::changes::ChangeResources;
-use crate::memory::{MemoryPurpose, Reservation};
+use crate::memory::FairPermit;
 use crate::routing::Routing;
 use crate::statistics::{OperationKind, Statistics, record_error};
 
@@ -56,10 +56,8 @@ impl NodeState {
         &self,
         tenant_hash: TenantHash,
         size_bytes: usize,
-    ) -> Reservation {
-        let account = self.admission.memory.get_account(MemoryPurpose::Reads, tenant_hash);
-        account.wait_for_capacity(&self.environment).await;
-        account.reserve_bytes(size_bytes)
+    ) -> FairPermit {
+        self.admission.memory.reads.acquire_permits(tenant_hash, size_bytes).await
     }
 
     pub fn get_time(&self) -> Timestamp {

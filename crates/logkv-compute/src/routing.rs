@@ -109,7 +109,7 @@ impl Routing {
         Ok(Self {
             table: ArcSwap::default(),
             table_changes: watch::Sender::default(),
-            peers: Client::connect(environment.clone(), peer_config.clone())?,
+            peers: Client::connect(environment.clone(), peer_config.clone())?.with_tenant_shares(),
             peer_config,
             max_small_cluster_nodes: config.max_small_cluster_nodes,
             peer_topology_version: Mutex::default(),

@@ -73,7 +73,7 @@ impl Session {
 
     /// Returns whether the caller is a node that chose this one as a replica. Its requests are never
     /// forwarded again.
-    pub(crate) fn is_forwarded(&self) -> bool {
+    pub fn is_forwarded(&self) -> bool {
         matches!(self.principal, Principal::Node)
     }
 

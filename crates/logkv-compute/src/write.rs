@@ -7,6 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::try_join_all;
 use logkv_log::feed::{
     Commit, KeyRead, KeyRule, KeyState, ReadSet, WriteBatch, WriteOutcome, WriteSink,
@@ -23,6 +24,7 @@ use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Session;
+use crate::memory::FairPermit;
 use crate::node::NodeState;
 use crate::read::Progress;
 use crate::replica::Replica;
@@ -298,7 +300,7 @@ impl Session {
         let mut backoff = SNAPSHOT_BACKOFF;
         let (commit, sums) = loop {
             let read = async {
-                let snapshot_txid = state.request_barrier().await?;
+                let (snapshot_txid, _permit) = self.start_reading(&write).await?;
                 let (mut keys, mut states) =
                     (write.iterate_rules().map(|(key, _)| key), Vec::new());
                 if is_rate_limited && let Some(key) = keys.next() {
@@ -329,6 +331,19 @@ impl Session {
         let results = (write.iterate_adds().zip(sums))
             .map(|(add, value)| v1::AddResult { key: add.key.clone(), value });
         Ok(v1::WriteResponse { results: results.collect(), ..convert_commit(commit) })
+    }
+
+    /// Returns a snapshot for the reads of `write`, once few enough transactions of its tenant are reading.
+    async fn start_reading(&self, write: &Write) -> Result<(Txid, FairPermit)> {
+        let (state, hash, count) = (self.get_state(), write.tenant_hash, write.count_reads());
+        // An outage then fails each transaction after one timeout, and holds no permit.
+        let snapshot_txid = state.request_barrier().await?;
+        let permits = &state.admission.condition_reads;
+        if let Some(permit) = permits.try_acquire_permits(hash, count) {
+            return Ok((snapshot_txid, permit));
+        }
+        let permit = state.limit_wait(permits.acquire_permits(hash, count).map(Ok)).await?;
+        Ok((state.request_barrier().await?, permit))
     }
 
     /// Returns the results of an earlier attempt's adds, which are their keys' values at its `txid`.

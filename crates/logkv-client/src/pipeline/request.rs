@@ -73,12 +73,13 @@ impl PendingRequest {
         let given_id = get_request_id_field(&mut operation).filter(|id| !id.is_empty());
         let given_id = given_id.map(|id| RequestId::from_slice(id)).transpose()?;
         let reserved_bytes = size_bytes + size_of::<Self>();
-        budget.reserve_bytes(reserved_bytes).map_err(|error| match given_id {
+        let tenant_hash = Tenant::from_stored_name(get_tenant(&operation)).hash;
+        budget.reserve_bytes(tenant_hash, reserved_bytes).map_err(|error| match given_id {
             Some(id) => create_refusal_of_repeat(error, id),
             None => error,
         })?;
         Ok(Self {
-            tenant_hash: Tenant::from_stored_name(get_tenant(&operation)).hash,
+            tenant_hash,
             operation,
             deadline,
             retry_count: 0,
@@ -179,7 +180,7 @@ impl PendingRequest {
     }
 
     fn report_result(self, result: Result<Outcome>, budget: &MemoryBudget) {
-        budget.release_bytes(self.reserved_bytes as usize);
+        budget.release_bytes(self.tenant_hash, self.reserved_bytes as usize);
         self.sink.complete_request(self.tag, result);
     }
 }

@@ -12,18 +12,24 @@ use logkv_log::activity::ActivitySampler;
 use logkv_protocol::{Error, Result, Tenant, TenantHash};
 use logkv_runtime::{Environment, Instant, get_wake_interval};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 use super::overload::{OverloadDetector, TARGET_DELAY};
 use super::tenant_limits::ReadQuota;
 use super::usage::{DECAY_INTERVAL, TenantUsages, UsageLimit};
-use crate::memory::{MemoryLimits, MemoryPools};
+use crate::memory::{FairSemaphore, MemoryLimits, MemoryPools};
 
 /// A replay loses nothing by waiting, so it yields at a shorter delay than other requests.
 const REPLAY_TARGET_DELAY: Duration = Duration::from_millis(5);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// `logkv_node_overloaded` is 1 for this many intervals after a refusal.
 const REPORTED_INTERVAL_COUNT: u64 = 20;
+/// A tenant's half is four of the largest transactions.
+const MAX_CONDITION_READS: usize = 8000;
+const MAX_BATCH_TURNS: usize = 8;
+const MAX_FORWARDED_LISTINGS: usize = 32;
+const MAX_WATCHES_PER_NODE: u64 = 1_000_000;
+/// A tenant gets nine tenths of the watches that the others leave.
+const WATCH_SHARE_MULTIPLE: u64 = 9;
 
 pub(crate) struct Admission {
     usages: TenantUsages,
@@ -38,7 +44,16 @@ pub(crate) struct Admission {
     pub(super) read_limiters: Mutex<BTreeMap<TenantHash, ReadQuota>>,
     pub(super) watch_counts: Arc<Mutex<WatchCounts>>,
     /// One permit for each pipelined request that has a task of its own, and more for a scan.
-    pub waiting_requests: Arc<Semaphore>,
+    pub waiting_requests: FairSemaphore,
+    /// The same for the requests of other nodes. Those in `waiting_requests` wait for such requests, so
+    /// two nodes with one semaphore each could deadlock.
+    pub forwarded_requests: FairSemaphore,
+    /// One permit for each key of the transactions that are reading their conditions and adds.
+    pub condition_reads: FairSemaphore,
+    /// One permit for each pipeline that waits for a thread to decode a large batch or run a backlog.
+    pub batch_turns: FairSemaphore,
+    /// One permit for each connection of a tenant listing to another node. Each token has a share.
+    pub forwarded_listings: FairSemaphore,
     /// Whether the process has allocated more than its hard limit.
     pub is_memory_exhausted: AtomicBool,
     pub memory: MemoryPools,
@@ -47,12 +62,34 @@ pub(crate) struct Admission {
 
 #[derive(Default)]
 pub(super) struct WatchCounts {
-    pub total: u64,
-    pub by_tenant: BTreeMap<TenantHash, u64>,
+    total: u64,
+    by_tenant: BTreeMap<WatchOwner, u64>,
+}
+
+/// The hash of a tenant's stored name, and whether another node has forwarded the watch.
+type WatchOwner = (TenantHash, bool);
+
+impl WatchCounts {
+    pub fn count_watches(&self, owner: WatchOwner) -> u64 {
+        self.by_tenant.get(&owner).copied().unwrap_or(0)
+    }
+
+    /// Counts one more watch, or returns why its tenant may not have it.
+    pub fn add_watch(&mut self, owner @ (hash, _): WatchOwner) -> Result<(), String> {
+        let count = self.count_watches((hash, false)) + self.count_watches((hash, true));
+        if count >= WATCH_SHARE_MULTIPLE * (MAX_WATCHES_PER_NODE - self.total) {
+            return Err(format!(
+                "the tenant's {count} watches fill its share of the node's {MAX_WATCHES_PER_NODE}"
+            ));
+        }
+        self.total += 1;
+        *self.by_tenant.entry(owner).or_default() += 1;
+        Ok(())
+    }
 }
 
 /// Counts as one open watch until it is dropped.
-pub(crate) struct WatchPermit(pub(super) Arc<Mutex<WatchCounts>>, pub(super) TenantHash);
+pub(crate) struct WatchPermit(pub(super) Arc<Mutex<WatchCounts>>, pub(super) WatchOwner);
 
 impl Drop for WatchPermit {
     fn drop(&mut self) {
@@ -75,7 +112,11 @@ impl Admission {
             intervals_since_refusal: REPORTED_INTERVAL_COUNT.into(),
             read_limiters: Mutex::default(),
             watch_counts: Arc::default(),
-            waiting_requests: Arc::new(Semaphore::new(max_waiting_requests)),
+            waiting_requests: FairSemaphore::new(max_waiting_requests),
+            forwarded_requests: FairSemaphore::new(max_waiting_requests),
+            condition_reads: FairSemaphore::new(MAX_CONDITION_READS),
+            batch_turns: FairSemaphore::new(MAX_BATCH_TURNS),
+            forwarded_listings: FairSemaphore::new(MAX_FORWARDED_LISTINGS),
             is_memory_exhausted: false.into(),
             memory: MemoryPools::new(MemoryLimits::new(0).pool_size_bytes),
         }
@@ -168,6 +209,14 @@ mod tests {
 
     const HEAVY: TenantHash = TenantHash(1 << 20 | 1);
     const LIGHT: TenantHash = TenantHash(2 << 20 | 2);
+
+    #[test]
+    fn each_tenant_leaves_a_tenth_of_the_free_watches() {
+        let mut counts = WatchCounts::default();
+        let owners = [(HEAVY, false), (HEAVY, true), (LIGHT, true)];
+        let fill_share = |owner| std::iter::from_fn(|| counts.add_watch(owner).ok()).count();
+        assert_eq!(owners.map(fill_share), [900_000, 0, 90_000]);
+    }
 
     #[tokio::test]
     async fn late_timers_delay_heavy_replays_at_once_and_refuse_heavy_tasks_later() {

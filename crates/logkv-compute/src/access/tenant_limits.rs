@@ -8,8 +8,6 @@ use logkv_runtime::RateLimiter;
 use super::admission::WatchPermit;
 use crate::node::NodeState;
 
-const MAX_WATCHES_PER_NODE: u64 = 1_000_000;
-
 /// The use of one `reads_per_s` by one incarnation of a tenant.
 #[derive(Default)]
 pub(super) struct ReadQuota {
@@ -69,21 +67,16 @@ impl NodeState {
         let limits =
             view.settings.tenant_limits.get(tenant.get_public_name()).filter(|_| !is_forwarded);
         // The stored name's hash, so that the watches of a deleted tenant do not count for the next.
-        let hash = TenantHash::from_name(if is_forwarded { b"" } else { tenant.name.as_bytes() });
+        let owner = (TenantHash::from_name(tenant.name.as_bytes()), is_forwarded);
         let mut counts = self.admission.watch_counts.lock();
-        let count = counts.by_tenant.get(&hash).copied().unwrap_or(0);
-        let message = match limits.and_then(|limits| limits.watch_count) {
-            Some(limit) if count >= limit => {
-                format!("tenant {tenant} is at its limit of {limit} watches")
+        let outcome = match limits.and_then(|limits| limits.watch_count) {
+            Some(limit) if counts.count_watches(owner) >= limit => {
+                Err(format!("tenant {tenant} is at its limit of {limit} watches"))
             }
-            _ if counts.total >= MAX_WATCHES_PER_NODE => {
-                format!("the node is at its limit of {MAX_WATCHES_PER_NODE} watches")
-            }
-            _ => {
-                counts.total += 1;
-                counts.by_tenant.insert(hash, count + 1);
-                return Ok(WatchPermit(self.admission.watch_counts.clone(), hash));
-            }
+            _ => counts.add_watch(owner),
+        };
+        let Err(message) = outcome else {
+            return Ok(WatchPermit(self.admission.watch_counts.clone(), owner));
         };
         self.admission.activity.count_refusal(tenant);
         Err(Error::throttled(message, Duration::from_secs(1)))

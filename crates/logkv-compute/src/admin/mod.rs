@@ -180,6 +180,8 @@ impl Session {
         if self.should_forward(cursor.hash).await {
             let request =
                 v1::ListTenantsRequest { limit: Some(limit as u32), cursor: cursor.encode() };
+            let token_hash = TenantHash::from_name(self.get_writer().as_bytes());
+            let _permit = state.admission.forwarded_listings.acquire_permits(token_hash, 1).await;
             return self.connect_to_replicas(cursor.hash)?.list_tenants(request).await;
         }
         let txid = state.request_barrier().await?;

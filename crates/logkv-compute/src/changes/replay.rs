@@ -87,7 +87,7 @@ impl PageSource for LocalSource {
         while let Some(delay) = state.admission.get_retry_delay(self.topic.tenant_hash) {
             state.environment.sleep(delay).await;
         }
-        let _permit = state.changes.page_reads.acquire().await;
+        let _permit = state.changes.page_reads.acquire_permits(self.topic.tenant_hash, 1).await;
         state.changes.pages.wait_for_capacity(&state.environment).await;
         let (mut batches, mut resume_txid, mut read_size_bytes) = (Vec::new(), after, 0);
         for _ in 0..MAX_JOINED_PAGES {
@@ -114,7 +114,8 @@ impl PageSource for LocalSource {
     }
 
     async fn list_page_ends(self, txids: TxidRange) -> Vec<Txid> {
-        let _permit = self.state.changes.page_reads.acquire().await;
+        let _permit =
+            self.state.changes.page_reads.acquire_permits(self.topic.tenant_hash, 1).await;
         let query = self.create_query(txids);
         let plan = async {
             let index = self.state.limit_wait(self.acquire_index(query.through)).await?;

@@ -8,6 +8,7 @@ use tokio::sync::Semaphore;
 use super::budget::BufferBudget;
 use super::page_store::PageStore;
 use super::relay::Relays;
+use crate::memory::FairSemaphore;
 
 /// The pages that all replays of a node read at once, and that they may read ahead.
 const MAX_PAGE_READS: usize = 256;
@@ -18,7 +19,7 @@ const PAGE_BUFFER_MULTIPLE: usize = 32;
 pub(crate) struct ChangeResources {
     pub(super) buffers: Arc<BufferBudget>,
     pub(super) relays: Relays,
-    pub(super) page_reads: Semaphore,
+    pub(super) page_reads: FairSemaphore,
     pub(super) pages: Arc<PageStore>,
     pub(super) read_ahead_pages: Arc<Semaphore>,
     pub(super) outbox_count: AtomicU64,
@@ -29,7 +30,7 @@ impl ChangeResources {
         Self {
             buffers: Arc::new(BufferBudget::new(watch_buffer_bytes)),
             relays: Relays::default(),
-            page_reads: Semaphore::new(MAX_PAGE_READS),
+            page_reads: FairSemaphore::new(MAX_PAGE_READS),
             pages: PageStore::new(PAGE_BUFFER_MULTIPLE * watch_buffer_bytes),
             read_ahead_pages: Arc::new(Semaphore::new(MAX_READ_AHEAD_PAGES)),
             outbox_count: 0.into(),

@@ -4,8 +4,10 @@
 //! the cache of layers gives up the memory that they take, and if that is not enough, the node admits
 //! fewer requests.
 
+mod fair_semaphore;
 mod pools;
 
+pub(crate) use self::fair_semaphore::{FairPermit, FairSemaphore};
 pub(crate) use self::pools::MemoryPools;
 pub use self::pools::{MemoryAccount, MemoryPurpose, Reservation};
 

@@ -14,6 +14,8 @@ use logkv_protocol::{Error, Result, TenantHash};
 use logkv_runtime::{Backoff, Environment};
 use parking_lot::Mutex;
 
+use super::FairSemaphore;
+
 const LOCK_COUNT: usize = 64;
 /// With small items, a tenant gets three quarters of what the others leave.
 const SMALL_ITEM_MULTIPLE: usize = 3;
@@ -24,8 +26,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 pub enum MemoryPurpose {
     /// The heads and bodies of open requests.
     Requests,
-    /// What scans, diffs and conditions have read while they wait for the rest.
-    Reads,
+    /// What has arrived for a bidirectional call that does not read it.
+    Input,
     /// Responses that wait for their client.
     Responses,
     /// Batches of watches and replays that wait for their client.
@@ -38,7 +40,7 @@ pub enum MemoryPurpose {
 
 /// In the order of [`MemoryPurpose`].
 const POOL_NAMES: [&str; 6] =
-    ["requests", "reads", "responses", "changes", "forwarding", "encodings"];
+    ["requests", "input", "responses", "changes", "forwarding", "encodings"];
 
 struct MemoryPool {
     name: &'static str,
@@ -51,11 +53,18 @@ struct MemoryPool {
     waiter_counts: Mutex<BTreeMap<TenantHash, usize>>,
 }
 
-pub(crate) struct MemoryPools([Arc<MemoryPool>; POOL_NAMES.len()]);
+/// Where thousands may wait for a pool, it is a semaphore with a permit for each byte.
+pub(crate) struct MemoryPools {
+    pools: [Arc<MemoryPool>; POOL_NAMES.len()],
+    /// What scans, diffs and conditions have read while they wait for the rest.
+    pub reads: FairSemaphore,
+    /// What replicas may send ahead for the watches that catch up through this node.
+    pub catch_ups: FairSemaphore,
+}
 
 impl MemoryPools {
     pub fn new(limit_bytes: usize) -> Self {
-        Self(POOL_NAMES.map(|name| {
+        let pools = POOL_NAMES.map(|name| {
             let usages = std::array::from_fn(|_| Mutex::default());
             Arc::new(MemoryPool {
                 name,
@@ -64,21 +73,28 @@ impl MemoryPools {
                 usages,
                 waiter_counts: Mutex::default(),
             })
-        }))
+        });
+        let [reads, catch_ups] = [limit_bytes; 2].map(FairSemaphore::new);
+        Self { pools, reads, catch_ups }
     }
 
     pub fn set_limit(&self, limit_bytes: usize) {
-        self.0.iter().for_each(|pool| pool.limit_bytes.store(limit_bytes, Relaxed));
+        self.pools.iter().for_each(|pool| pool.limit_bytes.store(limit_bytes, Relaxed));
+        self.reads.set_limit(limit_bytes);
+        self.catch_ups.set_limit(limit_bytes);
     }
 
     pub fn get_account(&self, purpose: MemoryPurpose, tenant_hash: TenantHash) -> MemoryAccount {
-        MemoryAccount { pool: self.0[purpose as usize].clone(), tenant_hash }
+        MemoryAccount { pool: self.pools[purpose as usize].clone(), tenant_hash }
     }
 
     pub fn update_gauges(&self) {
-        for pool in &self.0 {
-            let used_bytes = pool.used_bytes.load(Relaxed) as f64;
-            metrics::gauge!("logkv_client_memory_bytes", "pool" => pool.name).set(used_bytes);
+        let usages = self.pools.iter().map(|pool| (pool.name, pool.used_bytes.load(Relaxed)));
+        for (name, used_bytes) in usages.chain([
+            ("reads", self.reads.count_held_permits()),
+            ("catch_ups", self.catch_ups.count_held_permits()),
+        ]) {
+            metrics::gauge!("logkv_client_memory_bytes", "pool" => name).set(used_bytes as f64);
         }
     }
 }

@@ -29,7 +29,7 @@ use logkv_log::feed::{ClientClockReadings, WriteBatch, WriteOutcome, WriteSink};
 use logkv_protocol::pipeline::{RequestBatchView, RequestView, decode_requests};
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
-use logkv_protocol::{Error, Result, v1};
+use logkv_protocol::{Error, Result, TenantHash, v1};
 use logkv_runtime::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -55,6 +55,8 @@ const MAX_IN_FLIGHT_REQUESTS: usize = 512 << 10;
 const MAX_IN_FLIGHT_REQUESTS_WITHOUT_MEMORY: usize = 4 << 10;
 /// Two threads produce more than one connection carries.
 const MAX_LARGE_READ_TASKS: usize = 2;
+/// A larger batch can take milliseconds to decode and validate.
+const LARGE_BATCH_BYTES: usize = 64 << 10;
 const WRITE_RESPONSE_BYTES: usize = 32;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -140,6 +142,9 @@ impl Pipeline {
             let Some((batch, start)) = arrival else { return Ok(()) };
             let batch = batch?;
             self.session.record_contact();
+            if batch.len() > LARGE_BATCH_BYTES {
+                self.wait_for_turn().await;
+            }
             match decode_requests(&batch)? {
                 batch if batch.requests.is_empty() => self.outbox.answer_probe(),
                 batch => {
@@ -149,6 +154,16 @@ impl Pipeline {
                 }
             }
         }
+    }
+
+    /// Precedes long work. It keeps all but a few of a tenant's pipelines out of the threads' run queues,
+    /// where every other task would wait for the work of all of them.
+    async fn wait_for_turn(&self) {
+        let Some(tenant) = self.session.get_token_tenant() else { return };
+        let permits = &self.session.get_state().admission.batch_turns;
+        let _permit = permits.acquire_permits(TenantHash::from_name(tenant.as_bytes()), 1).await;
+        // The tenant's other runnable pipelines then find the permit taken.
+        tokio::task::yield_now().await;
     }
 
     /// Fails if a request with `deadline` must not run any more. It follows every wait.

@@ -181,6 +181,8 @@ impl Pipeline {
         };
         let permit = permits.acquire().await.ok();
         if schedule.is_backlog {
+            // Its delay is never overload, so nothing else limits a tenant with many pipelines.
+            self.wait_for_turn().await;
             // The task that the previous holder woke would otherwise run before all others.
             tokio::task::yield_now().await;
         }

@@ -2,7 +2,7 @@
 //!
 //! The node limits those tasks with permits. When a shard loses every replica, its successor gets seconds
 //! of reads before it is warm, so the requests beyond the limit wait in queues, which take far less memory.
-//! A pipeline has a queue for each tenant, and the node's queues get the permits in turns. A request waits
+//! A pipeline has a queue for each tenant, and each tenant has a share of the permits. A request waits
 //! for its client only in its queue, without a permit.
 
 use std::collections::btree_map::Entry;
@@ -14,11 +14,11 @@ use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{Error, Result, Tenant, TenantHash};
 use logkv_runtime::Instant;
 use parking_lot::Mutex;
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::Pipeline;
 use super::outbox::MAX_QUEUED_BYTES;
 use super::reads::Schedule;
+use crate::memory::{FairPermit, FairSemaphore};
 use crate::read::{Progress, Read};
 use crate::statistics::OperationKind;
 use crate::write::Write;
@@ -44,12 +44,12 @@ impl Work {
     }
 
     /// A request holds the values that it has read while it waits for the others.
-    fn count_permits(&self) -> u32 {
+    fn count_permits(&self) -> usize {
         let row_count = match self {
             Self::Read(read, _) => read.get_max_row_count(),
             Self::Write(write) => write.count_reads(),
         };
-        row_count.div_ceil(ROWS_PER_PERMIT).min(MAX_PERMITS_PER_REQUEST) as u32
+        row_count.div_ceil(ROWS_PER_PERMIT).min(MAX_PERMITS_PER_REQUEST)
     }
 
     fn get_heap_size(&self) -> usize {
@@ -73,6 +73,14 @@ pub(super) type RequestQueues =
     Mutex<BTreeMap<TenantHash, VecDeque<(WaitingRequest, Reservation)>>>;
 
 impl Pipeline {
+    fn get_semaphore(&self) -> &FairSemaphore {
+        let admission = &self.session.get_state().admission;
+        match self.session.is_forwarded() {
+            true => &admission.forwarded_requests,
+            false => &admission.waiting_requests,
+        }
+    }
+
     pub(super) fn start_waiting_requests(
         self: &Arc<Self>,
         requests: Vec<(u64, Work)>,
@@ -80,13 +88,14 @@ impl Pipeline {
     ) {
         let state = self.session.get_state();
         for (id, work) in requests {
-            let permits = state.admission.waiting_requests.clone();
-            let permit = permits.try_acquire_many_owned(work.count_permits());
+            let permit = self
+                .get_semaphore()
+                .try_acquire_permits(work.get_tenant().hash, work.count_permits());
             let request =
                 WaitingRequest { id, work, deadline, start: state.environment.get_instant() };
             match permit {
-                Ok(permit) => self.spawn_request(request, permit),
-                Err(_) => self.queue_request(request),
+                Some(permit) => self.spawn_request(request, permit),
+                None => self.queue_request(request),
             }
         }
     }
@@ -137,13 +146,13 @@ impl Pipeline {
         &self,
         request: &WaitingRequest,
         ready_instant: Instant,
-    ) -> Result<OwnedSemaphorePermit> {
+    ) -> Result<FairPermit> {
         self.check_runnable(request.deadline)?;
         let state = self.session.get_state();
-        let permits = state.admission.waiting_requests.clone();
-        let permit = permits.acquire_many_owned(request.work.count_permits());
+        let (hash, count) = (request.work.get_tenant().hash, request.work.count_permits());
+        let permit = self.get_semaphore().acquire_permits(hash, count);
         match state.environment.timeout_at(ready_instant + AVAILABILITY_TIMEOUT, permit).await {
-            Ok(permit) => Ok(permit.expect("the semaphore is never closed")),
+            Ok(permit) => Ok(permit),
             Err(_) => Err(Error::unavailable(format!(
                 "the requests that wait for the bucket or the sequencer left no task for this one \
                  within {AVAILABILITY_TIMEOUT:?}"
@@ -151,7 +160,7 @@ impl Pipeline {
         }
     }
 
-    fn spawn_request(self: &Arc<Self>, request: WaitingRequest, permit: OwnedSemaphorePermit) {
+    fn spawn_request(self: &Arc<Self>, request: WaitingRequest, permit: FairPermit) {
         let pipeline = self.clone();
         self.session.get_state().environment.spawn(async move {
             let _permit = permit;
