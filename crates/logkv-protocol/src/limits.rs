@@ -37,6 +37,8 @@ pub const MAX_MESSAGE_FIELDS: usize = 200_000;
 pub const BATCH_SIZE_BYTES: usize = 256 << 10;
 /// The HTTP/2 window of a stream, which sustains 1 GB/s at a round trip of 8 ms.
 pub const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+/// The received bytes that a bidirectional call can leave unread: its window, and a buffer of the node.
+pub const MAX_UNREAD_INPUT_BYTES: usize = STREAM_WINDOW_BYTES as usize + (4 << 20);
 /// The HTTP/2 window of a connection, which bounds the received bytes that are not read yet.
 pub const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
 /// The largest HTTP/2 frame. It holds a whole batch, which the default would split into 16 frames.

@@ -16,6 +16,7 @@ mod memory;
 mod proxies;
 mod rest;
 mod telemetry;
+mod unread_input;
 
 use std::sync::Arc;
 

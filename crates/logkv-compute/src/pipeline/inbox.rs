@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{BoxStream, Fuse};
 use logkv_protocol::Result;
-use logkv_protocol::limits::STREAM_WINDOW_BYTES;
+use logkv_protocol::limits::MAX_UNREAD_INPUT_BYTES;
 use logkv_runtime::{Environment, Instant};
 
 use super::outbox::{MAX_QUEUED_BYTES, Outbox};
@@ -36,7 +36,7 @@ pub(super) struct Inbox {
     /// The bytes that were read from `input`.
     offset_bytes: u64,
     /// The offset and the instant of each stop since the input was last empty. Flow control admits only
-    /// one window of input during a stop.
+    /// [`MAX_UNREAD_INPUT_BYTES`] during a stop.
     stops: VecDeque<(u64, Instant)>,
 }
 
@@ -92,7 +92,7 @@ impl Inbox {
             poll
         };
         let batch = std::future::poll_fn(poll_input).await?;
-        let span_bytes = u64::from(STREAM_WINDOW_BYTES) + STOP_RESOLUTION_BYTES;
+        let span_bytes = MAX_UNREAD_INPUT_BYTES as u64 + STOP_RESOLUTION_BYTES;
         let is_passed = |(offset, _): &mut (u64, _)| *offset + span_bytes <= self.offset_bytes;
         while self.stops.pop_front_if(is_passed).is_some() {}
         self.offset_bytes += batch.as_ref().map_or(0, Bytes::len) as u64;

@@ -5,22 +5,22 @@
 use bytes::{Bytes, BytesMut};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use http_body_util::{BodyExt, Full};
+use http_body_util::Full;
 use logkv_compute::{MemoryAccount, Reservation};
 use logkv_protocol::Result;
 use logkv_protocol::fields::GRPC_HEADER_BYTES;
 use logkv_protocol::limits::MAX_MESSAGE_BYTES;
-use tonic::body::Body;
 use tonic::codec::Decoder;
 use tonic::{Status, Streaming};
 
 use super::convert_status;
 use crate::memory::BASE_REQUEST_BYTES;
+use crate::unread_input::Input;
 
 /// Returns the messages of `body`. Each counts against `account` from its header until the next is requested.
 pub(super) fn receive_messages<T: Send + 'static, D>(
     create_decoder: fn() -> D,
-    body: Body,
+    body: Input,
     account: Option<MemoryAccount>,
 ) -> BoxStream<'static, Result<T>>
 where
@@ -38,7 +38,7 @@ where
 }
 
 struct MessageReader {
-    body: Body,
+    body: Input,
     /// What was taken from `body` and not returned yet.
     data: Bytes,
     reservation: Option<Reservation>,
@@ -70,8 +70,8 @@ impl MessageReader {
     async fn fill_buffer(&mut self, buffer: &mut BytesMut, size_bytes: usize) -> Result<()> {
         while buffer.len() < size_bytes {
             if self.data.is_empty() {
-                let Some(frame) = self.body.frame().await else { break };
-                self.data = frame.map_err(convert_status)?.into_data().unwrap_or_default();
+                let Some(frame) = self.body.next().await else { break };
+                self.data = frame?;
             }
             buffer.extend_from_slice(
                 &self.data.split_to(self.data.len().min(size_bytes - buffer.len())),

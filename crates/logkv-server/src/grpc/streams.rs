@@ -10,7 +10,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, Request, Response};
-use http_body_util::StreamBody;
+use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
 use logkv_compute::{EncodedBatch, MemoryAccount, MemoryPurpose, Session};
 use logkv_protocol::limits::MAX_MESSAGE_BYTES;
@@ -26,6 +26,7 @@ use super::convert_status;
 use super::request_messages::receive_messages;
 use super::services::SessionService;
 use crate::memory::StreamAccounts;
+use crate::unread_input::{Input, monitor_input};
 
 pub(super) const OPERATIONS: [&str; 4] = ["pipeline", "multiplex_watches", "watch", "history"];
 
@@ -57,15 +58,17 @@ pub(super) async fn serve_stream(
         .map(|tenant| session.get_memory_account(MemoryPurpose::Requests, tenant));
     let (messages, tenant) = match operation {
         "pipeline" => {
+            let input = monitor_input(environment, session, read_frames(body));
             let responses =
-                session.run_pipeline(receive_messages(|| FrameDecoder, body, request_account));
+                session.run_pipeline(receive_messages(|| FrameDecoder, input, request_account));
             return Ok(create_response(track_messages(
                 responses,
                 memory.get_response_account().clone(),
             )));
         }
         "multiplex_watches" => {
-            let commands = receive_messages(BoundedCodec::<(), _>::default, body, request_account);
+            let input = monitor_input(environment, session, read_frames(body));
+            let commands = receive_messages(BoundedCodec::<(), _>::default, input, request_account);
             let updates = session.multiplex_watches(commands);
             (track_messages(updates, get_account("")), String::new())
         }
@@ -86,6 +89,10 @@ pub(super) async fn serve_stream(
     let mut response = create_response(messages);
     response.extensions_mut().insert(StreamAccounts::new(session, &tenant));
     Ok(response)
+}
+
+fn read_frames(body: Body) -> Input {
+    body.into_data_stream().map_err(convert_status).boxed()
 }
 
 async fn decode_request<T: Message + Default + 'static>(body: Body) -> Result<T> {

@@ -12,4 +12,5 @@ mod slow_links;
 mod streams;
 mod support;
 mod timeouts;
+mod unread_input;
 mod unread_responses;
