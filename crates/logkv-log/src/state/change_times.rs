@@ -85,6 +85,25 @@ impl ChangeTimes {
         self.times.get(setting).copied().unwrap_or(self.horizon)
     }
 
+    /// Returns the time of the last change of `setting`, unless the table lacks it.
+    pub fn find_change_time(&self, setting: &Setting) -> Option<Timestamp> {
+        self.times.get(setting).copied()
+    }
+
+    /// Returns the time up to which the table lacks the changes.
+    pub fn get_horizon(&self) -> Timestamp {
+        self.horizon
+    }
+
+    /// Adds `changes`, which are all those between `horizon` and the present one. They never expire.
+    pub fn lower_horizon(&mut self, horizon: Timestamp, changes: Vec<(Setting, Timestamp)>) {
+        self.horizon = self.horizon.min(horizon);
+        for (setting, time) in changes {
+            let last_time = self.times.entry(setting).or_default();
+            *last_time = time.max(*last_time);
+        }
+    }
+
     pub fn record_change(&mut self, setting: Setting, time: Timestamp) {
         let time = time.max(self.get_change_time(&setting));
         self.times.insert(setting.clone(), time);

@@ -195,3 +195,25 @@ async fn delayed_change_whose_id_is_ahead_does_not_replace_a_change_within_that_
     assert!(outcome.is_err());
     assert_eq!(read_retention(&other).await, 2 * DAY);
 }
+
+#[tokio::test(start_paused = true)]
+async fn restarted_sequencer_logs_a_change_whose_id_precedes_its_checkpoint() {
+    for is_current_value in [true, false] {
+        let store = Store::new(1);
+        let (active, node) = (store.start_sequencer("a"), store.start_node("node").await);
+        let retention = if is_current_value { read_retention(&node).await } else { 2 * DAY };
+        node.put_keys("before", 10).await;
+        let abandoned_id = create_request_id(&node);
+        sleep_ms(10).await;
+        let later_id = create_request_id(&node);
+        node.put_keys("key", 500).await;
+        active.host.kill_process();
+        let _restarted = store.start_sequencer("a");
+        sleep_ms(5000).await;
+        assert_eq!(force_retention(&node, later_id, retention).await, Ok(()));
+        // Only a record of the later change gives this code, and binds the successors too.
+        let outcome = force_retention(&node, abandoned_id, DAY).await;
+        assert_eq!(outcome, Err(ErrorCode::ConditionFailed));
+        assert_eq!(read_retention(&node).await, retention);
+    }
+}

@@ -10,8 +10,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use logkv_protocol::limits::{CONCURRENT_CHANGE_WINDOW, MAX_REQUEST_ID_AGE, MAX_REQUEST_ID_LEAD};
 use logkv_protocol::{Error, ErrorCode, RequestId, Result, Timestamp};
+use logkv_storage::BucketError;
 
 use super::appender::Appender;
 use super::log::ActiveLog;
@@ -99,7 +101,9 @@ impl<R> Appender<R> {
         }
         let setting = request.get_setting();
         if history.is_changed_in_earlier_epoch(&setting, creation_time) {
-            if request.is_satisfied_by(&settings) {
+            // Only a logged change makes every later epoch refuse the older requests.
+            let change_time = history.inherited_times.find_change_time(&setting);
+            if change_time >= Some(creation_time) && request.is_satisfied_by(&settings) {
                 return Ok(());
             }
             let message = format!(
@@ -130,6 +134,36 @@ impl<R> Appender<R> {
 }
 
 impl ActiveLog {
+    /// Reads the changes from `time` on that precede the checkpoint from which this process started, as
+    /// far as their segments have not expired.
+    async fn load_change_times(&self, time: Timestamp) -> Result<(), BucketError> {
+        let (start, end) = {
+            let appender = self.appender.lock();
+            let horizon = appender.settings_history.inherited_times.get_horizon();
+            let committed = &appender.state.committed;
+            let start_time =
+                (time - Duration::from_micros(1)).max(committed.control.get_floor().commit_time);
+            match [start_time, horizon].map(|time| committed.times.find_by_time(time)) {
+                [Some(start), Some(end)] if start_time < horizon => (start, end),
+                _ => return Ok(()),
+            }
+        };
+        let (reader, mut changes) = (&self.process.reader, Vec::new());
+        let mut headers =
+            reader.read_headers(start.position.get_next(), end.position.get_next()).await?;
+        while let Some(header) = headers.try_next().await? {
+            changes.extend(header.control_records.iter().filter_map(|record| match record {
+                ControlRecord::ChangeSettings(change) => {
+                    Some((Setting::from_change(change)?, header.commit_time))
+                }
+                _ => None,
+            }));
+        }
+        let history = &mut self.appender.lock().settings_history;
+        history.inherited_times.lower_horizon(start.commit_time, changes);
+        Ok(())
+    }
+
     /// Returns once `request` is committed, by this attempt or an earlier one. A refusal of its ID has
     /// a new one.
     pub async fn commit_settings_request(
@@ -149,6 +183,14 @@ impl ActiveLog {
         }
         let decision_lock = self.appender.lock().settings_history.decision_lock.clone();
         let decision_guard = decision_lock.lock().await;
+        self.load_change_times(creation_time.min(arrival_time).max(now - MAX_REQUEST_ID_AGE))
+            .await
+            .map_err(|error| {
+                let cause = error.get_public_message();
+                Error::unavailable(format!(
+                    "cannot read the recent changes of the settings: {cause}"
+                ))
+            })?;
         // The commit time must reach the creation time, and must not advance faster than time passes.
         self.process.environment.sleep(creation_time - self.get_store_time()).await;
         let now = self.get_store_time();
