@@ -86,6 +86,18 @@ fix, probably because a later state or the old manifest's deletion hid the effec
 
 The second and third rows have regression tests in `logkv-log`. The first and the last have none beyond the seeds.
 
+## Bugs that it had missed
+
+The seeds of release 0.2 found none of these. With each fix removed, they now do.
+
+| Bug | What the simulator lacked | Without the fix |
+|---|---|---|
+| [L1](bugs/L1-repeated-settings-call.md) | Changes of a setting to distinct values, and a check of their order in the log | Seeds 9 and 40 fail first |
+| [L2](bugs/L2-return-to-earlier-host.md) | Hosts that sequencers leave and return to | With the old clock, 33 of the first 100 seeds of `--takeovers` fail |
+| [L6](bugs/L6-paused-standby-backdates-commits.md) | Pauses beyond the largest step, and a check of commit times against true time | With the old clock, seeds 42, 64, 67 and 79 of those show it |
+
+The numbers are from the commits of those fixes, since any change moves the schedules.
+
 ## Wrong guesses, and changes to the simulator itself
 
 - One seed showed `condition_ignored`. It was the history checker, which must guess which of several equal

@@ -1,6 +1,6 @@
 # H19: current request IDs and times are refused after a large forward step
 
-Status: open
+Status: given up
 
 **Found by** independent testing of release 0.2. After every clock steps forward by 10 minutes, writes with a current request ID and reads at a current time fail for about 30 s. A resumed virtual machine looks the same.
 
@@ -11,6 +11,12 @@ Status: open
 | Follow at once if the hosts' clocks agree with the bucket's | They often share a source. A wrong step then refuses right request IDs for ten times its size, instead of a twentieth |
 | Answer a read at the new time | A time must resolve to one txid forever, so the commit clock must pass it first |
 | Accept a request ID from the new time | A successor finds IDs by the commit times of their segments. It would miss this one, and apply its repeat again |
+
+**Why no fix is possible for reads.** While a step is held back, a wrong and a right one look alike to every process. A read at the new time must resolve to the same txid forever, so answering it
+moves every later commit time past it, which is following the step. The promise that commit times hold a large step back therefore implies this refusal, and `--max-clock-step` selects between the two.
+
+**Why writes stay refused.** Accepting such an ID would need a second lifetime for it: if the step is undone, the ID becomes valid again when the true time reaches it, long after its segment has left the
+minute that a successor loads. A repeat would then be applied twice, which is worse than a refusal. This was not built.
 
 **Changed.** Once the sequencer has read the bucket's new time, which takes up to 2 s, such a request ID gets `unavailable` instead of `invalid_argument`, so callers repeat it. The clients create IDs on the store's clock, and are not affected.
 

@@ -11,6 +11,9 @@ Status: partly fixed
 **Remains.** A larger recurring error still adds up. Canceling a step while the clock runs back would keep true lifetimes exact, but a key that was written while the clock was ahead would
 then be deleted before its commit time plus `ttl_ms`, which the API promises against. A timer stores one due time, so it cannot check both. Keys expire late, never early.
 
+Two offsets, the current one for a new timer and the largest so far for firing, would bound the delay by one error instead of their sum. But after a large step is undone, every later key would expire late by that step for good.
+Neither was built. Each recurrence is a forward step, whose delay the guarantees state.
+
 **Test.** `jitter_of_the_bucket_clock_delays_no_expiry` in `crates/logkv-log/tests/log/clock_takeovers.rs`.
 
 `test_jitter_of_bucket_clock_does_not_delay_expiry` in `tests/known_issues` shows what is still open, as an expected failure.
