@@ -13,8 +13,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 ## From reading
 
-- `restore`: with the admin token it can write into a tenant that was deleted meanwhile; it misses a concurrent put of the same value with a time to live; with `--json` it
-  prints no undo point before it writes; its final read of the history can fail under a short retention.
 - The error for a txid in a restored backup's gap gives the gap's end as `retention_floor_txid`, although earlier history is readable.
 - The check of a virtual-hosted endpoint refuses a host name that does not start with the bucket's, such as a CNAME.
 - A successor that pauses for longer than the retention before it seals may announce a low start, after which a node of the older epoch stops serving.

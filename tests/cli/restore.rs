@@ -164,3 +164,20 @@ async fn restore_keeps_concurrent_deletes_and_times_to_live() {
     assert!(cli.read_text("scan") == expected);
     assert_eq!(cli.read_text("history --key row/0014999").lines().count(), 4);
 }
+
+#[tokio::test]
+async fn restore_leaves_no_key_in_the_next_tenant_of_a_deleted_name() {
+    let cli = Cli::start().await;
+    let txid = cli.import_rows(create_rows(0..15_000, "v"))["last_txid"].clone();
+    cli.run("delete --prefix row/").expect_success();
+    cli.run("tenant limits default --writes-per-s 1").expect_success();
+    let child = cli.spawn(&format!("restore --as-of {txid} --prefix row/"));
+    // The command has then read the history for its first 10,000 keys, but has not sent the last of them.
+    wait_until("a transaction commits", async || cli.count_keys() > 0).await;
+    send_signal(child.id(), Signal::STOP);
+    cli.run("tenant delete default --destroy-history").expect_success();
+    cli.commit_write("put row/own value");
+    send_signal(child.id(), Signal::CONT);
+    child.wait_for_exit().expect_failure(6, "was deleted");
+    assert_eq!(cli.count_keys(), 1);
+}

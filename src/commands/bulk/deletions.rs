@@ -27,12 +27,12 @@ impl<'a> DeletionTracker<'a> {
         Self { connection, prefix, resume_txid: read_txid, deleted_keys, recreated_keys }
     }
 
-    /// Reads the history up to the latest txid.
-    pub async fn read_history(&mut self) -> Result<()> {
+    /// Returns the history after `after_txid`, with empty values.
+    async fn replay_keys(&self, after_txid: u64) -> Result<Vec<v1::ChangeBatch>> {
         let request = v1::HistoryRequest {
             tenant: self.connection.tenant.clone(),
             selector: Some(KeySelector::Prefix(self.prefix.clone()).into()),
-            after: Some(Txid(self.resume_txid).into()),
+            after: Some(Txid(after_txid).into()),
             through: None,
         };
         let remove_values = |mut batch: v1::ChangeBatch| {
@@ -43,7 +43,12 @@ impl<'a> DeletionTracker<'a> {
         let client = &self.connection.client;
         let replay =
             || client.history(request.clone()).map_ok(remove_values).try_collect::<Vec<_>>();
-        for batch in retry_request(replay).await? {
+        retry_request(replay).await
+    }
+
+    /// Reads the history up to the latest txid.
+    pub async fn read_history(&mut self) -> Result<()> {
+        for batch in self.replay_keys(self.resume_txid).await? {
             self.resume_txid = batch.resume_txid;
             for v1::Transaction { txid, changes, .. } in batch.transactions {
                 for v1::Mutation { key, value, .. } in changes {
@@ -56,6 +61,22 @@ impl<'a> DeletionTracker<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Returns the deletes that undo the puts of the transactions `txids` above `deletion_txid`, at which
+    /// the tenant was deleted. Every key is absent then, so the admin's puts reach the name's next tenant.
+    pub async fn list_stray_puts(&self, deletion_txid: u64, txids: &[u64]) -> Result<Vec<Change>> {
+        let txids = HashSet::from_iter(txids.iter().copied());
+        let batches = self.replay_keys(deletion_txid).await?;
+        let transactions = batches.into_iter().flat_map(|batch| batch.transactions);
+        let list_deletes = |v1::Transaction { txid, changes, .. }| {
+            let puts = changes.into_iter().filter(|change| change.value.is_some());
+            puts.map(move |put| Change {
+                mutation: v1::Mutation::delete(put.key),
+                if_txid: Some(txid),
+            })
+        };
+        Ok(transactions.filter(|each| txids.contains(&each.txid)).flat_map(list_deletes).collect())
     }
 
     /// Returns whether `change` requires an absent key, and that key was deleted after the snapshot.

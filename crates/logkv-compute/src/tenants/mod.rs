@@ -31,10 +31,12 @@ impl NodeState {
         let Some(state) = self.find_tenant_state(tenant) else { return Ok(()) };
         if txid < state.deletion_txid {
             let deletion_txid = state.deletion_txid;
-            return Err(Error::history_expired(
+            let mut error = Error::history_expired(
                 format_args!("tenant {tenant} was deleted at txid {deletion_txid}, so txid {txid}"),
                 self.get_floor_txid(tenant),
-            ));
+            );
+            error.txid = Some(deletion_txid.0);
+            return Err(error);
         }
         if state.incarnation != tenant.get_incarnation() {
             let message = format!("tenant {tenant} was deleted during the request");
