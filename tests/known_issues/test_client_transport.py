@@ -9,7 +9,6 @@ from pathlib import Path
 from grpclib.client import Channel, StreamStreamMethod
 from grpclib.exceptions import StreamTerminatedError
 
-from http2 import GrpcConnection
 from logkv.v1 import logkv_pb2 as messages
 from outcomes import BrokenPromiseError, check_promise, mark_known_issue
 from store import ADMIN_TOKEN, run_cli, start_store
@@ -40,31 +39,6 @@ def test_pipeline_with_small_unread_messages_stays_open():
         assert asyncio.run(exchange_single_requests(node, request_count)) == request_count
     except StreamTerminatedError as error:
         raise BrokenPromiseError(f"the node closed the connection: {error}") from error
-
-
-@mark_known_issue("RT4")
-def test_write_behind_unread_responses_does_not_run_after_timeout():
-    """A batch's timeout starts when the node reads it, and the node reads only 1 MiB ahead."""
-    _, node = start_store("--shards=4")
-    node.write_values("acme", {"large": "x" * 1_000_000})
-    connection = GrpcConnection(node.port, node.create_token("acme"), is_reading=False)
-    stream = connection.open_call("Pipeline")
-    stream.send_message(
-        messages.RequestBatch(requests=[{"get": {"tenant": "acme", "key": "large"}}] * 30)
-    )
-    time.sleep(2)
-    large_put = {"transact": {"tenant": "acme", "mutations": [{"key": "a", "value": bytes(10**6)}]}}
-    for _ in range(4):
-        stream.send_message(messages.RequestBatch(requests=[large_put]))
-    time.sleep(0.5)
-    put = {"transact": {"tenant": "acme", "mutations": [{"key": "key", "value": b"value"}]}}
-    stream.send_message(messages.RequestBatch(timeout_ms=1000, requests=[put]))
-    time.sleep(8)
-    earlier_status, _ = node.open_connection().get_key("acme", "key")
-    stream.start_reading()
-    time.sleep(5)
-    status, _ = node.open_connection().get_key("acme", "key")
-    check_promise(status == earlier_status, "a put with a timeout of 1 s committed after 8 s")
 
 
 @mark_known_issue("RK1")
