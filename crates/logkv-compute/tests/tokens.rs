@@ -386,3 +386,24 @@ async fn node_that_starts_without_a_sequencer_becomes_ready() {
     assert!(node.is_ready());
     assert_eq!(use_token(&node, &token).await, Ok(()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn error_for_a_txid_that_a_backup_has_skipped_names_a_readable_floor() {
+    let original = Store::start(None).await;
+    original.start_node("node", |_| {}).await;
+    let copy = original.start_backup("copy").await;
+    let admin = copy.start_node("node-of-the-copy", |_| {}).await.0.open_session(ADMIN_TOKEN);
+    let (admin, mutations) = (admin.unwrap(), vec![v1::Mutation::put("key", "value")]);
+    let put = v1::TransactRequest { tenant: "acme".into(), mutations, ..Default::default() };
+    let txid = admin.transact(put).await.unwrap().txid;
+    let get_at = |txid| {
+        let as_of = Some(Txid(txid).into());
+        admin.get(v1::GetRequest { tenant: "acme".into(), key: "key".into(), as_of })
+    };
+    assert_eq!(get_at(txid - 2).await.unwrap_err().retention_floor_txid, Some(txid - 1));
+    let (retention_ms, destroy_history) = (1000, true);
+    let request = v1::SetRetentionRequest { retention_ms, destroy_history, ..Default::default() };
+    admin.set_retention(request).await.unwrap();
+    sleep_s(10).await;
+    assert_eq!(get_at(txid - 2).await.unwrap_err().retention_floor_txid, Some(txid));
+}

@@ -37,7 +37,15 @@ impl NodeState {
         kind: Option<&point::Kind>,
     ) -> Result<Txid> {
         let outcome = self.resolve_point(name, kind).await;
-        let Some(point::Kind::Time(time)) = kind else { return outcome };
+        let Some(point::Kind::Time(time)) = kind else {
+            // The floor may have passed the end of the gap in a restored backup's txids.
+            return outcome.map_err(|mut error| {
+                let floor_txid = self.get_floor_txid(tenant).0;
+                error.retention_floor_txid =
+                    error.retention_floor_txid.map(|txid| txid.max(floor_txid));
+                error
+            });
+        };
         let txid =
             outcome.as_ref().map_or_else(|error| error.retention_floor_txid, |txid| Some(txid.0));
         let floor_txid = self.get_floor_txid(tenant);
