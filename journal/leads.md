@@ -13,9 +13,9 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 ## From reading
 
-- The error for a txid in a restored backup's gap gives the gap's end as `retention_floor_txid`, although earlier history is readable.
+- `history_expired` for a time lacks `earliest_time` if the floor passes it during the read.
 - The check of a virtual-hosted endpoint refuses a host name that does not start with the bucket's, such as a CNAME.
-- A successor that pauses for longer than the retention before it seals may announce a low start, after which a node of the older epoch stops serving.
+- The seals that a paused claimant leaves in expired slots ([D2R6](bugs/D2R6-paused-claimant-announces-early-end.md)) may still stop a node that then misses two takeovers.
 - More than 7 standbys, or a shared boot ID, may log a clock record every second.
 - Only a warm replica can replace an indexer, so a long cold load may extend a stall.
 - The reads of conditional writes bypass the cache's fair queues.

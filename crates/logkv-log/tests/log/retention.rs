@@ -228,3 +228,38 @@ async fn claimant_that_is_paused_during_its_takeover_disturbs_nothing() {
         [claimant.host, successor.host, node.host].iter().for_each(|host| host.kill_process());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn claimant_that_seals_expired_slots_stops_no_node_of_the_older_epoch() {
+    for pause_after_ms in (100..500).step_by(20) {
+        let store = create_store(5);
+        let (active, claimant, node) = store.start_cluster().await;
+        let paused_node = store.start_node("paused").await;
+        let _indexer = start_indexer(&node, node.client.get_view().shards[0].id);
+        let fail_probes =
+            |request: &Request| request.matches("GET", "epochs/").then_some(Fault::Fail);
+        let pause_processes = async {
+            sleep_ms(1300).await;
+            store.network.partition_hosts("a", "b");
+            wait_until(20, || claimant.bucket.count_requests("PUT", "epochs/") > 0).await;
+            // The holder keeps committing, beyond the end that the claimant has listed.
+            active.bucket.set_faults(fail_probes);
+            sleep_ms(pause_after_ms).await;
+            claimant.host.pause_process();
+            sleep_ms(400).await;
+            paused_node.host.pause_process();
+            active.host.kill_process();
+            store.start_sequencer("c")
+        };
+        let (_, successor) = tokio::join!(node.put_keys("key", 400), pause_processes);
+        sleep_ms(40_000).await;
+        claimant.bucket.set_faults(fail_probes);
+        claimant.host.resume_process(Duration::ZERO);
+        paused_node.host.resume_process(Duration::ZERO);
+        sleep_ms(15_000).await;
+        assert_eq!(paused_node.client.get_log_damage(), None, "paused after {pause_after_ms} ms");
+        assert!(paused_node.client.is_connected());
+        let hosts = [claimant.host, successor.host, node.host, paused_node.host];
+        hosts.iter().for_each(|host| host.kill_process());
+    }
+}

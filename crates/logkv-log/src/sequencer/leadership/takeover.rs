@@ -62,9 +62,22 @@ pub async fn recover_log(
             try_join_all(later_epochs.map(|earlier| require_claim(bucket, earlier, epoch))),
         )?;
         if are_later_epochs_empty.into_iter().all(|is_empty| is_empty) {
-            reader.advance_state(&mut state, sealed_end).await?;
+            futures::try_join!(
+                reader.advance_state(&mut state, sealed_end),
+                require_no_successor(bucket, epoch),
+            )?;
             return Ok(state);
         }
+    }
+}
+
+/// Fails if the epoch after `epoch` is claimed. While this process was paused, its holder may have deleted
+/// the segments whose slots were then sealed. A node would take that early end for a loss of the log.
+async fn require_no_successor(bucket: &BucketClient, epoch: Epoch) -> Result<(), BucketError> {
+    let name = EpochClaim::get_object_name(Epoch(epoch.0 + 1));
+    match bucket.head(&name).await {
+        Err(BucketError::NotFound(_)) => Ok(()),
+        outcome => outcome.and(Err(BucketError::Conflict(name))),
     }
 }
 
