@@ -13,11 +13,11 @@ Status: partly fixed
 - In its first handshake, a process creates a random object, which the sequencer must find in its own bucket. If the process's bucket is full, the sequencer creates the object.
 - A token names the claim of the sequencer at its creation. The clone's sequencers create other claims, which the original lacks. `LOGKV_ACCEPTED_TOKEN_ISSUERS` admits such a token, since a snapshot may replace its original.
 
-**Why the first attempt was withdrawn.** Two simulator scenarios failed with it. The handshake was not their cause; it changed the schedule, and with it the first placement.
+**Why the first attempt was withdrawn.** Two simulator scenarios failed with it. It changed the schedule, and with it the first placement.
 
 - `partition_of_the_sequencer_moves_no_shard` showed a bug of its own. Across a one-way partition, nodes timed out and closed their connections. The sequencer took the closes for exits, and moved shards to the two nodes that it still had.
   Whether its successor undid exactly those moves depended on ties of the loads. A node now says that it leaves after a timeout, and the sequencer waits as it does for silent nodes.
-- `planned_handoff_hardly_delays_a_request` passes. A standby's two connections share one test. Its state is now often loaded when they open, so it also waits for the commit clock's origin before it accepts a handoff.
+- `planned_handoff_hardly_delays_a_request` also failed on some schedules without the attempt, and its failure did not recur with this version. A standby's two connections share one test. Its state is now often loaded when they open, so it also waits for the commit clock's origin before it accepts a handoff.
 
 Three tests of the log failed too. Without the handshake's test, they failed with 8, 12 and 1 of 24 other seeds, so they were [replaced](Q8-tests-changed-with-the-fixes.md).
 
