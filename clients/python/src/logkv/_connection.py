@@ -34,7 +34,7 @@ from logkv._errors import (
     ThrottledError,
     UnavailableError,
 )
-from logkv._sockets import AddressFailures
+from logkv._sockets import AddressCache
 from logkv._streaming_call import StreamingCall
 from logkv._transport import ProgressMeter, Transport
 from logkv.v1 import logkv_pb2 as v1
@@ -100,7 +100,7 @@ class Connection:
         self,
         url: str,
         config: Config,
-        address_failures: AddressFailures,
+        address_cache: AddressCache,
         hooks: ConnectionHooks,
     ) -> None:
         self.url = url
@@ -118,7 +118,7 @@ class Connection:
         self._next_isolation_report_time = math.inf
         self._pipeline_meter = ProgressMeter()
         self._next_slow_report_time = 0.0
-        self._transport = Transport(url, config, address_failures)
+        self._transport = Transport(url, config, address_cache)
         self._is_closed = asyncio.Event()
         self._clock_offset_ns = 0
         """The cluster's time minus the monotonic clock, as of the last response."""

@@ -26,7 +26,7 @@ from logkv._errors import (
 )
 from logkv._process import ProcessKey, get_process_key
 from logkv._retry_budget import RetryBudget
-from logkv._sockets import AddressFailures
+from logkv._sockets import AddressCache
 from logkv._streams import schedule_callback
 from logkv.v1 import logkv_pb2 as v1
 
@@ -103,7 +103,7 @@ class Router:
         self.retry_budget = RetryBudget()
         self._table = RoutingTable(config.endpoints, v1.Topology())
         self._connections: dict[str, Connection] = {}
-        self._address_failures = AddressFailures()
+        self._address_cache = AddressCache()
         self._unavailable_urls: set[str] = set()
         """Invariant: each has a task that probes it, and removes it at the first response."""
         self._candidate_urls: set[str] | None = set(config.endpoints)
@@ -193,7 +193,7 @@ class Router:
                 self._spawn_task(self._replace_connection(connection))
 
         hooks = ConnectionHooks(handle_version, handle_slow_request, handle_isolation, may_be_proxy)
-        connection = Connection(url, self.config, self._address_failures, hooks)
+        connection = Connection(url, self.config, self._address_cache, hooks)
         connection.task.add_done_callback(lambda _: self._handle_disconnect(connection))
         return connection
 

@@ -12,19 +12,48 @@ from logkv._process import create_socket, get_unpatched_function
 from logkv._streams import schedule_callback
 
 _Address: TypeAlias = tuple[socket.AddressFamily, socket.SocketKind, int, str, Any]
+_Lookup: TypeAlias = asyncio.Future[Sequence[_Address] | Exception]
 
 _NEXT_ADDRESS_DELAY_S = 0.25
 """An address that is silent for this long does not keep the next from being tried (RFC 8305)."""
 _MAX_FAILURE_COUNT = 256
+_SLOW_LOOKUP_DURATION_S = 0.1
 
 
-class AddressFailures:
-    """The addresses whose connections failed last. A paused node's kernel still accepts them."""
+class AddressCache:
+    """The last lookup of each name, and the addresses whose connections failed last."""
 
     def __init__(self) -> None:
         self._socket_addresses: deque[object] = deque(maxlen=_MAX_FAILURE_COUNT)
+        self._lookups: dict[tuple[str, int], _Lookup] = {}
+        self._previous_addresses: dict[tuple[str, int], Sequence[_Address]] = {}
+
+    async def resolve_host(self, host: str, port: int) -> Sequence[_Address]:
+        """A lookup takes 5 s for each name server that is down, which exceeds the limit on silence.
+
+        So it outlives its callers, and while it is slow they use the previous answer.
+        """
+        with contextlib.suppress(ValueError):
+            family = socket.AF_INET if ipaddress.ip_address(host).version == 4 else socket.AF_INET6
+            return [(family, socket.SOCK_STREAM, socket.IPPROTO_TCP, "", (host, port))]
+        key = (host, port)
+        lookup = self._lookups.get(key)
+        if lookup is None or lookup.done():
+            if lookup is not None:
+                outcome = lookup.result()
+                self._previous_addresses[key] = [] if isinstance(outcome, Exception) else outcome
+            lookup = self._lookups[key] = _start_lookup(host, port)
+        previous_addresses = self._previous_addresses.get(key, [])
+        await asyncio.wait(
+            [lookup], timeout=_SLOW_LOOKUP_DURATION_S if previous_addresses else None
+        )
+        outcome = lookup.result() if lookup.done() else previous_addresses
+        if isinstance(outcome, Exception):
+            raise outcome
+        return outcome
 
     def record_failure(self, socket_address: object) -> None:
+        """A paused node's kernel accepts connections, so only the caller can tell a failure."""
         self._socket_addresses.append(socket_address)
 
     def sort_addresses(self, addresses: Sequence[_Address]) -> list[_Address]:
@@ -33,9 +62,9 @@ class AddressFailures:
         return sorted(addresses, key=lambda address: ranks.get(address[-1][:2], -1))
 
 
-async def connect_socket(host: str, port: int, failures: AddressFailures) -> socket.socket:
+async def connect_socket(host: str, port: int, cache: AddressCache) -> socket.socket:
     """Returns the first connection that an address of `host` accepts."""
-    addresses = failures.sort_addresses(await _resolve_host(host, port))
+    addresses = cache.sort_addresses(await cache.resolve_host(host, port))
     attempts: set[asyncio.Task[socket.socket]] = set()
     try:
         while True:
@@ -62,13 +91,10 @@ async def _connect_address(address: _Address) -> socket.socket:
     return stream_socket
 
 
-async def _resolve_host(host: str, port: int) -> Sequence[_Address]:
+def _start_lookup(host: str, port: int) -> _Lookup:
     """Uses no thread pool, which refuses work once `__main__` ends, and hangs in a forked child."""
-    with contextlib.suppress(ValueError):
-        family = socket.AF_INET if ipaddress.ip_address(host).version == 4 else socket.AF_INET6
-        return [(family, socket.SOCK_STREAM, socket.IPPROTO_TCP, "", (host, port))]
     loop = asyncio.get_running_loop()
-    completion: asyncio.Future[Sequence[_Address] | Exception] = loop.create_future()
+    completion: _Lookup = loop.create_future()
 
     # That of gevent needs a thread pool.
     resolve_name = get_unpatched_function("socket", "getaddrinfo")
@@ -88,6 +114,4 @@ async def _resolve_host(host: str, port: int) -> Sequence[_Address]:
     except RuntimeError:
         # Python 3.12.0 to 3.12.2 start no thread once `__main__` has ended.
         resolve_on_thread()
-    if isinstance(outcome := await completion, Exception):
-        raise outcome
-    return outcome
+    return completion

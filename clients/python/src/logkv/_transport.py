@@ -22,7 +22,7 @@ from logkv._errors import (
     UnavailableError,
     decode_status,
 )
-from logkv._sockets import AddressFailures, connect_socket
+from logkv._sockets import AddressCache, connect_socket
 from logkv._store_binding import STORE_HEADER
 from logkv._tls import describe_tls_mismatch
 from logkv.v1 import logkv_pb2 as v1
@@ -57,11 +57,11 @@ class _DetailsCodec(StatusDetailsCodecBase):
 
 
 class _Channel(Channel):
-    address_failures: AddressFailures
+    address_cache: AddressCache
     peer_address: tuple[str, int] | None = None
 
     async def _create_connection(self) -> H2Protocol:
-        stream_socket = await connect_socket(self._host, self._port, self.address_failures)
+        stream_socket = await connect_socket(self._host, self._port, self.address_cache)
         # A connection that is already reset has no peer, and fails at its first use.
         with contextlib.suppress(OSError):
             self.peer_address = stream_socket.getpeername()[:2]
@@ -91,7 +91,7 @@ class ProgressMeter:
 class Transport:
     """Connects to `url` at the first call, and never through a proxy."""
 
-    def __init__(self, url: str, config: Config, address_failures: AddressFailures) -> None:
+    def __init__(self, url: str, config: Config, address_cache: AddressCache) -> None:
         self._url, self._url_parts = url, urlsplit(url)
         self._is_seed = url in config.endpoints
         self._uses_tls = self._url_parts.scheme == "https"
@@ -104,7 +104,7 @@ class Transport:
             status_details_codec=_DetailsCodec(),
             config=Configuration(http2_connection_window_size=_CONNECTION_WINDOW_BYTES),
         )
-        self._channel.address_failures = address_failures
+        self._channel.address_cache = address_cache
         config.store_binding.bind_channel(self._channel)
         # grpclib omits the brackets of an IPv6 address, which makes `:authority` invalid.
         self._channel._authority = self._url_parts.netloc
@@ -140,7 +140,7 @@ class Transport:
     def record_failure(self) -> None:
         """Makes later connections try the host's other addresses before this one's."""
         if self._channel.peer_address is not None:
-            self._channel.address_failures.record_failure(self._channel.peer_address)
+            self._channel.address_cache.record_failure(self._channel.peer_address)
 
     def close(self) -> None:
         self._channel.close()
@@ -167,7 +167,7 @@ class Transport:
         try:
             channel = self._channel
             stream_socket = await connect_socket(
-                channel._host, channel._port, channel.address_failures
+                channel._host, channel._port, channel.address_cache
             )
             reader, writer = await asyncio.open_connection(sock=stream_socket)
             with contextlib.closing(writer):
