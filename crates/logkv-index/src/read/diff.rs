@@ -56,7 +56,7 @@ impl ShardIndex {
         from: Txid,
         to: Txid,
     ) -> Result<DiffPage, ReadError> {
-        let page_deadline = Some(PageDeadline::start(&self.context.environment));
+        let page_deadline = PageDeadline::start(&self.context.environment);
         let (mut old, mut new) = futures::try_join!(
             self.take_snapshot(&query, from, usize::MAX),
             self.take_snapshot(&query, to, usize::MAX)

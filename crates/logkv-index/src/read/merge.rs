@@ -232,7 +232,7 @@ pub(super) struct KeyMerger<'a> {
     position: SortKey,
     at: Txid,
     remaining_work: usize,
-    deadline: Option<PageDeadline<'a>>,
+    deadline: PageDeadline<'a>,
 }
 
 impl<'a> KeyMerger<'a> {
@@ -240,7 +240,7 @@ impl<'a> KeyMerger<'a> {
         snapshot: &'a mut Snapshot,
         query: &RangeQuery<'a>,
         work_limit: usize,
-        deadline: Option<PageDeadline<'a>>,
+        deadline: PageDeadline<'a>,
     ) -> Result<Self, BucketError> {
         let Snapshot { window, tail_rows, tail_end, at, .. } = snapshot;
         let (position, at) = (SortKey::new(query.tenant, &query.clamp_start()), *at);
@@ -284,7 +284,7 @@ impl<'a> KeyMerger<'a> {
 
     /// Called after each move that may have waited, so a merge passes at least one key.
     fn check_deadline(&mut self) {
-        if self.deadline.is_some_and(PageDeadline::has_passed) {
+        if self.deadline.has_passed() {
             self.remaining_work = 0;
         }
     }

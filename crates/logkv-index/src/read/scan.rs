@@ -189,7 +189,7 @@ impl ShardIndex {
             (self.context.config.page_work_limit, partial.get_row_count());
         let min_delete_count = (work_limit / 8).clamp(1, MIN_DEAD_RANGE_KEYS);
         let mut merger =
-            KeyMerger::open(snapshot, &query, work_limit - partial.work, Some(deadline)).await?;
+            KeyMerger::open(snapshot, &query, work_limit - partial.work, deadline).await?;
         let mut values = Vec::with_capacity(query.limit.min(DEFAULT_PAGE_ROWS as usize));
         partial.page.items.reserve(values.capacity());
         partial.page.next_start = loop {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use futures::future::try_join_all;
 use logkv_log::timer::TimerTenant;
 use logkv_protocol::v1::TenantSummary;
 use logkv_protocol::{Result, Tenant, TenantHash, Txid};
@@ -9,15 +10,15 @@ use logkv_storage::{BucketError, Priority};
 
 use super::PREFIX_END;
 use super::get::find_in_window;
-use super::merge::{KeyMerger, RangeQuery, Row, Step};
+use super::merge::{KeyMerger, PageDeadline, RangeQuery, Row, Step};
 use crate::layer::{Run, RunCursor, SortKey, parse_sort_key};
 use crate::shard::{ReadError, Window};
 use crate::{Direction, ShardIndex};
 
-/// A tenant with more keys, deleted ones included, is sampled.
+/// A tenant with more keys, deleted ones included, is sampled. So is one that a cold node cannot count in time.
 const MAX_COUNTED_KEYS: usize = 8192;
 const KEYS_PER_PAGE: usize = 2048;
-/// The entries that are sampled in each run, and the keys in the tail.
+/// The entries that are sampled in each run, and the keys in the tail. It is a power of two.
 const SAMPLE_COUNT: u64 = 64;
 
 /// The keys that samples stand for, and their bytes.
@@ -50,9 +51,10 @@ impl ShardIndex {
         let mut summary = TenantSummary { tenant: name.clone(), ..TenantSummary::default() };
         let (mut start, page_size) =
             (Vec::new(), self.context.config.page_work_limit.min(KEYS_PER_PAGE));
-        for _ in 0..MAX_COUNTED_KEYS / page_size {
+        let deadline = PageDeadline::start(&self.context.environment);
+        for _ in (0..MAX_COUNTED_KEYS / page_size).take_while(|_| !deadline.has_passed()) {
             let query = RangeQuery::new(tenant, &[], &start, page_size);
-            match self.retry_read(|| self.count_page(query, at, summary.clone())).await? {
+            match self.retry_read(|| self.count_page(query, at, summary.clone(), deadline)).await? {
                 (total, Some(next_start)) => (summary, start) = (total, next_start),
                 (total, None) => return Ok(Some(total)),
             }
@@ -71,17 +73,26 @@ impl ShardIndex {
         let (mut estimate, mut last_txid) = self.sample_tail(tenant, at);
         let view = self.partitions.get_partition(tenant.hash).read().get_view()?;
         let window = view.load_window(&self.context, at).await?;
-        for run in window.iterate_runs(at).collect::<Vec<_>>() {
+        let (deadline, tail_txid) = (PageDeadline::start(&self.context.environment), last_txid);
+        let examine_run = async |run: &Run| {
             let end = SortKey::new(tenant, &[PREFIX_END]);
             let mut cursor =
                 RunCursor::open(run, (&SortKey::new(tenant, &[]), Txid::MAX), Priority::CatchUp)
                     .await?;
             let ranks = cursor.get_rank()
                 ..RunCursor::open(run, (&end, Txid::MAX), Priority::CatchUp).await?.get_rank();
-            if last_txid < run.meta.through_txid {
-                last_txid = last_txid.max(cursor.find_max_txid(ranks.clone()).await?);
-            }
-            self.sample_run(&window, (run, ranks), (tenant, at), &mut estimate).await?;
+            let max_txid = match tail_txid < run.meta.through_txid {
+                true => cursor.find_max_txid(ranks.clone()).await?,
+                false => tail_txid,
+            };
+            let samples = self.sample_run(&window, (run, ranks), (tenant, at), deadline).await?;
+            Ok::<_, BucketError>((max_txid, samples))
+        };
+        let examinations: Vec<_> = window.iterate_runs(at).map(examine_run).collect();
+        for (max_txid, samples) in try_join_all(examinations).await? {
+            last_txid = last_txid.max(max_txid);
+            estimate.key_count += samples.key_count;
+            estimate.size_bytes += samples.size_bytes;
         }
         summary.key_count = summary.key_count.max(estimate.key_count.round() as u64);
         summary.size_bytes = summary.size_bytes.max(estimate.size_bytes.round() as u64);
@@ -105,24 +116,33 @@ impl ShardIndex {
         (estimate, tail.find_last_txid(tenant.name, at).unwrap_or_default())
     }
 
-    /// Adds evenly spaced entries among `ranks` that are their key's current value.
+    /// Returns the estimate from evenly spaced entries among `ranks` that are their key's current value.
+    /// It takes fewer after `deadline`.
     async fn sample_run(
         &self,
         window: &Window,
         (run, ranks): (&Run, Range<u64>),
         (tenant, at): (Tenant<'_>, Txid),
-        estimate: &mut Estimate,
-    ) -> Result<(), BucketError> {
+        deadline: PageDeadline<'_>,
+    ) -> Result<Estimate, BucketError> {
         let entry_count = ranks.end.saturating_sub(ranks.start);
         let sample_count = entry_count.min(SAMPLE_COUNT);
         let mut cursor =
             RunCursor::open(run, (&SortKey::new(tenant, &[]), at), Priority::CatchUp).await?;
-        for index in 0..sample_count {
+        let (mut estimate, mut taken_count) = (Estimate::default(), 0u32);
+        // In bit-reversed order, the first samples are spread over all of `ranks`.
+        let indexes =
+            (0..SAMPLE_COUNT).map(|index| index.reverse_bits() >> (64 - SAMPLE_COUNT.ilog2()));
+        for index in indexes.filter(|index| *index < sample_count) {
+            if taken_count > 0 && deadline.has_passed() {
+                break;
+            }
+            taken_count += 1;
             // A random offset within each stride keeps a periodic pattern of keys from biasing it.
             let offset = index as f64 + self.context.environment.get_random_fraction();
             let weight = entry_count as f64 / sample_count as f64;
             cursor.move_to_rank(ranks.start + (offset * weight) as u64).await?;
-            let Some((sort_key, txid)) = cursor.get_position() else { break };
+            let Some((sort_key, txid)) = cursor.get_position() else { continue };
             let key = self.create_row_key(tenant, parse_sort_key(sort_key).1);
             let is_in_tail = self
                 .partitions
@@ -139,7 +159,11 @@ impl ShardIndex {
                 estimate.add_sample(weight, key.key.len() + value.get_length());
             }
         }
-        Ok(())
+        let factor = sample_count as f64 / f64::from(taken_count.max(1));
+        Ok(Estimate {
+            key_count: estimate.key_count * factor,
+            size_bytes: estimate.size_bytes * factor,
+        })
     }
 
     async fn find_next_name(
@@ -179,9 +203,10 @@ impl ShardIndex {
         query: RangeQuery<'_>,
         at: Txid,
         mut summary: TenantSummary,
+        deadline: PageDeadline<'_>,
     ) -> Result<(TenantSummary, Option<Vec<u8>>), ReadError> {
         let mut snapshot = self.take_snapshot(&query, at, usize::MAX).await?;
-        let mut merger = KeyMerger::open(&mut snapshot, &query, query.limit, None).await?;
+        let mut merger = KeyMerger::open(&mut snapshot, &query, query.limit, deadline).await?;
         loop {
             match merger.next_row().await? {
                 Step::Row(Row { key, txid, value }) => {

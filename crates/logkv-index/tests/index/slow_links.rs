@@ -61,3 +61,27 @@ fn cold_pages_of_the_past_end_within_the_request_timeout_and_omit_no_key() {
         }
     });
 }
+
+#[test]
+fn cold_tenant_is_estimated_within_the_request_timeout() {
+    const KEY_COUNT: u64 = 6000;
+    run_on_virtual_time(1, async |environment| {
+        let config = IndexConfig { block_size_bytes: 256, ..create_small_config() };
+        let fixture = Fixture::start(&environment, config).await;
+        fixture
+            .write_range(0..KEY_COUNT, |serial| create_put(TENANT, format_key(serial), "v"))
+            .await;
+        fixture.wait_until_indexed().await;
+        let node = fixture.start_node(
+            0,
+            IndexConfig { prefetches_current_state: false, ..fixture.config.clone() },
+        );
+        fixture.advance_time(1).await;
+        *node.bucket.latency.lock() = Duration::from_millis(100)..Duration::from_millis(200);
+        let head = fixture.store.get_head_txid();
+        let read = node.get_index(TENANT).find_next_tenant(None, head);
+        let summary =
+            environment.timeout(AVAILABILITY_TIMEOUT, read).await.unwrap().unwrap().unwrap();
+        assert_eq!((summary.key_count, summary.last_txid), (KEY_COUNT, head.0));
+    });
+}
