@@ -109,6 +109,8 @@ pub async fn run_indexer(shard: Arc<ShardIndex>, generation: Generation, log: Ar
     let writer = LayerWriter::new(&context, shard.id, shard.range, generation);
     let mut audit = Audit::new(&writer, log.clone());
     let mut deletions = Deletions { log: log.clone(), pending: VecDeque::new(), task: None };
+    // A restart repeats the refused flush at once. After another interval, a rebuild could precede it again.
+    let flush_instant = context.environment.get_instant();
     loop {
         let state = shard.state.borrow().clone();
         if state.generation > generation {
@@ -117,7 +119,7 @@ pub async fn run_indexer(shard: Arc<ShardIndex>, generation: Generation, log: Ar
         }
         let error = match shard.read_manifest(&state).await {
             Ok(manifest) => {
-                Indexer::new(&shard, &writer, &*log, &state, manifest)
+                Indexer::new(&shard, &writer, &*log, &state, manifest, flush_instant)
                     .run(&mut deletions, &mut audit)
                     .await
             }
@@ -154,6 +156,7 @@ impl<'a> Indexer<'a> {
         log: &'a dyn IndexLog,
         state: &ShardState,
         manifest: Manifest,
+        flush_instant: Instant,
     ) -> Self {
         // A shard that stays idle after a split needs a snapshot of its own. Until then it holds back
         // the deletion of its sibling's segments, or of its sibling's part of the parent's image.
@@ -168,7 +171,7 @@ impl<'a> Indexer<'a> {
             needs_snapshot: window.deltas.is_empty() && (!is_covered || is_shared),
             name: state.manifest_name.clone(),
             jobs,
-            flush_instant: now,
+            flush_instant,
             expiry_instant: now,
             is_bucket_full: false,
             shard,

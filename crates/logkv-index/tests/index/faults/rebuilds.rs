@@ -131,3 +131,19 @@ fn full_bucket_is_verified_and_ends_a_rebuild() {
         assert!(report.problems.is_empty() && report.delta_count > 0 && !report.is_create_tested);
     });
 }
+
+#[test]
+fn repeated_rebuilds_do_not_stop_the_flushes() {
+    run_on_virtual_time(4, async |environment| {
+        let fixture = Fixture::start(&environment, create_small_config()).await;
+        write_keys(&fixture, 100).await;
+        let (context, mut txids) = (fixture.start_cold_node().context.clone(), Vec::new());
+        for serial in 0..15 {
+            fixture.store.commit_writes(&[create_put(TENANT, format_key(serial), "new")]);
+            txids.push(fixture.store.get_head_txid());
+            rebuild_index(&context, &*fixture.store, &|_, _, _| {}).await.unwrap();
+            fixture.advance_time(4).await;
+        }
+        assert!(fixture.store.get_control().shards[0].watermark >= txids[10]);
+    });
+}
