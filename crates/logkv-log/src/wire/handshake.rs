@@ -32,6 +32,7 @@ use crate::format::StoreDescriptor;
 
 /// The first byte that a node sends to the port of another node. No HTTP request starts with it.
 pub const PEER_PREFACE: u8 = 0;
+/// For each round trip.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The index of [`Purpose::Control`] in every release.
 const CONTROL_PURPOSE_INDEX: u8 = 0;
@@ -114,8 +115,10 @@ pub async fn open_connection<T>(
     let is_peer = matches!(purpose, Purpose::Peer(_));
     let test_state =
         if is_peer { None } else { credentials.bucket_tests.register_address(address) };
+    let network = environment.get_network();
+    let timeout = CONNECT_TIMEOUT * (1 + u32::from(network.has_tls()));
+    let mut connection = limit_duration(environment, timeout, network.connect(address)).await?;
     let handshake = async {
-        let mut connection = environment.get_network().connect(address).await?;
         if is_peer {
             connection.write_u8(PEER_PREFACE).await?;
         }
@@ -200,4 +203,57 @@ async fn limit_duration<T>(
     step: impl Future<Output = io::Result<T>>,
 ) -> io::Result<T> {
     environment.timeout(timeout, step).await.map_err(|_| io::ErrorKind::TimedOut)?
+}
+
+#[cfg(test)]
+mod tests {
+    use async_trait::async_trait;
+    use logkv_runtime::testing::TestNetwork;
+    use logkv_runtime::{Listener, Network};
+    use logkv_storage::MemoryBucket;
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+    use crate::shard::NodeId;
+
+    const ROUND_TRIP_TIME: Duration = Duration::from_millis(600);
+
+    /// TCP and TLS take a round trip each.
+    struct DistantNetwork(Environment);
+
+    #[async_trait]
+    impl Network for DistantNetwork {
+        async fn connect(&self, address: &str) -> io::Result<Connection> {
+            self.0.sleep(2 * ROUND_TRIP_TIME).await;
+            self.0.get_network().connect(address).await
+        }
+
+        async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+            self.0.get_network().listen(address).await
+        }
+
+        fn has_tls(&self) -> bool {
+            true
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_round_trip_of_a_handshake_has_its_own_timeout() {
+        let environment = TestNetwork::new(1).create_host("host").get_environment();
+        let environment = environment.with_network(Arc::new(DistantNetwork(environment.clone())));
+        let objects = Arc::new(MemoryBucket::new(environment.clone()));
+        let bucket = BucketClient::new(environment.clone(), objects);
+        let store = StoreDescriptor::read_or_create(&bucket).await.unwrap();
+        let credentials = Credentials::new(&bucket, &store);
+        let mut listener = environment.get_network().listen("host").await.unwrap();
+        let accept = async {
+            let mut connection = listener.accept().await?;
+            connection.read_u8().await?;
+            environment.sleep(ROUND_TRIP_TIME).await;
+            accept_connection(&environment, &credentials, connection).await
+        };
+        let open =
+            open_connection::<()>(&environment, &credentials, "host", Purpose::Peer(NodeId(1)));
+        futures::try_join!(open, accept).unwrap();
+    }
 }
