@@ -26,8 +26,10 @@ pub struct SequencerLink {
 
 impl SequencerLink {
     pub async fn open(bucket: &BucketClient, store: &StoreDescriptor) -> Result<Self> {
+        // A log client lowers its bucket's request rate to a node's share, so it gets a limit of its own.
+        let log_bucket = bucket.clone().with_connection_limit(usize::MAX);
         let (environment, log) =
-            (bucket.get_environment(), LogClient::start(bucket.clone(), store, String::new()));
+            (bucket.get_environment(), LogClient::start(log_bucket, store, String::new()));
         let link = Self { log, bucket: bucket.clone(), _own_sequencer: None };
         if environment.timeout(TAKEOVER_TIMEOUT, link.wait_until_connected()).await.is_ok() {
             return Ok(link);
@@ -87,5 +89,38 @@ impl SequencerLink {
             .timeout(CHECKPOINT_TIMEOUT, wait)
             .await
             .context("the sequencer has not written a checkpoint")?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use logkv_runtime::testing::TestNetwork;
+    use logkv_storage::{MemoryBucket, Priority};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn link_keeps_the_request_rate_of_the_command() {
+        let environment = TestNetwork::new(1).create_host("host").get_environment();
+        let objects = Arc::new(MemoryBucket::new(environment.clone()));
+        let [bucket, sequencer_bucket] =
+            [(); 2].map(|()| BucketClient::new(environment.clone(), objects.clone()));
+        let store = StoreDescriptor::read_or_create(&bucket).await.unwrap();
+        let listener = environment.get_network().listen("host").await.unwrap();
+        let config = SequencerConfig::new("host".into());
+        let _sequencer = environment.spawn_task(run_sequencer(
+            sequencer_bucket,
+            listener,
+            config,
+            Default::default(),
+        ));
+        environment.sleep(Duration::from_secs(5)).await;
+        bucket.set_request_budget(1500.0);
+        let _link = SequencerLink::open(&bucket, &store).await.unwrap();
+        let (reader, start) = (bucket.with_priority(Priority::CatchUp), environment.get_instant());
+        join_all((0..15_000).map(|_| reader.head(StoreDescriptor::OBJECT_NAME))).await;
+        let duration = environment.get_instant() - start;
+        assert!((9..=12).contains(&duration.as_secs()), "{duration:?}");
     }
 }
