@@ -75,7 +75,8 @@ impl LocationArguments {
 
 /// Opens the root of a backup, which is a URL or else a data directory, and the latter's lock.
 pub async fn open_destination(destination: &str) -> Result<(Arc<dyn Bucket>, Option<File>)> {
-    if destination.contains("://") {
+    // `S3Bucket` refuses a mistyped URL such as `s3:/bucket`, which is also a valid path.
+    if destination.contains("://") || destination.trim().to_ascii_lowercase().starts_with("s3:") {
         require_endpoint_of_bucket(destination)?;
         let bucket = S3Bucket::new(destination, AmazonS3Builder::from_env(), Handle::current())?;
         return Ok((Arc::new(bucket), None));
@@ -173,4 +174,15 @@ async fn start_stand_in(directory: &Path) -> Result<Arc<dyn Bucket>> {
     let endpoint = format!("http://{}", listener.local_addr()?);
     tokio::spawn(server.serve_connections(listener, CancellationToken::new()));
     connect_to_stand_in(&format!("s3://{STAND_IN_NAME}"), &endpoint, (STAND_IN_NAME, &secret))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn mistyped_url_is_not_a_directory() {
+        let error = open_destination("s3:/backups/monday").await.err().unwrap();
+        assert!(error.to_string().contains("does not start with s3://"), "{error}");
+    }
 }
