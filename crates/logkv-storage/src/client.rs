@@ -415,9 +415,7 @@ impl BucketClient {
         let hedge_delay = (latencies.lock().get_hedge_delay() + transfer_time) * slack_factor;
         let mut backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(2));
         let (first_timeout, max_attempt_count) = self.get_attempt_limits(method, size_bytes);
-        let is_limited = method == "put"
-            && size_bytes >= MIN_LIMITED_BYTES
-            && self.priority != Priority::Control;
+        let is_limited = method == "put" && size_bytes >= MIN_LIMITED_BYTES;
         let mut upload_permit = None;
         let (progress, mut received_bytes) = (self.download_progress.create_child(), 0);
         let mut attempts = FuturesUnordered::new();
@@ -447,7 +445,8 @@ impl BucketClient {
                 } else if is_limited {
                     let limit = &self.upload_limits[self.priority as usize];
                     hedge_permit = None;
-                    upload_permit = Some(limit.acquire_permit(size_bytes, upload_permit).await);
+                    upload_permit =
+                        Some(limit.acquire_permit(environment, size_bytes, upload_permit).await);
                     now = environment.get_instant();
                     start = now;
                 }
@@ -475,16 +474,16 @@ impl BucketClient {
                 }
                 Ok(outcome) => outcome,
                 Err(error) => {
-                    let duration = environment.get_instant() - start;
-                    upload_permit.iter().for_each(|permit| permit.record_timeout(duration));
+                    upload_permit.iter_mut().for_each(UploadPermit::record_timeout);
                     Err(BucketError::Transient(error.to_string()))
                 }
             };
             let is_failure =
                 matches!(outcome, Err(BucketError::Transient(_) | BucketError::Conflict(_)));
             self.limiter.record_outcome(environment.get_instant(), is_failure);
-            if let (Ok(_), Some(permit)) = (&outcome, &upload_permit) {
-                permit.record_success(environment.get_instant() - start);
+            if let (Ok(_), Some(permit)) = (&outcome, &mut upload_permit) {
+                let max_timeout = get_transfer_timeout(transfer_time, usize::MAX, None);
+                permit.record_success(ATTEMPT_TIMEOUT + max_timeout);
             }
             if !is_failure && failure_count == 0 {
                 // The cap keeps one outage or pause from turning hedging off for the operations after it.

@@ -5,18 +5,21 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
 use logkv_runtime::testing::TestNetwork;
-use logkv_storage::testing::{SlowLinkBucket, TestBucket};
+use logkv_storage::testing::{Fault, SlowLinkBucket, TestBucket};
 use logkv_storage::{Bucket, BucketClient, CacheConfig, MemoryBucket, ObjectCache, Priority};
 use tempfile::TempDir;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 const MBIT_BYTES: u64 = 125_000;
 
 struct Fixture {
     client: BucketClient,
     link: Arc<SlowLinkBucket>,
+    bucket: Arc<TestBucket>,
     objects: Arc<MemoryBucket>,
 }
 
@@ -25,8 +28,8 @@ impl Fixture {
         let environment = TestNetwork::new(1).create_host("node").get_environment();
         let objects = Arc::new(MemoryBucket::new(environment.clone()));
         let bucket = Arc::new(TestBucket::new(environment.clone(), objects.clone(), true));
-        let link = SlowLinkBucket::new(&environment, bucket, mbit_per_s * MBIT_BYTES);
-        Self { client: BucketClient::new(environment, link.clone()), link, objects }
+        let link = SlowLinkBucket::new(&environment, bucket.clone(), mbit_per_s * MBIT_BYTES);
+        Self { client: BucketClient::new(environment, link.clone()), link, bucket, objects }
     }
 
     async fn upload_files(&self, prefix: &str, file_count: u64, size_bytes: u64) {
@@ -105,4 +108,38 @@ async fn catch_ups_share_the_download_of_a_page() {
     let pages = try_join_all((0..60).map(read_page)).await.unwrap();
     assert!(pages.iter().all(|page| page.len() as u64 == PAGE_BYTES));
     assert_eq!(fixture.get_transferred_size(), 2 * PAGE_BYTES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn segments_complete_on_a_slow_link_although_their_caller_abandons_slow_uploads() {
+    for (mbit_per_s, timeout_s) in [(50, 8), (20, 2)] {
+        let (fixture, payload) = (Fixture::new(mbit_per_s), Bytes::from(vec![1; 3_200_000]));
+        let mut stored_count = 0;
+        // Each epoch uploads what is left, until no segment has completed for the timeout.
+        for epoch in 0..3 {
+            let upload = async |slot| {
+                fixture
+                    .client
+                    .create_until_resolved(&format!("{epoch}-{slot}"), payload.clone())
+                    .await
+            };
+            let mut uploads: FuturesUnordered<_> = (stored_count..10).map(upload).collect();
+            while let Ok(Some(_)) = timeout(Duration::from_secs(timeout_s), uploads.next()).await {
+                stored_count += 1;
+            }
+        }
+        assert_eq!(stored_count, 10, "at {mbit_per_s} Mbit/s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_are_concurrent_again_after_a_timeout_although_each_takes_seconds() {
+    let fixture = Fixture::new(100_000);
+    let mut delays_s = [3600].into_iter().chain(std::iter::repeat(3));
+    fixture.bucket.set_faults(move |_| delays_s.next().map(Duration::from_secs).map(Fault::Delay));
+    fixture.upload_files("stalled-", 1, 2_000_000).await;
+    let start = Instant::now();
+    fixture.upload_files("later-", 100, 2_000_000).await;
+    // One at a time would take 300 s.
+    assert!(start.elapsed() < Duration::from_secs(50), "{:?}", start.elapsed());
 }
