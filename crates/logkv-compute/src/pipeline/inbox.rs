@@ -4,6 +4,7 @@
 //! waiting after the reading had to stop counts from that stop.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::task::Context;
 
 use bytes::Bytes;
@@ -64,6 +65,15 @@ impl Inbox {
             biased;
             () = outbox.wait_for_capacity(MAX_QUEUED_BYTES) => {}
             () = read_ahead => {}
+        }
+    }
+
+    /// See [`Outbox::wait_for_tenant_memory`].
+    pub async fn wait_for_tenant_memory(&mut self, outbox: &Outbox) {
+        let mut memory = pin!(outbox.wait_for_tenant_memory());
+        if futures::poll!(&mut memory).is_pending() {
+            self.record_stop();
+            memory.await;
         }
     }
 

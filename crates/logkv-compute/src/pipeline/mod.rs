@@ -149,7 +149,7 @@ impl Pipeline {
                 batch if batch.requests.is_empty() => self.outbox.answer_probe(),
                 batch => {
                     // The tenant's other streams may have taken its memory while this one was idle.
-                    self.outbox.wait_for_tenant_memory().await;
+                    inbox.wait_for_tenant_memory(&self.outbox).await;
                     self.start_requests(batch, start, input_timer.get_wake_instant());
                 }
             }

@@ -43,3 +43,25 @@ async fn batches_that_the_node_cannot_read_ahead_time_out() {
         assert_eq!(cluster.has_key("acme", key).await, timeout_ms > 1000, "key {key}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn batches_that_wait_for_the_memory_of_their_tenant_time_out() {
+    let cluster = Cluster::start_with_small_pools().await;
+    cluster.put_value("acme", "large", VALUE_BYTES).await;
+    let session = cluster.open_session("acme").await;
+    let (pipeline, unread_pipeline) = (Pipeline::open(&session), Pipeline::open(&session));
+    unread_pipeline.fill_outbox("acme").await;
+    let cases = [("a", 60_000), ("b", 1000), ("c", 60_000)];
+    for (key, timeout_ms) in cases {
+        let write = create_transaction("acme", vec![v1::Mutation::put(key, vec![b'v'])]);
+        let batch = create_batch([Operation::Transact(write)]);
+        pipeline.send_batch(v1::RequestBatch { timeout_ms, ..batch }).await;
+    }
+    sleep_s(8).await;
+    assert!(!cluster.has_key("acme", "a").await, "the pipeline has not waited");
+    unread_pipeline.read_errors().await;
+    assert_eq!(pipeline.read_errors().await.len(), cases.len());
+    for (key, timeout_ms) in cases {
+        assert_eq!(cluster.has_key("acme", key).await, timeout_ms > 1000, "key {key}");
+    }
+}
