@@ -10,7 +10,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
   The cause is unknown, and the next commit moved the schedule.
 - On an overloaded machine, a handoff's predecessor once claimed the next epoch itself, and the upgrade tests saw unexpected takeovers.
 - A handoff on a MinIO of four servers timed out about 20 s after one of them was killed.
-- Backups of a store under repeated `rebuild-index` reported unindexed shards for about 120 s once started.
 - On an idle store, a node that is cut off from the sequencer stays ready, and a load balancer keeps using it.
 
 ## From reading
@@ -23,8 +22,7 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - The reads of conditional writes bypass the cache's fair queues.
 - Callers without a token can keep the 32 reflection calls, or 4,096 health watches, busy.
 - No tool repairs a flipped version byte of a checkpoint.
-- These still have a fixed timeout around work that grows: a commit (8 s for a segment of up to 16 MiB), a page of the tenant listing, whose samples are read one after another,
-  and the values of one get or page (10 s for up to 4 MiB). A node whose cache disk is stalled when it starts does not start.
+- The values of one get or page, up to 4 MiB, have 10 s on a link of any rate. A node whose cache disk is stalled when it starts does not start.
 
 ## Not tested
 
