@@ -10,6 +10,7 @@ Status: partly fixed
 | An indexer repeated a flush that did not fit forever, and so committed no expiry and no image | A flush or compaction that does not fit deletes its uploads and fails | `shorter_retention_frees_a_full_bucket_while_a_flush_does_not_fit` |
 | The manifest that drops a window, and a small image, had no space | They may use the upper half of the reserve | The same |
 | A shard with under 256 MiB of history had no closed window, so nothing could go without a new image | The first windows double in size from 2 MiB | The same |
+| A flush took the freed space that the next image needed. A variant of the script with 10 MB of live values showed this after the first fixes | Once the open window has expired, its image goes first for up to 60 s | The same |
 | Each read at the current time, each idle commit and each replacement of a stalled indexer spent the reserve | While the bucket is full, such reads get `throttled`, and the others do not happen | `idle_time_and_reads_at_the_current_time_spend_no_reserve`, for the first two |
 | A sequencer whose segment did not fit ended its epoch, although no successor could start | It ends the epoch only once a deletion has been seen to free space | `full_bucket_whose_deletions_free_nothing_serves_latest_reads` |
 

@@ -56,6 +56,12 @@ impl Jobs {
         }
     }
 
+    /// Makes an image at `txid` due unless one is, and ends the backoff by `latest_instant`.
+    pub fn demand_image(&mut self, txid: Txid, latest_instant: Instant) {
+        self.image_txid.get_or_insert(txid);
+        self.retry_instant = self.retry_instant.min(latest_instant);
+    }
+
     pub fn is_building_image(&self) -> bool {
         self.image.is_some()
     }

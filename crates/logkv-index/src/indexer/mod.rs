@@ -41,6 +41,8 @@ use crate::{IndexContext, ShardIndex};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// In a full bucket, a flush leaves the space for this long to an image that would free more.
+const MAX_FLUSH_DEFERRAL: Duration = Duration::from_secs(60);
 const DELETION_BACKOFF: Backoff = Backoff::new(RETRY_DELAY, Duration::from_secs(30));
 
 pub(crate) const MANIFEST_PREFIX: &str = writer::INDEX_PREFIX;
@@ -147,6 +149,8 @@ struct Indexer<'a> {
     expiry_instant: Instant,
     /// Whether the last flush did not fit in the bucket.
     is_bucket_full: bool,
+    /// Set while the bucket is full and the open window has expired. No flush starts before it.
+    deferral_end: Option<Instant>,
 }
 
 impl<'a> Indexer<'a> {
@@ -174,6 +178,7 @@ impl<'a> Indexer<'a> {
             flush_instant,
             expiry_instant: now,
             is_bucket_full: false,
+            deferral_end: None,
             shard,
             writer,
             log,
@@ -206,7 +211,7 @@ impl<'a> Indexer<'a> {
     async fn run_step(&mut self, deletions: &mut Deletions) -> Result<(), String> {
         let environment = &self.writer.context.environment;
         let needed_snapshot = self.needs_snapshot;
-        let flush = self.take_due_slices();
+        let flush = if self.defer_flush() { None } else { self.take_due_slices() };
         let writer = if flush.is_some() { self.writer.start_scope() } else { self.writer.clone() };
         let mut edit = ManifestEdit::new(&writer, self.manifest.clone());
         // A flush that fails must not take with it the changes that free space.
@@ -233,6 +238,22 @@ impl<'a> Indexer<'a> {
             None => environment.sleep(self.scale_interval(POLL_INTERVAL)).await,
         }
         Ok(())
+    }
+
+    /// Demands an image if only that keeps an expired window in a full bucket. Returns whether the flush waits.
+    fn defer_flush(&mut self) -> bool {
+        let now = self.writer.context.environment.get_instant();
+        let (window, watermark) = (&self.manifest.open_window, self.manifest.get_watermark());
+        if !self.is_bucket_full || window.deltas.is_empty() || self.log.get_floor_txid() < watermark
+        {
+            self.deferral_end = None;
+            return false;
+        }
+        let is_deferred = now < *self.deferral_end.get_or_insert(now + MAX_FLUSH_DEFERRAL);
+        if is_deferred {
+            self.jobs.demand_image(watermark, now + RETRY_DELAY);
+        }
+        is_deferred
     }
 
     /// Adds the expiry of a window, and the outputs of the finished jobs.

@@ -18,10 +18,15 @@ use crate::support::store::Store;
 
 const VALUE_BYTES: usize = 100_000;
 
-/// The live values of the second case exceed the reserve, and those of the first fill no window.
+/// The values of the first case fill no window, and the others' exceed the reserve. In the last, the closed
+/// window frees space for either the flush or the image.
 #[test]
 fn shorter_retention_frees_a_full_bucket_while_a_flush_does_not_fit() {
-    for (key_count, write_count) in [(2, 15), (80, 800)] {
+    // The delay decides whether the flush or the image is retried first.
+    let races = (30..35).map(|delay_s| (40, 150, 30, delay_s));
+    for (key_count, write_count, tail_count, delay_s) in
+        [(2, 15, 10, 30), (80, 800, 10, 30)].into_iter().chain(races)
+    {
         run_on_virtual_time(1, async |environment| {
             let objects = Arc::new(MemoryBucket::new(environment.clone()));
             let store = Store::new(&environment, objects.clone(), 1, DEFAULT_RETENTION);
@@ -40,9 +45,9 @@ fn shorter_retention_frees_a_full_bucket_while_a_flush_does_not_fit() {
             }
             environment.sleep(Duration::from_secs(10)).await;
             objects.limit_to_current_size();
-            (0..10).for_each(write_value);
-            environment.sleep(Duration::from_secs(30)).await;
-            assert_eq!(store.log.lock().state.get_tail_size().record_count, 10);
+            (0..tail_count).for_each(write_value);
+            environment.sleep(Duration::from_secs(delay_s)).await;
+            assert_eq!(store.log.lock().state.get_tail_size().record_count, tail_count);
 
             let change = SettingsChange::SetRetention(Duration::from_secs(5));
             store.commit_record(ControlRecord::ChangeSettings(change)).unwrap();
@@ -56,7 +61,7 @@ fn shorter_retention_frees_a_full_bucket_while_a_flush_does_not_fit() {
             let value = node.get_value(TENANT, &format_key(1), store.get_head_txid()).await;
             assert_eq!(
                 value.unwrap(),
-                Some(create_value(1 + 8 / key_count * key_count, VALUE_BYTES))
+                Some(create_value(1 + (tail_count - 2) / key_count * key_count, VALUE_BYTES))
             );
         });
     }
