@@ -19,6 +19,7 @@ The verification read 64 segments in the same way.
 copy, built from the copy's log: from the last image if its closed windows were copied, and otherwise from its snapshots. The copy's checkpoint names the new manifest. The first two rounds still report a lost object.
 This costs another pass over the copy's log. A pin in the sequencer was rejected, because a killed backup would hold the store's deletions back.
 
-**Not measured.** A backup at the peak load. One that is slower than the log's growth can still lose its oldest segments to the retention in every round.
+**Not measured.** The rebuild has run only in virtual time. On the running programs, backups during writes needed one round at 10 and 16 Mbit/s. At 5 Mbit/s one was stopped, unfinished, after 270 s:
+each of the three rounds copies what was written during the one before. No backup has run at the peak load. One that is slower than the log's growth can still lose its oldest segments to the retention in every round.
 
 **Tests.** `backup_and_its_verification_complete_on_a_slow_link` and `backup_builds_the_layers_that_are_replaced_before_it_copies_them`.
