@@ -22,7 +22,7 @@ use crate::access::{
 };
 use crate::changes::ChangeResources;
 use crate::config::NodeConfig;
-use crate::expiry::MAX_TIMERS_IN_FLIGHT;
+use crate::expiry::{MAX_CLEANUP_TIMERS_IN_FLIGHT, MAX_TIMERS_IN_FLIGHT};
 use crate::memory::MemoryLimits;
 use crate::node::{NodeState, RunningNode};
 use crate::replica::run_replica_manager;
@@ -63,6 +63,7 @@ impl Node {
             clock_id: compute_clock_id(&environment.get_clock_id()),
             statistics: Statistics::default(),
             expiry_permits: Arc::new(Semaphore::new(MAX_TIMERS_IN_FLIGHT)),
+            timer_cleanup_permits: Semaphore::new(MAX_CLEANUP_TIMERS_IN_FLIGHT),
             shutdown: CancellationToken::new(),
             environment: environment.clone(),
             cache,

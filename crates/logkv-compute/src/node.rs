@@ -34,6 +34,8 @@ pub(crate) struct NodeState {
     pub statistics: Statistics,
     /// A permit for each timer whose expiry is being read or committed.
     pub expiry_permits: Arc<Semaphore>,
+    /// A permit for each timer that is being examined before it is due. No expiry waits for these.
+    pub timer_cleanup_permits: Semaphore,
     /// Cancelled when the node is about to exit.
     pub shutdown: CancellationToken,
 }

@@ -23,6 +23,8 @@ use crate::node::NodeState;
 
 /// Bounds the memory of a node's expiries.
 pub(crate) const MAX_TIMERS_IN_FLIGHT: usize = 64 << 10;
+/// Few pages, because they share the threads with the expiries that are due.
+pub(crate) const MAX_CLEANUP_TIMERS_IN_FLIGHT: usize = 8 << 10;
 /// A tenant's timers that are due within one interval share a transaction.
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_PASSES_PER_SHARD: usize = 4096;

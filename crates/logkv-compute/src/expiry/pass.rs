@@ -45,7 +45,7 @@ impl Pass {
         let (mut next_start, mut limit) = (Some(Vec::from(TIMER_PREFIX)), 1);
         while let Some(start) = next_start.filter(|_| !self.is_tenant_deleted()) {
             limit = (limit * PAGE_GROWTH_FACTOR).min(MAX_TRANSACTION_OPERATIONS);
-            let _permits = self.state.expiry_permits.acquire_many(limit as u32).await;
+            let _permits = self.state.timer_cleanup_permits.acquire_many(limit as u32).await;
             let (tenant, at) = (timer_tenant.as_tenant(), self.index.get_applied_txid());
             let query = RangeQuery::new(tenant, TIMER_PREFIX.as_bytes(), &start, limit);
             let page = self.index.scan(query, at, "", true).await?;
