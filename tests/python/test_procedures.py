@@ -59,6 +59,6 @@ def test_deleted_value_leaves_the_bucket_and_the_caches_after_the_retention(tmp_
         wait_until(
             lambda: not find_files_containing(tmp_path, secret),
             "no file has the value",
-            timeout_s=2 + 160,  # The bound of docs/tenants.md for this retention.
+            timeout_s=2 + 100,  # The bound of docs/tenants.md for this retention.
         )
         assert client.get("kept").value == b"value"
