@@ -13,6 +13,7 @@ Status: partly fixed
 | A flush took the freed space that the next image needed. A variant of the script with 10 MB of live values showed this after the first fixes | Once the open window has expired, its image goes first for up to 60 s | The same |
 | Each read at the current time, each idle commit and each replacement of a stalled indexer spent the reserve | While the bucket is full, such reads get `throttled`, and the others do not happen | `idle_time_and_reads_at_the_current_time_spend_no_reserve`, for the first two |
 | A sequencer whose segment did not fit ended its epoch, although no successor could start | It ends the epoch only once a deletion has been seen to free space | `full_bucket_whose_deletions_free_nothing_serves_latest_reads` |
+| After that fix, a sequencer whose uploads then failed for another reason kept its epoch forever. An independent model test found this by reading | Such a failure ends the state of being full | `sequencer_that_loses_its_uploads_after_a_full_bucket_is_replaced` |
 
 - **Rejected.** Deleting expired segments that only deltas cover: `rebuild-index` could then not recreate the shard. A reserve as large as the largest shard: it doubles the cost of a small store.
 - **Cost.** Up to 7 more images while a shard's history grows to 256 MiB, within the rule that images add a third to the deltas. In a full bucket, a time after the last commit

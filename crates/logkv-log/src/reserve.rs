@@ -68,6 +68,9 @@ async fn maintain_reserve(bucket: BucketClient, is_full: watch::Sender<bool>) {
             Err(BucketError::Full(_)) => drop(is_full.send_replace(true)),
             Err(error) => {
                 tracing::warn!(%error, "cannot create the reserve");
+                // Uploads now fail for another reason, so a successor must get its chance.
+                is_full.send_replace(false);
+                problem.clear_message();
                 environment.sleep(RETRY_INTERVAL).await;
             }
         }

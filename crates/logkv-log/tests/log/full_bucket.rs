@@ -103,3 +103,20 @@ async fn full_bucket_whose_deletions_free_nothing_serves_latest_reads() {
     sleep_ms(30_000).await;
     assert!(node.put_key("k").await > txid);
 }
+
+#[tokio::test(start_paused = true)]
+async fn sequencer_that_loses_its_uploads_after_a_full_bucket_is_replaced() {
+    let mut store = Store::new(1);
+    store.has_reserve = true;
+    let (active, _standby, node) = store.start_cluster().await;
+    sleep_ms(30_000).await;
+    active.bucket.set_faults(|request| (request.method == "DELETE").then_some(Fault::Fail));
+    store.get_client().create("filler", vec![0; 16 << 20].into()).await.unwrap();
+    store.objects.limit_to_current_size();
+    assert!(get_error_code(&node.submit_write(&node.create_write("acme", "k")).await).is_some());
+
+    active.bucket.set_faults(|request| (request.method == "PUT").then_some(Fault::Fail));
+    store.get_client().delete(&["filler".into()]).await.unwrap();
+    sleep_ms(60_000).await;
+    get_txid(node.submit_write(&node.create_write("acme", "k")).await);
+}
