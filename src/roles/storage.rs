@@ -1,6 +1,7 @@
 //! Opens the bucket that a sequencer or a compute node works on.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -91,6 +92,7 @@ impl StorageArguments {
     pub async fn check_access(&self, bucket: &BucketClient) -> Result<()> {
         match StoreDescriptor::read(bucket).await {
             Ok(_) | Err(BucketError::NotFound(_)) => Ok(()),
+            Err(BucketError::Transient(_)) if is_reachable(bucket).await => Ok(()),
             Err(error) => Err(error).context(self.describe_failure()),
         }
     }
@@ -99,4 +101,12 @@ impl StorageArguments {
     pub fn describe_failure(&self) -> String {
         format!("cannot use --bucket-url {}", self.bucket_url)
     }
+}
+
+/// Sends a single attempt, since the client reports lasting throttling like an unreachable bucket.
+async fn is_reachable(bucket: &BucketClient) -> bool {
+    const TIMEOUT: Duration = Duration::from_secs(5);
+    let head = bucket.get_bucket().head(StoreDescriptor::OBJECT_NAME);
+    let outcome = bucket.get_environment().timeout(TIMEOUT, head).await;
+    matches!(outcome, Ok(Ok(_) | Err(BucketError::NotFound(_) | BucketError::SlowDown(_))))
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_protocol::Timestamp;
-use logkv_runtime::{Environment, Instant, Problem, ThreadPool};
+use logkv_runtime::{Backoff, Environment, Instant, Problem, ThreadPool};
 use logkv_storage::{BucketClient, BucketError};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -57,14 +57,25 @@ pub struct Process {
 }
 
 impl Process {
-    /// Opens the store, or creates it if the bucket is empty.
+    /// Opens the store, or creates it if the bucket is empty. Transient errors are retried until `shutdown`.
     pub async fn open_store(
         bucket: BucketClient,
         config: SequencerConfig,
         shutdown: CancellationToken,
     ) -> Result<Self, BucketError> {
         let environment = bucket.get_environment().with_pool(ThreadPool::Stream);
-        let store = StoreDescriptor::read_or_create(&bucket).await?;
+        let mut backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(5));
+        let store = loop {
+            match StoreDescriptor::read_or_create(&bucket).await {
+                Err(error @ (BucketError::Transient(_) | BucketError::SlowDown(_)))
+                    if !shutdown.is_cancelled() =>
+                {
+                    tracing::warn!(%error, "cannot open the store")
+                }
+                outcome => break outcome?,
+            }
+            backoff.wait_for_delay(&environment).await;
+        };
         Ok(Self {
             environment: environment.clone(),
             request_environment: environment.with_pool(ThreadPool::Request),

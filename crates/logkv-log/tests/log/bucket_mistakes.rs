@@ -349,3 +349,14 @@ async fn holder_is_deposed_before_a_sequencer_serves_an_epoch_beyond_a_gap() {
     let txid = store.start_node("new").await.put_key("new").await;
     assert!(old_node.client.request_barrier().await >= txid);
 }
+
+#[tokio::test(start_paused = true)]
+async fn sequencer_starts_after_a_minute_of_throttling() {
+    let store = Store::new(1);
+    let sequencer = store.start_sequencer("a");
+    sequencer.bucket.set_faults(|_| Some(Fault::SlowDown));
+    sleep_ms(60_000).await;
+    sequencer.bucket.set_faults(|_| None);
+    let put = async { store.start_node("node").await.put_key("key").await };
+    tokio::time::timeout(Duration::from_secs(60), put).await.unwrap();
+}
