@@ -95,7 +95,8 @@ impl Session {
         let Principal::Tenant(claims) = &self.principal else { return Ok(()) };
         let (id, expiry_time) = (&claims.token_id, claims.get_expiry_time());
         let state = self.get_state();
-        if expiry_time <= state.get_time() {
+        // Until its first view, a node has only its wall clock, and refuses every token as unavailable.
+        if expiry_time <= state.get_time() && !state.log.get_view().shards.is_empty() {
             let message = format!("token {id} expired at {expiry_time}");
             return Err(Error::new(ErrorCode::Unauthenticated, message));
         }

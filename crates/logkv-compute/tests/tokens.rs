@@ -100,7 +100,16 @@ impl Store {
         name: &str,
         configure: impl FnOnce(&mut NodeConfig),
     ) -> (Node, Arc<TestBucket>) {
-        let environment = self.network.create_host(name).get_environment();
+        self.start_node_on(&self.network.create_host(name), name, configure).await
+    }
+
+    async fn start_node_on(
+        &self,
+        host: &TestHost,
+        name: &str,
+        configure: impl FnOnce(&mut NodeConfig),
+    ) -> (Node, Arc<TestBucket>) {
+        let environment = host.get_environment();
         let bucket = Arc::new(TestBucket::new(environment.clone(), self.objects.clone(), true));
         let cache = self.create_cache_config(name);
         let mut config = NodeConfig::new(format!("http://{name}:1"), cache);
@@ -406,4 +415,25 @@ async fn error_for_a_txid_that_a_backup_has_skipped_names_a_readable_floor() {
     admin.set_retention(request).await.unwrap();
     sleep_s(10).await;
     assert_eq!(get_at(txid - 2).await.unwrap_err().retention_floor_txid, Some(txid));
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_starts_without_a_sequencer_expires_tokens_by_the_clock_of_the_bucket() {
+    for wall_offset_s in [-600, 600] {
+        let store = Store::start(None).await;
+        let admin = store.start_node("first", |_| {}).await.0.open_session(ADMIN_TOKEN).unwrap();
+        let (tenant, scope) = ("acme".into(), v1::Scope::Read.into());
+        let request =
+            v1::CreateTokenRequest { tenant, scope, ttl_ms: Some(60_000), ..Default::default() };
+        let token = admin.create_token(request).await.unwrap().token;
+        store.sequencer.kill_process();
+        let host = store.network.create_host("second");
+        host.set_wall_offset(wall_offset_s);
+        let (node, _) = store.start_node_on(&host, "second", |_| {}).await;
+        assert_eq!(use_token(&node, &token).await, Err(Unavailable), "{wall_offset_s}");
+        sleep_s(5).await;
+        assert_eq!(use_token(&node, &token).await, Ok(()), "{wall_offset_s}");
+        sleep_s(50).await;
+        assert_eq!(use_token(&node, &token).await, Err(Unauthenticated), "{wall_offset_s}");
+    }
 }

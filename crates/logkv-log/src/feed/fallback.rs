@@ -64,6 +64,7 @@ pub(super) async fn follow_bucket(
                 return std::future::pending().await;
             }
             Ok(Ok(state)) => {
+                shared.initialize_store_time(state.committed.head.commit_time).await;
                 publish_state(shared, known_state.insert(state), segments.clone(), start)
             }
             Err(error) => tracing::warn!(%error, "cannot read the log from the bucket"),

@@ -9,6 +9,7 @@ use std::time::Duration;
 use logkv_protocol::Timestamp;
 
 use super::state::LogClientState;
+use crate::format::probe_clock;
 use crate::wire::ClusterView;
 
 /// The share of one prefix's read rate that the nodes divide. The rest is for the sequencers.
@@ -51,6 +52,17 @@ impl LogClientState {
             origin => origin.min(latest_origin),
         };
         self.store_time_origin_us.store(origin.max(earliest_origin).0, Ordering::Relaxed);
+    }
+
+    /// Takes the time from the bucket's clock if no sequencer has sent one, since tokens expire by it.
+    /// It is at least `commit_time`, that of the log's end, by which the view has dropped expired revocations.
+    pub(super) async fn initialize_store_time(&self, commit_time: Timestamp) {
+        if self.store_time_origin_us.load(Ordering::Relaxed) == 0 {
+            let send_time = self.environment.get_instant().since_origin();
+            let reading = probe_clock(&self.bucket).await;
+            let time = reading.map_or_else(|| self.get_store_time(), |(time, _)| time);
+            self.record_store_time(time.max(commit_time), send_time);
+        }
     }
 
     /// The sequencer's clock is within a few seconds of the bucket's. Its reading is as old as the

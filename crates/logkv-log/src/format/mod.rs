@@ -3,6 +3,7 @@
 mod builder;
 mod challenge;
 mod claim;
+mod clock_probe;
 mod issuer_key;
 mod location;
 mod names;
@@ -15,6 +16,7 @@ pub use builder::PendingTransaction;
 pub(crate) use builder::{SegmentPlan, SummarizedTransaction, WriteSource};
 pub(crate) use challenge::Challenge;
 pub use claim::{ClaimReference, EpochClaim};
+pub(crate) use clock_probe::{ClockReading, create_timed_object, probe_clock};
 pub use issuer_key::{IssuerKey, PublicIssuerKey};
 pub use location::StoreLocation;
 pub use names::is_log_object;

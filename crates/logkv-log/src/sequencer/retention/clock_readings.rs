@@ -1,6 +1,5 @@
 //! The driver of the [`CommitClock`]: it reads the bucket's clock, and logs the clock's record.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,7 +7,7 @@ use logkv_protocol::Timestamp;
 use logkv_runtime::{Backoff, Environment, Instant};
 use logkv_storage::BucketError;
 
-use crate::format::SegmentLink;
+use crate::format::{ClockReading, SegmentLink, create_timed_object, probe_clock};
 use crate::sequencer::clock::{BucketClock, ClockSources, CommitClock};
 use crate::sequencer::commit::ActiveLog;
 use crate::sequencer::config::MAINTENANCE_INTERVAL;
@@ -25,9 +24,6 @@ const MAX_TAKEOVER_PROBES: usize = 2;
 /// A standby's report that took longer says too little.
 const MAX_REPORT_ROUND_TRIP: Duration = Duration::from_secs(1);
 
-/// The modification time of an object, and the interval in which it was created.
-type Reading = (Timestamp, Range<Instant>);
-
 /// Returns the clock of a new epoch, whose claim had the modification time `claim_time` at `claim_end`.
 pub async fn create_commit_clock(
     process: &Process,
@@ -39,7 +35,7 @@ pub async fn create_commit_clock(
     let mut bucket = BucketClock::new(claim_time, *process.claim_start.lock()..claim_end);
     for _ in 0..MAX_TAKEOVER_PROBES {
         if bucket.is_inconclusive()
-            && let Some((time, interval)) = probe_clock(process).await
+            && let Some((time, interval)) = probe_clock(&process.bucket).await
         {
             bucket.record_reading(time, interval);
         }
@@ -109,7 +105,7 @@ pub async fn run_clock_readings(log: &ActiveLog) {
         let is_suspect = log.replace_clock_suspect(false);
         let is_due = reading_instant.take_if(|due| *due <= environment.get_instant()).is_some();
         let reading = match is_suspect || is_due || has_stepped {
-            true => probe_clock(&log.process).await.inspect(|_| wall_origin = origin),
+            true => probe_clock(&log.process.bucket).await.inspect(|_| wall_origin = origin),
             false => None,
         };
         correct_clock(log, reading);
@@ -136,11 +132,11 @@ pub async fn create_and_read_clock(
     name: &str,
     bytes: Bytes,
 ) -> Result<(), BucketError> {
-    correct_clock(log, Some(create_timed_object(&log.process, name, bytes).await?));
+    correct_clock(log, Some(create_timed_object(&log.process.bucket, name, bytes).await?));
     Ok(())
 }
 
-fn correct_clock(log: &ActiveLog, reading: Option<Reading>) {
+fn correct_clock(log: &ActiveLog, reading: Option<ClockReading>) {
     log.update_clock(|clock| {
         reading.into_iter().for_each(|(time, interval)| clock.record_reading(time, interval));
         let (now, wall_time) = read_host_clocks(&log.process.environment);
@@ -148,33 +144,6 @@ fn correct_clock(log: &ActiveLog, reading: Option<Reading>) {
         *log.process.clock_origin_time.lock() = Some(clock.get_origin_time());
         has_changed
     });
-}
-
-async fn create_timed_object(
-    process: &Process,
-    name: &str,
-    bytes: Bytes,
-) -> Result<Reading, BucketError> {
-    let start = process.environment.get_instant();
-    process.bucket.create(name, bytes).await?;
-    let end = process.environment.get_instant();
-    Ok((process.bucket.head(name).await?.last_modified.into(), start..end))
-}
-
-async fn probe_clock(process: &Process) -> Option<Reading> {
-    let name = format!("checkpoints/probes/{:x}", process.environment.get_random_u64());
-    let reading = create_timed_object(process, &name, Bytes::new()).await;
-    let reading = reading
-        .inspect_err(|error| tracing::warn!(%error, "cannot read the bucket's clock"))
-        .ok()?;
-    let bucket = process.bucket.clone();
-    // Neither a takeover nor a correction waits for this.
-    process.environment.spawn(async move {
-        if let Err(error) = bucket.delete(&[name]).await {
-            tracing::warn!(%error, "cannot delete a probe");
-        }
-    });
-    Some(reading)
 }
 
 /// Returns the monotonic and the wall clock's reading at one instant.
