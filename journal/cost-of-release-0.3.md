@@ -15,3 +15,8 @@ alternated with 02a8f06, three runs each, in that order. Every run had 100% succ
 
 The first run was the machine's first, which probably explains its misses. Against the other two, the nodes use 4 to 6% more CPU, and a watch's delivery takes about 2 ms longer.
 The cost of each fix by itself was not measured.
+
+## Rolling restart
+
+On a machine that returns free memory to its host, `workloads/faults/rolling_restart.toml` had 60% of its gets succeed with cfa3720 and 83% with d08c5ed, in one run each. That suggested a regression.
+On a machine like the one above, d08c5ed and bfa3bb5 both met every evaluated limit, 100% success included, in three alternating runs each. Their nodes used 11.6-12.4 and 11.4-11.7 cores.

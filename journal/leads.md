@@ -4,8 +4,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 ## Seen, but not repeated with a control
 
-- `workloads/faults/rolling_restart.toml` misses its success limits, without a violation, and perhaps by more than in release 0.2. In one run each on the same machine,
-  60% of the gets succeeded with cfa3720 and 83% with d08c5ed. The cause is unknown.
 - In one schedule of the simulator's `planned_handoff_hardly_delays_a_request`, gets of three tenants waited for 617 ms. One node had lost the old connection just before the successor's welcome.
   The cause is unknown, and the next commit moved the schedule.
 - On an overloaded machine, a handoff's predecessor once claimed the next epoch itself, and the upgrade tests saw unexpected takeovers.

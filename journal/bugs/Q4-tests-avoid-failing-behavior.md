@@ -6,7 +6,7 @@ Status: partly fixed
 
 | Test | The behavior | Verdict |
 |---|---|---|
-| `tests/python/test_client_faults.py` (e669bdd) | A throttled call kept the client on a silent node | A bug, G8. The test is strict again |
+| `tests/python/test_client_faults.py` (e669bdd) | An idle client learned of no new node | A bug, G8. The test is strict again |
 | `tests/python/test_procedures.py` (0c065c2) | A copy within the same second passed for its original | A bug, [L17](L17-clone-passes-for-original.md) |
 | `tests/cluster/stand_in/bucket_settings.rs` (ffa3488) | A successor listed across the delete markers of an interrupted deletion | A bug, [H22](H22-limits-of-large-clusters.md) |
 | `tests/python/test_procedures.py` (56fe4ad) | A deleted value stayed for more than 60 s | The test was wrong. It now waits for the documented bound, and no longer |
