@@ -61,6 +61,14 @@ struct PendingWrite {
     tenant_hash: TenantHash,
 }
 
+impl PendingWrite {
+    /// Includes the read set, which can be far larger than the transaction.
+    fn get_size(&self) -> usize {
+        let reads = self.read_set.iter().flat_map(|read_set| &read_set.reads);
+        self.bytes.len() + reads.map(|read| size_of_val(read) + read.key.len()).sum::<usize>()
+    }
+}
+
 /// Writes that are encoded into one buffer and sent in one message.
 #[derive(Default)]
 pub struct WriteBatch {
@@ -125,6 +133,8 @@ struct PendingBatch {
     /// commit, with an unknown outcome.
     backlog_deadline: Instant,
     send_count: u32,
+    /// Of the writes that were admitted.
+    size_bytes: usize,
     charges: Charges,
     /// See [`super::write_shares`].
     virtual_time: u64,
@@ -252,7 +262,7 @@ impl LaneState {
 
     fn remove_batch(&mut self, first_id: u64) -> Option<PendingBatch> {
         let batch = self.batches.remove(&first_id)?;
-        self.size_bytes -= batch.buffer.len();
+        self.size_bytes -= batch.size_bytes;
         self.unsent_batches.remove(&(batch.virtual_time, first_id));
         self.shares.release_charges(&batch.charges);
         Some(batch)
@@ -261,16 +271,18 @@ impl LaneState {
     /// Queues the writes whose tenants are within their shares, and returns the tags of the others.
     fn admit_batch(&mut self, mut batch: PendingBatch) -> Vec<u64> {
         let mut refused_tags = Vec::new();
-        if self.size_bytes + batch.buffer.len() > UNCHARGED_BYTES {
+        batch.size_bytes = batch.writes.iter().flatten().map(PendingWrite::get_size).sum();
+        if self.size_bytes + batch.size_bytes > UNCHARGED_BYTES {
             let mut free_bytes = MAX_PENDING_BYTES.saturating_sub(self.size_bytes);
             batch.writes.retain(|write| {
                 let write = write.as_ref().expect("a new batch has no answer");
-                let charge = (write.tenant_hash, write.bytes.len());
+                let charge @ (_, size_bytes) = (write.tenant_hash, write.get_size());
                 let is_admitted = self.shares.try_charge_write(charge, free_bytes);
                 if is_admitted {
-                    free_bytes -= write.bytes.len();
+                    free_bytes -= size_bytes;
                     batch.charges.push(charge);
                 } else {
+                    batch.size_bytes -= size_bytes;
                     refused_tags.push(write.tag);
                 }
                 is_admitted
@@ -283,7 +295,7 @@ impl LaneState {
             batch.virtual_time = self.shares.compute_virtual_time(&batch.charges);
             let first_id = self.next_id;
             self.next_id += batch.unanswered_count as u64;
-            self.size_bytes += batch.buffer.len();
+            self.size_bytes += batch.size_bytes;
             self.unsent_batches.insert((batch.virtual_time, first_id));
             self.batches.insert(first_id, batch);
         }
@@ -318,6 +330,7 @@ impl WriteLane {
                 .unwrap_or(max_deadline)
                 .min(max_deadline + AVAILABILITY_TIMEOUT),
             send_count: 0,
+            size_bytes: 0,
             charges: Charges::new(),
             virtual_time: 0,
         };
@@ -478,7 +491,10 @@ async fn serve_lane(
 
 #[cfg(test)]
 mod tests {
+    use logkv_protocol::Txid;
+
     use super::*;
+    use crate::wire::{KeyRead, KeyRule, KeyState};
 
     struct DiscardingSink;
 
@@ -508,9 +524,23 @@ mod tests {
             deadline: now,
             backlog_deadline: now,
             send_count: 0,
+            size_bytes: 0,
             charges: Charges::new(),
             virtual_time: 0,
         }
+    }
+
+    #[test]
+    fn read_sets_count_against_the_share_of_their_tenant() {
+        let (state, rule) = (KeyState::new(Txid::ZERO, None), KeyRule::Condition(Txid::ZERO));
+        let reads = vec![KeyRead { key: "k".repeat(1024).into(), state, rule }; 1000];
+        let mut batch = create_batch(&Bytes::from("write"), &[(1, 5)]);
+        let read_set = ReadSet { snapshot_txid: Txid::ZERO, reads, due_time: None };
+        batch.writes[0].as_mut().unwrap().read_set = Some(read_set.into());
+        let mut lane =
+            LaneState { size_bytes: MAX_PENDING_BYTES - (1 << 20), ..LaneState::default() };
+        assert_eq!(lane.admit_batch(batch), [1]);
+        assert!(lane.admit_batch(create_batch(&Bytes::from("write"), &[(1, 5)])).is_empty());
     }
 
     #[test]
