@@ -169,6 +169,12 @@ impl LogReader {
         }
     }
 
+    /// Returns whether a checkpoint is above `end`. Otherwise no segment from `end` on has expired.
+    pub(crate) async fn has_checkpoint_above(&self, end: Position) -> Result<bool, BucketError> {
+        let newest = self.find_newest_checkpoint().await?;
+        Ok(newest.is_some_and(|(prefix, newest)| newest.name < end.get_descending_name(prefix)))
+    }
+
     async fn find_newest_checkpoint(
         &self,
     ) -> Result<Option<(&'static str, ObjectInfo)>, BucketError> {

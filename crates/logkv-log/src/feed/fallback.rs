@@ -17,6 +17,7 @@ use super::LogClient;
 use super::durable_log::{DurableLog, REFRESH_INTERVAL};
 use super::lineage::{KnownLog, LostLog};
 use super::state::LogClientState;
+use super::unchanged_view::renew_unchanged_view;
 use crate::format::{Epoch, EpochClaim};
 use crate::reader::LogReader;
 use crate::segment_cache::SegmentCache;
@@ -57,7 +58,13 @@ pub(super) async fn follow_bucket(
     loop {
         fallback.demand.notified().await;
         let start = environment.get_instant();
-        match read_durable_state(shared, &reader, known_state.take(), known_log).await {
+        let is_first = known_state.is_none();
+        let outcome = tokio::select! {
+            biased;
+            outcome = read_durable_state(shared, &reader, known_state.take(), known_log) => outcome,
+            never = renew_unchanged_view(shared, known_log), if is_first => match never {},
+        };
+        match outcome {
             Ok(Err(LostLog(cause))) => {
                 shared.channel.lock().log_damage.get_or_insert(cause);
                 // Later segments would assign the lost txids to other transactions.

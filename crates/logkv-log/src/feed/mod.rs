@@ -20,6 +20,7 @@ mod shared_writes;
 mod state;
 mod subscription;
 mod tenant_filter;
+mod unchanged_view;
 mod view;
 mod write_shares;
 mod writes;

@@ -74,6 +74,8 @@ pub(super) struct LogClientState {
     pub floor_txid: AtomicU64,
     /// The furthest end of the committed log that a sequencer has named.
     pub committed_end: Mutex<Position>,
+    /// The view has every change of the settings, and the node the floor, of the log below this position.
+    pub settings_end: Mutex<Position>,
     /// A committed txid up to which the view has every change of the settings.
     pub settings_txid: AtomicU64,
     /// When the view's lease was last renewed, since the monotonic clock's origin.
@@ -113,6 +115,7 @@ impl LogClientState {
             committed_txid: 0.into(),
             floor_txid: 0.into(),
             committed_end: Mutex::default(),
+            settings_end: Mutex::default(),
             settings_txid: 0.into(),
             // Any view that arrives later holds the settings up to now.
             view_lease_start_ms: (environment.get_instant().since_origin().as_millis() as u64)
@@ -160,6 +163,10 @@ impl LogClientState {
     /// A shard's feed may overtake them.
     pub fn record_ordered_head(&self, head: Head) {
         self.record_head(head);
+        if head.end != Position::default() {
+            let mut end = self.settings_end.lock();
+            *end = head.end.max(*end);
+        }
         if self.settings_txid.load(Ordering::Acquire) < head.committed_txid.0 {
             self.settings_txid.fetch_max(head.committed_txid.0, Ordering::AcqRel);
         }

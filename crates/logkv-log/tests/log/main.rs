@@ -28,4 +28,5 @@ mod settings;
 mod shared_writes;
 mod standbys;
 mod support;
+mod view_leases;
 mod writes;
