@@ -5,12 +5,12 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use indicatif::HumanBytes;
-use logkv_protocol::limits::MAX_PAGE_ROWS;
 use logkv_protocol::{Error, ErrorCode, RequestId, v1};
 use serde_json::json;
 
 use super::connection::{Connection, TENANT_VARIABLE};
 use super::output::{print_json, print_table};
+use super::tenant_listing::read_tenants;
 use super::tenants::{
     TenantDeletionArguments, TenantRetentionArguments, delete_tenant, manage_tenant_retention,
 };
@@ -101,19 +101,6 @@ pub async fn manage_tenants(connection: &Connection, arguments: TenantArguments)
     }
 }
 
-/// Returns all tenants in name order.
-async fn read_tenants(connection: &Connection) -> Result<Vec<v1::TenantSummary>> {
-    let (mut tenants, mut next_cursor) = (Vec::new(), Some(String::new()));
-    while let Some(cursor) = next_cursor {
-        let request = v1::ListTenantsRequest { limit: Some(MAX_PAGE_ROWS), cursor };
-        let page = connection.client.list_tenants(request).await?;
-        tenants.extend(page.tenants);
-        next_cursor = page.next_cursor;
-    }
-    tenants.sort_unstable_by(|left, right| left.tenant.cmp(&right.tenant));
-    Ok(tenants)
-}
-
 const LIMIT_HEADINGS: [&str; 3] = ["WRITES/S", "READS/S", "WATCHES"];
 
 fn format_limits(limits: v1::TenantLimits) -> [String; 3] {
@@ -122,7 +109,7 @@ fn format_limits(limits: v1::TenantLimits) -> [String; 3] {
 }
 
 async fn print_tenants(connection: &Connection) -> Result<()> {
-    let tenants = read_tenants(connection).await?;
+    let tenants = read_tenants(|request| connection.client.list_tenants(request)).await?;
     if connection.is_json {
         return print_json(&v1::ListTenantsResponse { tenants, next_cursor: None });
     }

@@ -12,6 +12,7 @@ mod output;
 mod pages;
 mod parameters;
 mod status;
+mod tenant_listing;
 mod tenants;
 mod tokens;
 

@@ -29,6 +29,7 @@ mod tenants;
 mod write;
 
 pub use access::{NO_TOKEN_SECRET, validate_secret};
+pub use admin::{create_tenant_cursor, parse_tenant_cursor_hash};
 pub use changes::EncodedBatch;
 pub use config::{MAX_SMALL_CLUSTER_NODES, NodeConfig};
 pub use lifecycle::Node;

@@ -42,6 +42,16 @@ impl TenantCursor {
     }
 }
 
+/// Returns the cursor of a tenant listing that starts at `hash`, inclusive.
+pub fn create_tenant_cursor(hash: TenantHash) -> String {
+    TenantCursor { hash, previous_name: String::new() }.encode()
+}
+
+/// Returns the hash below which the listing with `cursor` has no more tenants.
+pub fn parse_tenant_cursor_hash(cursor: &str) -> Result<TenantHash> {
+    Ok(TenantCursor::parse(cursor)?.hash)
+}
+
 /// Selects the limits in `names`, or all if there are none.
 fn create_limits_update(limits: v1::TenantLimits, names: &[String]) -> Result<LimitsUpdate> {
     const LIMIT_NAMES: [&str; 3] = ["writes_per_s", "reads_per_s", "watch_count"];
