@@ -340,6 +340,8 @@ impl Session {
         let snapshot_txid = state.request_barrier().await?;
         let permits = &state.admission.condition_reads;
         if let Some(permit) = permits.try_acquire_permits(hash, count) {
+            // Cached keys are read in one poll, so the other runnable transactions would never find it taken.
+            tokio::task::yield_now().await;
             return Ok((snapshot_txid, permit));
         }
         let permit = state.limit_wait(permits.acquire_permits(hash, count).map(Ok)).await?;

@@ -212,3 +212,26 @@ async fn few_pipelines_of_a_tenant_run_a_large_batch_or_a_backlog_before_other_t
         assert_eq!(limit_time(pipelines.count()).await, 99 - response_count);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn few_large_transactions_of_a_tenant_read_before_other_tasks() {
+    let cluster = Cluster::start(1, |_| {}).await;
+    // Once one transaction has exceeded this limit, the others end at their first read.
+    cluster
+        .set_limits("acme", v1::TenantLimits { reads_per_s: Some(1), ..Default::default() })
+        .await;
+    let adds = (0..1000).map(|index| create_add(&index.to_string()));
+    let request = create_transaction("acme", adds.collect());
+    cluster.admin.transact(request.clone()).await.unwrap();
+    let start_write = |_| {
+        let (session, request) = (cluster.admin.clone(), request.clone());
+        tokio::spawn(async move { session.transact(request).await })
+    };
+    let mut writes = futures::stream::FuturesUnordered::from_iter((0..100).map(start_write));
+    while let Some(result) = writes.next().await {
+        assert_eq!(result.unwrap().unwrap_err().get_code(), ErrorCode::Throttled);
+        tokio::task::yield_now().await;
+        let result_count = std::iter::from_fn(|| writes.next().now_or_never()?).count();
+        assert!(result_count < 20, "{result_count} transactions read before this task");
+    }
+}
