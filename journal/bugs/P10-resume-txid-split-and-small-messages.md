@@ -1,11 +1,20 @@
 # P10: three small broken promises
 
-Status: open
+Status: partly fixed
 
 - **Found by** independent testing of release 0.2 on the running programs.
 - **Symptom.** A pipeline with about 70,000 small unread messages is closed instead of slowed. With a tenant retention of 3 s or less, a watch's newest resume txid can be below the floor. A shard does not split if its tenants' boundary is inside one values file.
 - **Cause.** The `h2` crate sends GOAWAY after that many small DATA frames (`logkv-server/src/connections/mod.rs`). For the other two, see `logkv-compute/src/replica/manager.rs` and `logkv-index/src/indexer/edit.rs`.
-- **Test.** `test_pipeline_with_small_unread_messages_stays_open` in `tests/known_issues/test_client_transport.py`, an expected failure. It shows the pipeline.
+- **Test.** `test_pipeline_with_small_unread_messages_is_slowed` in `tests/known_issues`, an expected failure. It shows what remains of the pipeline.
+
+## The pipeline
+
+This part is partly fixed. The node moves the small frames of a stalled call out of `h2` ([S3](S3-unread-anonymous-responses.md)), so the connection stays open.
+`stalled_pipeline_with_many_small_messages_stays_open` in `crates/logkv-server/tests/isolation` shows it.
+
+Taking a frame returns its window, so nothing slows such a client. At 12 MiB its call ends with `throttled`. Slowing it needs a smaller window or a larger budget of frames, and hyper
+sets neither for one stream. A client that sends 70,000 frames within 0.5 s of the stall can still lose its connection, as can one that fills the windows of several calls with
+frames of 86 to 170 bytes.
 
 ## The resume txid
 

@@ -1,44 +1,42 @@
 """Pipelines with unread responses."""
 
-import asyncio
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
-from grpclib.client import Channel, StreamStreamMethod
-from grpclib.exceptions import StreamTerminatedError
-
+from http2 import GrpcConnection
 from logkv.v1 import logkv_pb2 as messages
-from outcomes import BrokenPromiseError, check_promise, mark_known_issue
-from store import ADMIN_TOKEN, run_cli, start_store
-
-
-async def exchange_single_requests(node, request_count):
-    """Sends all requests, one in each message, and then reads. Returns the response count."""
-    async with Channel("127.0.0.1", node.port) as channel:
-        pipeline = StreamStreamMethod(
-            channel, "/logkv.v1.KeyValue/Pipeline", messages.RequestBatch, messages.ResponseBatch
-        )
-        async with pipeline.open(metadata={"authorization": f"Bearer {ADMIN_TOKEN}"}) as stream:
-            for index in range(request_count):
-                request = {"id": index, "get": {"tenant": "acme", "key": "key"}}
-                await stream.send_message(messages.RequestBatch(requests=[request]))
-                await asyncio.sleep(0)
-            await stream.end()
-            return sum([len(batch.responses) async for batch in stream])
+from outcomes import check_promise, mark_known_issue
+from store import run_cli, start_store
 
 
 @mark_known_issue("P10")
-def test_pipeline_with_small_unread_messages_stays_open():
-    """The h2 crate sends GOAWAY at about 70,000 unread small frames, long before 32 MiB."""
-    request_count = 120_000
+def test_pipeline_with_small_unread_messages_is_slowed():
+    """The node takes small frames out of the window, so nothing slows their sender."""
+    request_count = 200_000
     _, node = start_store(profile="instant")
-    node.write_values("acme", {"key": "x" * 1000})
-    try:
-        assert asyncio.run(exchange_single_requests(node, request_count)) == request_count
-    except StreamTerminatedError as error:
-        raise BrokenPromiseError(f"the node closed the connection: {error}") from error
+    node.write_values("acme", {"large": "x" * 1_000_000})
+    connection = GrpcConnection(node.port, node.create_token("acme"), is_reading=False)
+    stream = connection.open_call("Pipeline")
+    large_gets = [{"get": {"tenant": "acme", "key": "large"}}] * 16
+    stream.send_message(messages.RequestBatch(requests=large_gets))
+    time.sleep(2)
+    batch = messages.RequestBatch(requests=[{"get": {"tenant": "acme", "key": "k" * 60}}])
+
+    def send_batches():
+        for index in range(request_count):
+            stream.send_message(batch, is_last=index == request_count - 1)
+
+    with ThreadPoolExecutor(1) as executor:
+        # If the window slows the sender, it is still blocked at the timeout.
+        wait([executor.submit(send_batches)], 55)
+        stream.start_reading()
+    while stream.receive_message(messages.ResponseBatch):
+        pass
+    status = stream.headers["grpc-status"]
+    check_promise(status == "0", f"the call ended: {stream.headers.get('grpc-message')}")
 
 
 @mark_known_issue("RK1")

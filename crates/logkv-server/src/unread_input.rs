@@ -26,8 +26,9 @@ use crate::memory::BASE_REQUEST_BYTES;
 const LAG_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_BUFFER_BYTES: usize = MAX_UNREAD_INPUT_BYTES - STREAM_WINDOW_BYTES as usize;
 const CHUNK_SIZE_BYTES: usize = 64 << 10;
-/// `h2` counts the frames below this size.
-const SMALL_FRAME_BYTES: usize = 256;
+/// `h2` charges each frame what it lacks to 256 bytes, against half of the connection's window. A full
+/// stream window of smaller frames than this would exceed that.
+const SMALL_FRAME_BYTES: usize = 86;
 
 /// The bytes of a request's body.
 pub(crate) type Input = BoxStream<'static, Result<Bytes>>;
