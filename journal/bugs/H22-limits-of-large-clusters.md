@@ -16,3 +16,15 @@ each epoch's end (`checkpoints/expired_names.rs`). It repeats the deletion of at
 This part is fixed. The upstream watch runs in a task that holds its credit in a pool. A permit held for a stalled subscriber would block the others, so while any wait, a task whose batch
 was not taken for 0.5 s discards it and closes its watch. The subscriber later resumes from its own position. With the smallest pool, 60 catch-ups of one tenant run at once,
 which slows a mass resume through a distant node. `unread_forwarded_catch_ups_release_their_upstream_watches_and_lose_nothing` in `crates/logkv-server/tests/isolation` shows it.
+
+## Tenant tokens without sequencers
+
+This part is partly fixed. The lease was renewed only by a reading of every segment in the tails. During the first such reading, a node now also reads the few segments after the last head that
+followed its view. If none changes the settings or the floor, that renews the lease (`feed/unchanged_view.rs`), for about eight requests every 5 s. If one does, or a checkpoint is newer
+than those segments, the node waits for the whole reading as before. `newest_segments_renew_the_lease_unless_they_change_the_settings` in `crates/logkv-log/tests/log` shows it.
+It has not been run with 500 nodes.
+
+## The tenant list
+
+This part is fixed. The command asked for one page after another, and a node counts one tenant at a time. After the first page, it now reads 16 hash ranges at once. It still prints only
+at the end, because it sorts by name. `slow_pages_are_read_in_parallel_and_each_tenant_is_listed_once` shows it with simulated pages of 2 s. It has not been run on a large cold cluster.

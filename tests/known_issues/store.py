@@ -149,20 +149,6 @@ class Process:
     def request_json(self, method, path, body=None):
         return self.open_connection().request_json(method, path, body)
 
-    def get_memory_mib(self, field):
-        """Returns a field of /proc/PID/status: VmRSS is the resident size, and VmHWM its peak."""
-        text = Path(f"/proc/{self.child.pid}/status").read_text()
-        return int(text.split(f"{field}:")[1].split()[0]) >> 10
-
-    def limit_memory(self, limit_mib):
-        """Pauses the process once its resident size reaches `limit_mib`."""
-
-        def pause_at_limit():
-            wait_until(lambda: self.get_memory_mib("VmRSS") >= limit_mib, float("inf"), 0.02)
-            self.child.send_signal(signal.SIGSTOP)
-
-        start_thread(pause_at_limit)
-
 
 class Node(Process):
     def __init__(self, options, variables, host, cache_directory):

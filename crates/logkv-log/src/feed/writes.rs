@@ -533,7 +533,7 @@ mod tests {
     #[test]
     fn read_sets_count_against_the_share_of_their_tenant() {
         let (state, rule) = (KeyState::new(Txid::ZERO, None), KeyRule::Condition(Txid::ZERO));
-        let reads = vec![KeyRead { key: "k".repeat(1024).into(), state, rule }; 1000];
+        let reads = vec![KeyRead { key: "k".repeat(1024), state, rule }; 1000];
         let mut batch = create_batch(&Bytes::from("write"), &[(1, 5)]);
         let read_set = ReadSet { snapshot_txid: Txid::ZERO, reads, due_time: None };
         batch.writes[0].as_mut().unwrap().read_set = Some(read_set.into());
