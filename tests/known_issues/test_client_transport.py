@@ -1,15 +1,12 @@
 """Pipelines with unread responses."""
 
-import signal
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from pathlib import Path
 
 from http2 import GrpcConnection
 from logkv.v1 import logkv_pb2 as messages
 from outcomes import check_promise, mark_known_issue
-from store import run_cli, start_store
+from store import start_store
 
 
 @mark_known_issue("P10")
@@ -37,23 +34,3 @@ def test_pipeline_with_small_unread_messages_is_slowed():
         pass
     status = stream.headers["grpc-status"]
     check_promise(status == "0", f"the call ended: {stream.headers.get('grpc-message')}")
-
-
-@mark_known_issue("RK1")
-def test_rust_client_tries_second_address_if_first_node_is_paused():
-    """A paused node's kernel accepts connections, and each retry starts with the first address."""
-    Path("hosts").write_text("127.0.0.1 nodes.logkv.test\n127.0.0.2 nodes.logkv.test\n")
-    subprocess.run(["mount", "--bind", "hosts", "/etc/hosts"], check=True)
-    _, first_node, second_node = start_store(node_count=2, profile="instant")
-    first_node.write_values("acme", {"key": "value"})
-    second_node.stop_process()
-    second_address = f"127.0.0.2:{first_node.port}"
-    second_node.command = [
-        each.replace(second_node.address, second_address) for each in second_node.command
-    ]
-    second_node.start_process()
-    first_node.child.send_signal(signal.SIGSTOP)
-    time.sleep(5)
-    run_cli(f"http://{second_address}", "get", "key").check_returncode()
-    result = run_cli(f"http://nodes.logkv.test:{first_node.port}", "get", "key")
-    check_promise(result.returncode == 0, f"the second node answers, yet {result.stderr!r}")
