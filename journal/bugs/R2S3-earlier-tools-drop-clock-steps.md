@@ -1,0 +1,9 @@
+# R2S3: an earlier release's `backup` or `rebuild-index` drops the clock steps of format 1
+
+Status: open
+
+- **Found by** an independent review of the fix of [L20](L20-small-steps.md), on the running programs.
+- **Symptom.** After five steps of 14 s and release 0.2's `backup`, history of the copy expired after 43 of 90 s.
+- **Cause.** The earlier release writes a checkpoint without the [embedded record](../embedded-records.md). The next sequencer then infers the steps, and misses short ones beyond its margin.
+- **Not attempted.** The newest embedded record could bound the inference from below. Nothing says which segment holds it, so a takeover would have to search the retained headers.
+- **Test.** None, since the expected failures have no earlier release to run.
