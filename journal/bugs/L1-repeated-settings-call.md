@@ -16,7 +16,7 @@ Status: partly fixed
 
 - **Symptom.** A direct call without an ID, abandoned at a paused node, replaced a later change. The node created the ID when it resumed.
 - **Fix.** A node notices its own pauses, and dates what it reads in the next 2 s by the pause's start. The sequencer refuses an attempt that is over 1 s old
-  if its setting has changed since. A deletion gets an ID of that time.
+  if its setting has changed since. The node does the same for a deletion.
 - **Rejected.** Dating a request by its connection's previous response would refuse consecutive calls of a client that keeps connections to two nodes.
 - **Cost.** For 2 s after a pause of a node, a second change of one setting through it can be `unavailable`.
 - **Tests.** `change_without_an_id_at_a_paused_node_replaces_no_later_one` and `deletion_without_an_id_at_a_paused_node_spares_the_next_tenant` in `crates/logkv-server/tests/isolation`.

@@ -48,12 +48,14 @@ impl Node {
             .iterate_admin_tokens()
             .try_for_each(|token| validate_secret("admin_token", token))?;
         let environment = bucket.get_environment().clone();
+        let start = environment.get_instant();
         let (store, location) = wait_for_store(&bucket).await?;
         config.cache.directory.push(format!("{:032x}", store.store_id));
         let cache = ObjectCache::open(bucket.clone(), config.cache.clone());
         let tokens = TokenAuthority::new(&store, location.list_issuer_ids(), &config);
         let routing = Routing::new(&environment, &config, &tokens)?;
         let log = Arc::new(LogClient::start(bucket.clone(), &store, config.url));
+        log.record_start_delay(environment.get_instant() - start);
         let state = Arc::new(NodeState {
             index_context: IndexContext::new(bucket, cache.clone(), config.index),
             admission: Admission::new(config.max_waiting_requests, log.get_activity().clone()),

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use logkv_log::feed::SettingsRequest;
 use logkv_log::record::TENANT_DELETION_KEY;
-use logkv_protocol::limits::MIN_RETENTION;
-use logkv_protocol::{Error, RequestId, Result, Tenant, v1};
+use logkv_protocol::limits::{CONCURRENT_CHANGE_WINDOW, MIN_RETENTION};
+use logkv_protocol::{Error, RequestId, Result, Tenant, Timestamp, v1};
 
 use crate::Session;
 
@@ -72,15 +72,8 @@ impl Session {
                  confirm with destroy_history (--destroy-history)"
             )));
         }
-        // A deletion that has waited out a pause of this node is not meant for the name's next tenant.
-        let state = self.get_state();
-        let request_id = match state.log.find_recent_pause() {
-            Some(time) if request_id.is_empty() && !self.may_be_proxied => {
-                RequestId::new(time, state.environment.get_random_u128()).to_bytes()
-            }
-            _ => request_id,
-        };
-        let commit = |request_id| self.commit_deletion(&tenant, request_id);
+        let arrival_time = self.get_state().log.get_arrival_time();
+        let commit = |request_id| self.commit_deletion(&tenant, request_id, arrival_time);
         let response = self.run_change(request_id, self.may_be_proxied, commit).await?;
         // The acknowledgement may arrive before the view that refuses the tenant's older txids. The
         // deletion is committed, so a failure of this wait is not its outcome.
@@ -91,9 +84,26 @@ impl Session {
         })
     }
 
-    async fn commit_deletion(&self, tenant: &str, id: RequestId) -> Result<v1::WriteResponse> {
+    /// Deletes the incarnation that `tenant` had at `arrival_time`, and no later one.
+    async fn commit_deletion(
+        &self,
+        tenant: &str,
+        id: RequestId,
+        arrival_time: Timestamp,
+    ) -> Result<v1::WriteResponse> {
         // The view then has the stored name that the previous deletion has left.
-        self.read_latest_settings().await?;
+        let state = self.read_latest_settings().await?.get_tenant_state(Tenant::parse(tenant)?);
+        // A deletion raises the token generation to its time.
+        let generation_time = Timestamp(state.token_generation);
+        if state.incarnation > 0
+            && self.get_state().get_time() - arrival_time > CONCURRENT_CHANGE_WINDOW
+            && generation_time >= arrival_time
+        {
+            return Err(Error::unavailable(format!(
+                "this attempt may have waited since {arrival_time}, and tenant {tenant} was deleted \
+                 or lost its tokens meanwhile; it is not applied"
+            )));
+        }
         let (tenant, request_id) = (tenant.to_owned(), id.to_bytes());
         let mutations = vec![v1::Mutation::delete(TENANT_DELETION_KEY)];
         let request = v1::TransactRequest { tenant, request_id, mutations, conditions: Vec::new() };

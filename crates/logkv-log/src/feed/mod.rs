@@ -294,7 +294,7 @@ impl LogClient {
         request_id: RequestId,
         request: SettingsRequest,
     ) -> Result<()> {
-        let arrival_time = self.find_recent_pause().unwrap_or_else(|| self.get_store_time());
+        let arrival_time = self.get_arrival_time();
         let call = Call::CommitSettingsRequest { request_id, request, arrival_time };
         self.call_sequencer(call, |_| Some(())).await
     }

@@ -1,4 +1,4 @@
-//! Bounds how long a request may have waited in a socket while this process was paused.
+//! Bounds how long a request may have waited in a socket while this process was paused or starting.
 //!
 //! It reads the store's time, which also reveals a pause during which the host's clocks stood still.
 
@@ -17,10 +17,12 @@ const READING_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_READING_GAP: Duration = Duration::from_millis(500);
 /// How long after a pause a request may be one that arrived during it.
 const DRAIN_DURATION: Duration = Duration::from_secs(2);
+/// The same after the start, when no backlog competes with those requests.
+const START_DRAIN_DURATION: Duration = Duration::from_millis(500);
 
 pub(super) struct PauseDetector {
     last_time: Timestamp,
-    /// It spans consecutive pauses, and is removed after [`DRAIN_DURATION`].
+    /// From the start of consecutive pauses until their requests are drained.
     pause: Option<Range<Timestamp>>,
 }
 
@@ -33,9 +35,9 @@ impl PauseDetector {
     fn record_reading(&mut self, now: Timestamp) -> Option<Timestamp> {
         let last_time = std::mem::replace(&mut self.last_time, now);
         if now - last_time > MAX_READING_GAP {
-            self.pause.get_or_insert(last_time..now).end = now;
+            self.pause.get_or_insert(last_time..now).end = now + DRAIN_DURATION;
         }
-        self.pause.take_if(|pause| now < pause.start || now - pause.end > DRAIN_DURATION);
+        self.pause.take_if(|pause| !pause.contains(&now));
         self.pause.as_ref().map(|pause| pause.start)
     }
 }
@@ -51,8 +53,16 @@ pub(super) async fn run_pause_detector(
 }
 
 impl LogClient {
-    /// Returns when this process stopped running, if a request that it reads now may have waited since then.
-    pub fn find_recent_pause(&self) -> Option<Timestamp> {
-        self.pause_detector.lock().record_reading(self.get_store_time())
+    /// Records that the node has listened for `duration` without reading a request.
+    pub fn record_start_delay(&self, duration: Duration) {
+        let (mut detector, now) = (self.pause_detector.lock(), self.get_store_time());
+        detector.last_time = now;
+        detector.pause = Some(now - duration..now + START_DRAIN_DURATION);
+    }
+
+    /// Returns the earliest time at which a request that is read now may have reached this node.
+    pub fn get_arrival_time(&self) -> Timestamp {
+        let (mut detector, now) = (self.pause_detector.lock(), self.get_store_time());
+        detector.record_reading(now).unwrap_or(now)
     }
 }

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use logkv_compute::Session;
-use logkv_protocol::ErrorCode::{
-    self, ConditionFailed, InvalidArgument, OutcomeUnknown, Throttled, Unavailable,
-};
+use bytes::Bytes;
+use logkv_compute::{Node, NodeConfig, Session};
+use logkv_protocol::ErrorCode::{self, InvalidArgument, OutcomeUnknown, Throttled, Unavailable};
 use logkv_protocol::{RequestId, Timestamp, v1};
+use logkv_storage::testing::Fault;
+use logkv_storage::{BucketClient, CacheConfig};
 
 use crate::support::*;
 
@@ -53,19 +54,71 @@ async fn change_without_an_id_at_a_paused_node_is_applied_if_no_other_came_first
     assert_eq!(set_retention(&session, 900_000).await, Ok(()));
 }
 
+/// Returns an ID whose clock leads by 4.5 s.
+fn create_leading_id(cluster: &Cluster) -> Bytes {
+    RequestId::new(cluster.nodes[0].get_time() + Duration::from_millis(4500), 1).to_bytes()
+}
+
+async fn reuse_tenant_name(cluster: &Cluster) {
+    cluster.delete_tenant("acme").await;
+    cluster.put_value("acme", "key", 1).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn deletion_without_an_id_at_a_paused_node_spares_the_next_tenant() {
-    let cluster = Cluster::start(2, |_| {}).await;
-    let session = cluster.nodes[1].open_session(ADMIN_TOKEN).unwrap();
-    let reuse_name = async {
-        cluster.delete_tenant("acme").await;
-        cluster.put_value("acme", "key", 1).await;
+    for has_leading_id in [false, true] {
+        let cluster = Cluster::start(2, |_| {}).await;
+        let session = cluster.nodes[1].open_session(ADMIN_TOKEN).unwrap();
+        let request_id = if has_leading_id { create_leading_id(&cluster) } else { Bytes::new() };
+        pause_node_during(&cluster, false, reuse_tenant_name(&cluster)).await;
+        let request =
+            v1::DeleteTenantRequest { tenant: "acme".into(), destroy_history: true, request_id };
+        let outcome = session.delete_tenant(request).await;
+        assert_eq!(outcome.map_err(|error| error.get_code()), Err(Unavailable));
+        assert!(cluster.has_key("acme", "key").await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn change_that_waits_for_the_time_of_its_id_spares_the_next_tenant() {
+    let cluster = Cluster::start(1, |_| {}).await;
+    let request = v1::SetTenantRetentionRequest {
+        tenant: "acme".into(),
+        retention_ms: Some(1000),
+        destroy_history: true,
+        request_id: create_leading_id(&cluster),
     };
-    pause_node_during(&cluster, false, reuse_name).await;
-    let (tenant, destroy_history) = ("acme".into(), true);
-    let request = v1::DeleteTenantRequest { tenant, destroy_history, ..Default::default() };
-    let outcome = session.delete_tenant(request).await;
-    assert_eq!(outcome.map_err(|error| error.get_code()), Err(ConditionFailed));
+    let (outcome, ()) = tokio::join!(cluster.admin.set_tenant_retention(request), async {
+        sleep_s(2).await;
+        reuse_tenant_name(&cluster).await;
+    });
+    assert_eq!(outcome.map_err(|error| error.get_code()), Err(Unavailable));
+}
+
+#[tokio::test(start_paused = true)]
+async fn change_that_has_waited_for_the_start_of_its_node_replaces_no_later_one() {
+    let (cluster, directory) = (Cluster::start(2, |_| {}).await, tempfile::TempDir::new().unwrap());
+    let cache = CacheConfig {
+        directory: directory.path().into(),
+        capacity_bytes: 16 << 20,
+        memory_capacity_bytes: 1 << 20,
+        chunk_size_bytes: 4 << 10,
+    };
+    let mut config = NodeConfig::new("http://starting:1".into(), cache);
+    config.admin_token = Some(ADMIN_TOKEN.into());
+    let (environment, bucket) =
+        (cluster.network.create_host("starting:1").get_environment(), &cluster.buckets[1]);
+    bucket.set_faults(|_| Some(Fault::Delay(Duration::from_secs(3))));
+    let start = Node::start(BucketClient::new(environment, bucket.clone()), config);
+    let (node, ()) = tokio::join!(start, async {
+        sleep_s(1).await;
+        set_retention(&cluster.admin, 900_000).await.unwrap();
+        bucket.set_faults(|_| None);
+    });
+    let session = node.unwrap().open_session(ADMIN_TOKEN).unwrap();
+    assert_eq!(set_retention(&session, 1000).await, Err(Unavailable));
+    sleep_s(1).await;
+    assert_eq!(set_retention(&session, 800_000).await, Ok(()));
 }
 
 #[tokio::test(start_paused = true)]

@@ -118,7 +118,7 @@ impl<R> Appender<R> {
             && history.check_order(setting.clone(), time).is_err()
         {
             return Err(Error::unavailable(format!(
-                "this attempt may have waited at its node since {time}, and another call has \
+                "this attempt may have waited since {time}, and another call has \
                  changed {setting} meanwhile; it is not applied"
             )));
         }
@@ -173,8 +173,6 @@ impl ActiveLog {
         arrival_time: Timestamp,
     ) -> Result<()> {
         let (creation_time, now) = (request_id.get_creation_time(), self.get_store_time());
-        let delay_start_time =
-            Some(arrival_time).filter(|time| now - *time > CONCURRENT_CHANGE_WINDOW);
         if creation_time - now > MAX_REQUEST_ID_LEAD {
             let error = Error::invalid_argument(format!(
                 "request_id was created at {creation_time}, over {MAX_REQUEST_ID_LEAD:?} after {now}"
@@ -194,6 +192,9 @@ impl ActiveLog {
         // The commit time must reach the creation time, and must not advance faster than time passes.
         self.process.environment.sleep(creation_time - self.get_store_time()).await;
         let now = self.get_store_time();
+        // A deletion does not wait for the lock, so these waits are a delay like any other.
+        let delay_start_time =
+            Some(arrival_time).filter(|time| now - *time > CONCURRENT_CHANGE_WINDOW);
         let outcome = self.appender.lock().propose_settings_request(
             request_id,
             request,
