@@ -1,8 +1,28 @@
-# H20: losing both replicas fails requests beyond the fault
+# H20: reads fail while a shard that has lost both replicas is loaded again
 
 Status: open
 
-- **Found by** the project's own fault and load runs.
-- **Symptom.** Losing both replicas of a shard, or a third of the nodes, fails requests well beyond the fault. Gets took 7 to 10 s when a paused node resumed. See [node-failure.md](../node-failure.md) and [independent-check.md](../independent-check.md).
-- **Cause.** A new replica must be assigned and load the shard before it answers. The cause of the slow gets after a pause is unknown.
-- **Test.** None yet. It shows the loss of both replicas.
+- **Found by** the project's own fault and load runs ([node-failure.md](../node-failure.md), [independent-check.md](../independent-check.md)).
+- **Symptom.** A partition that cuts off both replicas of a shard leaves a sequencer, most nodes and the bucket connected, so it should fail no request of the Rust client. Gets fail if the new replicas need longer to load the shard than the client retries.
+- **Cause.** Only a shard's replicas cache it. A new replica's reads wait for whole files for 10 s, and after that, or if the state exceeds the memory, its queue for the bucket refuses most misses.
+  The client's timeout does not depend on the shard's size, and beyond 1,024 requests it retries only for half of it. In one run the new replicas also refused the tenant's reads and writes as overloaded; that was not traced.
+- **Fix.** None was attempted. Serving every miss as a ranged GET, ahead of the prefetch, would hold only while a shard's read rate is below its nodes' bucket request rate, and it would delay the load.
+  Above that rate, only another warm replica helps: a partition of k nodes needs k + 1.
+- **Test.** `test_partition_of_both_replicas_fails_no_get` in `tests/known_issues`. With `lost_replica_count=1`, no get failed.
+
+## Each part at a small scale
+
+One run each, of a debug build with `logkv bench`, on 4 cores that other work shared. No answer was wrong. The runs with five nodes have one tenant with 85 MB and uniform gets.
+A shaped link stands for a larger shard: 85 MB at 40 Mbit/s load as slowly as 8 GiB at 4 Gbit/s.
+
+| Fault | Nodes; gets/s | Failed | Slowest get | Promise |
+|---|---|---|---|---|
+| Both replicas cut off | 5; 8,000 | None | 11.7 s | Holds |
+| The same, with links of 40 Mbit/s to the nodes | 5; 3,000 | 79% of the gets and 18% of the writes in 40 s | 15.2 s | **Broken** |
+| One replica cut off, with those links | 5; 3,000 | None | 2.6 s | Holds |
+| The test: both cut off, 80 MB, 20 Mbit/s | 5; 1,000 | 54% of the gets in 25 s | 15.1 s | **Broken** |
+| One replica paused for 10 s, and resumed | 5; 3,000 | None | 0.7 s | Holds |
+| Three killed; later three paused for 10 s, and resumed. The peak mix at multiple 0.02 | 9; 11,000 | None | 1.2 s | Holds |
+
+The last run probably left every shard a replica, so it says nothing of a third of the nodes that includes both. The gets of 7 to 10 s after a paused node's return did not recur
+in the last two runs. They were seen at multiple 1, which was not repeated, and their cause is still unknown.
