@@ -22,5 +22,10 @@ They failed when [L17](L17-clone-passes-for-original.md) changed the schedule, a
 | Test | Failed with, of 24 seeds | Why | Now |
 |---|---|---|---|
 | `busy_cluster_keeps_the_shards_of_silent_nodes_for_them_until_a_timeout` | 8 | The silent node might hold the hot shard, whose replicas are rightly replaced at once | It silences a node without that shard |
-| `restarted_sequencer_prefetches_the_tail_only_for_nodes_without_shards` | 12 | 300 writes made fewer than 200 segments in some runs, and another number in each of the two that it compares | It writes 600, and subtracts each run's segments |
+| `restarted_sequencer_prefetches_the_tail_only_for_nodes_without_shards` | 12 | 300 writes made fewer than 200 segments in some runs, and another number in each of the two that it compares | It writes 600, and requires another read for nine in ten of each run's segments |
 | `damaged_time_chunk_is_an_error_until_it_is_restored` | 1 | The sequencer might have cached the first chunk, which might also hold no write | A new sequencer also resolves a time within the damaged chunk |
+
+## A test that waited for the deletion of seals
+
+`sequencer_and_node_that_are_paused_past_the_retention_stay_fenced` failed once on an overloaded machine. The successor's lease probes timed out, so its epoch had seals when the test listed it, and
+the test then waited for their deletion. Every segment had been deleted. It now lists only segments.

@@ -1,7 +1,9 @@
 //! History expires explicitly, its objects leave the bucket, and live keys stay.
 
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use logkv_client::{Client, Error, ErrorCode, Txid, v1};
+use logkv_log::format::SEAL;
+use object_store::ObjectStore;
 use rustix::process::Signal;
 
 use crate::support::{
@@ -98,7 +100,13 @@ async fn sequencer_and_node_that_are_paused_past_the_retention_stay_fenced() {
     let process_ids = [cluster.get_active_sequencer().await.pid, cluster.get_node(0).pid];
     process_ids.iter().for_each(|id| send_signal(*id, Signal::STOP));
     workload.wait_for_progress().await;
-    let successor_segments = cluster.list_objects("log/0000000002").await;
+    // If that epoch has already ended too, it has seals, which are never deleted.
+    let successor_segments: Vec<_> = (cluster.open_store().list(Some(&"log/0000000002".into())))
+        .try_filter(|object| std::future::ready(object.size != SEAL.len() as u64))
+        .map_ok(|object| object.location)
+        .try_collect()
+        .await
+        .unwrap();
     wait_until("the successor's first segments are deleted", async || {
         let segments = cluster.list_objects("log/0000000002").await;
         !successor_segments.iter().any(|path| segments.contains(path))

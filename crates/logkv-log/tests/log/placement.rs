@@ -357,7 +357,7 @@ async fn node_of_a_large_cluster_tolerates_a_longer_silence() {
 
 #[tokio::test(start_paused = true)]
 async fn restarted_sequencer_prefetches_the_tail_only_for_nodes_without_shards() {
-    let mut extra_read_counts = Vec::new();
+    let mut reads_per_segment = Vec::new();
     for restarts_node in [false, true] {
         let store = create_store();
         let active = store.start_sequencer("a");
@@ -372,14 +372,14 @@ async fn restarted_sequencer_prefetches_the_tail_only_for_nodes_without_shards()
             node = start_node(&store, 1, Arc::default()).await;
         }
         // The number of segments varies with the uploads' latencies, and a recovery reads each header.
-        let segment_count = store.list_names("log/").await.len() as i64;
+        let segment_count = store.list_names("log/").await.len();
         let restarted = store.start_sequencer("a");
         sleep_ms(5000).await;
-        extra_read_counts
-            .push(restarted.bucket.count_requests("GET", "log/") as i64 - segment_count);
+        let read_count = restarted.bucket.count_requests("GET", "log/");
+        reads_per_segment.push(read_count as f64 / segment_count as f64);
         [restarted.host, node.host].iter().for_each(TestHost::kill_process);
     }
-    assert!(extra_read_counts[1] > extra_read_counts[0] + 200, "{extra_read_counts:?}");
+    assert!(reads_per_segment[1] > reads_per_segment[0] + 0.9, "{reads_per_segment:?}");
 }
 
 #[tokio::test(start_paused = true)]
