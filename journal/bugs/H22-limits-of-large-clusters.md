@@ -24,6 +24,9 @@ followed its view. If none changes the settings or the floor, that renews the le
 than those segments, the node waits for the whole reading as before. `newest_segments_renew_the_lease_unless_they_change_the_settings` in `crates/logkv-log/tests/log` shows it.
 It has not been run with 500 nodes.
 
+`test_tenant_token_works_without_sequencer_after_change_of_settings` in `tests/known_issues` shows what remains on one node, as an expected failure. A delay of the tail's older
+segments stands for the request budget. The token is refused after 19 s. With a put in place of the change of limits, it was accepted throughout the test's 35 s.
+
 ## The tenant list
 
 This part is fixed. The command asked for one page after another, and a node counts one tenant at a time. After the first page, it now reads 16 hash ranges at once. It still prints only

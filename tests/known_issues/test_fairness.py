@@ -1,10 +1,8 @@
 """One tenant or client that takes what others need."""
 
-import time
-
 from http2 import GrpcConnection
 from logkv.v1 import logkv_pb2 as messages
-from outcomes import check_promise, mark_known_issue
+from outcomes import check_latency, mark_known_issue
 from store import start_store, start_thread
 
 
@@ -30,11 +28,4 @@ def test_conditional_writes_on_many_pipelines_do_not_stall_other_tenants():
 
     for _ in range(100):
         start_thread(run_pipeline)
-    deadline, maximum_s = time.monotonic() + 90, 0
-    while (start_time := time.monotonic()) < deadline:
-        status, _ = connection.put_key("other", "key")
-        duration_s = time.monotonic() - start_time
-        maximum_s = max(maximum_s, duration_s)
-        message = f"another tenant's put returned {status} after {duration_s:.1f} s"
-        check_promise(status == 200 and duration_s < 5, message)
-    print(f"the slowest put took {maximum_s:.1f} s")
+    check_latency(lambda: connection.put_key("other", "key"), "another tenant's put", 5, 90)

@@ -1,0 +1,67 @@
+"""A tenant whose writes delay the requests of another."""
+
+import itertools
+import os
+import subprocess
+import time
+
+from http2 import GrpcConnection
+from logkv.v1 import logkv_pb2 as messages
+from outcomes import check_latency, mark_known_issue
+from store import hash_tenant, start_store, start_thread, wait_until
+
+
+def confine_to_busy_core(process):
+    """Makes every thread of `process` share one core with three busy loops."""
+    core = str(max(os.sched_getaffinity(0)))
+    command = ["taskset", "--all-tasks", "--cpu-list", "--pid", core, str(process.child.pid)]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    for _ in range(3):
+        subprocess.Popen(["taskset", "--cpu-list", core, "sh", "-c", "while :; do :; done"])
+
+
+def import_keys(node, token):
+    """Keeps 10 transactions of 1,000 keys in flight on one pipeline."""
+    mutations = [{"key": os.urandom(8).hex(), "value": b"1"} for _ in range(1000)]
+    transaction = {"tenant": "heavy", "mutations": mutations}
+    batch = messages.RequestBatch(requests=[{"transact": transaction}] * 10)
+    stream = GrpcConnection(node.port, token).open_call("Pipeline")
+    while True:
+        stream.send_message(batch)
+        responses = []
+        while len(responses) < len(batch.requests):
+            responses += stream.receive_message(messages.ResponseBatch).responses
+        if any(response.HasField("error") for response in responses):
+            time.sleep(0.1)
+
+
+@mark_known_issue("I12")
+def test_import_through_non_replica_does_not_stall_reads_of_its_shard():
+    """The replica is slower than the sequencer, and paces only the writes that it takes itself."""
+    options = ["--shards=2", "--replicas=1", "--max-tail-records=10000000"]
+    store, *nodes = start_store(*options, node_count=2, profile="instant")
+    names = (f"light-{index}" for index in itertools.count())
+    tenant = next(name for name in names if hash_tenant(name) >> 56 == hash_tenant("heavy") >> 56)
+    assert wait_until(lambda: len(store.list_replicas("heavy")) == 1, 40), "no single replica"
+    [replica] = store.list_replicas("heavy")
+    [other_node] = set(nodes) - {replica}
+    token = replica.create_token("heavy")
+    connection = replica.open_connection(replica.create_token(tenant))
+    replica.write_values(tenant, {"key": "value"})
+    confine_to_busy_core(replica)
+    for _ in range(16):
+        start_thread(import_keys, other_node, token)
+    check_latency(lambda: connection.get_key(tenant, "key"), "another tenant's get", 4, 30, 0.02)
+
+
+@mark_known_issue("R2K4")
+def test_large_writes_to_slow_bucket_do_not_fail_writes_of_other_tenants():
+    """The heavy tenant sends 720 MB, and the sequencer commits writes in the order of arrival."""
+    store, node = start_store()
+    token, connection = node.create_token("heavy"), node.open_connection(node.create_token("light"))
+    slow_uploads = {"method": "PUT", "prefix": "log/", "action": "delay", "delay_ms": 1500}
+    store.set_bucket_faults([slow_uploads])
+    value = bytes(1_000_000)
+    for index in range(720):
+        start_thread(node.open_connection(token).put_key, "heavy", str(index), value)
+    check_latency(lambda: connection.put_key("light", "key"), "another tenant's put", 8, 30)
