@@ -9,6 +9,12 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - On an overloaded machine, a handoff's predecessor once claimed the next epoch itself, and the upgrade tests saw unexpected takeovers.
 - A handoff on a MinIO of four servers timed out about 20 s after one of them was killed.
 - On an idle store, a node that is cut off from the sequencer stays ready, and a load balancer keeps using it.
+- An unread live watch delivers its buffered changes after they have expired.
+- With 1.5 million live timers, the pass that removes stale timers delayed expiry by 4 s. This was not repeated after the fix of [R2E2](bugs/R2E2-timer-cleanup-delays-expiry.md).
+- A node with a stalled cache disk had not exited 30 s after SIGTERM.
+- At a `writes_per_s` limit, conditional writes get a smaller part of the quota than in release 0.2.
+- During a restart of `logkv up`, the repeat of an applied write exits with 2 instead of 8.
+- `warm_replica_never_waits_for_the_bucket_across_compactions` had 2 cache misses with the default sizes of the first windows.
 
 ## From reading
 
@@ -17,6 +23,11 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - The seals that a paused claimant leaves in expired slots ([D2R6](bugs/D2R6-paused-claimant-announces-early-end.md)) may still stop a node that then misses two takeovers.
 - More than 7 standbys, or a shared boot ID, may log a clock record every second.
 - Only a warm replica can replace an indexer, so a long cold load may extend a stall.
+- A node that stays cold forwards only to replicas, without a time limit.
+- If the upload of a challenge's answer lands but reports a failure, the holder and the standby may disagree, which causes a takeover.
+- Behind a proxy, a client of 0.3 gets no heartbeats from servers of 0.2, so a Rust replay with gaps of over 3 s may never finish.
+- Behind a proxy, a Python replay that keeps receiving may hide a silent pipeline.
+- A short forwarded catch-up waits behind 60 long ones without a progress event.
 - The reads of conditional writes bypass the cache's fair queues.
 - Callers without a token can keep the 32 reflection calls, or 4,096 health watches, busy.
 - No tool repairs a flipped version byte of a checkpoint.
@@ -24,5 +35,5 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 ## Not tested
 
-Delay on links, stopped monotonic clocks on real processes, colliding tenant hashes, Envoy, stream resets through nginx or TLS, an upgrade across several hosts, backups with
+Stopped monotonic clocks on real processes, colliding tenant hashes, Envoy, stream resets through nginx or TLS, an upgrade across several hosts, backups with
 archived time chunks, and 500 nodes with a checked history.

@@ -53,7 +53,7 @@ up to 640 MiB of freed pages. The changes were measured together.
 | A shorter decay of freed pages | Touching them again stalls request threads ([memory-tier.md](memory-tier.md)) |
 | A limit on concurrent catch-ups | A few hundred stalled subscribers would delay all others |
 
-Two things are still bounded only for each watch or by another setting. A catch-up through a node that is not a replica holds up to 4.25 MiB of credit, and the tails follow `--max-tail-records`.
+The tails follow `--max-tail-records` instead. A catch-up through a node that is not a replica holds up to 4.25 MiB of credit, which has had a pool since [H22](bugs/H22-limits-of-large-clusters.md).
 
 ## The disk caches
 

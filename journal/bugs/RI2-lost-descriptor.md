@@ -13,7 +13,7 @@ whose secret nobody else has. With that and the accepted issuer, the store's tok
 
 **Cost.** Without bucket versioning, this repair needs a restart of every process, and ends the tokens of earlier releases.
 
-**Test.** The procedure was run by hand on real processes. `tests/python/test_backup_tokens.py` covers its last step.
+**Test.** The procedure was run on real processes. `tests/python/test_backup_tokens.py` covers its last step.
 
 **Why no fix is possible.** The object's only content that cannot be derived is the secret, and a backup either holds that or does not. The guarantees assume that only logkv deletes objects.
 A running sequencer could create the object again from memory, but could not tell a loss from a root that an operator empties for a restore.
