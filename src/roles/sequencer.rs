@@ -8,6 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use logkv_index::find_lost_segment;
 use logkv_log::sequencer::SequencerConfig;
 use logkv_protocol::limits::MIN_RETENTION;
@@ -19,6 +21,8 @@ use super::network::{Endpoint, NetworkArguments};
 use super::process::{ProcessArguments, announce_readiness, parse_socket_address};
 use super::storage::StorageArguments;
 
+/// A listing crosses the index's delete markers, which grow without limit, and the time to start must not.
+const INDEX_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// Shards never merge, and each costs requests, so a size without its unit must not split them all.
 const MIN_SPLIT_SIZE: ByteSize = ByteSize::mib(64);
 
@@ -172,32 +176,55 @@ pub fn run_sequencer(arguments: SequencerArguments) -> Result<ExitCode> {
         arguments.storage.check_access(&bucket).await?;
         let check = shutdown.run_until_cancelled(require_indexed_segments(&bucket));
         let Some(outcome) = check.await else { return Ok(()) };
-        outcome.context("cannot open the store")?;
+        let pending_check = outcome.context("cannot open the store")?;
         let (bucket, _reserve) = logkv_log::reserve::start_reserve(&bucket);
         announce_readiness("sequencer", &config.address);
         let sequencer = logkv_log::sequencer::run_sequencer(bucket, listener, config, shutdown);
-        tokio::spawn(sequencer).await?.context("cannot open the store")
+        tokio::select! {
+            biased;
+            outcome = tokio::spawn(sequencer) => outcome?.context("cannot open the store"),
+            Some(loss) = pending_check => Err(loss).context("cannot serve the store"),
+        }
     })
 }
 
 /// Fails if the index proves that the log has lost its last segments, whose txids an epoch would reuse.
 /// Other damage is left to the recovery, which reports it and waits for its repair.
-async fn require_indexed_segments(bucket: &BucketClient) -> Result<(), BucketError> {
+///
+/// Returns the rest of a check that outlasts [`INDEX_CHECK_TIMEOUT`], whose output is such a loss.
+async fn require_indexed_segments(
+    bucket: &BucketClient,
+) -> Result<BoxFuture<'static, Option<BucketError>>, BucketError> {
+    let environment = bucket.get_environment();
     let mut backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(5));
     loop {
-        match find_lost_segment(bucket).await {
-            Ok(loss) => return loss.map_or(Ok(()), Err),
+        let bucket = bucket.clone();
+        let mut check = async move { find_lost_segment(&bucket).await }.boxed();
+        let Ok(outcome) = environment.timeout(INDEX_CHECK_TIMEOUT, &mut check).await else {
+            tracing::warn!(
+                timeout = ?INDEX_CHECK_TIMEOUT,
+                "starting before the index is checked for lost segments; expire its delete markers"
+            );
+            let log_error = |error| {
+                tracing::warn!(%error, "cannot compare the log's end with the index");
+                None
+            };
+            return Ok(check.map(move |outcome| outcome.unwrap_or_else(log_error)).boxed());
+        };
+        match outcome {
+            Ok(None) => break,
+            Ok(Some(error)) | Err(error @ BucketError::Refused(_)) => return Err(error),
             Err(error @ (BucketError::Transient(_) | BucketError::SlowDown(_))) => {
                 tracing::warn!(%error, "cannot compare the log's end with the index")
             }
-            Err(error @ BucketError::Refused(_)) => return Err(error),
             Err(error) => {
                 tracing::warn!(%error, "cannot read the end of the log");
-                return Ok(());
+                break;
             }
         }
-        backoff.wait_for_delay(bucket.get_environment()).await;
+        backoff.wait_for_delay(environment).await;
     }
+    Ok(std::future::ready(None).boxed())
 }
 
 fn create_config(arguments: &SequencerArguments, address: String) -> SequencerConfig {

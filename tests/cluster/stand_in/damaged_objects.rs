@@ -169,6 +169,19 @@ async fn index_proves_the_loss_of_the_last_segments() {
     wait_until("a sequencer refuses the store", has_refused).await;
 }
 
+/// The delay stands for millions of delete markers.
+#[tokio::test]
+async fn sequencer_starts_although_listings_of_the_index_do_not_end() {
+    let cluster = Cluster::start(&["--sequencers=1"]).await;
+    let process_id = cluster.get_active_sequencer().await.pid;
+    let fault =
+        json!({"method": "LIST", "prefix": "index/", "action": "delay", "delay_ms": 600_000});
+    cluster.set_faults(json!([fault])).await;
+    cluster.restart_process(process_id, Signal::KILL).await;
+    let client = cluster.create_client();
+    wait_until("a put succeeds", async || client.put("acme", "key", VALUE).await.is_ok()).await;
+}
+
 #[tokio::test]
 async fn status_names_the_segment_whose_loss_stops_recovery() {
     let cluster = Cluster::start(&[]).await;
