@@ -1,7 +1,11 @@
 //! Partitions in which the two sequencers reach only the bucket.
 
-use logkv_log::format::Epoch;
+use bytes::Buf;
+use logkv_log::format::{Epoch, EpochClaim, StoreDescriptor};
+use logkv_runtime::Environment;
+use logkv_storage::envelope::Stored;
 use logkv_storage::testing::Fault;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::support::{Store, sleep_ms, wait_until};
 
@@ -59,4 +63,42 @@ async fn holder_deletes_the_challenges_of_an_earlier_release_after_a_slow_deleti
             assert!(bucket.head(name).await.is_err());
         }
     }
+}
+
+/// Refuses each handshake as a sequencer of release 0.2 does.
+async fn refuse_handshakes(environment: Environment) {
+    let mut listener = environment.get_network().listen("").await.unwrap();
+    // The frame's two lengths, and then a nonce, a proof and protocol version 2.
+    let reply = [&34_u32.to_le_bytes()[..], &[0; 4], &[0; 33], &[2]].concat();
+    while let Ok(mut connection) = listener.accept().await {
+        let reply = reply.clone();
+        environment.spawn(async move {
+            drop(connection.write_all(&reply).await);
+            drop(connection.read_to_end(&mut Vec::new()).await);
+        });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_leaves_the_epoch_to_another_release_that_has_fewer_nodes() {
+    let store = Store::new(4);
+    let (bucket, name) = (store.get_client(), "checkpoints/probes/challenge-0000000001");
+    StoreDescriptor::read_or_create(&bucket).await.unwrap();
+    let (epoch, max_lease) = (Epoch(1), store.config.lease);
+    let claim = EpochClaim { epoch, claimant_id: 1, address: "old".into(), max_lease };
+    bucket.create(&EpochClaim::get_object_name(epoch), claim.encode().into()).await.unwrap();
+    let holder = store.network.create_host("old");
+    holder.get_environment().spawn(refuse_handshakes(holder.get_environment()));
+    let _standby = store.start_sequencer("new");
+    let nodes = [store.start_node("new-1").await, store.start_node("new-2").await];
+    // The holder has one node, so it answers each challenge that counts at most one.
+    for _ in 0..150 {
+        sleep_ms(200).await;
+        if bucket.get(name, 0).await.is_ok_and(|mut challenge| challenge.get_u64_le() <= 1) {
+            bucket.delete(&[name.into()]).await.unwrap();
+        }
+    }
+    assert_eq!(store.get_newest_epoch().await, epoch);
+    holder.kill_process();
+    wait_until(30, || nodes.iter().all(|node| node.client.is_connected())).await;
 }

@@ -2,11 +2,13 @@
 //!
 //! The standby creates the epoch's *challenge*, an object with its [`Side`]. The holder answers
 //! it, unless that side should hold the epoch. So across a partition one side keeps the
-//! epoch, however long its recovery takes (journal/fencing.md).
+//! epoch, however long its recovery takes (journal/fencing.md). To a holder of another release the standby
+//! reports an empty side, because the operator decides when the release changes.
 //!
 //! A challenge decides only when a standby claims. No safety rule depends on it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -38,20 +40,30 @@ fn create_client(process: &Process) -> BucketClient {
 pub struct Challenger {
     /// For how long the current challenge is known to have existed.
     pub unanswered_time: watch::Receiver<Duration>,
+    is_other_release: Arc<AtomicBool>,
     _task: Task,
 }
 
 impl Challenger {
     pub fn start(process: &Arc<Process>, epoch: Epoch) -> Self {
         let (sender, unanswered_time) = watch::channel(Duration::ZERO);
-        let challenges = create_challenges(process.clone(), epoch, sender);
-        Self { unanswered_time, _task: process.request_environment.spawn_task(challenges) }
+        let is_other_release = Arc::<AtomicBool>::default();
+        let challenges =
+            create_challenges(process.clone(), epoch, is_other_release.clone(), sender);
+        let _task = process.request_environment.spawn_task(challenges);
+        Self { unanswered_time, is_other_release, _task }
+    }
+
+    /// Records that the holder has another protocol version, so that later challenges count no nodes.
+    pub fn record_other_release(&self) {
+        self.is_other_release.store(true, Relaxed);
     }
 }
 
 async fn create_challenges(
     process: Arc<Process>,
     epoch: Epoch,
+    is_other_release: Arc<AtomicBool>,
     unanswered_time: watch::Sender<Duration>,
 ) {
     let (environment, bucket) = (&process.request_environment, create_client(&process));
@@ -60,7 +72,10 @@ async fn create_challenges(
     loop {
         // A holder that is reachable is reached during the first pause.
         environment.sleep(POLL_INTERVAL).await;
-        let Side { node_count, has_clients } = process.describe_side();
+        let Side { node_count, has_clients } = match is_other_release.load(Relaxed) {
+            true => Side { node_count: 0, has_clients: false },
+            false => process.describe_side(),
+        };
         let (nonce, address) = (environment.get_random_u64(), process.config.address.clone());
         let challenge = Challenge { node_count, nonce, has_clients, address }.encode();
         let (name, start) = (Challenge::get_object_name(epoch, index), environment.get_instant());

@@ -141,6 +141,9 @@ async fn wait_for_failure(
                     return was_reached;
                 }
             }
+            Err(error) if error.kind() == ErrorKind::Unsupported => {
+                challenger.record_other_release()
+            }
             Err(_) => {}
         }
         process.request_environment.sleep(RETRY_DELAY).await;
