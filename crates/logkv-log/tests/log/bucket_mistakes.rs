@@ -9,7 +9,7 @@ use logkv_log::format::{Epoch, EpochClaim, StoreDescriptor};
 use logkv_storage::envelope::Stored;
 use logkv_storage::testing::Fault;
 
-use crate::support::{Node, Store, sleep_ms, start_indexer};
+use crate::support::{Node, Store, get_txid, sleep_ms, start_indexer};
 
 type Objects = Vec<(String, Bytes)>;
 
@@ -323,6 +323,32 @@ async fn write_whose_upload_outlasts_a_replacement_is_not_acknowledged() {
     replace_objects(&store, "", copy).await;
     let outcome = write.await;
     assert!(matches!(outcome, WriteOutcome::Failed(_)), "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn segment_that_a_replacement_removes_before_its_commit_leaves_no_gap() {
+    let store = Store::new(1);
+    let (active, _standby, node) = store.start_cluster().await;
+    let mut commits = node.put_keys("copied", 5).await;
+    sleep_ms(3000).await;
+    let copy = copy_objects(&store, "").await;
+    let log = RetainedLog::open(store.get_client()).await.unwrap();
+    let slow_name = log.read_head().await.unwrap().end.get_object_name();
+    let delay = Fault::Delay(Duration::from_secs(3));
+    active.bucket.set_faults(move |request| request.matches("PUT", &slow_name).then_some(delay));
+    let segment_count = store.list_names("log/").await.len();
+    let mut writes = Vec::new();
+    for key in ["slow", "removed"] {
+        writes.push((node.submit_write(&node.create_write("acme", key)), key));
+        sleep_ms(700).await;
+    }
+    assert_eq!(store.list_names("log/").await.len(), segment_count + 1);
+    replace_objects(&store, "", copy).await;
+    writes.push((node.submit_write(&node.create_write("acme", "later")), "later"));
+    for (write, key) in writes {
+        commits.push((get_txid(write.await), key.into()));
+    }
+    store.assert_log(commits).await;
 }
 
 #[tokio::test(start_paused = true)]

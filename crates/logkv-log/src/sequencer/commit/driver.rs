@@ -263,6 +263,7 @@ async fn upload_segment(
     let upload = bucket.create_until_resolved(&name, bytes);
     match log.term.continuity.confirm_upload(&log.process.environment, upload).await {
         CreateOutcome::Created => {
+            log.term.continuity.record_durable_segment(header.get_link());
             finished_uploads.lock().push((header, start));
             log.signal.notify_one();
         }

@@ -3,7 +3,8 @@
 //! A create succeeds even if the bucket was replaced by an older copy, and the segment then follows a
 //! gap. So checks of the last committed segment run beside each upload, which counts as durable only when
 //! a check that started no earlier, and at most [`MAX_CHECK_AGE`] before its end, has succeeded
-//! (journal/bucket-mistakes.md).
+//! (journal/bucket-mistakes.md). The checks include the last durable segment, which may wait for a slow
+//! upload of an earlier slot and then commits without a check of its own.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use logkv_runtime::{Environment, Instant};
 use logkv_storage::BucketError;
+use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use crate::format::SegmentLink;
@@ -44,9 +46,19 @@ pub struct ContinuityChecks {
     demand: Notify,
     /// Cloned by each upload in flight.
     uploads: Arc<()>,
+    /// The durable segment with the highest slot, committed or not.
+    last_durable: Mutex<SegmentLink>,
 }
 
 impl ContinuityChecks {
+    /// Includes the segment that `link` ends in later checks, until a later one is durable.
+    pub fn record_durable_segment(&self, link: SegmentLink) {
+        let mut last_durable = self.last_durable.lock();
+        if last_durable.end < link.end {
+            *last_durable = link;
+        }
+    }
+
     /// Returns the output of `upload`, once the bucket is known to have held the log near its end.
     pub async fn confirm_upload<F: Future>(
         &self,
@@ -93,7 +105,7 @@ impl ContinuityChecks {
         process: &Process,
         get_head: impl Fn() -> SegmentLink,
     ) -> BucketError {
-        let (environment, Self { progress, demand, uploads }) = (&process.environment, self);
+        let (environment, Self { progress, demand, uploads, .. }) = (&process.environment, self);
         let mut checks = FuturesUnordered::new();
         let mut start = environment.get_instant();
         loop {
@@ -127,9 +139,24 @@ impl ContinuityChecks {
                 progress.started_count += 1;
                 false
             });
-            let check = environment.timeout(CHECK_TIMEOUT, check_last_segment(process, &get_head));
+            let check = environment.timeout(CHECK_TIMEOUT, self.check_log_end(process, &get_head));
             checks.push(async move { (started_count + 1, start, check.await) });
         }
+    }
+
+    async fn check_log_end(
+        &self,
+        process: &Process,
+        get_head: &impl Fn() -> SegmentLink,
+    ) -> Result<(), BucketError> {
+        let last_durable = *self.last_durable.lock();
+        let check_uncommitted = async {
+            match last_durable.end > get_head().end {
+                true => check_last_segment(process, &|| last_durable).await,
+                false => Ok(()),
+            }
+        };
+        futures::try_join!(check_last_segment(process, get_head), check_uncommitted).map(drop)
     }
 }
 
