@@ -6,4 +6,4 @@ Status: open
 - **Symptom.** After five steps of 14 s and release 0.2's `backup`, history of the copy expired after 43 of 90 s.
 - **Cause.** The earlier release writes a checkpoint without the [embedded record](../embedded-records.md). The next sequencer then infers the steps, and misses short ones beyond its margin.
 - **Not attempted.** The newest embedded record could bound the inference from below. Nothing says which segment holds it, so a takeover would have to search the retained headers.
-- **Test.** None, since the expected failures have no earlier release to run.
+- **Test.** `test_rebuild_by_release_0_2_keeps_clock_steps_of_format_1` in `tests/known_issues`, an expected failure. It passes with this release's `rebuild-index`.
