@@ -19,6 +19,6 @@ Status: fixed
 - **Rejected.** Abandoning an unanswered call after a doubling limit would fail a handoff or a listing that needs 6 s of its 15. An unconditional heartbeat on pipelines would
   cost 250,000 messages per second among 500 nodes.
 - **Cost.** One message per second for each idle call that asks for heartbeats. With `is_direct`, a call that takes
-  over 2 s runs up to 4 times at once, or 8 in Python. A repeated `create_token` lists a token that nobody has. A refused change with an unanswered attempt is `outcome_unknown`.
+  over 2 s runs up to 4 times at once, or 8 in Python. A refused change with an unanswered attempt is `outcome_unknown`.
 - **Tests.** `open_calls_leave_a_silent_node_behind_a_proxy`, `new_calls_pass_a_silent_node_behind_a_proxy`, `silent_pipeline_is_replaced_while_the_others_answer` and
   `idle_watch_has_heartbeats_until_its_token_is_revoked` in `crates/logkv-server/tests/isolation/client_paths.rs`, and `tests/python/test_client_proxies.py`.

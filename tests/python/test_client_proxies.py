@@ -165,6 +165,36 @@ def test_creation_of_a_token_without_a_response_has_an_unknown_outcome():
     run_with_proxy(create_token, timeout=2, CreateToken=serve_creation)
 
 
+def test_slow_creation_of_a_token_is_not_repeated(monkeypatch):
+    monkeypatch.setattr("logkv._connection._REPEAT_INTERVAL_S", 0.05)
+    call_indexes = []
+
+    async def serve_creation(call):
+        call_indexes.append(call.index)
+        await asyncio.sleep(0.5)
+        call.send_message(admin.CreateTokenResponse(token="token"))
+
+    token = run_with_proxy(lambda client: client.create_token("read"), CreateToken=serve_creation)
+    assert (token, call_indexes) == ("token", [0])
+
+
+def test_many_slow_calls_are_not_repeated_at_once(monkeypatch):
+    monkeypatch.setattr("logkv._connection._REPEAT_INTERVAL_S", 0.05)
+    monkeypatch.setattr("logkv._connection._REPEATS_PER_INTERVAL", 0.01, raising=False)
+    call_indexes = []
+
+    async def serve_watch(call):
+        call_indexes.append(call.index)
+        await asyncio.sleep(0.5)
+        call.send_message(START)
+
+    async def open_watches(client):
+        await asyncio.gather(*(client.watch() for _ in range(20)))
+
+    run_with_proxy(open_watches, Watch=serve_watch)
+    assert len(call_indexes) == 20
+
+
 def test_add_that_the_proxy_has_repeated_is_not_sent_with_a_new_id():
     """The node has applied the proxy's first attempt, and no longer has its result."""
     errors = iter([{"error": {"code": v1.ERROR_CODE_REQUEST_ID_EXPIRED, "txid": 5}}])

@@ -123,7 +123,7 @@ impl Client {
         &self,
         request: v1::CreateTokenRequest,
     ) -> Result<v1::CreateTokenResponse> {
-        self.call_admin(Effect::Idempotent, request, |mut admin, request| async move {
+        self.call_admin(Effect::NonIdempotent, request, |mut admin, request| async move {
             admin.create_token(request).await
         })
         .await

@@ -15,6 +15,8 @@ use crate::transport::Channel;
 pub(crate) enum Effect {
     None,
     Idempotent,
+    /// Each attempt applies the change, so it is repeated only after a failure, and never hedged.
+    NonIdempotent,
 }
 
 impl Router {
@@ -40,8 +42,7 @@ impl Router {
             }
         };
         let error = loop {
-            let attempts =
-                self.run_hedged_call((node.clone(), None), effect != Effect::None, attempt);
+            let attempts = self.run_hedged_call((node.clone(), None), effect, attempt);
             let result = tokio::select! {
                 biased;
                 (last_node, result) = attempts => {

@@ -168,6 +168,7 @@ class AdminCalls(abc.ABC):
         change = request if isinstance(request, _OrderedChange) else None
         is_id_given = change is not None and bool(change.request_id)
         has_effect = change is not None or isinstance(request, _TokenChange)
+        is_idempotent = not isinstance(request, admin.CreateTokenRequest)
         silence_count = 0
         for retry_count in itertools.count():
             url, is_sent = router.select_url(self.tenant, url), False
@@ -176,7 +177,7 @@ class AdminCalls(abc.ABC):
                 if change is not None and not change.request_id:
                     change.request_id, id_time = connection.create_request_id(), time.monotonic()
                 call = connection.stream_responses(
-                    method, request, response_type, silence_count, has_effect
+                    method, request, response_type, silence_count, has_effect, is_idempotent
                 )
                 is_sent = True
                 async with contextlib.aclosing(call):

@@ -51,6 +51,8 @@ _MISSED_HEARTBEAT_COUNT = 3
 _CALLS_PER_HEARTBEAT_SECOND = 50
 _MAX_HEARTBEAT_INTERVAL_S = 30
 _REPEAT_INTERVAL_S = 2.0
+_REPEATS_PER_INTERVAL = 200
+"""For the whole connection. More calls than this are slow because of the client's event loop."""
 _MAX_CONCURRENT_CALLS = 8
 _SLOW_REQUEST_INTERVAL_S = 1.0
 """A request of this age is reported, once per interval."""
@@ -128,6 +130,7 @@ class Connection:
         self._exchanges: set[Exchange] = set()
         self._exchanges_by_id: dict[int, Exchange] = {}
         self._probes: list[Exchange] = []
+        self._race_count = 0
         self._calls_by_task: dict[asyncio.Task[None], StreamingCall[Any]] = {}
         """The open calls beside the pipeline."""
         self._silence_counts_by_waiting_call: dict[StreamingCall[Any], int] = {}
@@ -167,6 +170,7 @@ class Connection:
         response_type: type[M],
         silence_count: int,
         has_effect: bool = False,
+        is_idempotent: bool = True,
     ) -> AsyncGenerator[M, None]:
         """Yields the responses of a call beside the pipeline, and raises when the call ends.
 
@@ -186,7 +190,9 @@ class Connection:
 
         try:
             async with asyncio.timeout(self._timeout):
-                call, response = await self._race_calls(start_call, silence_count, has_effect)
+                call, response = await self._race_calls(
+                    start_call, silence_count, has_effect, is_idempotent
+                )
             for other in calls:
                 if other is not call:
                     other.task.cancel()
@@ -213,12 +219,17 @@ class Connection:
         return min(interval_s, _MAX_HEARTBEAT_INTERVAL_S) if self._hooks.may_be_proxy() else None
 
     async def _race_calls(
-        self, start_call: Callable[[], StreamingCall[M]], silence_count: int, has_effect: bool
+        self,
+        start_call: Callable[[], StreamingCall[M]],
+        silence_count: int,
+        has_effect: bool,
+        is_idempotent: bool,
     ) -> tuple[StreamingCall[M], M]:
         """Returns the first call that has a response, and that response.
 
         Before it, a slow node cannot be told from a silent one behind a proxy. So a slow call is
-        repeated, and not abandoned. With `has_effect`, only the refusal of every call is raised.
+        repeated if it `is_idempotent`, and not abandoned. With `has_effect`, only the refusal of
+        every call is raised.
         """
         calls_by_task: dict[asyncio.Task[M], StreamingCall[M]] = {}
         errors: list[LogkvError] = []
@@ -227,6 +238,8 @@ class Connection:
             call = start_call()
             calls_by_task[asyncio.create_task(self._receive_response(call, silence_count))] = call
 
+        self._race_count += 1
+        interval_count = 0
         try:
             add_call()
             while calls_by_task:
@@ -241,15 +254,20 @@ class Connection:
                         if not (has_effect or isinstance(error, TRANSIENT_ERRORS)):
                             raise
                         errors.append(error)
+                interval_count += not done
                 if (
                     not done
+                    and interval_count * _REPEATS_PER_INTERVAL >= self._race_count
+                    and is_idempotent
                     and len(calls_by_task) < _MAX_CONCURRENT_CALLS
                     and all(call.has_started for call in calls_by_task.values())
                     and all(isinstance(error, TRANSIENT_ERRORS) for error in errors)
                     and self._hooks.may_be_proxy()
                 ):
                     add_call()
+                    interval_count = 0
         finally:
+            self._race_count -= 1
             # Cancelling a task that has failed keeps asyncio from logging its exception.
             for task in calls_by_task:
                 task.cancel()

@@ -16,6 +16,7 @@ use super::multiplexer_state::Multiplexer;
 use super::replay::{Replay, is_last_batch};
 use super::subscribers::WatchSink;
 use crate::routing::Node;
+use crate::unary::Effect;
 use crate::{Client, retry};
 
 pub(super) enum ChangeRequest {
@@ -213,7 +214,8 @@ impl ChangeStream {
             }
             ChangeRequest::History(request) => {
                 let open = |node| Replay::open(router, node, request.clone());
-                let (node, result) = router.run_hedged_call((node, Some(hash)), false, open).await;
+                let (node, result) =
+                    router.run_hedged_call((node, Some(hash)), Effect::None, open).await;
                 (node, result.map(|(replay, batch)| (Source::Replay(replay.into()), batch)))
             }
         }

@@ -12,6 +12,7 @@ use logkv_protocol::{Result, TenantHash};
 
 use super::{Node, Router};
 use crate::retry;
+use crate::unary::Effect;
 
 /// The period of the requests for a new topology, which may no longer list the node.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -22,12 +23,12 @@ const MAX_CONCURRENT_ATTEMPTS: usize = 4;
 impl Router {
     /// Returns the first success of `attempt`, or else an error, with the node that it came from.
     ///
-    /// After an error that is not transient, no attempt starts. With `waits_for_all`, the others are still
+    /// After an error that is not transient, no attempt starts. With an `effect`, the others are still
     /// awaited, because one of them may apply the change.
     pub async fn run_hedged_call<T, F: Future<Output = Result<T>>>(
         &self,
         (first_node, hash): (Arc<Node>, Option<TenantHash>),
-        waits_for_all: bool,
+        effect: Effect,
         attempt: impl Fn(Arc<Node>) -> F,
     ) -> (Arc<Node>, Result<T>) {
         let mut attempts = vec![(first_node.clone(), Box::pin(attempt(first_node.clone())))];
@@ -39,7 +40,7 @@ impl Router {
                 let (node, _) = attempts.remove(index);
                 match result {
                     Err(error) if retry::is_transient(&error) && !attempts.is_empty() => {}
-                    Err(error) if waits_for_all && !attempts.is_empty() => {
+                    Err(error) if effect != Effect::None && !attempts.is_empty() => {
                         refusal = Some((node, Err(error)));
                     }
                     Err(error) => return refusal.unwrap_or((node, Err(error))),
@@ -50,7 +51,8 @@ impl Router {
             self.refresh_from_other_node(&attempts[attempts.len() - 1].0);
             check_count += 1;
             let has_listed_node = attempts.iter().any(|(node, _)| node.is_listed());
-            if check_count >= CHECKS_PER_ATTEMPT && !has_listed_node && refusal.is_none() {
+            let can_hedge = effect != Effect::NonIdempotent && refusal.is_none();
+            if check_count >= CHECKS_PER_ATTEMPT && !has_listed_node && can_hedge {
                 if attempts.len() == MAX_CONCURRENT_ATTEMPTS {
                     attempts.remove(1);
                 }

@@ -201,6 +201,23 @@ async fn new_calls_pass_a_silent_node_behind_a_proxy() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn slow_creation_of_a_token_creates_one_token() {
+    let cluster = Cluster::start(1, |_| {}).await;
+    start_balancer(&cluster, BalancerConfig::default()).await;
+    let (client, tenant, scope) = (create_client(&cluster, |_| {}), "acme", v1::Scope::Read.into());
+    let request = v1::CreateTokenRequest { tenant: tenant.into(), scope, ..Default::default() };
+    cluster.sequencer.pause_process();
+    let resume_sequencer = async {
+        sleep_s(5).await;
+        cluster.sequencer.resume_process(Duration::ZERO);
+    };
+    tokio::join!(client.create_token(request), resume_sequencer).0.unwrap();
+    sleep_s(5).await;
+    let request = v1::ListTokensRequest { tenant: Some(tenant.into()), ..Default::default() };
+    assert_eq!(client.list_tokens(request).await.unwrap().tokens.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn silent_pipeline_is_replaced_while_the_others_answer() {
     let cluster = Cluster::start(3, |_| {}).await;
     start_balancer(&cluster, BalancerConfig::default()).await;
