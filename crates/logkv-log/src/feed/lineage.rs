@@ -7,15 +7,24 @@
 //! log up to that epoch is a prefix of the node's, and it suffices to find where that prefix ends.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
 
 use logkv_protocol::Txid;
+use logkv_runtime::Instant;
 use logkv_storage::{BucketError, Priority};
 
 use super::LogClient;
 use super::state::LogClientState;
 use crate::format::{ClaimReference, Epoch, EpochClaim, Position, SEAL, SegmentLink};
 use crate::reader::LogReader;
-use crate::wire::EpochOrigin;
+use crate::wire::{Call, EpochOrigin, Reply};
+
+const CLAIM_HEDGE_DELAY: Duration = Duration::from_secs(1);
+
+/// The start and the outcome of a read that returned no claim.
+type ClaimMiss = (Instant, Result<bool, BucketError>);
 
 /// The last epoch that this node was connected to, and a txid that was committed by its end.
 #[derive(Clone, Copy)]
@@ -41,6 +50,8 @@ impl LostLog {
 pub(super) struct Claimants {
     by_epoch: BTreeMap<Epoch, ClaimReference>,
     last_connected: Option<ClaimReference>,
+    /// Each is locked during a read, so that concurrent requests share one.
+    last_misses: BTreeMap<Epoch, Arc<tokio::sync::Mutex<Option<ClaimMiss>>>>,
 }
 
 impl Claimants {
@@ -64,22 +75,55 @@ impl LogClient {
 
     /// Returns whether `claim` is one of this store's. It reads each epoch's claim until it has found it.
     pub async fn has_claim(&self, claim: ClaimReference) -> Result<bool, BucketError> {
+        let (shared, epoch) = (&self.shared, claim.get_epoch());
+        let arrival = shared.environment.get_instant();
+        let last_miss = shared.claimants.write().last_misses.entry(epoch).or_default().clone();
+        let mut last_miss = last_miss.lock().await;
         if let Some(is_own) = self.has_known_claim(claim) {
             return Ok(is_own);
         }
-        let bucket = self.shared.bucket.with_priority(Priority::Foreground);
-        let stored = match bucket.get_stored(&EpochClaim::get_object_name(claim.get_epoch())).await
-        {
-            Ok(EpochClaim { epoch, claimant_id, .. }) => ClaimReference::new(epoch, claimant_id),
-            Err(BucketError::NotFound(_)) => return Ok(false),
-            Err(error) => return Err(error),
-        };
-        self.shared.claimants.write().by_epoch.insert(stored.get_epoch(), stored);
-        Ok(stored == claim)
+        // A read that started before this request may precede the claim's creation.
+        if let Some((_, outcome)) = last_miss.as_ref().filter(|(start, _)| *start > arrival) {
+            return outcome.clone();
+        }
+        let start = shared.environment.get_instant();
+        match shared.read_claimant_id(epoch).await {
+            Ok(Some(claimant_id)) => {
+                let stored = ClaimReference::new(epoch, claimant_id);
+                shared.claimants.write().by_epoch.insert(epoch, stored);
+                Ok(stored == claim)
+            }
+            miss => last_miss.insert((start, miss.map(|_| false))).1.clone(),
+        }
     }
 }
 
 impl LogClientState {
+    /// Reads the claim of `epoch` from the bucket, and also asks the sequencer if that fails or is slow.
+    async fn read_claimant_id(&self, epoch: Epoch) -> Result<Option<u128>, BucketError> {
+        let bucket = self.bucket.with_priority(Priority::Foreground);
+        let mut read = pin!(EpochClaim::read_claimant_id(&bucket, epoch));
+        let early_outcome = self.environment.timeout(CLAIM_HEDGE_DELAY, &mut read).await;
+        let mut call = pin!(self.send_call(Call::ReadClaimant(epoch)));
+        let outcome = match early_outcome {
+            Ok(outcome) => outcome,
+            Err(_) => tokio::select! {
+                biased;
+                outcome = &mut read => outcome,
+                reply = &mut call => return match reply {
+                    Ok(Reply::ClaimantId(claimant_id)) => Ok(claimant_id),
+                    _ => read.await,
+                },
+            },
+        };
+        if outcome.is_err()
+            && let Ok(Reply::ClaimantId(claimant_id)) = call.await
+        {
+            return Ok(claimant_id);
+        }
+        outcome
+    }
+
     /// Returns what the log of the epoch of `origin` lacks. A handoff to the next epoch needs no request.
     pub(super) async fn find_loss_in_epoch(
         &self,
@@ -129,11 +173,8 @@ impl LogClientState {
 
     /// Returns whether the bucket has no claim for the last epoch of `log`, or another process's.
     async fn is_claim_lost(&self, log: KnownLog) -> Result<bool, BucketError> {
-        let name = EpochClaim::get_object_name(log.origin.epoch);
-        match self.bucket.get_stored::<EpochClaim>(&name).await {
-            Err(BucketError::NotFound(_)) => Ok(true),
-            outcome => Ok(outcome?.claimant_id != log.origin.claimant_id),
-        }
+        let claimant_id = EpochClaim::read_claimant_id(&self.bucket, log.origin.epoch).await?;
+        Ok(claimant_id != Some(log.origin.claimant_id))
     }
 
     /// Follows the checksum chain from `link` back to the last epoch of `log`, and compares their ends. The

@@ -45,6 +45,17 @@ impl Stored for EpochClaim {
 }
 
 impl EpochClaim {
+    /// Returns the ID of the claimant of `epoch`, or `None` if the bucket has no claim for it.
+    pub(crate) async fn read_claimant_id(
+        bucket: &BucketClient,
+        epoch: Epoch,
+    ) -> Result<Option<u128>, BucketError> {
+        match bucket.get_stored::<Self>(&Self::get_object_name(epoch)).await {
+            Err(BucketError::NotFound(_)) => Ok(None),
+            outcome => Ok(Some(outcome?.claimant_id)),
+        }
+    }
+
     /// Returns the name of the claim for `epoch`.
     pub fn get_object_name(epoch: Epoch) -> String {
         format!("{CLAIM_PREFIX}{:010}", epoch.0)

@@ -52,6 +52,12 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
             active.renewals.renew_generation(&active.log, shard_id, generation).await?
         }
         Call::ReportRebuild => active.renewals.record_rebuild(&active.log),
+        Call::ReadClaimant(epoch) => {
+            let claimant_id = EpochClaim::read_claimant_id(&active.log.process.bucket, epoch).await;
+            return claimant_id
+                .map(Reply::ClaimantId)
+                .map_err(|error| Error::unavailable(error.get_public_message()));
+        }
         Call::GetControlState => {
             let control = active.log.read_state(|view| view.state.committed.control.clone());
             return Ok(Reply::ControlState(control));

@@ -260,6 +260,8 @@ pub enum Call {
     Handoff(Epoch),
     RenewGeneration(ShardId, Generation),
     ReportRebuild,
+    /// For a node that cannot read the epoch's claim from the bucket.
+    ReadClaimant(Epoch),
 }
 
 impl Call {
@@ -283,6 +285,8 @@ pub enum Reply {
     Time(Timestamp),
     ControlState(ControlState),
     Status(Box<Status>),
+    /// Absent if the epoch has no claim.
+    ClaimantId(Option<u128>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
