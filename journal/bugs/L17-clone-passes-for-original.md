@@ -10,7 +10,7 @@ Status: partly fixed
 
 **Fix.**
 
-- In its first handshake, a process creates a random object, which the sequencer must find in its own bucket. If the process's bucket is full, the sequencer creates the object.
+- In its first handshake, a process creates a random object, which the sequencer must find in its own bucket. If the process cannot create it, the sequencer creates the object.
 - A token names the claim of the sequencer at its creation. The clone's sequencers create other claims, which the original lacks. `LOGKV_ACCEPTED_TOKEN_ISSUERS` admits such a token, since a snapshot may replace its original.
 
 **Why the first attempt was withdrawn.** Two simulator scenarios failed with it. It changed the schedule, and with it the first placement.
@@ -24,7 +24,7 @@ Three tests of the log failed too. Without the handshake's test, they failed wit
 **What remains, and why no fix is possible.** A clone that starts is, by every read and write of its bucket, the original after a crash. So it must accept the tokens of the epochs that it has copied, and it has the identity that clients check.
 If both buckets are full, neither side can create an object, and the handshake succeeds so that nodes can start.
 
-**Cost.** A process's first connection takes a PUT and a HEAD longer. A node reads one claim for the first token of each earlier epoch, and answers that token `unavailable` if it cannot.
+**Cost.** A process's first connection takes a PUT and a HEAD longer. A node reads one claim for the first token of each earlier epoch, and answers that token `unavailable` if neither it nor the sequencer can.
 
 **Tests.** `crates/logkv-log/tests/log/clones.rs`, and `token_of_a_clone_is_refused_by_its_original` in `crates/logkv-compute/tests/tokens.rs`.
 

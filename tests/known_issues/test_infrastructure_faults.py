@@ -4,10 +4,11 @@ import os
 import signal
 import threading
 import time
+from pathlib import Path
 
 from outcomes import check_promise, mark_known_issue
 from proxies import TcpProxy
-from store import start_minio_store, start_store, start_thread, wait_until
+from store import Node, start_minio_store, start_store, start_thread, wait_until
 
 
 @mark_known_issue("H8")
@@ -58,3 +59,20 @@ def test_partial_upload_to_minio_does_not_block_failover():
     start_thread(node.open_connection().put_key, "acme", "large", b"marker" * 20_000)
     assert link.has_failed.wait(20), "the sequencer has uploaded no segment"
     check_promise(node.wait_for_write(timeout_s), f"no write succeeded for {timeout_s} s")
+
+
+@mark_known_issue("R2I3")
+def test_node_joins_while_bucket_fails_puts():
+    """Neither side can create the object by which a first handshake tells a clone apart."""
+    store, node = start_store(profile="instant")
+    assert node.open_connection().put_key("acme", "key")[0] == 200
+    is_idle = wait_until(lambda: store.get_bucket_counter("index", "object_count") > 0, 60)
+    assert is_idle, "the write is not indexed"
+    time.sleep(5)
+    store.set_bucket_faults([{"method": "PUT", "action": "fail"}])
+    options = ["--memory-size=128MiB", "--cache-size=128MiB"]
+    new_node = Node(options, store.variables, store.add_host(), Path("cache-new").resolve())
+    time.sleep(10)
+    status = new_node.open_connection().get_key("acme", "key")[0]
+    assert node.open_connection().get_key("acme", "key")[0] == 200, "the sequencer has stopped"
+    check_promise(status == 200, f"the new node answers a get with {status}")

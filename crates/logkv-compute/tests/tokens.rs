@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use logkv_compute::{Node, NodeConfig, Session};
 use logkv_index::{IndexContext, back_up_store};
 use logkv_log::format::StoreDescriptor;
@@ -14,6 +15,7 @@ use logkv_runtime::testing::{TestHost, TestNetwork};
 use logkv_storage::testing::{Fault, TestBucket};
 use logkv_storage::{Bucket, BucketClient, CacheConfig, MemoryBucket, ObjectCache};
 use tempfile::TempDir;
+use tokio::io::AsyncWriteExt;
 
 const ADMIN_TOKEN: &str = "admin-token-of-the-token-tests";
 /// The bound that `docs/security.md` states.
@@ -109,15 +111,33 @@ impl Store {
         name: &str,
         configure: impl FnOnce(&mut NodeConfig),
     ) -> (Node, Arc<TestBucket>) {
-        let environment = host.get_environment();
-        let bucket = Arc::new(TestBucket::new(environment.clone(), self.objects.clone(), true));
+        let bucket = Arc::new(TestBucket::new(host.get_environment(), self.objects.clone(), true));
+        (self.start_node_with_bucket(host, name, bucket.clone(), configure).await, bucket)
+    }
+
+    async fn start_node_with_failing_puts(&self, name: &str) -> Node {
+        let host = self.network.create_host(name);
+        let bucket = Arc::new(TestBucket::new(host.get_environment(), self.objects.clone(), true));
+        bucket.set_faults(|request| request.matches("PUT", "").then_some(Fault::Fail));
+        let node = self.start_node_with_bucket(&host, name, bucket, |_| {}).await;
+        sleep_s(20).await;
+        node
+    }
+
+    async fn start_node_with_bucket(
+        &self,
+        host: &TestHost,
+        name: &str,
+        bucket: Arc<TestBucket>,
+        configure: impl FnOnce(&mut NodeConfig),
+    ) -> Node {
         let cache = self.create_cache_config(name);
         let mut config = NodeConfig::new(format!("http://{name}:1"), cache);
         config.admin_token = Some(ADMIN_TOKEN.into());
         configure(&mut config);
-        let node = Node::start(BucketClient::new(environment, bucket.clone()), config).await;
+        let node = Node::start(BucketClient::new(host.get_environment(), bucket), config).await;
         sleep_s(10).await;
-        (node.unwrap(), bucket)
+        node.unwrap()
     }
 }
 
@@ -394,6 +414,81 @@ async fn node_that_starts_without_a_sequencer_becomes_ready() {
     sleep_s(5).await;
     assert!(node.is_ready());
     assert_eq!(use_token(&node, &token).await, Ok(()));
+}
+
+async fn assert_never_ready(node: &Node) {
+    for sample_index in 0..400 {
+        assert!(!node.is_ready(), "sample {sample_index}");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_whose_puts_fail_joins_the_sequencer() {
+    let store = Store::start(None).await;
+    store.start_node("first", |_| {}).await;
+    let node = store.start_node_with_failing_puts("second").await;
+    assert_eq!(use_token(&node, &create_token(&node).await).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_is_unready_while_neither_side_of_its_handshake_can_create_an_object() {
+    let store = Store::start(None).await;
+    store.start_node("first", |_| {}).await;
+    store.objects.limit_to_current_size();
+    assert_never_ready(&store.start_node_with_failing_puts("second").await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_is_unready_while_a_sequencer_of_another_release_refuses_it() {
+    let store = Store::start(None).await;
+    store.start_node("first", |_| {}).await;
+    store.sequencer.kill_process();
+    sleep_s(1).await;
+    let environment = store.network.create_host("sequencer").get_environment();
+    let mut listener = environment.get_network().listen("sequencer").await.unwrap();
+    // The lengths of a frame, then a nonce and a proof of zeros, and protocol version 2.
+    let reply = [&34u64.to_le_bytes()[..], &[0; 33], &[2]].concat();
+    environment.spawn(async move {
+        while let Ok(mut connection) = listener.accept().await {
+            drop(connection.write_all(&reply).await);
+            drop(tokio::io::copy(&mut connection, &mut tokio::io::sink()).await);
+        }
+    });
+    assert_never_ready(&store.start_node("second", |_| {}).await.0).await;
+}
+
+/// Returns a token of the first epoch, and a node that started in the second.
+async fn start_node_after_takeover(store: &Store) -> (String, Node, Arc<TestBucket>) {
+    let token = create_token(&store.start_node("first", |_| {}).await.0).await;
+    store.sequencer.kill_process();
+    store.start_sequencer(&store.network.create_host("successor"), "successor").await;
+    sleep_s(20).await;
+    let (node, bucket) = store.start_node("second", |_| {}).await;
+    (token, node, bucket)
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_requests_share_the_read_of_a_claim() {
+    let store = Store::start(None).await;
+    let (token, node, bucket) = start_node_after_takeover(&store).await;
+    let initial_count = bucket.count_requests("GET", "epochs/0000000001");
+    for outcome in join_all((0..400).map(|_| node.authenticate_token(&token))).await {
+        outcome.unwrap();
+    }
+    let read_count = bucket.count_requests("GET", "epochs/0000000001") - initial_count;
+    // The bucket's client may hedge the read.
+    assert!((1..=2).contains(&read_count), "{read_count} reads");
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_without_the_bucket_accepts_a_token_of_an_earlier_epoch() {
+    for fault in [Fault::Fail, Fault::Delay(Duration::from_secs(600))] {
+        let store = Store::start(None).await;
+        let (token, node, bucket) = start_node_after_takeover(&store).await;
+        bucket.set_faults(move |_| Some(fault));
+        node.authenticate_token(&token).await.unwrap();
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -33,9 +33,9 @@ const MAX_FALLBACK_DELAY: Duration = Duration::from_secs(8);
 const CACHE_SIZE_BYTES: usize = 128 << 20;
 
 impl LogClient {
-    /// Returns whether this node waits at a sequencer process, which need not be active.
+    /// Returns whether this node reaches a sequencer process, which need not be active or admit it.
     pub fn has_sequencer_contact(&self) -> bool {
-        self.shared.fallback.has_contact()
+        self.shared.fallback.has_contact() || self.shared.credentials.has_incomplete_handshake()
     }
 }
 

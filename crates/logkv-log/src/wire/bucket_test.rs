@@ -2,7 +2,7 @@
 //!
 //! A disk-level clone has the same URL, bytes and modification times, and its newest claim names the
 //! original's sequencer. Only a new object tells them apart. So in its first handshake a process creates
-//! one, which the sequencer must find. If the process's bucket is full, the two exchange these roles.
+//! one, which the sequencer must find. If the process cannot create it, the two exchange these roles.
 //! Addresses that it learns afterwards come from that sequencer or from newer claims, and need no test.
 
 use std::collections::BTreeMap;
@@ -10,6 +10,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use logkv_runtime::Instant;
 use logkv_storage::{BucketClient, BucketError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,8 @@ use super::{Receiver, Sender};
 /// Allows for a PUT and a HEAD on a slow bucket.
 pub(super) const TEST_TIMEOUT: Duration = Duration::from_secs(30);
 const LATE_UPLOAD_TIMEOUT: Duration = Duration::from_secs(3);
+/// Several times the interval at which a process repeats a failed handshake.
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Whether one address has passed. It is locked during a test, so that concurrent handshakes share one.
 type AddressState = Arc<tokio::sync::Mutex<bool>>;
@@ -27,8 +30,8 @@ type AddressState = Arc<tokio::sync::Mutex<bool>>;
 enum TestMessage {
     /// The sender has created this object.
     Object(u128),
-    /// The sender's bucket is full.
-    Full,
+    /// The sender's PUT has failed.
+    NoObject { is_full: bool },
     /// Ends the test, with whether the buckets are the same.
     Verdict(bool),
 }
@@ -41,6 +44,7 @@ pub(super) struct BucketTests {
 #[derive(Default)]
 struct TestState {
     has_passed: bool,
+    last_failure: Option<Instant>,
     /// Known since before any test passed, and so possibly the original's.
     untested_addresses: BTreeMap<String, AddressState>,
 }
@@ -90,6 +94,17 @@ impl BucketTests {
         }
     }
 
+    pub fn record_failure(&self) {
+        self.state.lock().last_failure = Some(self.bucket.get_environment().get_instant());
+    }
+
+    /// Returns whether a test of a server is running, or has failed within [`FAILURE_TIMEOUT`].
+    pub fn has_recent_test(&self) -> bool {
+        let (state, now) = (self.state.lock(), self.bucket.get_environment().get_instant());
+        state.last_failure.is_some_and(|failure| now - failure < FAILURE_TIMEOUT)
+            || state.untested_addresses.values().any(|address| address.try_lock().is_err())
+    }
+
     /// Runs the client's side of the test of the sequencer at `address`.
     pub async fn test_server(
         &self,
@@ -103,14 +118,19 @@ impl BucketTests {
             sender.send(&TestMessage::Verdict(true));
             return Ok(());
         }
-        let _object = self.offer_object(&sender).await?;
+        let object = self.offer_object(&sender).await;
         let is_same = match receiver.receive().await?.0 {
             TestMessage::Verdict(is_same) => is_same,
             TestMessage::Object(id) => self.send_verdict(id, &sender).await?,
             // A node must be able to start and serve reads while the bucket is full.
-            TestMessage::Full => {
+            TestMessage::NoObject { is_full: true }
+                if matches!(object, Err(BucketError::Full(_))) =>
+            {
                 sender.send(&TestMessage::Verdict(true));
                 true
+            }
+            TestMessage::NoObject { .. } => {
+                return Err(io::Error::other("neither process can create an object"));
             }
         };
         require_same_bucket(is_same)?;
@@ -133,27 +153,25 @@ impl BucketTests {
                 TestMessage::Object(id) if self.send_verdict(id, &sender).await? => return Ok(()),
                 // The client closes the connection once it has the verdict.
                 TestMessage::Object(_) => {}
-                TestMessage::Full => _object = self.offer_object(&sender).await?,
+                TestMessage::NoObject { .. } => _object = self.offer_object(&sender).await.ok(),
                 TestMessage::Verdict(is_same) => return require_same_bucket(is_same),
             }
         }
     }
 
-    async fn offer_object(&self, sender: &Sender<TestMessage>) -> io::Result<Option<TestObject>> {
+    async fn offer_object(&self, sender: &Sender<TestMessage>) -> Result<TestObject, BucketError> {
         let id = self.bucket.get_environment().get_random_u128();
         let object = TestObject { id, bucket: self.bucket.clone() };
         match self.bucket.create(&get_object_name(id), "1".into()).await {
             Ok(_) => sender.send(&TestMessage::Object(id)),
-            Err(BucketError::Full(_)) => {
-                sender.send(&TestMessage::Full);
-                return Ok(None);
-            }
             Err(error) => {
                 tracing::warn!(%error, "cannot create the object of a handshake");
-                return Err(io::Error::other(error));
+                let is_full = matches!(error, BucketError::Full(_));
+                sender.send(&TestMessage::NoObject { is_full });
+                return Err(error);
             }
         }
-        Ok(Some(object))
+        Ok(object)
     }
 
     /// Tells the peer, and returns, whether this process's bucket has the object with `id`.

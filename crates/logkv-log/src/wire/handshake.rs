@@ -70,6 +70,11 @@ impl Credentials {
         self.refusals.has_recent_refusal()
     }
 
+    /// Returns whether a reachable process runs another release, or has yet to pass the bucket's test.
+    pub fn has_incomplete_handshake(&self) -> bool {
+        self.has_met_other_release() || self.bucket_tests.has_recent_test()
+    }
+
     pub(super) fn create_proof(
         &self,
         version: ProtocolVersion,
@@ -137,7 +142,9 @@ pub async fn open_connection<T>(
     receiver.start_writer(environment);
     if let Some(state) = test_state {
         let test = credentials.bucket_tests.test_server(address, state, &sender, &mut receiver);
-        limit_duration(environment, TEST_TIMEOUT, test).await?;
+        limit_duration(environment, TEST_TIMEOUT, test)
+            .await
+            .inspect_err(|_| credentials.bucket_tests.record_failure())?;
     }
     Ok((sender.cast_message_type(), receiver))
 }
