@@ -29,6 +29,8 @@ const CONCURRENT_UPLOADS: usize = 8;
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// Otherwise. Another sequencer may have used a part of it.
 const CHECK_INTERVAL: Duration = Duration::from_secs(3600);
+/// A bucket no longer counts as full once its uploads have failed for other reasons for this long.
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The objects from this index on are also for the snapshots and manifests that let history be deleted.
 const FIRST_SHARED_INDEX: usize = OBJECT_COUNT / 2;
 
@@ -50,6 +52,7 @@ pub fn start_reserve(bucket: &BucketClient) -> (BucketClient, Task) {
 async fn maintain_reserve(bucket: BucketClient, is_full: watch::Sender<bool>) {
     let (environment, mut changes) = (bucket.get_environment(), is_full.subscribe());
     let problem = environment.create_problem("bucket_full");
+    let mut failure_start = None;
     loop {
         let was_full = *changes.borrow_and_update();
         if was_full {
@@ -59,6 +62,7 @@ async fn maintain_reserve(bucket: BucketClient, is_full: watch::Sender<bool>) {
             );
             environment.sleep(RETRY_INTERVAL).await;
         }
+        let earlier_failure_start = failure_start.take();
         match restore_reserve(&bucket, was_full).await {
             Ok(()) if was_full => {
                 is_full.send_replace(false);
@@ -68,9 +72,13 @@ async fn maintain_reserve(bucket: BucketClient, is_full: watch::Sender<bool>) {
             Err(BucketError::Full(_)) => drop(is_full.send_replace(true)),
             Err(error) => {
                 tracing::warn!(%error, "cannot create the reserve");
-                // Uploads now fail for another reason, so a successor must get its chance.
-                is_full.send_replace(false);
-                problem.clear_message();
+                let now = environment.get_instant();
+                let start = *failure_start.insert(earlier_failure_start.unwrap_or(now));
+                // This ends the epoch, and no successor can start if the bucket is still full.
+                if now - start >= FAILURE_TIMEOUT {
+                    is_full.send_replace(false);
+                    problem.clear_message();
+                }
                 environment.sleep(RETRY_INTERVAL).await;
             }
         }

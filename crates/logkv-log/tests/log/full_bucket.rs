@@ -120,3 +120,33 @@ async fn sequencer_that_loses_its_uploads_after_a_full_bucket_is_replaced() {
     sleep_ms(60_000).await;
     get_txid(node.submit_write(&node.create_write("acme", "k")).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn full_bucket_serves_latest_reads_after_seconds_of_throttled_uploads() {
+    let mut store = Store::new(1);
+    store.has_reserve = true;
+    let (active, standby, node) = store.start_cluster().await;
+    let txid = node.put_key("k").await;
+    sleep_ms(30_000).await;
+    let set_upload_fault = |fault: Option<Fault>| {
+        for sequencer in [&active, &standby] {
+            sequencer.bucket.set_faults(move |request| match request.method {
+                "DELETE" => Some(Fault::Fail),
+                "PUT" => fault,
+                _ => None,
+            });
+        }
+    };
+    set_upload_fault(None);
+    store.get_client().create("filler", vec![0; 16 << 20].into()).await.unwrap();
+    store.objects.limit_to_current_size();
+    assert!(get_error_code(&node.submit_write(&node.create_write("acme", "k")).await).is_some());
+    for _ in 0..3 {
+        set_upload_fault(Some(Fault::SlowDown));
+        sleep_ms(25_000).await;
+        set_upload_fault(None);
+        sleep_ms(60_000).await;
+    }
+    let barrier = tokio::time::timeout(Duration::from_secs(1), node.client.request_barrier());
+    assert_eq!(barrier.await, Ok(txid));
+}
