@@ -1,4 +1,4 @@
-"""Hosts as network namespaces on one bridge, and partitions between them."""
+"""Hosts as network namespaces on one bridge."""
 
 import subprocess
 import uuid
@@ -32,15 +32,8 @@ class Host:
             ip link set lo up
             ip address add {self.ip_address}/24 dev eth0
             ip link set eth0 up
-            mount --bind {boot_id_path} /proc/sys/kernel/random/boot_id
-            nft 'add table inet faults'
-            nft 'add chain inet faults input {{ type filter hook input priority 0; }}'"""
+            mount --bind {boot_id_path} /proc/sys/kernel/random/boot_id"""
         run_shell(host_commands, self.command_prefix)
-
-    def drop_packets_from(self, hosts):
-        addresses = ", ".join(host.ip_address for host in hosts)
-        rule = f"add rule inet faults input ip saddr {{ {addresses} }} drop"
-        subprocess.run([*self.command_prefix, "nft", rule], check=True)
 
 
 class Network:
@@ -56,10 +49,3 @@ class Network:
     def add_host(self):
         self.hosts.append(Host(len(self.hosts) + 2))
         return self.hosts[-1]
-
-
-def partition_processes(first_side, second_side):
-    """Drops all packets between the hosts of the two lists of processes."""
-    for processes, others in ((first_side, second_side), (second_side, first_side)):
-        for process in processes:
-            process.host.drop_packets_from([other.host for other in others])

@@ -1,7 +1,5 @@
 """TCP proxies."""
 
-import itertools
-import re
 import socket
 import threading
 import time
@@ -20,7 +18,7 @@ def create_socket():
 
 
 class TcpProxy:
-    """Forwards connections to `target_port`. Subclasses choose the target or change the bytes."""
+    """Forwards connections to `target_port`. Subclasses delay or withhold the bytes."""
 
     def __init__(self, target_port):
         self.target_port, self.listener = target_port, create_socket()
@@ -29,9 +27,6 @@ class TcpProxy:
         self.port = self.listener.getsockname()[1]
         self.url = f"http://127.0.0.1:{self.port}"
         start_thread(self.accept_connections)
-
-    def select_target(self):
-        return "127.0.0.1", self.target_port
 
     def read_chunks(self, source, is_request):
         return iter(lambda: source.recv(32768), b"")
@@ -42,7 +37,7 @@ class TcpProxy:
     def accept_connections(self):
         while True:
             client, server = self.listener.accept()[0], create_socket()
-            if server.connect_ex(self.select_target()) != 0:
+            if server.connect_ex(("127.0.0.1", self.target_port)) != 0:
                 client.close()
                 continue
             start_thread(self.copy_bytes, client, server, True)
@@ -62,34 +57,12 @@ class SlowLink(TcpProxy):
 
     def __init__(self, target_port, bytes_per_s):
         self.bytes_per_s, self.lock = bytes_per_s, threading.Lock()
-        self.end_times, self.response_bytes = {True: 0, False: 0}, 0
+        self.end_times = {True: 0, False: 0}
         super().__init__(target_port)
 
     def forward_bytes(self, data, destination, is_request):
         with self.lock:
-            self.response_bytes += 0 if is_request else len(data)
             start_time = max(self.end_times[is_request], time.monotonic() - 0.02)
             self.end_times[is_request] = end_time = start_time + len(data) / self.bytes_per_s
         time.sleep(max(0, end_time - time.monotonic()))
         destination.sendall(data)
-
-
-class HttpProxy(TcpProxy):
-    """Forwards the HTTP/1.1 requests that `filter_request` does not answer itself."""
-
-    def filter_request(self, head, body):
-        """Returns the bytes of a response, or None to forward the request."""
-        raise NotImplementedError
-
-    def read_chunks(self, source, is_request):
-        if not is_request:
-            yield from super().read_chunks(source, is_request)
-            return
-        reader = source.makefile("rb")
-        while head := b"".join(itertools.takewhile(bytes.strip, reader)):
-            length = re.search(rb"(?im)^content-length: *(\d+)", head)
-            body = reader.read(int(length[1])) if length else b""
-            if response := self.filter_request(head, body):
-                source.sendall(response)
-            else:
-                yield head + b"\r\n" + body

@@ -152,7 +152,6 @@ class Process:
 
 class Node(Process):
     def __init__(self, options, variables, host, cache_directory):
-        self.cache_directory = cache_directory
         super().__init__("compute", [*options, f"--cache-dir={cache_directory}"], variables, host)
 
     def is_ready(self):
@@ -161,21 +160,8 @@ class Node(Process):
     def wait_until_ready(self):
         assert wait_until(self.is_ready, 60), f"not ready: {self.log_path.read_text()[-1000:]}"
 
-    def restart_with_empty_cache(self):
-        self.stop_process(signal.SIGTERM)
-        shutil.rmtree(self.cache_directory)
-        self.start_process()
-        self.wait_until_ready()
-
     def get_status(self):
         return self.request_json("GET", "/v1/status")
-
-    def sum_metric(self, text):
-        """Returns the sum of the series whose names and labels contain `text`."""
-        status, body = self.open_connection().send_request("GET", "/metrics")
-        assert status == 200, f"GET /metrics returned {status}"
-        lines = [line for line in body.decode().splitlines() if text in line]
-        return sum(float(line.rsplit(" ", 1)[1]) for line in lines)
 
     def write_values(self, tenant, values):
         """Commits one transaction, and returns its txid."""
@@ -191,9 +177,6 @@ class Node(Process):
 
     def create_token(self, tenant, scope="write"):
         return self.request_json("POST", "/v1/tokens", {"tenant": tenant, "scope": scope})["token"]
-
-    def delete_tenant(self, tenant):
-        self.request_json("DELETE", f"/v1/tenants/{tenant}", {"destroy_history": True})
 
     def set_retention(self, retention_s):
         body = {"retention_ms": retention_s * 1000, "destroy_history": True}
@@ -291,11 +274,6 @@ class StandInStore(Store):
 
     def set_bucket_faults(self, faults):
         self.bucket.request_json("PUT", "/_control/faults", faults)
-
-    def wait_for_closed_window(self):
-        has_closed = wait_until(lambda: any(self.objects_directory.glob("index/*/*window*")), 90)
-        assert has_closed, "no window of the index has closed"
-        time.sleep(1)
 
 
 def start_minio_store():
