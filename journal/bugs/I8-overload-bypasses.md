@@ -21,7 +21,7 @@ Status: partly fixed
 - **Failed attempt.** Permits for a transaction's keys without the yield left the put at 8.2 s. Cached keys are read in one poll, so no task ever found a permit taken.
 - **Remains.** With a debug build, the slowest put took 2.6 s in one run of 90 s, but 8 to 13 s in three runs in which the node's threads got about a quarter of their cores.
   The likely cause is that a batch of 100,000 conditions is still decoded and validated in one poll. A backlog is not refused for its own delay.
-  `test_conditional_writes_on_many_pipelines_do_not_stall_other_tenants` in `tests/known_issues` shows the delay on a busy machine only.
+  `test_conditional_writes_on_many_pipelines_do_not_stall_other_tenants` in `tests/known_issues` shows the delay on a node that has a third of a core. With one pipeline, the slowest put there took 1.9 s.
 - **Cost.** One more scheduler round for each such task. The admin's pipelines take no turns for their batches.
 - **Tests.** `few_pipelines_of_a_tenant_run_a_large_batch_or_a_backlog_before_other_tasks` and `few_large_transactions_of_a_tenant_read_before_other_tasks` in the same directory, and
   `read_sets_count_against_the_share_of_their_tenant` in `logkv-log`.

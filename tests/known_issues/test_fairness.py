@@ -26,6 +26,7 @@ def test_conditional_writes_on_many_pipelines_do_not_stall_other_tenants():
             while response_count < len(batch.requests):
                 response_count += len(stream.receive_message(messages.ResponseBatch).responses)
 
+    node.confine_to_busy_core(core_index=0, loop_count=2)
     for _ in range(100):
         start_thread(run_pipeline)
     check_latency(lambda: connection.put_key("other", "key"), "another tenant's put", 5, 90)

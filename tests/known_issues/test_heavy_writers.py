@@ -2,22 +2,12 @@
 
 import itertools
 import os
-import subprocess
 import time
 
 from http2 import GrpcConnection
 from logkv.v1 import logkv_pb2 as messages
 from outcomes import check_latency, mark_known_issue
 from store import hash_tenant, start_store, start_thread, wait_until
-
-
-def confine_to_busy_core(process):
-    """Makes every thread of `process` share one core with three busy loops."""
-    core = str(max(os.sched_getaffinity(0)))
-    command = ["taskset", "--all-tasks", "--cpu-list", "--pid", core, str(process.child.pid)]
-    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-    for _ in range(3):
-        subprocess.Popen(["taskset", "--cpu-list", core, "sh", "-c", "while :; do :; done"])
 
 
 def import_keys(node, token):
@@ -48,7 +38,7 @@ def test_import_through_non_replica_does_not_stall_reads_of_its_shard():
     token = replica.create_token("heavy")
     connection = replica.open_connection(replica.create_token(tenant))
     replica.write_values(tenant, {"key": "value"})
-    confine_to_busy_core(replica)
+    replica.confine_to_busy_core(core_index=-1, loop_count=3)
     for _ in range(16):
         start_thread(import_keys, other_node, token)
     check_latency(lambda: connection.get_key(tenant, "key"), "another tenant's get", 4, 30, 0.02)
