@@ -15,9 +15,14 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - At a `writes_per_s` limit, conditional writes get a smaller part of the quota than in release 0.2.
 - During a restart of `logkv up`, the repeat of an applied write exits with 2 instead of 8.
 - `warm_replica_never_waits_for_the_bucket_across_compactions` had 2 cache misses with the default sizes of the first windows.
+- `unread_watches_are_cut_off_with_a_token_and_delay_nothing_else` failed in 3 of about 260 runs, most of them under stress: an unread watch got every change instead of being cut off, as one does whose source has moved.
+  Its setup accepted a placement with a move in progress, and no longer does. That cause is unconfirmed; a lost upstream watch would look the same.
+- `tenant_with_every_connection_yields_half_to_another` once opened 7 watches instead of 6 on an overloaded machine. It passed 24 further runs.
 
 ## From reading
 
+- A starting node dates arrivals by its wall clock, so one that leads may defeat the fix of R2S2. At a node that has just resumed, a proxy's repeat of a committed deletion may get `unavailable`.
+- A node with complete routes stays ready while another release's sequencer refuses it and nothing commits.
 - `history_expired` for a time lacks `earliest_time` if the floor passes it during the read.
 - The check of a virtual-hosted endpoint refuses a host name that does not start with the bucket's, such as a CNAME.
 - The seals that a paused claimant leaves in expired slots ([D2R6](bugs/D2R6-paused-claimant-announces-early-end.md)) may still stop a node that then misses two takeovers.

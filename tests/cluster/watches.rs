@@ -53,6 +53,7 @@ async fn unread_watches_are_cut_off_with_a_token_and_delay_nothing_else() {
     // A watch whose shard moves is catching up, and is then paced instead of being cut off.
     let is_balanced = |status: &v1::Status| {
         status.nodes.len() == 3
+            && status.nodes.iter().map(|node| node.shard_count).sum::<u64>() == 32
             && status.nodes.iter().all(|node| (10..=11).contains(&node.shard_count))
             && status.shards.iter().all(|shard| shard.replica_urls.len() == 2)
     };
