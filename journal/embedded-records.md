@@ -29,4 +29,4 @@ and an earlier release continues the log as if it were absent. That is also the 
 
 ## Limits
 
-A sequencer of an earlier release knows neither record, so it has that release's bugs. Its `backup` and `rebuild-index` drop the clock's record ([R2S3](bugs/R2S3-earlier-tools-drop-clock-steps.md)).
+A sequencer of an earlier release knows neither record, so it has that release's bugs. Its `backup` and `rebuild-index` drop the clock's record too, so an ordinary revocation keeps the sum of the steps ([R2S3](bugs/R2S3-earlier-tools-drop-clock-steps.md)).

@@ -1,9 +1,13 @@
 # R2S3: an earlier release's `backup` or `rebuild-index` drops the clock steps of format 1
 
-Status: open
+Status: fixed
 
 - **Found by** an independent review of the fix of [L20](L20-small-steps.md), on the running programs.
 - **Symptom.** After five steps of 14 s and release 0.2's `backup`, history of the copy expired after 43 of 90 s.
 - **Cause.** The earlier release writes a checkpoint without the [embedded record](../embedded-records.md). The next sequencer then infers the steps, and misses short ones beyond its margin.
-- **Not attempted.** The newest embedded record could bound the inference from below. Nothing says which segment holds it, so a takeover would have to search the retained headers.
-- **Test.** `test_rebuild_by_release_0_2_keeps_clock_steps_of_format_1` in `tests/known_issues`, an expected failure. It passes with this release's `rebuild-index`.
+- **Fix.** Every release keeps an unexpired revocation, and replaces its expiry when the ID is revoked again. So in format 1 the sequencer revokes the ID `clock-steps` until 2200-01-01 plus the sum of
+  the unexpired steps, to the nearest second. A successor without a record adds that sum as one step at the end of the log.
+- **Rejected.** A search of the retained headers for the newest record has no bound. A distant expiry on the embedded records would keep every one of them in the earlier release's checkpoints.
+- **Cost.** After a rollback or such a tool, a long step counts both as inferred and in the sum, and all history so far expires later by the sum.
+- **Test.** `small_steps_in_format_1_add_no_age_after_an_earlier_release_drops_their_record` in `crates/logkv-log/tests/log/earlier_formats.rs`. Without the fix, history expired after 71 of 120 s.
+  `failed_condition_is_final_after_takeovers_in_formats_1_and_2` required that no revocation remains, and now excepts this ID.

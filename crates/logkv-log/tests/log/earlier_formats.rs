@@ -61,7 +61,8 @@ async fn failed_condition_is_final_after_takeovers_in_formats_1_and_2() {
         let restarted = store.start_sequencer("a");
         assert_eq!(send_late_attempt(&node, &loser).await, expected);
         let settings = node.client.get_control_state().await.unwrap().settings;
-        assert_eq!((settings.format_version, settings.revoked_tokens.len()), (version, 0));
+        let revocations = settings.revoked_tokens.without("clock-steps");
+        assert_eq!((settings.format_version, revocations.len()), (version, 0));
         [restarted.host, node.host].iter().for_each(|host| host.kill_process());
     }
 }
@@ -142,6 +143,30 @@ async fn step_during_a_rollback_to_release_0_1_adds_no_age() {
         assert!(age >= Duration::from_secs(60), "history expired after {age:?}");
         [successor.host, node.host].iter().for_each(|host| host.kill_process());
     }
+}
+
+/// An earlier release's `backup` and `rebuild-index` drop the embedded record as its sequencer does.
+#[tokio::test(start_paused = true)]
+async fn small_steps_in_format_1_add_no_age_after_an_earlier_release_drops_their_record() {
+    let store = create_format_1_store(120).await;
+    let (mut active, standby, node) = store.start_cluster().await;
+    let (start_instant, txid) = (Instant::now(), node.put_key("k").await);
+    for offset_s in (12..=72).step_by(12) {
+        step_wall_clocks(&store, [&active, &standby], &node, offset_s);
+        sleep_ms(4000).await;
+        node.put_key("k").await;
+    }
+    standby.host.kill_process();
+    for _ in 0..2 {
+        active.host.kill_process();
+        append_epoch_of_release_0_1(&store).await;
+        active = store.start_sequencer("a");
+        active.host.set_wall_offset(72);
+        node.put_key("k").await;
+    }
+    wait_until(200, || node.client.get_floor_txid() >= txid).await;
+    let age = start_instant.elapsed();
+    assert!(age >= Duration::from_secs(120), "history expired after {age:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -234,4 +234,11 @@ fn propose_clock_record(appender: &mut Appender<Waiter>, clock: &mut CommitClock
     clock.record.remove_steps_through(appender.proposed_control.get_floor().commit_time);
     let record = ControlRecord::RecordClock(clock.record.clone());
     appender.propose_record(record).expect("every format must accept a record of the clock");
+    if format_version == FormatVersion::V1
+        && let Some(change) =
+            clock.record.create_step_sum_change(&appender.proposed_control.settings)
+    {
+        let outcome = appender.propose_record(ControlRecord::ChangeSettings(change));
+        outcome.expect("every format must accept a revocation");
+    }
 }
