@@ -172,10 +172,11 @@ impl ObjectCache {
         object
     }
 
-    /// Evicts what is due, and overwrites the bytes that discarded objects have left on disk. Blocks.
+    /// Evicts what is due, and erases what discarded objects and exited processes have left on disk. Blocks.
     pub fn erase_discarded_bytes(&self) -> std::io::Result<()> {
         self.evict_objects();
-        self.disk.erase_free_bytes()
+        self.disk.erase_free_bytes()?;
+        self.disk.truncate_unused_files()
     }
 
     /// Returns the counters.

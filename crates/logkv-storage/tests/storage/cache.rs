@@ -12,6 +12,7 @@ use logkv_storage::testing::{Fault, TestBucket};
 use logkv_storage::{
     BucketClient, BucketError, CacheConfig, CachedObject, ObjectCache, Priority, Residency,
 };
+use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use crate::create_client;
@@ -19,6 +20,9 @@ use crate::create_client;
 const OBJECT_BYTES: u64 = 4000;
 const BLOCK_BYTES: u64 = 500;
 const CHUNK_BYTES: u64 = 256 << 10;
+
+/// Held while a child process exists. Until its `exec`, a child shares the lock on every open data file.
+static CHILD_PROCESS_LOCK: Mutex<()> = Mutex::new(());
 
 fn create_contents(name: &str) -> Vec<u8> {
     name.bytes().chain(0..=250).cycle().take(OBJECT_BYTES as usize).collect()
@@ -44,6 +48,13 @@ fn open_cache(client: &BucketClient, directory: &TempDir) -> Arc<ObjectCache> {
     )
 }
 
+/// Waits until the catalog is saved, and releases the data file as the exit of a process does.
+async fn close_cache(cache: Arc<ObjectCache>) {
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let _guard = CHILD_PROCESS_LOCK.lock();
+    drop(cache);
+}
+
 impl Fixture {
     /// The bucket holds `index/a` to `index/e`, and the cache has capacity for three of them and four blocks.
     async fn new() -> Self {
@@ -58,10 +69,9 @@ impl Fixture {
         self.directory.path().join("cache").join(file_name)
     }
 
-    /// Waits until the catalog is saved, and calls `change_disk` while no cache is open.
+    /// Calls `change_disk` while no cache is open.
     async fn restart_cache(self, change_disk: impl FnOnce()) -> Self {
-        tokio::time::sleep(Duration::from_secs(2)).await;
-        drop(self.cache);
+        close_cache(self.cache).await;
         change_disk();
         Self { cache: open_cache(&self.client, &self.directory), ..self }
     }
@@ -255,6 +265,7 @@ async fn full_disk_is_a_problem_and_evicts_history_but_not_the_current_state() {
     if std::env::var_os("HAS_FILE_SIZE_LIMIT").is_none() {
         let script =
             r#"trap "" XFSZ; ulimit -f 17; HAS_FILE_SIZE_LIMIT=1 exec "$0" cache::full_disk"#;
+        let _guard = CHILD_PROCESS_LOCK.lock();
         let mut command = std::process::Command::new("sh");
         let output = command.args(["-c", script]).arg(std::env::current_exe().unwrap()).output();
         let report = String::from_utf8(output.unwrap().stdout).unwrap();
@@ -463,4 +474,20 @@ async fn deleted_objects_leave_the_disk_whether_whole_or_in_blocks_and_after_a_r
     let is_on_disk =
         |name: &&str| bytes.windows(100).any(|part| *part == create_contents(name)[..100]);
     assert_eq!(Vec::from_iter(["a", "b", "c", "d"].into_iter().filter(is_on_disk)), ["c", "d"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn data_file_of_another_process_is_erased_once_that_has_exited() {
+    let fixture = Fixture::new().await;
+    fixture.read_object("a").await;
+    let (path, successor) =
+        (fixture.get_path("0.data"), open_cache(&fixture.client, &fixture.directory));
+    let object = successor.get_object("index/b", OBJECT_BYTES);
+    object.insert(&create_contents("b").into());
+    successor.erase_discarded_bytes().unwrap();
+    assert_eq!(fs::read(&path).unwrap(), create_contents("a"));
+    close_cache(fixture.cache).await;
+    successor.erase_discarded_bytes().unwrap();
+    assert_eq!(fs::read(&path).unwrap().len(), 0);
+    assert_eq!(fs::read(path.with_file_name("1.data")).unwrap(), create_contents("b"));
 }

@@ -54,9 +54,32 @@ pub(super) fn open_data_file(directory: &Path) -> io::Result<(File, PathBuf)> {
     }
 }
 
+/// Empties each data file in `directory` that no process uses. Blocks.
+pub(super) fn truncate_unused_data_files(directory: &Path) -> io::Result<()> {
+    for path in list_paths(directory) {
+        if path.extension().is_some_and(|name| name == "data") {
+            let file = match File::options().write(true).open(path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                outcome => outcome?,
+            };
+            match file.try_lock() {
+                Ok(()) => file.set_len(0)?,
+                Err(TryLockError::WouldBlock) => {}
+                Err(TryLockError::Error(error)) => return Err(error),
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The directory may be deleted at any time.
+fn list_paths(directory: &Path) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
 /// Deletes the cache of release 0.1, which had a file for each object.
 pub(super) fn remove_object_files(directory: &Path) {
-    for path in fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path()) {
+    for path in list_paths(directory) {
         if path.extension().is_some_and(|name| name == "object" || name == "partial") {
             // A disk that refuses this also fails the writes, which report it.
             drop(fs::remove_file(path));

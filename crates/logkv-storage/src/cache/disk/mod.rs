@@ -270,6 +270,11 @@ impl Disk {
         (lengths.sum::<u64>() == self.align_up(size_bytes)).then_some(allocation)
     }
 
+    /// Empties the data files that processes which shared the directory have left. Blocks.
+    pub fn truncate_unused_files(&self) -> io::Result<()> {
+        file::truncate_unused_data_files(&self.directory)
+    }
+
     /// Overwrites the free bytes with zeros. Blocks.
     pub fn erase_free_bytes(&self) -> io::Result<()> {
         let (zeros, mut offset) = (vec![0; MAX_TRANSFER_BYTES as usize], 0);

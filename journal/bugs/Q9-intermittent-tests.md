@@ -1,0 +1,14 @@
+# Q9: tests that failed now and then
+
+Status: fixed
+
+**Found by** CI, and by running every suite in loops on an overloaded machine.
+
+## A child process held the cache's lock
+
+`deleted_objects_leave_the_disk_whether_whole_or_in_blocks_and_after_a_restart` failed in CI, with both deleted objects still in `0.data`.
+
+- **Wrong guess.** A disk thread that races with the paused clock. A cache on virtual time starts no thread.
+- **Cause.** Another test of the executable starts a shell. Until its `exec`, the child shares every descriptor, and so the `flock` on `0.data`. A cache that restarted in that moment
+  took `1.data`. The two tests together failed in 8 of 300 runs, and the other tests with a restart had the same race. It also showed a bug, [D3F1](D3F1-unused-data-file-keeps-deleted-values.md).
+- **Fix.** A mutex keeps a cache from closing while the child exists. The assertions are unchanged.
