@@ -107,6 +107,7 @@ async fn sequencer_and_node_that_are_paused_past_the_retention_stay_fenced() {
         .try_collect()
         .await
         .unwrap();
+    assert!(!successor_segments.is_empty(), "epoch 2 has no segment");
     wait_until("the successor's first segments are deleted", async || {
         let segments = cluster.list_objects("log/0000000002").await;
         !successor_segments.iter().any(|path| segments.contains(path))
