@@ -30,6 +30,9 @@ use crate::{Bucket, BucketError, ObjectInfo, Priority};
 /// The rate of one connection, which extends the hedge delay and the timeout of large transfers.
 pub(crate) const TRANSFER_BYTES_PER_S: f64 = 80e6;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The timeouts of a control upload count as those of a slow link only after this long. Requests that hang on
+/// a fast link succeed at their repetition, which must not wait for the other ones.
+const CONTROL_TIMEOUT_GRACE: Duration = ATTEMPT_TIMEOUT.saturating_mul(2);
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
 /// A larger layer is usually slow because the link is, and duplicates would make every copy time out.
 const MAX_HEDGED_UPLOAD_BYTES: u64 = 1 << 20;
@@ -159,6 +162,17 @@ impl BucketClient {
         for direction in [&self.uploads, &self.downloads] {
             direction.pacer.record_queue_delay(delay, self.environment.get_instant());
         }
+    }
+
+    /// Returns the limit on this priority's uploads in flight, if the link has proved too slow without one.
+    pub fn get_upload_limit(&self) -> Option<u64> {
+        self.upload_limits[self.priority as usize].get_limit()
+    }
+
+    /// Returns the time that the bytes of an upload may take if the link is as slow as it last was, or 0.
+    pub fn get_slow_upload_timeout(&self, size_bytes: u64) -> Duration {
+        let max_timeout = get_transfer_timeout(get_transfer_time(size_bytes), usize::MAX, None);
+        self.upload_limits[self.priority as usize].get_min_timeout(size_bytes).min(max_timeout)
     }
 
     /// Runs `read`, which waits for downloads of any total size, until this process has received no
@@ -408,7 +422,7 @@ impl BucketClient {
         start_attempt: impl Fn() -> F,
     ) -> Result<T, BucketError> {
         let environment = &self.environment;
-        let transfer_time = Duration::from_secs_f64(size_bytes as f64 / TRANSFER_BYTES_PER_S);
+        let transfer_time = get_transfer_time(size_bytes);
         // Only commits justify the duplicates that a tight delay causes on a busy machine.
         let slack_factor = if self.priority == Priority::Control { 1 } else { 3 };
         let latencies = &self.get_direction(method).latencies;
@@ -420,7 +434,7 @@ impl BucketClient {
         let (progress, mut received_bytes) = (self.download_progress.create_child(), 0);
         let mut attempts = FuturesUnordered::new();
         let mut start = environment.get_instant();
-        let mut next_start = start;
+        let (first_start, mut next_start) = (start, start);
         let (mut failure_count, mut hedge_permit) = (0usize, None);
         loop {
             let mut now = environment.get_instant();
@@ -474,7 +488,11 @@ impl BucketClient {
                 }
                 Ok(outcome) => outcome,
                 Err(error) => {
-                    upload_permit.iter_mut().for_each(UploadPermit::record_timeout);
+                    if self.priority != Priority::Control
+                        || environment.get_instant() - first_start > CONTROL_TIMEOUT_GRACE
+                    {
+                        upload_permit.iter_mut().for_each(UploadPermit::record_timeout);
+                    }
                     Err(BucketError::Transient(error.to_string()))
                 }
             };
@@ -504,6 +522,10 @@ impl BucketClient {
             next_start = environment.get_instant() + backoff.take_delay(environment);
         }
     }
+}
+
+fn get_transfer_time(size_bytes: u64) -> Duration {
+    Duration::from_secs_f64(size_bytes as f64 / TRANSFER_BYTES_PER_S)
 }
 
 /// Returns the part of an attempt's timeout that is for its bytes, which take `transfer_time` on a fast link.

@@ -82,6 +82,16 @@ pub(crate) struct UploadPermit<'a> {
 }
 
 impl UploadLimit {
+    pub fn get_limit(&self) -> Option<u64> {
+        self.state.lock().limit_bytes
+    }
+
+    /// Returns the time that an attempt needs, with a margin, if the link is as slow as it last was.
+    pub fn get_min_timeout(&self, size_bytes: u64) -> Duration {
+        let seconds_per_byte = self.state.lock().seconds_per_byte;
+        Duration::from_secs_f64(TIMEOUT_FACTOR * seconds_per_byte * size_bytes as f64)
+    }
+
     /// Returns the permit for an attempt. An upload keeps its `previous` one if that is within the limit.
     pub async fn acquire_permit<'a>(
         &'a self,
@@ -133,10 +143,9 @@ impl UploadPermit<'_> {
         state.has_capacity(state.in_flight_bytes, self.size_bytes)
     }
 
-    /// Returns the time that an attempt needs, with a margin, if the link is as slow as it last was.
+    /// See [`UploadLimit::get_min_timeout`].
     pub fn get_min_timeout(&self) -> Duration {
-        let seconds_per_byte = self.limit.state.lock().seconds_per_byte;
-        Duration::from_secs_f64(TIMEOUT_FACTOR * seconds_per_byte * self.size_bytes as f64)
+        self.limit.get_min_timeout(self.size_bytes)
     }
 
     fn take_duration(&mut self) -> Option<Duration> {
