@@ -42,16 +42,3 @@ def test_import_through_non_replica_does_not_stall_reads_of_its_shard():
     for _ in range(16):
         start_thread(import_keys, other_node, token)
     check_latency(lambda: connection.get_key(tenant, "key"), "another tenant's get", 4, 30, 0.02)
-
-
-@mark_known_issue("R2K4")
-def test_large_writes_to_slow_bucket_do_not_fail_writes_of_other_tenants():
-    """The heavy tenant sends 720 MB, and the sequencer commits writes in the order of arrival."""
-    store, node = start_store()
-    token, connection = node.create_token("heavy"), node.open_connection(node.create_token("light"))
-    slow_uploads = {"method": "PUT", "prefix": "log/", "action": "delay", "delay_ms": 1500}
-    store.set_bucket_faults([slow_uploads])
-    value = bytes(1_000_000)
-    for index in range(720):
-        start_thread(node.open_connection(token).put_key, "heavy", str(index), value)
-    check_latency(lambda: connection.put_key("light", "key"), "another tenant's put", 8, 30)

@@ -26,6 +26,7 @@ mod restores;
 mod retention;
 mod settings;
 mod shared_writes;
+mod slow_uploads;
 mod standbys;
 mod support;
 mod view_leases;

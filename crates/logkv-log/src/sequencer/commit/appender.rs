@@ -23,6 +23,7 @@ use super::evaluation::evaluate_reads;
 use super::quotas::WriteQuotas;
 use super::recent_keys::RecentKeys;
 use super::settings::SettingsHistory;
+use super::waiting_writes::WaitingWrites;
 use super::window::CommitWindow;
 use crate::format::{
     CopyIdentity, Epoch, Position, RequestIdentity, SegmentHeader, SegmentLink, SegmentPlan,
@@ -37,7 +38,7 @@ use crate::wire::{Commit, ReadSet, WriteOutcome};
 const MAX_SEGMENTS_IN_FLIGHT: usize = 384;
 /// The open batch grows past the segment size only while the upload window is full.
 const MAX_BATCH_BYTES: u64 = 16 << 20;
-/// The bytes in flight at which the heaviest tenants are refused.
+/// The bytes that are in flight or wait for the upload window, at which the heaviest tenants are refused.
 const MAX_UPLOAD_BYTES: usize = 512 << 20;
 const MAX_DELAYED_BYTES: usize = 256 << 20;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -67,6 +68,18 @@ impl<R> Write<R> {
         let SummarizedTransaction { change_count, record, .. } = &self.transaction;
         TailSize { record_count: (*change_count).into(), size_bytes: record.len() as u64 }
     }
+
+    /// Includes the read set, which can be far larger than the transaction.
+    fn get_memory_size(&self) -> usize {
+        let reads = self.read_set.iter().flat_map(|read_set| &read_set.reads);
+        let read_bytes: usize = reads.map(|read| size_of_val(read) + read.key.len()).sum();
+        size_of::<Self>() + self.transaction.record.len() + read_bytes
+    }
+
+    /// Copies the record, so that the write does not keep its whole frame in memory.
+    fn detach_record(&mut self) {
+        self.transaction.record = Bytes::copy_from_slice(&self.transaction.record);
+    }
 }
 
 /// What the log holds of a request ID.
@@ -88,6 +101,14 @@ enum Stage {
     AfterContention,
 }
 
+/// Whether a write comes from [`WaitingWrites`].
+#[derive(Clone, Copy, PartialEq)]
+enum WindowWait {
+    None,
+    Completed,
+    Expired,
+}
+
 pub struct Upload {
     pub header: Arc<SegmentHeader>,
     pub header_bytes: Bytes,
@@ -103,6 +124,8 @@ pub struct Appender<R> {
     pub is_clock_suspect: bool,
     /// While it is set, new writes are refused.
     pub is_bucket_full: bool,
+    /// While it is set, new writes wait without a txid.
+    pub is_window_full: bool,
     /// The oldest creation time of the IDs that were not loaded at their lookup, until the driver takes it.
     pub required_request_time: Option<Timestamp>,
     pub(super) settings_history: SettingsHistory,
@@ -136,6 +159,7 @@ pub struct Appender<R> {
     delayed_writes: BTreeMap<(Instant, u64), (Write<R>, Stage)>,
     delayed_write_count: u64,
     delayed_size_bytes: usize,
+    waiting_writes: WaitingWrites<(Write<R>, Stage)>,
     admission: Admission,
     quotas: WriteQuotas,
     recent_keys: RecentKeys,
@@ -158,6 +182,7 @@ impl<R> Appender<R> {
             replies: Vec::new(),
             is_clock_suspect: false,
             is_bucket_full: false,
+            is_window_full: false,
             required_request_time: None,
             unrecorded_copy: None,
             settings_history: SettingsHistory::new(state.change_times.clone()),
@@ -181,6 +206,7 @@ impl<R> Appender<R> {
             delayed_writes: BTreeMap::new(),
             delayed_write_count: 0,
             delayed_size_bytes: 0,
+            waiting_writes: WaitingWrites::new(),
             admission: Admission::new(config.max_tail_size),
             quotas: WriteQuotas::default(),
             recent_keys: RecentKeys::new(secret),
@@ -217,9 +243,10 @@ impl<R> Appender<R> {
         self.uploads.get_oldest().map(|upload| upload.cut_instant)
     }
 
-    /// Returns since when a segment has been uncommitted while no other was committed.
-    pub fn get_stall_start(&self) -> Option<Instant> {
-        self.get_oldest_upload_instant().map(|instant| instant.max(self.last_commit_instant))
+    /// Returns since when a segment has been uncommitted while no other was committed, and its size.
+    pub fn get_stall(&self) -> Option<(Instant, usize)> {
+        let Upload { cut_instant, header, .. } = self.uploads.get_oldest()?;
+        Some((self.last_commit_instant.max(*cut_instant), header.get_segment_size()))
     }
 
     /// Returns the commit time that a segment cut now would get, and promises no earlier one.
@@ -293,10 +320,10 @@ impl<R> Appender<R> {
 
     /// Gives `write` a txid, delays it, or replies to it.
     pub fn submit_write(&mut self, write: Write<R>, now: Now) {
-        self.admit_write(write, now, Stage::New);
+        self.admit_write(write, now, Stage::New, WindowWait::None);
     }
 
-    fn admit_write(&mut self, write: Write<R>, now: Now, stage: Stage) {
+    fn admit_write(&mut self, write: Write<R>, now: Now, stage: Stage, wait: WindowWait) {
         let SummarizedTransaction { tenant_hash, request, .. } = write.transaction;
         match self.find_request(&request, now) {
             Ok(RequestLookup::Absent) => {}
@@ -363,9 +390,15 @@ impl<R> Appender<R> {
                 return self.delay_write(write, now.instant + delay, Stage::AfterBackpressure);
             }
             AdmissionDecision::Delay(_) | AdmissionDecision::Refuse => {
-                let error = Error::throttled("indexing or uploads lag behind writes", RETRY_DELAY);
-                return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
+                return self.throttle_write(write);
             }
+        }
+        match wait {
+            WindowWait::None if self.is_window_full || !self.waiting_writes.is_empty() => {
+                return self.queue_write(write, now.instant, stage);
+            }
+            WindowWait::Expired => return self.throttle_write(write),
+            WindowWait::None | WindowWait::Completed => {}
         }
         let Some((write, sums)) = self.apply_read_set(write, now, stage) else { return };
         let has_gaps = self.proposed_control.settings.format_version >= FormatVersion::V3;
@@ -440,8 +473,7 @@ impl<R> Appender<R> {
     }
 
     fn delay_write(&mut self, mut write: Write<R>, release_instant: Instant, stage: Stage) {
-        // A copy, so that the write does not keep its whole frame in memory.
-        write.transaction.record = Bytes::copy_from_slice(&write.transaction.record);
+        write.detach_record();
         self.delayed_write_count += 1;
         self.delayed_size_bytes += write.transaction.record.len();
         self.delayed_writes.insert((release_instant, self.delayed_write_count), (write, stage));
@@ -452,8 +484,37 @@ impl<R> Appender<R> {
         let entry = self.delayed_writes.first_entry().filter(|entry| entry.key().0 <= now.instant);
         let Some((write, stage)) = entry.map(|entry| entry.remove()) else { return false };
         self.delayed_size_bytes -= write.transaction.record.len();
-        self.admit_write(write, now, stage);
+        self.admit_write(write, now, stage, WindowWait::None);
         true
+    }
+
+    fn throttle_write(&mut self, write: Write<R>) {
+        let error = Error::throttled("indexing or uploads lag behind writes", RETRY_DELAY);
+        self.replies.push((write.waiter, WriteOutcome::Failed(error)));
+    }
+
+    /// Lets `write` wait for the upload window, unless its tenant's writes fill their share of the memory.
+    fn queue_write(&mut self, mut write: Write<R>, now: Instant, stage: Stage) {
+        let (tenant_hash, size_bytes) = (write.transaction.tenant_hash, write.get_memory_size());
+        let capacity_bytes = MAX_UPLOAD_BYTES.saturating_sub(self.upload_size_bytes);
+        if !self.waiting_writes.has_capacity(tenant_hash, size_bytes, capacity_bytes) {
+            return self.throttle_write(write);
+        }
+        write.detach_record();
+        self.waiting_writes.push_write(tenant_hash, (write, stage), size_bytes, now);
+    }
+
+    /// Returns whether a write waits that the upload window takes, or that a full bucket refuses.
+    pub fn can_release_waiting_write(&self) -> bool {
+        !self.waiting_writes.is_empty() && (!self.is_window_full || self.is_bucket_full)
+    }
+
+    /// Resubmits the next write that waits for the upload window.
+    pub fn release_waiting_write(&mut self, now: Now) {
+        if let Some(((write, stage), is_expired)) = self.waiting_writes.pop_write(now.instant) {
+            let wait = if is_expired { WindowWait::Expired } else { WindowWait::Completed };
+            self.admit_write(write, now, stage, wait);
+        }
     }
 
     fn wait_for_commit(&mut self, txid: Txid, waiter: R) {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use logkv_protocol::Txid;
 use logkv_runtime::Instant;
-use logkv_storage::CreateOutcome;
+use logkv_storage::{BucketClient, CreateOutcome};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
@@ -29,7 +29,8 @@ use crate::sequencer::leadership::term::Term;
 use crate::sequencer::process::Process;
 use crate::state::{ControlRecord, ControlState, LogState};
 
-/// A sequencer that has uploads and commits none for this long lets another take over.
+/// A sequencer that has uploads and commits none for this long lets another take over. After a slow upload,
+/// the oldest segment also gets time for its bytes.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(8);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds how long the appender's lock is held, and so how long a commit waits.
@@ -57,6 +58,7 @@ pub fn start_log(
         log: log.clone(),
         control_observer,
         uploads: UploadQueue::new(),
+        slow_link_limit_bytes: None,
         finished_uploads: Arc::default(),
     };
     term.spawn(driver.run_appender(queue));
@@ -77,8 +79,10 @@ async fn check_continuity(log: Arc<ActiveLog>) {
     log.term.end_with_error(&error);
 }
 
-fn is_stalled(appender: &Appender<Waiter>, now: Instant) -> bool {
-    appender.get_stall_start().is_some_and(|start| now - start > COMMIT_TIMEOUT)
+fn is_stalled(appender: &Appender<Waiter>, bucket: &BucketClient, now: Instant) -> bool {
+    appender.get_stall().is_some_and(|(start, size_bytes)| {
+        now - start > COMMIT_TIMEOUT + bucket.get_slow_upload_timeout(size_bytes as u64)
+    })
 }
 
 /// Ends a term whose segment does not fit in the bucket, so that a successor can commit control records.
@@ -86,7 +90,8 @@ fn is_stalled(appender: &Appender<Waiter>, now: Instant) -> bool {
 async fn end_term_in_full_bucket(log: Arc<ActiveLog>) {
     let (environment, bucket) = (&log.process.environment, &log.process.bucket);
     let is_blocked = || {
-        bucket.get_bucket().is_full() && is_stalled(&log.appender.lock(), environment.get_instant())
+        bucket.get_bucket().is_full()
+            && is_stalled(&log.appender.lock(), bucket, environment.get_instant())
     };
     while !(is_blocked() && can_free_space(bucket).await && is_blocked()) {
         environment.sleep(IDLE_INTERVAL).await;
@@ -98,6 +103,8 @@ struct AppenderDriver {
     log: Arc<ActiveLog>,
     control_observer: ControlObserver,
     uploads: UploadQueue<SegmentPlan>,
+    /// [`BucketClient::get_upload_limit`] at the start of the turn.
+    slow_link_limit_bytes: Option<u64>,
     finished_uploads: Arc<FinishedUploads>,
 }
 
@@ -127,7 +134,7 @@ impl AppenderDriver {
                 messages.push(message);
             }
             let is_active = log.term.is_active();
-            let (deadline, replies) = {
+            let (deadline, replies, has_backlog) = {
                 let mut appender = log.appender.lock();
                 let now = log.get_now();
                 let commit_deadline = self.commit_segments(&mut appender, now);
@@ -137,13 +144,17 @@ impl AppenderDriver {
                 log.min_commit_time_us.store(appender.min_commit_time.0, Ordering::Relaxed);
                 let replies = is_active.then(|| std::mem::take(&mut appender.replies));
                 let deadlines = [appender.get_deadline(), commit_deadline, feed_deadline];
-                (deadlines.into_iter().flatten().min(), replies.unwrap_or_default())
+                (
+                    deadlines.into_iter().flatten().min(),
+                    replies.unwrap_or_default(),
+                    appender.can_release_waiting_write(),
+                )
             };
             log.writes.send_replies(replies);
             if let Some(deadline) = deadline.filter(|deadline| *deadline < timer_deadline) {
                 (timer_deadline, timer) = (deadline, environment.sleep_until(deadline));
             }
-            if !queue.is_empty() {
+            if !queue.is_empty() || has_backlog {
                 // The task that was woken last runs on this thread, and no other thread can take it.
                 tokio::task::yield_now().await;
             }
@@ -182,13 +193,15 @@ impl AppenderDriver {
         None
     }
 
-    /// Accepts `messages` and the delayed writes that are due, and cuts segments.
+    /// Accepts `messages`, the delayed writes that are due and the waiting ones that fit, and cuts segments.
     fn accept_writes(
         &mut self,
         appender: &mut Appender<Waiter>,
         messages: Vec<WriteMessage>,
         now: Now,
     ) {
+        self.slow_link_limit_bytes = self.log.process.bucket.get_upload_limit();
+        appender.is_window_full = self.uploads.is_full(self.slow_link_limit_bytes);
         while appender.release_delayed_write(now) {
             self.start_due_uploads(appender, now);
         }
@@ -196,10 +209,23 @@ impl AppenderDriver {
             appender.submit_write(write, now);
             self.start_due_uploads(appender, now);
         }
+        self.release_waiting_writes(appender, now);
         self.start_due_uploads(appender, now);
-        if !appender.is_bucket_full && is_stalled(appender, now.instant) {
+        if !appender.is_bucket_full && is_stalled(appender, &self.log.process.bucket, now.instant) {
             self.log.term.end_with("a segment upload does not finish");
         }
+    }
+
+    fn release_waiting_writes(&mut self, appender: &mut Appender<Waiter>, now: Now) {
+        // Twice what a turn receives, so that the queue shrinks.
+        for _ in 0..2 * MAX_WRITES_PER_TURN {
+            if !appender.can_release_waiting_write() {
+                return;
+            }
+            appender.release_waiting_write(now);
+            self.start_due_uploads(appender, now);
+        }
+        self.log.signal.notify_one();
     }
 
     fn start_due_uploads(&mut self, appender: &mut Appender<Waiter>, now: Now) {
@@ -218,6 +244,7 @@ impl AppenderDriver {
                 false
             });
         }
+        appender.is_window_full = self.uploads.is_full(self.slow_link_limit_bytes);
     }
 
     fn publish_commit(&self, state: &LogState, uploads: Vec<Upload>, now: Now) {

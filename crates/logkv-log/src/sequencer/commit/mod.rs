@@ -16,6 +16,7 @@ mod request_loader;
 mod settings;
 mod tail_reads;
 mod uploads;
+mod waiting_writes;
 mod weights;
 pub mod window;
 mod writers;

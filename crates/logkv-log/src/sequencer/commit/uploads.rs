@@ -13,6 +13,8 @@ use logkv_runtime::Instant;
 
 /// Carries 200 MB/s to a bucket with the latency of S3.
 const MIN_LIMIT_BYTES: usize = 32 << 20;
+/// Segments under 64 KiB do not raise the bucket client's limit, so a lower one must not restrict them.
+const MIN_SLOW_LINK_LIMIT_BYTES: usize = 1 << 20;
 /// The horizon is twice the lowest recent latency, within these bounds. On a saturated link even that
 /// latency grows with the limit.
 const MIN_HORIZON: Duration = Duration::from_millis(400);
@@ -51,6 +53,13 @@ impl<T> UploadQueue<T> {
         let (segment, size_bytes) = self.waiting.pop_front_if(|_| has_capacity)?;
         self.in_flight_bytes += size_bytes;
         Some(segment)
+    }
+
+    /// Returns whether another segment would wait, here or for the bucket client's `slow_link_limit_bytes`.
+    pub fn is_full(&self, slow_link_limit_bytes: Option<u64>) -> bool {
+        let is_reached =
+            |limit| self.in_flight_bytes >= MIN_SLOW_LINK_LIMIT_BYTES.max(limit as usize);
+        self.in_flight_bytes >= self.limit_bytes || slow_link_limit_bytes.is_some_and(is_reached)
     }
 
     /// Records that an upload of `size_bytes` ran from `start` to `end`.
