@@ -233,9 +233,9 @@ async fn late_transaction_of_a_killed_import_does_not_overwrite_the_next_import(
     cli.run("tenant limits default --writes-per-s unlimited").expect_success();
     let late_request = v1::TransactRequest {
         tenant: "default".into(),
-        conditions: Vec::new(),
         mutations: vec![v1::Mutation::put("row/0000000", "first0")],
         request_id: read_request_id(&cli).to_bytes(),
+        ..Default::default()
     };
     cli.import_rows(create_rows(0..1, "second"));
     drop(cli.cluster.create_client().transact(late_request).await);

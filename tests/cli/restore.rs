@@ -180,4 +180,19 @@ async fn restore_leaves_no_key_in_the_next_tenant_of_a_deleted_name() {
     send_signal(child.id(), Signal::CONT);
     child.wait_for_exit().expect_failure(6, "was deleted");
     assert_eq!(cli.count_keys(), 1);
+    assert_eq!(cli.read_text("history").matches("row/").count(), 1);
+}
+
+#[tokio::test]
+async fn import_writes_no_row_to_the_next_tenant_of_a_deleted_name() {
+    let cli = Cli::start().await;
+    cli.import_rows(create_rows(0..15_000, "v"));
+    cli.run("export --output rows.jsonl").expect_success();
+    cli.run("tenant delete default --destroy-history").expect_success();
+    cli.run("tenant limits default --writes-per-s 1").expect_success();
+    let child = cli.spawn("import rows.jsonl");
+    wait_until("a transaction commits", async || cli.count_keys() > 0).await;
+    cli.run("tenant delete default --destroy-history").expect_success();
+    child.wait_for_exit().expect_failure(6, "was deleted");
+    assert_eq!(cli.count_keys(), 0);
 }

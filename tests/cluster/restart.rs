@@ -51,6 +51,7 @@ async fn one_request_id_gives_one_record_across_nodes_handoffs_and_restarts() {
         conditions: vec![v1::Condition { key: "key".into(), txid: 0 }],
         mutations: vec![v1::Mutation::put("key", "first")],
         request_id: cluster.create_client().create_request_id().to_bytes(),
+        ..Default::default()
     };
     let original = cluster.create_client().transact(request.clone()).await.unwrap();
     let later = cluster.create_client().put("acme", "key", "second").await.unwrap();

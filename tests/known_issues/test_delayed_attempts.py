@@ -4,11 +4,10 @@ import http.client
 import json
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 from outcomes import check_promise, mark_known_issue
 from proxies import TcpProxy
-from store import ADMIN_TOKEN, create_request_id, run_cli, start_store, wait_until
+from store import ADMIN_TOKEN, create_request_id, start_store, wait_until
 
 AUTHORIZATION = {"Authorization": f"Bearer {ADMIN_TOKEN}"}
 
@@ -52,24 +51,3 @@ def test_throttled_write_does_not_commit_after_immediate_repeat_by_proxy():
     stalled_node.child.send_signal(signal.SIGCONT)
     is_applied = wait_until(lambda: node.open_connection().get_key("acme", "key")[0] == 200, 10)
     check_promise(status != 429 or not is_applied, "the write has committed after a 429")
-
-
-@mark_known_issue("D2R5")
-def test_restore_writes_nothing_after_deletion_of_its_tenant():
-    """The condition of an absent key holds in the name's next tenant too."""
-    _, node = start_store("--shards=1", profile="instant")
-    for index in range(8):
-        node.write_values("acme", {f"{index}/{row}": "secret" for row in range(1000)})
-    txid = node.get_status()["committed_txid"]
-    run_cli(node.url, "delete", "--all-keys").check_returncode()
-    node.request_json("PUT", "/v1/tenants/acme/limits", {"writes_per_s": 1})
-    with ThreadPoolExecutor() as executor:
-        executor.submit(run_cli, node.url, "restore", "--all-keys", f"--as-of={txid}")
-        has_started = wait_until(
-            lambda: node.request_json("GET", "/v1/tenants/acme/keys")["items"], 30
-        )
-        assert has_started, "the command has written no key"
-        node.request_json("DELETE", "/v1/tenants/acme", {"destroy_history": True})
-    status, body = node.open_connection().send_request("GET", "/v1/tenants/acme/history")
-    assert status == 200, f"the replay returned {status}"
-    check_promise(b"secret" not in body, "the next tenant's history holds the deleted values")

@@ -215,7 +215,7 @@ async fn run_writer(client: Client, writer: Arc<Mutex<Writer>>) {
         let mutations = create_mutations(&writer.prefix, writer.acknowledged.len());
         let (tenant, request_id) = (writer.tenant.clone(), client.create_request_id().to_bytes());
         writer.pending =
-            Some(v1::TransactRequest { tenant, mutations, request_id, conditions: Vec::new() });
+            Some(v1::TransactRequest { tenant, mutations, request_id, ..Default::default() });
     }
 }
 

@@ -206,6 +206,11 @@ impl Session {
         let keys = condition_keys.chain(request.mutations.iter().map(v1::Mutation::get_key));
         let tenant = self.authorize_keys(&request.tenant, Scope::Write, keys)?;
         let (tenant_hash, stored_name) = (tenant.hash, self.find_stored_name(tenant)?);
+        if let Some(read_txid) = request.read_txid {
+            // The sequencer refuses the stored name if this node has missed a deletion.
+            let name = stored_name.as_deref().unwrap_or(tenant.name);
+            self.get_state().check_incarnation(Tenant { name, ..tenant }, Txid(read_txid))?;
+        }
         let request_id = self.resolve_request_id(&request.request_id, self.may_be_proxied)?;
         let clock_offset = match request.mutations.iter().any(|each| each.ttl_ms.is_some()) {
             true => self.get_state().log.get_view().settings.clock_offset,

@@ -68,12 +68,12 @@ impl From<Add> for Mutation {
 impl From<PutRequest> for TransactRequest {
     fn from(PutRequest { tenant, key, value, request_id }: PutRequest) -> Self {
         let mutations = vec![Mutation::put(key, value)];
-        Self { tenant, conditions: Vec::new(), mutations, request_id }
+        Self { tenant, mutations, request_id, ..Self::default() }
     }
 }
 
 impl From<DeleteRequest> for TransactRequest {
     fn from(DeleteRequest { tenant, key, request_id }: DeleteRequest) -> Self {
-        Self { tenant, conditions: Vec::new(), mutations: vec![Mutation::delete(key)], request_id }
+        Self { tenant, mutations: vec![Mutation::delete(key)], request_id, ..Self::default() }
     }
 }

@@ -15,6 +15,8 @@ pub struct Request {
     pub id: RequestId,
     /// It has not committed at or below this txid.
     pub after_txid: u64,
+    /// The command fails if its tenant is deleted after this txid.
+    pub start_txid: u64,
 }
 
 /// Returns the txid of `batch`. It fails with `request_id_expired` only if the batch may be sent again
@@ -30,6 +32,7 @@ pub async fn commit_batch(
         conditions: batch.conditions.clone(),
         mutations: batch.mutations.clone(),
         request_id: request.id.to_bytes(),
+        read_txid: Some(request.start_txid),
     };
     let has_lost_response = AtomicBool::new(false);
     let record_error = |error: &Error| {

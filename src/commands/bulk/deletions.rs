@@ -63,22 +63,6 @@ impl<'a> DeletionTracker<'a> {
         Ok(())
     }
 
-    /// Returns the deletes that undo the puts of the transactions `txids` above `deletion_txid`, at which
-    /// the tenant was deleted. Every key is absent then, so the admin's puts reach the name's next tenant.
-    pub async fn list_stray_puts(&self, deletion_txid: u64, txids: &[u64]) -> Result<Vec<Change>> {
-        let txids = HashSet::from_iter(txids.iter().copied());
-        let batches = self.replay_keys(deletion_txid).await?;
-        let transactions = batches.into_iter().flat_map(|batch| batch.transactions);
-        let list_deletes = |v1::Transaction { txid, changes, .. }| {
-            let puts = changes.into_iter().filter(|change| change.value.is_some());
-            puts.map(move |put| Change {
-                mutation: v1::Mutation::delete(put.key),
-                if_txid: Some(txid),
-            })
-        };
-        Ok(transactions.filter(|each| txids.contains(&each.txid)).flat_map(list_deletes).collect())
-    }
-
     /// Returns whether `change` requires an absent key, and that key was deleted after the snapshot.
     pub fn is_deleted(&self, change: &Change) -> bool {
         change.if_txid == Some(0) && self.deleted_keys.contains(&change.mutation.key)

@@ -35,11 +35,11 @@ impl RequestFence {
         let prefix_length = self.key_prefix.floor_char_boundary(MAX_KEY_BYTES - suffix.len());
         let request = v1::TransactRequest {
             tenant: self.tenant.clone(),
-            conditions: Vec::new(),
             mutations: vec![v1::Mutation::delete(
                 self.key_prefix[..prefix_length].to_owned() + &suffix,
             )],
             request_id: request_id.to_bytes(),
+            ..Default::default()
         };
         match retry_request(|| self.client.transact(request.clone())).await {
             // The first code means that another write has the ID.

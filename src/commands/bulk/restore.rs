@@ -5,7 +5,7 @@
 //! requires its key's version at that snapshot, so a concurrent write is kept and reported. For a
 //! key that is absent at that snapshot, they also read the history (see [`DeletionTracker`]).
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Args;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
@@ -208,46 +208,22 @@ async fn write_changes(
         }
         writer.flush_batches().await
     };
-    let written = match write_pages.await.map_err(mark_incomplete) {
-        Ok(written) => written,
-        Err(error) => {
-            let Some(deletion_txid) = find_deletion_txid(&error) else {
-                return Err(error.context(format!(
-                    "the change is incomplete; a new run continues it, and restore --as-of \
-                     {read_txid} undoes it"
-                )));
-            };
-            let removal = remove_stray_puts(&mut writer, &deletions, deletion_txid).await;
-            removal.map_err(mark_incomplete).with_context(|| {
-                format!("cannot undo the puts after the tenant's deletion at txid {deletion_txid}")
-            })?;
-            return Err(error);
-        }
-    };
+    let written = write_pages.await.map_err(|error| match is_tenant_deleted(&error) {
+        true => error,
+        false => mark_incomplete(error).context(format!(
+            "the change is incomplete; a new run continues it, and restore --as-of {read_txid} \
+             undoes it"
+        )),
+    })?;
     conflicts.extend(writer.conflicting_keys);
     conflicts.sort_unstable();
     conflicts.dedup();
     Ok(ChangeResult { snapshots, written, conflicts, dry_run: false })
 }
 
-/// Returns the txid of the tenant's deletion, if that has caused `error`.
-fn find_deletion_txid(error: &anyhow::Error) -> Option<u64> {
+/// Only the `history_expired` that a deletion causes has a `txid`.
+fn is_tenant_deleted(error: &anyhow::Error) -> bool {
     error
         .downcast_ref::<Error>()
-        .filter(|error| error.get_code() == ErrorCode::HistoryExpired)?
-        .txid
-}
-
-/// See [`DeletionTracker::list_stray_puts`].
-async fn remove_stray_puts(
-    writer: &mut BulkWriter<'_>,
-    deletions: &DeletionTracker<'_>,
-    deletion_txid: u64,
-) -> Result<()> {
-    writer.flush_batches().await?;
-    let deletes = deletions.list_stray_puts(deletion_txid, &writer.committed_txids).await?;
-    for batch in split_batches(deletes) {
-        writer.write_batch(batch).await?;
-    }
-    writer.flush_batches().await.map(drop)
+        .is_some_and(|error| error.get_code() == ErrorCode::HistoryExpired && error.txid.is_some())
 }

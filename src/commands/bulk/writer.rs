@@ -160,7 +160,9 @@ impl<'a> BulkWriter<'a> {
         pending.is_resumed = request_id.is_some();
         let latest_txid = self.summary.last_txid.filter(|_| !pending.is_resumed).unwrap_or(0);
         let request_id = request_id.unwrap_or_else(|| client.create_request_id());
-        let request = Request { id: request_id, after_txid: self.start_txid.max(latest_txid) };
+        let start_txid = self.start_txid;
+        let request =
+            Request { id: request_id, after_txid: start_txid.max(latest_txid), start_txid };
         if let Some(journal) = &mut self.journal {
             journal.record_attempt(pending.index, &pending.batch, request_id)?;
         }

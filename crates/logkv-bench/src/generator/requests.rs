@@ -153,7 +153,13 @@ impl ThreadState {
                 txid: version.txid,
             };
             let conditions = condition.map(create_condition).into_iter().collect();
-            Operation::Transact(v1::TransactRequest { tenant, conditions, mutations, request_id })
+            Operation::Transact(v1::TransactRequest {
+                tenant,
+                conditions,
+                mutations,
+                request_id,
+                read_txid: None,
+            })
         };
         if call.metric == Metric::LOAD {
             self.load.pending_key_count += pending.values.len();

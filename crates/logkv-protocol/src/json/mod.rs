@@ -10,7 +10,6 @@ mod tokens;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::batch_get::BatchGetRequest;
@@ -158,7 +157,7 @@ impl TransactionRequest {
             tenant,
             conditions: self.conditions.into_iter().map(convert_condition).collect(),
             mutations: self.mutations.into_iter().map(TryInto::try_into).collect::<Result<_>>()?,
-            request_id: Bytes::new(),
+            ..Default::default()
         })
     }
 }

@@ -168,8 +168,8 @@ fn create_key_request(tenant: String, key: &str, headers: &Headers) -> Result<v1
     Ok(v1::TransactRequest {
         tenant,
         conditions: condition.into_iter().collect(),
-        mutations: Vec::new(),
         request_id: parse_request_id(headers)?,
+        ..Default::default()
     })
 }
 

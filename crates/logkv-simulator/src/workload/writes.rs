@@ -146,7 +146,13 @@ impl Workload {
         mutations: Vec<Mutation>,
     ) -> Write<'_> {
         let request_id = client.create_request_id().to_bytes();
-        let request = TransactRequest { tenant: tenant.into(), conditions, mutations, request_id };
+        let request = TransactRequest {
+            tenant: tenant.into(),
+            conditions,
+            mutations,
+            request_id,
+            read_txid: None,
+        };
         Write {
             workload: self,
             request,
