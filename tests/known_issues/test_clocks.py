@@ -3,9 +3,9 @@
 import time
 
 from fake_clock import FakeClock
-from hosts import Network, run_shell
+from hosts import Network
 from outcomes import check_promise, mark_known_issue
-from store import Node, start_store, wait_until
+from store import start_store, wait_until
 
 
 @mark_known_issue("H19")
@@ -54,30 +54,3 @@ def test_crash_and_move_of_idle_store_add_only_downtime_to_ttl():
     assert has_expired, "the key has not expired"
     delay_s = time.monotonic() - start_time - ttl_s - downtime_s
     check_promise(delay_s <= normal_delay_s, f"the key expired {delay_s:.1f} s after the downtime")
-
-
-@mark_known_issue("R2L3")
-def test_expired_token_reads_no_later_value_after_failed_clock_probe():
-    """The node starts cut off from the sequencer, with a wall clock that is 10 minutes behind."""
-    store, node = start_store("--shards=1", profile="instant", network=Network())
-    query = f"?as_of={node.write_values('acme', {'key': 'earlier'})}"
-    body = {"tenant": "acme", "scope": "read", "ttl_ms": 45_000}
-    token = node.request_json("POST", "/v1/tokens", body)["token"]
-    time.sleep(47)
-    assert node.open_connection(token).get_key("acme", "key", query)[0] == 401, "the token is valid"
-
-    host, clock = store.add_host(), FakeClock()
-    run_shell(f"ip route add blackhole {store.sequencers[0].host.ip_address}", host.command_prefix)
-    clock.set_offset(-600)
-    store.set_bucket_faults([{"method": "PUT", "prefix": "checkpoints/probes/", "action": "fail"}])
-    options = ["--memory-size=128MiB", "--cache-size=128MiB"]
-    isolated_node = Node(options, store.variables | clock.variables, host, "cache")
-    connection = isolated_node.open_connection()
-    is_serving = wait_until(lambda: connection.get_key("acme", "key", query)[0] == 200, 60)
-    assert is_serving, "the isolated node serves no read at a txid"
-    store.set_bucket_faults([])
-
-    query = f"?as_of={node.write_values('acme', {'key': 'later'})}"
-    status, _ = isolated_node.open_connection(token).get_key("acme", "key", query)
-    assert status in (200, 401), status
-    check_promise(status == 401, "the token has read a value that was written after its expiry")

@@ -95,8 +95,8 @@ impl Session {
         let Principal::Tenant(claims) = &self.principal else { return Ok(()) };
         let (id, expiry_time) = (&claims.token_id, claims.get_expiry_time());
         let state = self.get_state();
-        // Until its first view, a node has only its wall clock, and refuses every token as unavailable.
-        if expiry_time <= state.get_time() && !state.log.get_view().shards.is_empty() {
+        let has_time = state.log.has_store_time();
+        if has_time && expiry_time <= state.get_time() {
             let message = format!("token {id} expired at {expiry_time}");
             return Err(Error::new(ErrorCode::Unauthenticated, message));
         }
@@ -105,6 +105,12 @@ impl Session {
             state.revocations.check_token(RELEASE_0_1_TOKENS_ID, &state.log, now)?;
         }
         state.revocations.check_token(id, &state.log, now)?;
+        if !has_time {
+            return Err(Error::unavailable(format!(
+                "the node has the time from neither a sequencer nor the bucket, so it cannot check \
+                 the expiry of token {id}"
+            )));
+        }
         self.find_incarnation(Tenant::from_stored_name(&claims.tenant)).map(drop)
     }
 

@@ -532,3 +532,31 @@ async fn node_that_starts_without_a_sequencer_expires_tokens_by_the_clock_of_the
         assert_eq!(use_token(&node, &token).await, Err(Unauthenticated), "{wall_offset_s}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn node_whose_clock_probe_fails_accepts_no_token_until_a_repeat_succeeds() {
+    let store = Store::start(None).await;
+    let (first, _) = store.start_node("first", |_| {}).await;
+    let (tenant, scope) = ("acme".into(), v1::Scope::Read.into());
+    let request =
+        v1::CreateTokenRequest { tenant, scope, ttl_ms: Some(5000), ..Default::default() };
+    let admin = first.open_session(ADMIN_TOKEN).unwrap();
+    let expired_token = admin.create_token(request).await.unwrap().token;
+    let valid_token = create_token(&first).await;
+    store.sequencer.kill_process();
+    let host = store.network.create_host("second");
+    host.set_wall_offset(-600);
+    let (node, bucket) = store.start_node_on(&host, "second", |_| {}).await;
+    bucket.set_faults(|request| request.matches("PUT", "").then_some(Fault::Fail));
+    for _ in 0..120 {
+        assert_eq!(use_token(&node, &expired_token).await, Err(Unavailable));
+        sleep_s(1).await;
+    }
+    bucket.set_faults(|_| None);
+    for _ in 0..30 {
+        assert_ne!(use_token(&node, &expired_token).await, Ok(()));
+        sleep_s(1).await;
+    }
+    assert_eq!(use_token(&node, &expired_token).await, Err(Unauthenticated));
+    assert_eq!(use_token(&node, &valid_token).await, Ok(()));
+}

@@ -10,7 +10,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use logkv_runtime::Instant;
+use logkv_runtime::{Backoff, Instant};
 use logkv_storage::{BucketError, Priority};
 
 use super::LogClient;
@@ -30,6 +30,7 @@ const FALLBACK_DELAY: Duration = Duration::from_secs(2);
 /// A sequencer process that is reachable is probably recovering the log, and hundreds of nodes that
 /// read it too would take the bucket's request rate from it.
 const MAX_FALLBACK_DELAY: Duration = Duration::from_secs(8);
+const PROBE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(5));
 const CACHE_SIZE_BYTES: usize = 128 << 20;
 
 impl LogClient {
@@ -39,8 +40,26 @@ impl LogClient {
     }
 }
 
-/// Follows the durable end of the log on demand. It is cancelled when a sequencer is found.
+/// Takes the log and the time from the bucket. It is cancelled when a sequencer is found.
 pub(super) async fn follow_bucket(
+    shared: &LogClientState,
+    known_log: Option<KnownLog>,
+) -> std::convert::Infallible {
+    futures::join!(follow_log(shared, known_log), repeat_clock_probe(shared)).0
+}
+
+/// Repeats the probe of the first reading until it succeeds, without delaying the later readings.
+async fn repeat_clock_probe(shared: &LogClientState) {
+    drop(shared.fallback.log.subscribe().wait_for(Option::is_some).await);
+    let mut backoff = PROBE_BACKOFF;
+    while !shared.has_store_time() {
+        backoff.wait_for_delay(&shared.environment).await;
+        shared.probe_store_time().await;
+    }
+}
+
+/// Follows the durable end of the log on demand.
+async fn follow_log(
     shared: &LogClientState,
     known_log: Option<KnownLog>,
 ) -> std::convert::Infallible {
@@ -71,7 +90,10 @@ pub(super) async fn follow_bucket(
                 return std::future::pending().await;
             }
             Ok(Ok(state)) => {
-                shared.initialize_store_time(state.committed.head.commit_time).await;
+                if is_first {
+                    shared.probe_store_time().await;
+                }
+                shared.raise_store_time(state.committed.head.commit_time);
                 publish_state(shared, known_state.insert(state), segments.clone(), start)
             }
             Err(error) => tracing::warn!(%error, "cannot read the log from the bucket"),

@@ -197,6 +197,12 @@ impl LogClient {
         self.shared.get_store_time()
     }
 
+    /// Returns whether [`Self::get_store_time`] comes from a sequencer or the bucket, and not only from
+    /// this host's wall clock. [`Self::watch_view`] reports the change.
+    pub fn has_store_time(&self) -> bool {
+        self.shared.has_store_time()
+    }
+
     /// Releases this node's shards. Returns once other nodes serve them, or there is no other node or
     /// no sequencer. The caller applies the timeout.
     pub async fn release_shards(&self) {

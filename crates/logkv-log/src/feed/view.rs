@@ -51,17 +51,32 @@ impl LogClientState {
             Timestamp(0) if wall_origin <= latest_origin => wall_origin,
             origin => origin.min(latest_origin),
         };
-        self.store_time_origin_us.store(origin.max(earliest_origin).0, Ordering::Relaxed);
+        if self.store_time_origin_us.swap(origin.max(earliest_origin).0, Ordering::Relaxed) == 0 {
+            self.view_changes.send_replace(());
+        }
+    }
+
+    /// Returns whether a sequencer or the bucket has given this node the time.
+    pub(super) fn has_store_time(&self) -> bool {
+        self.store_time_origin_us.load(Ordering::Relaxed) != 0
     }
 
     /// Takes the time from the bucket's clock if no sequencer has sent one, since tokens expire by it.
-    /// It is at least `commit_time`, that of the log's end, by which the view has dropped expired revocations.
-    pub(super) async fn initialize_store_time(&self, commit_time: Timestamp) {
-        if self.store_time_origin_us.load(Ordering::Relaxed) == 0 {
-            let send_time = self.environment.get_instant().since_origin();
-            let reading = probe_clock(&self.bucket).await;
-            let time = reading.map_or_else(|| self.get_store_time(), |(time, _)| time);
-            self.record_store_time(time.max(commit_time), send_time);
+    pub(super) async fn probe_store_time(&self) {
+        let send_time = self.environment.get_instant().since_origin();
+        if !self.has_store_time()
+            && let Some((time, _)) = probe_clock(&self.bucket).await
+        {
+            let commit_time = self.fallback.head.lock().map(|head| head.commit_time);
+            self.record_store_time(time.max(commit_time.unwrap_or_default()), send_time);
+        }
+    }
+
+    /// Raises a known time to `commit_time`, by which a view may have dropped expired revocations.
+    pub(super) fn raise_store_time(&self, commit_time: Timestamp) {
+        if self.has_store_time() {
+            let origin = commit_time - self.environment.get_instant().since_origin();
+            self.store_time_origin_us.fetch_max(origin.0, Ordering::Relaxed);
         }
     }
 
