@@ -21,7 +21,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 ## From reading
 
-- A starting node dates arrivals by its wall clock, so one that leads may defeat the fix of R2S2. At a node that has just resumed, a proxy's repeat of a committed deletion may get `unavailable`.
 - A node with complete routes stays ready while another release's sequencer refuses it and nothing commits.
 - `history_expired` for a time lacks `earliest_time` if the floor passes it during the read.
 - The check of a virtual-hosted endpoint refuses a host name that does not start with the bucket's, such as a CNAME.

@@ -1,6 +1,6 @@
 # L1: a repeated change of a setting replaced a later one
 
-Status: partly fixed
+Status: given up (only for the calls under "What remains")
 
 - **Found by** independent fault tests of the sequencer, of recorded histories and of the clients.
 - **Symptom.** After a partition of a few seconds, an old retention was applied again over an acknowledged one, and destroyed history.
@@ -20,6 +20,19 @@ Status: partly fixed
 - **Rejected.** Dating a request by its connection's previous response would refuse consecutive calls of a client that keeps connections to two nodes.
 - **Cost.** For 2 s after a pause of a node, a second change of one setting through it can be `unavailable`.
 - **Tests.** `change_without_an_id_at_a_paused_node_replaces_no_later_one` and `deletion_without_an_id_at_a_paused_node_spares_the_next_tenant` in `crates/logkv-server/tests/isolation`.
-- **Remains.** If the network delays such a request, a running node receives the same bytes at the same time as from a caller that has just sent them, so it cannot refuse only one.
-  The only fix is to require an ID, which would refuse every such call of release 0.2 and of `curl`. `test_change_without_id_that_a_link_delays_replaces_no_later_one` in
-  `tests/known_issues` shows it, as an expected failure.
+
+## A change without a request ID that the network delays
+
+- **Fix.** Beyond loopback, a call with `destroy_history` needs an ID, as a deletion and every write do. So no network's delay destroys history.
+- **Cost.** The clients of release 0.2 cannot shorten a retention beyond loopback, and `curl` needs `Idempotency-Key`, which the error supplies.
+- **Test.** `change_that_destroys_history_needs_an_id_beyond_loopback` in `crates/logkv-server/tests/isolation`.
+
+## What remains
+
+A direct call without an ID can replace a later change if something outside the node delays it: the network for limits, a lengthening or a revocation, or for any change a relay on loopback that keeps `Host`.
+
+No fix accepts such calls. Let another caller change the setting at 1 s, and the node receive a connection and a call without an ID at 2 s. If it was sent at 0 s it must be refused, and if it was sent at 2 s it
+must be applied. The node sees the same bytes at the same times, since a link can delay the handshake and the close too. So dating a call by its connection, or waiting for its close, is not enough.
+
+The alternative is to require an ID everywhere. That refuses every change by the clients of release 0.2 and by a plain `curl`, also beside `logkv up`, to protect a setting that can be set again. Callers
+that send an ID, as the clients and the command line do, are safe. `test_change_without_id_that_a_link_delays_replaces_no_later_one` in `tests/known_issues` shows it, as an expected failure.

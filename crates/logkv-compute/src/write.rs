@@ -120,6 +120,10 @@ impl Write {
         }
     }
 
+    pub fn set_incarnation(&mut self, incarnation: u32) {
+        self.stored_name = self.get_tenant().create_stored_name(incarnation);
+    }
+
     pub fn get_encoded_size(&self, writer: &str) -> usize {
         logkv_log::record::get_encoded_size(self.get_tenant(), writer, self.get_contents())
     }
@@ -231,8 +235,9 @@ impl Session {
             return Ok(request_id);
         }
         let mut error = Error::invalid_argument(format!(
-            "the write has no request ID, so a proxy's retry could apply it twice; send a new UUIDv7 \
-             as the header Idempotency-Key (request_id in gRPC), such as {request_id}"
+            "the write has no request ID, so a proxy's retry could apply it twice, or a delayed copy \
+             after a later change; send a new UUIDv7 as the header Idempotency-Key (request_id in \
+             gRPC), such as {request_id}"
         ));
         error.request_id = Some(request_id.to_bytes());
         Err(error)

@@ -1,6 +1,9 @@
 //! The request IDs of the operator's changes.
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use futures::FutureExt;
 use logkv_log::feed::SettingsRequest;
 use logkv_protocol::limits::CONCURRENT_CHANGE_WINDOW;
 use logkv_protocol::{Error, ErrorCode, RequestId, Result, v1};
@@ -8,16 +11,32 @@ use logkv_protocol::{Error, ErrorCode, RequestId, Result, v1};
 use crate::Session;
 
 impl Session {
-    /// Commits `request` under the caller's `request_id`, which may be empty unless a proxy has sent it.
+    /// Commits `request` under the caller's `request_id`, which may be empty unless a proxy has sent it, or
+    /// a network may have delayed a request that destroys history.
     pub(super) async fn commit_settings_request(
         &self,
         request_id: Bytes,
         request: SettingsRequest,
     ) -> Result<v1::Acknowledgement> {
-        let log = &self.get_state().log;
-        let commit = |request_id| log.commit_settings_request(request_id, request.clone());
-        self.run_change(request_id, self.is_proxied, commit).await?;
+        let is_destructive = matches!(
+            request,
+            SettingsRequest::SetRetention { destroy_history: true, .. }
+                | SettingsRequest::SetTenantRetention { destroy_history: true, .. }
+        );
+        let is_id_required = if is_destructive { self.may_be_proxied } else { self.is_proxied };
+        let (state, age) = (self.get_state(), self.measure_request_age().await?);
+        // A repeat after a concurrent change is not delayed by the first attempt.
+        let commit = |request_id| {
+            state.log.commit_settings_request(request_id, request.clone(), state.get_time() - age)
+        };
+        self.run_change(request_id, is_id_required, commit).await?;
         Ok(v1::Acknowledgement {})
+    }
+
+    /// Returns how long ago the request may have arrived, once the node has the time for a new ID.
+    pub(super) async fn measure_request_age(&self) -> Result<Duration> {
+        let state = self.get_state();
+        state.limit_wait(state.log.measure_request_age().map(Ok)).await
     }
 
     /// Calls `commit` with the caller's `request_id`, or else with one of this node's.

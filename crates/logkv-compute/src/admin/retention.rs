@@ -72,7 +72,8 @@ impl Session {
                  confirm with destroy_history (--destroy-history)"
             )));
         }
-        let arrival_time = self.get_state().log.get_arrival_time();
+        let age = self.measure_request_age().await?;
+        let arrival_time = self.get_state().get_time() - age;
         let commit = |request_id| self.commit_deletion(&tenant, request_id, arrival_time);
         let response = self.run_change(request_id, self.may_be_proxied, commit).await?;
         // The acknowledgement may arrive before the view that refuses the tenant's older txids. The
@@ -95,18 +96,17 @@ impl Session {
         let state = self.read_latest_settings().await?.get_tenant_state(Tenant::parse(tenant)?);
         // A deletion raises the token generation to its time.
         let generation_time = Timestamp(state.token_generation);
-        if state.incarnation > 0
+        let is_replaced = state.incarnation > 0
             && self.get_state().get_time() - arrival_time > CONCURRENT_CHANGE_WINDOW
-            && generation_time >= arrival_time
-        {
-            return Err(Error::unavailable(format!(
-                "this attempt may have waited since {arrival_time}, and tenant {tenant} was deleted \
-                 or lost its tokens meanwhile; it is not applied"
-            )));
-        }
-        let (tenant, request_id) = (tenant.to_owned(), id.to_bytes());
-        let mutations = vec![v1::Mutation::delete(TENANT_DELETION_KEY)];
-        let request = v1::TransactRequest { tenant, request_id, mutations, conditions: Vec::new() };
-        self.run_write(self.authorize_write(request)?).await
+            && generation_time >= arrival_time;
+        let mut write = self.authorize_write(v1::TransactRequest {
+            tenant: tenant.to_owned(),
+            request_id: id.to_bytes(),
+            mutations: vec![v1::Mutation::delete(TENANT_DELETION_KEY)],
+            ..Default::default()
+        })?;
+        // The sequencer refuses an ended incarnation, unless this ID has committed.
+        write.set_incarnation(state.incarnation - u32::from(is_replaced));
+        self.run_write(write).await
     }
 }

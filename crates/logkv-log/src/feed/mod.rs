@@ -80,7 +80,7 @@ impl LogClient {
             .spawn_task(control::run_control_connection(shared.clone()));
         let peers =
             environment.with_pool(ThreadPool::Stream).spawn_task(peers::run_peers(shared.clone()));
-        let pause_detector = Arc::new(Mutex::new(PauseDetector::new(shared.get_store_time())));
+        let pause_detector = Arc::new(Mutex::new(PauseDetector::new(environment.get_instant())));
         let pauses =
             environment.spawn_task(run_pause_detector(shared.clone(), pause_detector.clone()));
         Self {
@@ -294,13 +294,13 @@ impl LogClient {
     }
 
     /// Commits `request` at most once for `request_id`, unless its setting was changed after that was created
-    /// or while this attempt was delayed.
+    /// or while this attempt was delayed. It has reached this node at `arrival_time`.
     pub async fn commit_settings_request(
         &self,
         request_id: RequestId,
         request: SettingsRequest,
+        arrival_time: Timestamp,
     ) -> Result<()> {
-        let arrival_time = self.get_arrival_time();
         let call = Call::CommitSettingsRequest { request_id, request, arrival_time };
         self.call_sequencer(call, |_| Some(())).await
     }

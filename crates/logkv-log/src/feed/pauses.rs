@@ -1,12 +1,13 @@
 //! Bounds how long a request may have waited in a socket while this process was paused or starting.
 //!
-//! It reads the store's time, which also reveals a pause during which the host's clocks stood still.
+//! It reads the monotonic clock, and the store's time, which reveals a pause during which the host's clocks
+//! stood still. A starting node has no store time, so a wait is a duration, and not a time.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_protocol::Timestamp;
+use logkv_runtime::Instant;
 use parking_lot::Mutex;
 
 use super::LogClient;
@@ -20,25 +21,32 @@ const DRAIN_DURATION: Duration = Duration::from_secs(2);
 /// The same after the start, when no backlog competes with those requests.
 const START_DRAIN_DURATION: Duration = Duration::from_millis(500);
 
+#[derive(Default)]
 pub(super) struct PauseDetector {
-    last_time: Timestamp,
-    /// From the start of consecutive pauses until their requests are drained.
-    pause: Option<Range<Timestamp>>,
+    last_instant: Instant,
+    last_time: Option<Timestamp>,
+    /// The duration of the recent consecutive pauses up to the last reading, and the time that remains
+    /// until their requests are drained.
+    pause: Option<(Duration, Duration)>,
 }
 
 impl PauseDetector {
-    pub fn new(now: Timestamp) -> Self {
-        Self { last_time: now, pause: None }
+    pub fn new(now: Instant) -> Self {
+        Self { last_instant: now, ..Self::default() }
     }
 
-    /// Returns the start of the recent pause, if there is one.
-    fn record_reading(&mut self, now: Timestamp) -> Option<Timestamp> {
-        let last_time = std::mem::replace(&mut self.last_time, now);
-        if now - last_time > MAX_READING_GAP {
-            self.pause.get_or_insert(last_time..now).end = now + DRAIN_DURATION;
-        }
-        self.pause.take_if(|pause| !pause.contains(&now));
-        self.pause.as_ref().map(|pause| pause.start)
+    /// Returns the time since the start of the recent pause, or zero.
+    fn record_reading(&mut self, shared: &LogClientState) -> Duration {
+        let now = shared.environment.get_instant();
+        let time = shared.has_store_time().then(|| shared.get_store_time());
+        let store_gap = time.zip(self.last_time).map(|(time, last_time)| time - last_time);
+        let gap = (now - self.last_instant).max(store_gap.unwrap_or_default());
+        (self.last_instant, self.last_time) = (now, time);
+        let (duration, drain_duration) = self.pause.unwrap_or_default();
+        let drain_duration =
+            if gap > MAX_READING_GAP { DRAIN_DURATION } else { drain_duration.saturating_sub(gap) };
+        self.pause = (!drain_duration.is_zero()).then_some((duration + gap, drain_duration));
+        self.pause.unwrap_or_default().0
     }
 }
 
@@ -48,21 +56,26 @@ pub(super) async fn run_pause_detector(
 ) {
     loop {
         shared.environment.sleep(READING_INTERVAL).await;
-        detector.lock().record_reading(shared.get_store_time());
+        detector.lock().record_reading(&shared);
     }
 }
 
 impl LogClient {
     /// Records that the node has listened for `duration` without reading a request.
     pub fn record_start_delay(&self, duration: Duration) {
-        let (mut detector, now) = (self.pause_detector.lock(), self.get_store_time());
-        detector.last_time = now;
-        detector.pause = Some(now - duration..now + START_DRAIN_DURATION);
+        let mut detector = self.pause_detector.lock();
+        detector.last_instant = self.shared.environment.get_instant();
+        detector.pause = Some((duration, START_DRAIN_DURATION));
     }
 
-    /// Returns the earliest time at which a request that is read now may have reached this node.
-    pub fn get_arrival_time(&self) -> Timestamp {
-        let (mut detector, now) = (self.pause_detector.lock(), self.get_store_time());
-        detector.record_reading(now).unwrap_or(now)
+    /// Waits until this node has the store's time. Returns how long before then a request that is read now
+    /// may have reached the node.
+    pub async fn measure_request_age(&self) -> Duration {
+        let age = self.pause_detector.lock().record_reading(&self.shared);
+        let (start, mut changes) = (self.shared.environment.get_instant(), self.watch_view());
+        while !self.has_store_time() {
+            changes.changed().await.expect("the log client holds the sender");
+        }
+        age + (self.shared.environment.get_instant() - start)
     }
 }

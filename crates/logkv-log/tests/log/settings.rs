@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use logkv_log::feed::{LimitsUpdate, SettingsRequest};
+use logkv_log::record::TENANT_DELETION_KEY;
 use logkv_log::state::SettingsChange;
 use logkv_protocol::{ErrorCode, RequestId, Timestamp};
 
-use crate::support::{Node, Store, sleep_ms, wait_until};
+use crate::support::{Node, Store, get_error_code, get_txid, sleep_ms, wait_until};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
@@ -36,6 +37,16 @@ fn create_request_id(node: &Node) -> RequestId {
     node.create_write("acme", "key").request_id
 }
 
+async fn commit_request(
+    node: &Node,
+    id: RequestId,
+    request: SettingsRequest,
+) -> Result<(), ErrorCode> {
+    let arrival_time = node.client.get_store_time();
+    let outcome = node.client.commit_settings_request(id, request, arrival_time).await;
+    outcome.map_err(|error| error.get_code())
+}
+
 /// Sets the retention without `destroy_history`.
 pub async fn set_retention(
     node: &Node,
@@ -43,13 +54,13 @@ pub async fn set_retention(
     retention: Duration,
 ) -> Result<(), ErrorCode> {
     let request = SettingsRequest::SetRetention { retention, destroy_history: false };
-    node.client.commit_settings_request(id, request).await.map_err(|error| error.get_code())
+    commit_request(node, id, request).await
 }
 
 /// Sets the retention with `destroy_history`, so that only its order can refuse it.
 async fn force_retention(node: &Node, id: RequestId, retention: Duration) -> Result<(), ErrorCode> {
     let request = SettingsRequest::SetRetention { retention, destroy_history: true };
-    node.client.commit_settings_request(id, request).await.map_err(|error| error.get_code())
+    commit_request(node, id, request).await
 }
 
 #[tokio::test(start_paused = true)]
@@ -139,7 +150,7 @@ async fn concurrent_changes_of_different_limits_are_both_kept() {
     let (_active, _standby, node) = store.start_cluster().await;
     let update_limits = |update| {
         let request = SettingsRequest::SetTenantLimits { tenant: "acme".into(), update };
-        node.client.commit_settings_request(create_request_id(&node), request)
+        commit_request(&node, create_request_id(&node), request)
     };
     let outcomes = tokio::join!(
         update_limits(LimitsUpdate { writes_per_s: Some(Some(100)), ..Default::default() }),
@@ -216,4 +227,26 @@ async fn restarted_sequencer_logs_a_change_whose_id_precedes_its_checkpoint() {
         assert_eq!(outcome, Err(ErrorCode::ConditionFailed));
         assert_eq!(read_retention(&node).await, retention);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_sequencer_refuses_a_deletion_only_if_another_follows_its_id() {
+    let store = Store::new(1);
+    let (active, node) = (store.start_sequencer("a"), store.start_node("node").await);
+    node.put_keys("before", 10).await;
+    let earlier_deletion = node.create_write("acme.1", TENANT_DELETION_KEY);
+    sleep_ms(10).await;
+    get_txid(node.submit_write(&node.create_write("acme", TENANT_DELETION_KEY)).await);
+    sleep_ms(10).await;
+    let later_deletion = node.create_write("acme.1", TENANT_DELETION_KEY);
+    for _ in 0..100 {
+        get_txid(node.submit_write(&node.create_write("other", "key")).await);
+    }
+    sleep_ms(20_000).await;
+    active.host.kill_process();
+    let _restarted = store.start_sequencer("a");
+    sleep_ms(5000).await;
+    let outcome = node.submit_write(&earlier_deletion).await;
+    assert_eq!(get_error_code(&outcome), Some(ErrorCode::ConditionFailed));
+    get_txid(node.submit_write(&later_deletion).await);
 }

@@ -97,6 +97,12 @@ async fn change_that_waits_for_the_time_of_its_id_spares_the_next_tenant() {
 
 #[tokio::test(start_paused = true)]
 async fn change_that_has_waited_for_the_start_of_its_node_replaces_no_later_one() {
+    for wall_offset_s in [0, 4, 30, -30] {
+        check_change_at_starting_node(wall_offset_s).await;
+    }
+}
+
+async fn check_change_at_starting_node(wall_offset_s: i64) {
     let (cluster, directory) = (Cluster::start(2, |_| {}).await, tempfile::TempDir::new().unwrap());
     let cache = CacheConfig {
         directory: directory.path().into(),
@@ -106,8 +112,9 @@ async fn change_that_has_waited_for_the_start_of_its_node_replaces_no_later_one(
     };
     let mut config = NodeConfig::new("http://starting:1".into(), cache);
     config.admin_token = Some(ADMIN_TOKEN.into());
-    let (environment, bucket) =
-        (cluster.network.create_host("starting:1").get_environment(), &cluster.buckets[1]);
+    let host = cluster.network.create_host("starting:1");
+    host.set_wall_offset(wall_offset_s);
+    let (environment, bucket) = (host.get_environment(), &cluster.buckets[1]);
     bucket.set_faults(|_| Some(Fault::Delay(Duration::from_secs(3))));
     let start = Node::start(BucketClient::new(environment, bucket.clone()), config);
     let (node, ()) = tokio::join!(start, async {
@@ -116,7 +123,7 @@ async fn change_that_has_waited_for_the_start_of_its_node_replaces_no_later_one(
         bucket.set_faults(|_| None);
     });
     let session = node.unwrap().open_session(ADMIN_TOKEN).unwrap();
-    assert_eq!(set_retention(&session, 1000).await, Err(Unavailable));
+    assert_eq!(set_retention(&session, 1000).await, Err(Unavailable), "{wall_offset_s}");
     sleep_s(1).await;
     assert_eq!(set_retention(&session, 800_000).await, Ok(()));
 }
@@ -145,4 +152,41 @@ async fn refusal_of_a_proxied_write_is_definite_only_if_no_other_attempt_can_com
         assert_eq!(error.get_code(), expected_code, "with a lead of {lead_s} s: {error}");
         assert_eq!(error.retry_after_ms.is_some(), lead_s < 5, "{error}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeat_of_a_committed_deletion_at_a_paused_node_gets_its_txid() {
+    let cluster = Cluster::start(2, |_| {}).await;
+    let session = cluster.nodes[1].open_session(ADMIN_TOKEN).unwrap();
+    let request_id = RequestId::new(cluster.nodes[0].get_time(), 1).to_bytes();
+    let request =
+        v1::DeleteTenantRequest { tenant: "acme".into(), destroy_history: true, request_id };
+    let mut original = None;
+    pause_node_during(&cluster, false, async {
+        original = Some(cluster.admin.delete_tenant(request.clone()).await.unwrap());
+        cluster.put_value("acme", "key", 1).await;
+    })
+    .await;
+    assert_eq!(Some(session.delete_tenant(request).await.unwrap()), original);
+    assert!(cluster.has_key("acme", "key").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn change_that_destroys_history_needs_an_id_beyond_loopback() {
+    let cluster = Cluster::start(1, |_| {}).await;
+    let mut session = cluster.admin.clone();
+    session.may_be_proxied = true;
+    assert_eq!(set_retention(&session, 900_000).await, Err(InvalidArgument));
+    let mut request = v1::SetTenantRetentionRequest {
+        tenant: "acme".into(),
+        retention_ms: Some(900_000),
+        destroy_history: true,
+        request_id: Bytes::new(),
+    };
+    let error = session.set_tenant_retention(request.clone()).await.unwrap_err();
+    assert_eq!(error.get_code(), InvalidArgument);
+    request.request_id = error.request_id.clone().unwrap();
+    session.set_tenant_retention(request).await.unwrap();
+    let lengthening = v1::SetTenantRetentionRequest { tenant: "acme".into(), ..Default::default() };
+    session.set_tenant_retention(lengthening).await.unwrap();
 }

@@ -25,9 +25,15 @@ impl<R> Appender<R> {
             // A deletion that was delayed past another one is not meant for the name's next tenant.
             let setting = Setting::TenantIncarnation(tenant.get_public_name().to_owned());
             let request_id = transaction.get_view().get_request_id();
-            self.settings_history
-                .check_order(setting, request_id.get_creation_time())
-                .map_err(|error| add_new_request_id(error, request_id, self.min_commit_time))?;
+            let creation_time = request_id.get_creation_time();
+            // The history takes its horizon for a change, but the time index covers every valid ID.
+            let deletion_txid = settings.get_tenant_state(tenant).deletion_txid;
+            let entry = self.state.committed.times.find_by_txid(deletion_txid);
+            if entry.is_none_or(|entry| entry.commit_time >= creation_time) {
+                self.settings_history
+                    .check_order(setting, creation_time)
+                    .map_err(|error| add_new_request_id(error, request_id, self.min_commit_time))?;
+            }
         }
         if settings.is_current_tenant(tenant) {
             return Ok(());

@@ -7,6 +7,7 @@ use logkv_log::feed::{
     KeyRead, KeyRule, KeyState, LogClient, ReadSet, WriteBatch, WriteOutcome, WriteSink,
 };
 use logkv_log::format::StoreDescriptor;
+use logkv_log::record::TENANT_DELETION_KEY;
 use logkv_protocol::v1::Mutation;
 use logkv_protocol::{ErrorCode, RequestId, Tenant, Timestamp, Txid};
 use logkv_runtime::testing::TestHost;
@@ -110,10 +111,9 @@ impl Node {
     /// Sends `write` at once, and returns a future of its outcome.
     pub fn submit_write(&self, write: &Write) -> impl Future<Output = WriteOutcome> + use<> {
         let identity = (write.request_id, xxhash_rust::xxh3::xxh3_64(write.key.as_bytes()));
-        let (tenant, mutations) = (
-            Tenant::parse(&write.tenant).unwrap(),
-            [Mutation::put(&write.key, write.value.clone())],
-        );
+        let value = (write.key != TENANT_DELETION_KEY).then(|| write.value.clone().into());
+        let mutations = [Mutation::put_or_delete(write.key.clone(), value)];
+        let tenant = Tenant::from_stored_name(&write.tenant);
         let mut batch = WriteBatch::default();
         batch.add_write(0, tenant, identity, "test", &mutations, write.read_set.clone());
         let (sender, mut outcomes) = mpsc::unbounded_channel();
