@@ -8,9 +8,9 @@ from store import start_store
 
 
 @mark_known_issue("P5")
-def test_client_in_another_region_wins_some_new_keys():
-    """The draw for a key without a failed condition spans only 25 ms."""
-    round_count, delay_s = 50, 0.04
+def test_client_on_another_continent_wins_some_new_keys():
+    """The draw spans at most 100 ms."""
+    round_count, delay_s = 50, 0.12
     _, node = start_store("--shards=1")
     connections, win_count = [node.open_connection() for _ in range(2)], 0
 

@@ -15,7 +15,8 @@ use crate::wire::{FailedRead, KeyRead, KeyRule, KeyState, ReadSet, WriteOutcome}
 /// A write with a condition waits for a random part of this, since another may require the same version.
 /// The differences between the clients' round trips would otherwise pick the same winner each time.
 const MAX_CONDITION_DELAY: Duration = Duration::from_millis(25);
-/// The same, once a condition has failed on that version, which justifies a longer wait for distant clients.
+/// The same, once a condition has failed on that version, or for a new key once its tenant's writes race for
+/// such keys. That justifies a longer wait for distant clients.
 const MAX_CONTENTION_DELAY: Duration = Duration::from_millis(100);
 
 /// A transaction that may have the next txid.
@@ -87,6 +88,9 @@ pub fn evaluate_reads<'a>(
                 Err(snapshot_error) => (Txid::ZERO, snapshot_error),
                 Ok(()) => (write_txid, error),
             };
+            if requires_absence(read) && cause_txid != Txid::ZERO {
+                recent_keys.record_race(tenant);
+            }
             // A version that was replaced never returns.
             let is_final = matches!(read.rule, KeyRule::Condition(txid) if (Txid(1)..=*snapshot_txid).contains(&txid));
             let temporary_failure =
@@ -104,7 +108,14 @@ pub fn evaluate_reads<'a>(
         };
         acceptance.max_delay = acceptance.max_delay.max(max_delay);
     }
+    if reads.iter().any(requires_absence) && recent_keys.take_recent_race(tenant) {
+        acceptance.max_delay = MAX_CONTENTION_DELAY;
+    }
     Ok(acceptance)
+}
+
+fn requires_absence(read: &KeyRead) -> bool {
+    matches!(read.rule, KeyRule::Condition(Txid::ZERO))
 }
 
 fn apply_rule<'a>(

@@ -15,6 +15,8 @@ use crate::wire::KeyState;
 const KEYS_PER_GENERATION: usize = 400_000;
 /// The table closes after this many generations without a read set.
 const MAX_UNUSED_GENERATIONS: u32 = 8;
+/// A lost race for a new key counts for this many evaluations of its tenant's conditions on absent keys.
+const RACE_EVALUATION_COUNT: u8 = 16;
 
 type KeyHash = (u64, u64);
 
@@ -39,6 +41,8 @@ struct KeyGeneration {
     /// The generation holds every write above this txid, up to the next generation's.
     start_txid: Txid,
     last_writes: HashMap<KeyHash, LastWrite>,
+    /// By tenant, what remains of [`RACE_EVALUATION_COUNT`].
+    racing_tenants: HashMap<KeyHash, u8>,
 }
 
 pub struct RecentKeys {
@@ -73,6 +77,21 @@ impl RecentKeys {
         newer.last_writes.get_mut(&hash).or_else(|| older.last_writes.get_mut(&hash))
     }
 
+    /// Records that concurrent writes of `tenant` have required one key to be absent.
+    pub fn record_race(&mut self, tenant: &[u8]) {
+        let Some([_, newer]) = &mut self.generations else { return };
+        newer.racing_tenants.insert(hash_key(self.hasher, tenant, b""), RACE_EVALUATION_COUNT);
+    }
+
+    /// Counts an evaluation against the last race of `tenant`, and returns whether that is recent.
+    pub fn take_recent_race(&mut self, tenant: &[u8]) -> bool {
+        let Some([_, newer]) = &mut self.generations else { return false };
+        let hash = hash_key(self.hasher, tenant, b"");
+        let Some(count) = newer.racing_tenants.remove(&hash) else { return false };
+        newer.racing_tenants.extend((count > 1).then_some((hash, count - 1)));
+        true
+    }
+
     pub fn record_write(&mut self, transaction: &SummarizedTransaction, txid: Txid) {
         let Some([older, newer]) = &mut self.generations else { return };
         let view = transaction.get_view();
@@ -90,6 +109,7 @@ impl RecentKeys {
             std::mem::swap(older, newer);
             newer.start_txid = txid;
             newer.last_writes.clear();
+            newer.racing_tenants.clear();
             self.unused_generation_count += 1;
         }
         if self.unused_generation_count > MAX_UNUSED_GENERATIONS {
