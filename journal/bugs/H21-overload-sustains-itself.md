@@ -1,9 +1,9 @@
 # H21: overload can sustain itself
 
-Status: partly fixed
+Status: fixed
 
 The project's own fault and load runs found it ([overload.md](../overload.md), [send-once.md](../send-once.md), [disk-cache.md](../disk-cache.md), [fencing.md](../fencing.md)).
-The Python client's part is fixed, and has its own file. The retries of HTTP clients are open.
+The Python client's part has its own file.
 
 ## Retries of HTTP clients
 
@@ -16,9 +16,15 @@ The Python client's part is fixed, and has its own file. The retries of HTTP cli
   3. One punctual sample restarts the detection, or lifts the limit until the next sample.
 - **Failed attempt.** Counting the intervals that a late timer skips, and adding the wait in the run queue to its delay, removes only the first cause. The node then detected the overload after 6 s,
   but its limit lasted about 100 ms at a time, and with 8 attempts each, 21% of the scans succeeded instead of 8%, in one run each. It was not kept.
-- **Proposed fix.** Treat these reads as a pipeline's: measure each one's wait from its arrival until it runs, apply the limit then, and queue large scans, newest first after 1 s.
-- **Test.** `test_http_retries_do_not_sustain_overload_after_pause` in `tests/known_issues`. Under 1% of its first attempts succeeded in two runs, and all with `max_attempt_count=1`.
-  A first version, with 8 attempts that all counted, missed the bug in one of two runs.
+- **Wrong guess.** The node was thought to serve callers that had left. hyper drops those requests when it sees the closed socket. The node instead ran the oldest scans, all at once, and their
+  callers left before the response was written. So the missing part was an order, not a refusal.
+- **Fix.** A scan, diff or batch get with a task of its own waits for a turn (`read_turns`), which is fair between tenants. A tenant has two pages of 10,000 rows runnable for each thread, and sockets are polled in between.
+  Once the oldest waiter is cancelled, the newest go first, for as many turns as were waiting. Callers without a timeout keep their order.
+- **Rejected.** Newest first after 1 s never applies if callers leave after 1 s, and would starve some callers of a closed loop. The pipelines' limit would answer 429, which these clients also repeat at once.
+- **Result.** A debug build on a loaded machine, with a capacity of about 80 scans/s. In the 8 s after the pause, 6 scans/s succeeded before the fix, and 79 with it, both on a full core. The backlog was gone after 10 s;
+  at a load of 65%, that of a pause of 6 s needs 11 s. Through a node that is no replica, the replica's pipeline refuses the excess, and recovery took 8 s.
+- **Cost.** One scheduler round for each such read. A flood of unary scans now waits in its tenant's queue, for up to 10 s, and is seldom refused with 429.
+- **Tests.** `few_unary_scans_of_a_tenant_run_before_other_tasks` and `newest_scans_run_first_only_if_the_oldest_callers_have_left` in `crates/logkv-server/tests/isolation`.
 
 ## The other parts
 
@@ -34,3 +40,5 @@ a whole machine's load, which was not repeated.
 | Every replica overloaded | Three nodes on one core; 1,000 scans/s, and 12,000 more for 14 s | Scans failed for 7.4 s after the end, and latency was normal after 10 s. Only 6% of the excess succeeded. Read balancing was not switched off, so its share in that is unknown |
 
 A standby still replaces a holder whose heartbeats stop for 400 ms without earlier delays, whatever the cause ([sequencer-link.md](../sequencer-link.md)). Clients see that as a delay.
+
+After an outage of 8 s, requests of the Rust client are slower for about 10 s, while the backlog is served beside them ([backlog.md](../backlog.md)). The promise is that "new requests precede the backlog", which holds.

@@ -46,6 +46,11 @@ pub trait Platform: Send + Sync {
     /// Runs `work` on a thread where it may block.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
 
+    /// Returns the number of request threads.
+    fn get_thread_count(&self) -> usize {
+        1
+    }
+
     /// Returns the mean time for which a request thread has run tasks. It is 0 if time is virtual.
     fn get_busy_time(&self) -> Duration {
         Duration::ZERO
@@ -134,6 +139,11 @@ impl Environment {
     /// See [`Platform::get_boot_id`].
     pub fn get_boot_id(&self) -> Option<String> {
         self.platform.get_boot_id()
+    }
+
+    /// See [`Platform::get_thread_count`].
+    pub fn get_thread_count(&self) -> usize {
+        self.platform.get_thread_count()
     }
 
     /// See [`Platform::get_busy_time`].

@@ -89,6 +89,10 @@ impl Platform for SystemPlatform {
         runtime.map_or(&self.runtime, Runtime::handle).spawn(task);
     }
 
+    fn get_thread_count(&self) -> usize {
+        self.runtime.metrics().num_workers()
+    }
+
     fn get_busy_time(&self) -> Duration {
         let metrics = self.runtime.metrics();
         let times =

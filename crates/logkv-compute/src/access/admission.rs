@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use logkv_log::activity::ActivitySampler;
+use logkv_protocol::limits::MAX_PAGE_ROWS;
 use logkv_protocol::{Error, Result, Tenant, TenantHash};
 use logkv_runtime::{Environment, Instant, get_wake_interval};
 use parking_lot::Mutex;
@@ -26,6 +27,8 @@ const REPORTED_INTERVAL_COUNT: u64 = 20;
 /// A tenant's half is four of the largest transactions.
 const MAX_CONDITION_READS: usize = 8000;
 const MAX_BATCH_TURNS: usize = 8;
+/// A tenant's half is two of the largest pages.
+const READ_TURN_ROWS_PER_THREAD: usize = 4 * MAX_PAGE_ROWS as usize;
 const MAX_FORWARDED_LISTINGS: usize = 32;
 const MAX_WATCHES_PER_NODE: u64 = 1_000_000;
 /// A tenant gets nine tenths of the watches that the others leave.
@@ -50,8 +53,10 @@ pub(crate) struct Admission {
     pub forwarded_requests: FairSemaphore,
     /// One permit for each key of the transactions that are reading their conditions and adds.
     pub condition_reads: FairSemaphore,
-    /// One permit for each pipeline that waits for a thread to decode a large batch or run a backlog.
+    /// One permit for each pipeline that decodes and validates a large batch, or waits for a thread to run a backlog.
     pub batch_turns: FairSemaphore,
+    /// One permit for each row of the scans, diffs and batch gets whose tasks wait for a thread.
+    pub read_turns: FairSemaphore,
     /// One permit for each connection of a tenant listing to another node. Each token has a share.
     pub forwarded_listings: FairSemaphore,
     /// Whether the process has allocated more than its hard limit.
@@ -116,6 +121,7 @@ impl Admission {
             forwarded_requests: FairSemaphore::new(max_waiting_requests),
             condition_reads: FairSemaphore::new(MAX_CONDITION_READS),
             batch_turns: FairSemaphore::new(MAX_BATCH_TURNS),
+            read_turns: FairSemaphore::new_adaptive(READ_TURN_ROWS_PER_THREAD),
             forwarded_listings: FairSemaphore::new(MAX_FORWARDED_LISTINGS),
             is_memory_exhausted: false.into(),
             memory: MemoryPools::new(MemoryLimits::new(0).pool_size_bytes),
@@ -193,6 +199,7 @@ impl Admission {
 }
 
 pub(crate) async fn run_admission_controller(environment: &Environment, admission: &Admission) {
+    admission.read_turns.set_limit(READ_TURN_ROWS_PER_THREAD * environment.get_thread_count());
     let mut detector = OverloadDetector::default();
     loop {
         let deadline = environment.get_instant() + DECAY_INTERVAL;

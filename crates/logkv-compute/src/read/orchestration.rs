@@ -17,6 +17,9 @@ use super::{Query, Read, Snapshots, get_point_kind};
 use crate::Session;
 use crate::node::NodeState;
 
+/// A page of few rows can still have [`PAGE_SIZE_BYTES`].
+const MIN_TURN_ROWS: usize = 1000;
+
 /// The steps that a read has taken.
 #[derive(Clone, Copy)]
 pub(crate) enum Progress {
@@ -54,6 +57,13 @@ impl Session {
                     let snapshots = read.resolve_snapshots(state).await?;
                     match read.get_reserved_size() {
                         Some(size) => {
+                            // The reads that wait for a replica would all become runnable together.
+                            state.acquire_index(hash, snapshots[0].max(snapshots[1])).await?;
+                            state
+                                .admission
+                                .read_turns
+                                .wait_for_turn(hash, read.count_turn_rows())
+                                .await;
                             (snapshots, Some(state.reserve_read_memory(hash, size).await))
                         }
                         None => (snapshots, None),
@@ -96,6 +106,11 @@ impl Read {
         let from_txid =
             state.resolve_tenant_point(tenant, "from", get_point_kind(&diff.0.from)).await?;
         Ok([from_txid, state.resolve_tenant_point(tenant, "to", self.get_point()).await?])
+    }
+
+    /// Returns the most rows that it reads, and at least [`MIN_TURN_ROWS`].
+    fn count_turn_rows(&self) -> usize {
+        self.get_max_row_count().max(MIN_TURN_ROWS)
     }
 
     /// Returns the bytes that it takes from its tenant's memory while it runs.

@@ -12,5 +12,6 @@ mod slow_links;
 mod streams;
 mod support;
 mod timeouts;
+mod turns;
 mod unread_input;
 mod unread_responses;
