@@ -26,7 +26,7 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use logkv_client::ResponseSink;
 use logkv_log::feed::{ClientClockReadings, WriteBatch, WriteOutcome, WriteSink};
-use logkv_protocol::pipeline::{RequestBatchView, RequestView, decode_requests};
+use logkv_protocol::pipeline::{BatchDecoder, RequestBatchView, RequestView};
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
 use logkv_protocol::{Error, Result, TenantHash, v1};
@@ -44,6 +44,7 @@ use self::reads::{LocalReads, Schedule};
 use self::waiting_requests::{RequestQueues, Work};
 use self::wake_timer::WakeTimer;
 use crate::Session;
+use crate::memory::FairPermit;
 use crate::read::Progress;
 use crate::routing::{Location, RoutingTable};
 use crate::statistics::OperationKind;
@@ -57,6 +58,8 @@ const MAX_IN_FLIGHT_REQUESTS_WITHOUT_MEMORY: usize = 4 << 10;
 const MAX_LARGE_READ_TASKS: usize = 2;
 /// A larger batch can take milliseconds to decode and validate.
 const LARGE_BATCH_BYTES: usize = 64 << 10;
+/// Other tasks run whenever this many keys of a batch have been decoded, or validated.
+const MAX_KEYS_PER_POLL: usize = 4096;
 const WRITE_RESPONSE_BYTES: usize = 32;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -122,6 +125,16 @@ impl Session {
     }
 }
 
+async fn decode_batch(batch: &Bytes) -> Result<RequestBatchView<'_>> {
+    let mut decoder = BatchDecoder::new(batch)?;
+    loop {
+        match decoder.decode_part(MAX_KEYS_PER_POLL)? {
+            Some(view) => return Ok(view),
+            None => tokio::task::yield_now().await,
+        }
+    }
+}
+
 impl Pipeline {
     async fn receive_batches(
         self: &Arc<Self>,
@@ -142,28 +155,31 @@ impl Pipeline {
             let Some((batch, start)) = arrival else { return Ok(()) };
             let batch = batch?;
             self.session.record_contact();
+            let mut turn = None;
             if batch.len() > LARGE_BATCH_BYTES {
-                self.wait_for_turn().await;
+                turn = self.wait_for_turn().await;
             }
-            match decode_requests(&batch)? {
+            match decode_batch(&batch).await? {
                 batch if batch.requests.is_empty() => self.outbox.answer_probe(),
                 batch => {
                     // The tenant's other streams may have taken its memory while this one was idle.
-                    inbox.wait_for_tenant_memory(&self.outbox).await;
-                    self.start_requests(batch, start, input_timer.get_wake_instant());
+                    if !self.outbox.has_memory() {
+                        // No other tenant may wait for that.
+                        turn = None;
+                        inbox.wait_for_tenant_memory(&self.outbox).await;
+                    }
+                    self.start_requests(batch, start, input_timer.get_wake_instant()).await;
+                    drop(turn);
                 }
             }
         }
     }
 
-    /// Precedes long work. It keeps all but a few of a tenant's pipelines out of the threads' run queues,
-    /// where every other task would wait for the work of all of them.
-    async fn wait_for_turn(&self) {
-        let Some(tenant) = self.session.get_token_tenant() else { return };
+    /// See [`crate::memory::FairSemaphore::wait_for_turn`].
+    async fn wait_for_turn(&self) -> Option<FairPermit> {
+        let tenant = self.session.get_token_tenant()?;
         let permits = &self.session.get_state().admission.batch_turns;
-        let _permit = permits.acquire_permits(TenantHash::from_name(tenant.as_bytes()), 1).await;
-        // The tenant's other runnable pipelines then find the permit taken.
-        tokio::task::yield_now().await;
+        Some(permits.wait_for_turn(TenantHash::from_name(tenant.as_bytes()), 1).await)
     }
 
     /// Fails if a request with `deadline` must not run any more. It follows every wait.
@@ -174,7 +190,7 @@ impl Pipeline {
         self.session.check_runnable(deadline)
     }
 
-    fn start_requests(
+    async fn start_requests(
         self: &Arc<Self>,
         RequestBatchView { requests, clock, clock_id, timeout, is_backlog }: RequestBatchView<'_>,
         start: Instant,
@@ -186,7 +202,7 @@ impl Pipeline {
             true => MAX_IN_FLIGHT_REQUESTS_WITHOUT_MEMORY,
             false => MAX_IN_FLIGHT_REQUESTS,
         };
-        let admission = if self.outbox.begin_requests(requests.len()) >= max_count {
+        let mut admission = if self.outbox.begin_requests(requests.len()) >= max_count {
             let message = format!("the stream has {max_count} requests in flight");
             Err(Error::throttled(message, RETRY_DELAY))
         } else {
@@ -198,7 +214,14 @@ impl Pipeline {
             requests.iter().filter(|(_, view)| matches!(view, RequestView::Get { .. })).count();
         sorted.local_reads.reserve_capacity(requests.len());
         sorted.writes.reserve(requests.len() - get_count);
+        let mut key_count = 0;
         for (id, request) in requests {
+            if key_count > MAX_KEYS_PER_POLL {
+                tokio::task::yield_now().await;
+                (key_count, admission) =
+                    (0, admission.and_then(|()| self.check_runnable(deadline)));
+            }
+            key_count += request.count_keys();
             let outcome = admission
                 .clone()
                 .and_then(|()| self.sort_request(id, request, &table, &arrivals, &mut sorted));

@@ -183,7 +183,7 @@ impl Outbox {
     }
 
     /// A closed stream queues nothing, so it needs none.
-    fn has_memory(&self) -> bool {
+    pub fn has_memory(&self) -> bool {
         self.memory.iter().all(|(reservation, _)| reservation.get_account().has_capacity())
             || self.is_closed()
     }

@@ -15,5 +15,5 @@ mod tests;
 
 pub use clock_sample::compute_clock_id;
 pub use frame::{FrameDecoder, ResponseFrame};
-pub use requests::{RequestBatchView, RequestView, append_request, decode_requests};
+pub use requests::{BatchDecoder, RequestBatchView, RequestView, append_request};
 pub use responses::decode_responses;

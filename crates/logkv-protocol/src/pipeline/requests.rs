@@ -1,5 +1,6 @@
 //! A `RequestBatch`.
 
+use std::panic::AssertUnwindSafe;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -44,6 +45,20 @@ pub enum RequestView<'a> {
     Owned(Option<Operation>),
 }
 
+impl RequestView<'_> {
+    /// Returns the number of keys that it names, and at least 1. Its decoding and validation grow with that.
+    #[inline]
+    pub fn count_keys(&self) -> usize {
+        match self {
+            Self::Owned(Some(Operation::Transact(write))) => {
+                (write.conditions.len() + write.mutations.len()).max(1)
+            }
+            Self::Owned(Some(Operation::BatchGet(batch))) => batch.keys.len().max(1),
+            _ => 1,
+        }
+    }
+}
+
 /// Appends a `Request` to an encoded `RequestBatch`.
 pub fn append_request(batch: &mut Vec<u8>, id: u64, operation: &Operation) {
     let id = Field(request::ID, id);
@@ -77,36 +92,65 @@ pub fn append_request(batch: &mut Vec<u8>, id: u64, operation: &Operation) {
     }
 }
 
-/// Decodes a `RequestBatch`.
-pub fn decode_requests(batch: &Bytes) -> Result<RequestBatchView<'_>> {
-    contain_panic("batch", || read_batch(batch))
+/// Decodes a `RequestBatch` in parts, between which the caller can run other tasks.
+pub struct BatchDecoder<'a> {
+    batch: &'a Bytes,
+    reader: FieldReader<'a>,
+    requests: Vec<(u64, RequestView<'a>)>,
 }
 
-fn read_batch(batch: &Bytes) -> Result<RequestBatchView<'_>> {
-    let convert_error = |error: DecodeError| Error::invalid_argument(error.to_string());
-    // These are the only lists in a list that a node receives.
-    check_field_count(
-        batch,
-        &[
-            &[request_batch::REQUESTS.into()],
-            &[request::TRANSACT.into(), request::BATCH_GET.into()],
-        ],
-    )
-    .map_err(convert_error)??;
-    let convert_request = |Request { id, operation }| (id, RequestView::Owned(operation));
-    let mut reader = FieldReader(batch);
-    let mut requests = Vec::with_capacity({ reader }.take_list(request_batch::REQUESTS).count());
-    for item in reader.take_list(request_batch::REQUESTS) {
-        requests.push(match read_request(batch, FieldReader(item)) {
-            Some(request) => request,
-            None => convert_request(Request::decode(batch.slice_ref(item)).map_err(convert_error)?),
-        });
+impl<'a> BatchDecoder<'a> {
+    /// Fails if `batch` has too many fields.
+    pub fn new(batch: &'a Bytes) -> Result<Self> {
+        contain_panic("batch", || {
+            // These are the only lists in a list that a node receives.
+            check_field_count(
+                batch,
+                &[
+                    &[request_batch::REQUESTS.into()],
+                    &[request::TRANSACT.into(), request::BATCH_GET.into()],
+                ],
+            )
+            .map_err(convert_error)??;
+            let reader = FieldReader(batch);
+            let request_count = { reader }.take_list(request_batch::REQUESTS).count();
+            Ok(Self { batch, reader, requests: Vec::with_capacity(request_count) })
+        })
     }
-    let rest = RequestBatch::decode(batch.slice_ref(reader.0)).map_err(convert_error)?;
-    requests.extend(rest.requests.into_iter().map(convert_request));
-    let RequestBatch { clock, clock_id, timeout_ms, is_backlog, .. } = rest;
-    let timeout = (timeout_ms > 0).then(|| Duration::from_millis(timeout_ms.into()));
-    Ok(RequestBatchView { requests, clock, clock_id, timeout, is_backlog })
+
+    /// Decodes requests until they have over `max_key_count` keys. Returns the batch after its last part.
+    /// An error is final.
+    pub fn decode_part(&mut self, max_key_count: usize) -> Result<Option<RequestBatchView<'a>>> {
+        contain_panic("batch", AssertUnwindSafe(|| self.read_part(max_key_count)))
+    }
+
+    fn read_part(&mut self, max_key_count: usize) -> Result<Option<RequestBatchView<'a>>> {
+        let convert_request = |Request { id, operation }| (id, RequestView::Owned(operation));
+        let (batch, mut key_count) = (self.batch, 0);
+        for item in self.reader.take_list(request_batch::REQUESTS) {
+            let request = match read_request(batch, FieldReader(item)) {
+                Some(request) => request,
+                None => {
+                    convert_request(Request::decode(batch.slice_ref(item)).map_err(convert_error)?)
+                }
+            };
+            key_count += request.1.count_keys();
+            self.requests.push(request);
+            if key_count > max_key_count {
+                return Ok(None);
+            }
+        }
+        let rest = RequestBatch::decode(batch.slice_ref(self.reader.0)).map_err(convert_error)?;
+        let mut requests = std::mem::take(&mut self.requests);
+        requests.extend(rest.requests.into_iter().map(convert_request));
+        let RequestBatch { clock, clock_id, timeout_ms, is_backlog, .. } = rest;
+        let timeout = (timeout_ms > 0).then(|| Duration::from_millis(timeout_ms.into()));
+        Ok(Some(RequestBatchView { requests, clock, clock_id, timeout, is_backlog }))
+    }
+}
+
+fn convert_error(error: DecodeError) -> Error {
+    Error::invalid_argument(error.to_string())
 }
 
 fn read_request<'a>(batch: &Bytes, mut request: FieldReader<'a>) -> Option<(u64, RequestView<'a>)> {

@@ -13,6 +13,15 @@ use crate::v1::request::Operation;
 use crate::v1::response::Outcome;
 use crate::v1::{self, RequestBatch, ResponseBatch};
 
+fn decode_requests(batch: &Bytes, max_key_count: usize) -> crate::Result<RequestBatchView<'_>> {
+    let mut decoder = BatchDecoder::new(batch)?;
+    loop {
+        if let Some(view) = decoder.decode_part(max_key_count)? {
+            return Ok(view);
+        }
+    }
+}
+
 fn generate_text() -> impl Strategy<Value = String> {
     "[a-cé]{0,3}"
 }
@@ -91,8 +100,10 @@ proptest! {
         let clock = Some(v1::ClockSample { local_time_us: 5, ..Default::default() });
         let batch = RequestBatch { clock, clock_id: 6, ..batch };
         for bytes in [encoded, batch.encode_to_vec()].iter().flat_map(|bytes| list_variants(bytes, damage)) {
-            let actual = decode_requests(&bytes).ok().map(|batch| (batch.requests.into_iter().map(convert_view).collect(), batch.clock, batch.clock_id));
-            prop_assert_eq!(actual, RequestBatch::decode(&bytes[..]).ok().map(|batch| (batch.requests, batch.clock, batch.clock_id)));
+            for max_key_count in [0, 2, usize::MAX] {
+                let actual = decode_requests(&bytes, max_key_count).ok().map(|batch| (batch.requests.into_iter().map(convert_view).collect(), batch.clock, batch.clock_id));
+                prop_assert_eq!(actual, RequestBatch::decode(&bytes[..]).ok().map(|batch| (batch.requests, batch.clock, batch.clock_id)));
+            }
         }
     }
 

@@ -4,6 +4,8 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use logkv_compute::Session;
 use logkv_protocol::v1;
+use logkv_protocol::v1::request::Operation;
+use prost::Message;
 use tokio::task::JoinHandle;
 
 use crate::support::*;
@@ -44,5 +46,30 @@ async fn newest_scans_run_first_only_if_the_oldest_callers_have_left() {
         let results = FuturesUnordered::from_iter(scans).map(Result::unwrap);
         let indexes: Vec<_> = limit_time(results.collect()).await;
         assert!(indexes[..20].iter().all(|index| expected_range.contains(index)), "{indexes:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_tasks_run_while_a_batch_of_many_keys_is_decoded_and_validated() {
+    let cluster = Cluster::start(1, |_| {}).await;
+    let session = cluster.open_session("acme").await;
+    let conditions = (0..1000).map(|index| v1::Condition { key: index.to_string(), txid: 0 });
+    // It has no mutation, so it is refused without a wait.
+    let request = v1::TransactRequest {
+        conditions: conditions.collect(),
+        ..create_transaction("acme", vec![])
+    };
+    for (request_count, expected_range) in [(4, 1..5), (100, 30..100)] {
+        let batch = create_batch(vec![Operation::Transact(request.clone()); request_count]);
+        let input = futures::stream::iter([Ok(batch.encode_to_vec().into())]);
+        let (mut responses, mut turn_count) = (session.run_pipeline(input.boxed()), 0);
+        while responses.next().now_or_never().is_none() {
+            tokio::task::yield_now().await;
+            turn_count += 1;
+        }
+        assert!(
+            expected_range.contains(&turn_count),
+            "{turn_count} turns for {request_count} requests"
+        );
     }
 }
