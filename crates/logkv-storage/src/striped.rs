@@ -6,7 +6,8 @@
 //!
 //! With a different list of stripes, objects would appear to be missing. So each stripe records its
 //! index and the stripe count, under the name of the store's descriptor: opening one stripe as a
-//! whole store then fails, and so does opening a whole store as a stripe.
+//! whole store then fails, and so does opening a whole store as a stripe. Each also has the
+//! random ID of its list, which tells it from the same stripe of another store.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use crate::{Bucket, BucketError, ObjectInfo};
 const LABEL_NAME: &str = "store";
 /// Where the descriptor is stored instead.
 const MOVED_DESCRIPTOR_NAME: &str = "store-descriptor";
+const LIST_ID_NAME: &str = "stripe-list-id";
 const UNSTRIPED_PREFIXES: [&str; 4] = ["store", "epochs/", "checkpoints/", "snapshots/log/"];
 
 /// A [`Bucket`] whose objects are spread over others by the hash of their names.
@@ -39,7 +41,11 @@ impl StripedBucket {
     }
 
     async fn get_stripes(&self) -> Result<&[Arc<dyn Bucket>], BucketError> {
-        self.label_check.get_or_try_init(|| self.check_labels()).await?;
+        let check = async || {
+            self.check_labels().await?;
+            self.check_list_ids().await
+        };
+        self.label_check.get_or_try_init(check).await?;
         Ok(&self.stripes)
     }
 
@@ -91,6 +97,27 @@ impl StripedBucket {
         Err(BucketError::Refused(format!("an endpoint holds {actual}; expected {label}")))
     }
 
+    /// The stripes without an ID get that of the first.
+    async fn check_list_ids(&self) -> Result<(), BucketError> {
+        let new_id = format!("{:032x}", rand::random::<u128>());
+        let Some(expected) = read_or_create_list_id(&*self.stripes[0], new_id.into()).await? else {
+            return Ok(());
+        };
+        let reads =
+            self.stripes.iter().map(|stripe| read_or_create_list_id(&**stripe, expected.clone()));
+        match try_join_all(reads)
+            .await?
+            .iter()
+            .position(|id| id.as_ref().is_some_and(|id| *id != expected))
+        {
+            Some(index) => Err(BucketError::Refused(format!(
+                "stripes 1 and {} belong to different stores",
+                index + 1
+            ))),
+            None => Ok(()),
+        }
+    }
+
     fn get_stripe_index(&self, name: &str) -> usize {
         if is_unstriped(name) {
             0
@@ -101,6 +128,23 @@ impl StripedBucket {
 
     async fn get_stripe(&self, name: &str) -> Result<&dyn Bucket, BucketError> {
         Ok(&*self.get_stripes().await?[self.get_stripe_index(name)])
+    }
+}
+
+/// Returns `None` if `stripe` has no ID and is too full for `id`: its store must stay readable.
+async fn read_or_create_list_id(
+    stripe: &dyn Bucket,
+    id: Bytes,
+) -> Result<Option<Bytes>, BucketError> {
+    match stripe.get(LIST_ID_NAME, None).await {
+        Err(BucketError::NotFound(_)) => {}
+        result => return result.map(Some),
+    }
+    match stripe.create(LIST_ID_NAME, id.clone()).await {
+        Ok(()) => Ok(Some(id)),
+        Err(BucketError::Full(_)) => Ok(None),
+        Err(BucketError::Conflict(_)) => stripe.get(LIST_ID_NAME, None).await.map(Some),
+        Err(error) => Err(error),
     }
 }
 

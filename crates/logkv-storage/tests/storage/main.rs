@@ -9,6 +9,7 @@ mod misses;
 mod s3;
 mod signing;
 mod slow_links;
+mod stripes;
 
 use std::sync::Arc;
 
