@@ -510,6 +510,9 @@ async fn error_for_a_txid_that_a_backup_has_skipped_names_a_readable_floor() {
     admin.set_retention(request).await.unwrap();
     sleep_s(10).await;
     assert_eq!(get_at(txid - 2).await.unwrap_err().retention_floor_txid, Some(txid));
+    let (tenant, through) = ("acme".into(), Some(Txid(txid - 2).into()));
+    let replay = admin.history(v1::HistoryRequest { tenant, through, ..Default::default() }).await;
+    assert_eq!(replay.err().unwrap().retention_floor_txid, Some(txid));
 }
 
 #[tokio::test(start_paused = true)]

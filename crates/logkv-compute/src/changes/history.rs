@@ -115,15 +115,15 @@ async fn start_history(
     }
     state.admit_read(topic.get_tenant())?;
     // `after` is resolved first, so that a time or a txid up to the present is not above `through`.
-    let after = match get_point_kind(&request.after) {
-        Some(kind) => {
-            Some(state.resolve_tenant_point(topic.get_tenant(), "after", Some(kind)).await?)
-        }
+    let (tenant, after_point, through_point) =
+        (topic.get_tenant(), get_point_kind(&request.after), get_point_kind(&request.through));
+    let after = match after_point {
+        Some(_) => Some(state.resolve_tenant_point(tenant, "after", after_point).await?),
         None => None,
     };
-    let through = state.resolve_point("through", get_point_kind(&request.through)).await?;
-    let after = after.unwrap_or_else(|| state.get_floor_txid(topic.get_tenant()).min(through));
-    if after > through && get_point_kind(&request.through).is_none() {
+    let through = state.resolve_tenant_point(tenant, "through", through_point).await?;
+    let after = after.unwrap_or_else(|| state.get_floor_txid(tenant).min(through));
+    if after > through && through_point.is_none() {
         // `after` was read from a durable segment that the sequencer has not committed yet.
         return Err(Error::unavailable(format!(
             "after {after} is not committed yet; the latest txid is {through}"
@@ -132,10 +132,10 @@ async fn start_history(
     if after > through {
         return Err(Error::invalid_argument(format!("after {after} is above through {through}")));
     }
-    if get_point_kind(&request.after).is_some() {
-        state.check_retention(topic.get_tenant(), after)?;
+    if after_point.is_some() {
+        state.check_point_retention(tenant, after_point, after).await?;
     }
-    state.check_retention(topic.get_tenant(), through)?;
+    state.check_point_retention(tenant, through_point, through).await?;
     let first = EncodedBatch::create_progress_mark(after);
     let batches = replay_locally(session, &topic, (after, through), ThreadPool::Background);
     Ok((stream::iter([Ok(first)]).chain(batches))

@@ -72,10 +72,9 @@ pub(super) async fn open_watch(
     if !state.log.is_connected() {
         state.request_barrier().await?;
     }
-    let after =
-        state.resolve_tenant_point(topic.get_tenant(), "after", get_point_kind(&request.after));
-    let position = state.limit_wait(after).await?;
-    state.check_retention(topic.get_tenant(), position)?;
+    let (tenant, after) = (topic.get_tenant(), get_point_kind(&request.after));
+    let position = state.limit_wait(state.resolve_tenant_point(tenant, "after", after)).await?;
+    state.limit_wait(state.check_point_retention(tenant, after, position)).await?;
     let (session, subscription, catch_up) = (session.clone(), None, None);
     let memory = session.get_memory_account(MemoryPurpose::Changes, &topic.tenant);
     let mut cursor =

@@ -73,10 +73,17 @@ impl Session {
             state.acquire_replica(hash).await.read_count.fetch_add(1, Relaxed);
             let index = state.acquire_index(hash, snapshots[0].max(snapshots[1])).await?;
             let execution = pin!(read.execute(state, &index, snapshots));
-            if read.condition_count.is_some() {
+            let outcome = if read.condition_count.is_some() {
                 execution.await
             } else {
                 charge_tenant(hash.0, execution).await
+            };
+            match outcome {
+                Ok(outcome) => Ok(outcome),
+                Err(error) => {
+                    Err(Box::pin(state.add_earliest_time(read.get_lowest_point(snapshots), error))
+                        .await)
+                }
             }
         };
         // Each async function that took the future by value would hold another copy of it.
@@ -111,6 +118,14 @@ impl Read {
     /// Returns the most rows that it reads, and at least [`MIN_TURN_ROWS`].
     fn count_turn_rows(&self) -> usize {
         self.get_max_row_count().max(MIN_TURN_ROWS)
+    }
+
+    /// Returns the point that has resolved to the lower of `snapshots`.
+    fn get_lowest_point(&self, snapshots: Snapshots) -> Option<&point::Kind> {
+        match &self.query {
+            Query::Diff(diff) if snapshots[0] <= snapshots[1] => get_point_kind(&diff.0.from),
+            _ => self.get_point(),
+        }
     }
 
     /// Returns the bytes that it takes from its tenant's memory while it runs.

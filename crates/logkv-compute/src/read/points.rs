@@ -14,7 +14,7 @@ pub(crate) fn get_point_kind(point: &Option<Point>) -> Option<&point::Kind> {
 impl NodeState {
     /// Returns the committed txid that the parameter `name` names, which is the latest if `kind` is
     /// absent. The caller applies the timeout, and checks the retention floor.
-    pub async fn resolve_point(&self, name: &str, kind: Option<&point::Kind>) -> Result<Txid> {
+    async fn resolve_point(&self, name: &str, kind: Option<&point::Kind>) -> Result<Txid> {
         match kind {
             None => Ok(self.log.request_barrier().await),
             Some(point::Kind::Time(time)) => {
@@ -52,9 +52,39 @@ impl NodeState {
         if txid.is_none_or(|txid| txid >= floor_txid.0) {
             return outcome;
         }
-        let earliest_time = self.log.find_commit_time(floor_txid).await?;
-        Err(Error::history_expired(format_args!("time {time}"), floor_txid)
-            .with_earliest_time(earliest_time))
+        let error = Error::history_expired(format_args!("time {time}"), floor_txid);
+        Err(self.add_earliest_time(kind, error).await)
+    }
+
+    /// Adds the time of the floor to `error`, if that is `history_expired` and `lowest_point` is a
+    /// time. The floor can pass a time after its resolution.
+    pub async fn add_earliest_time(
+        &self,
+        lowest_point: Option<&point::Kind>,
+        error: Error,
+    ) -> Error {
+        match (lowest_point, error.retention_floor_txid) {
+            (Some(point::Kind::Time(_)), Some(floor_txid)) => {
+                match self.log.find_commit_time(Txid(floor_txid)).await {
+                    Ok(earliest_time) => error.with_earliest_time(earliest_time),
+                    Err(lookup_error) => lookup_error,
+                }
+            }
+            _ => error,
+        }
+    }
+
+    /// Like [`Self::check_retention`], for the `txid` to which `kind` has resolved.
+    pub async fn check_point_retention(
+        &self,
+        tenant: Tenant<'_>,
+        kind: Option<&point::Kind>,
+        txid: Txid,
+    ) -> Result<()> {
+        match self.check_retention(tenant, txid) {
+            Ok(()) => Ok(()),
+            Err(error) => Err(self.add_earliest_time(kind, error).await),
+        }
     }
 
     /// Without a sequencer, loads the shards from the bucket if `upper_point` is a txid, so that the

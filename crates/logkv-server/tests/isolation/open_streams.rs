@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use logkv_protocol::ErrorCode::{HistoryExpired, Unauthenticated, Unavailable};
-use logkv_protocol::{Txid, v1};
+use logkv_protocol::{Timestamp, Txid, v1};
 use logkv_storage::testing::Fault;
 
 use crate::support::*;
@@ -87,5 +88,42 @@ async fn resume_txid_of_an_idle_watch_stays_above_a_short_tenant_retention() {
         }
         let resumption = cluster.admin.watch(create_watch("acme", Some(Txid(resume_txid)))).await;
         assert_eq!(resumption.err(), None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn error_for_a_time_below_the_floor_has_the_earliest_time() {
+    let cluster = Cluster::start(1, |_| {}).await;
+    let put = create_transaction("acme", vec![v1::Mutation::put("key", "value")]);
+    let old_time = Timestamp(cluster.admin.transact(put.clone()).await.unwrap().commit_time_us);
+    sleep_s(5).await;
+    let floor_time = Timestamp(cluster.admin.transact(put).await.unwrap().commit_time_us);
+    sleep_s(5).await;
+    let read_history = async |after: Option<Timestamp>, through: Timestamp| {
+        let (tenant, after, through) = ("acme".into(), after.map(Into::into), Some(through.into()));
+        let request = v1::HistoryRequest { tenant, after, through, ..Default::default() };
+        cluster.admin.history(request).await.err()
+    };
+    // Each request waits 0.5 s for its upper time, so the floor passes the lower time of several.
+    let read_ranges = async |delay: Duration| {
+        tokio::time::sleep(delay).await;
+        let upper_time = floor_time + delay + Duration::from_millis(5500);
+        let (tenant, from, to) = ("acme".into(), Some(old_time.into()), Some(upper_time.into()));
+        let diff = cluster.admin.diff(v1::DiffRequest { tenant, from, to, ..Default::default() });
+        let (diff, history) = tokio::join!(diff, read_history(Some(old_time), upper_time));
+        [diff.err(), history]
+    };
+    let reads = join_all((0..100).map(|index| read_ranges(Duration::from_millis(100) * index)));
+    let shortening = async {
+        sleep_s(1).await;
+        set_retention(&cluster, "acme", 1000).await;
+    };
+    let (errors, ()) = tokio::join!(reads, shortening);
+    assert_eq!(errors[0], [None, None]);
+    assert!(errors[99].iter().all(Option::is_some));
+    let through_error = read_history(None, old_time).await.unwrap();
+    for error in errors.into_iter().flatten().flatten().chain([through_error]) {
+        assert_eq!(error.get_code(), HistoryExpired, "{error}");
+        assert_eq!(error.earliest_time, Some(floor_time.to_string()), "{error}");
     }
 }
