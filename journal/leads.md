@@ -4,8 +4,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 ## Seen, but not repeated with a control
 
-- In one schedule of the simulator's `planned_handoff_hardly_delays_a_request`, gets of three tenants waited for 617 ms. One node had lost the old connection just before the successor's welcome.
-  The cause is unknown, and the next commit moved the schedule.
 - On an overloaded machine, a handoff's predecessor once claimed the next epoch itself, and the upgrade tests saw unexpected takeovers.
 - A handoff on a MinIO of four servers timed out about 20 s after one of them was killed.
 - On an idle store, a node that is cut off from the sequencer stays ready, and a load balancer keeps using it.

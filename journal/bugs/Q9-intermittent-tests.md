@@ -12,3 +12,7 @@ Status: fixed
 - **Cause.** Another test of the executable starts a shell. Until its `exec`, the child shares every descriptor, and so the `flock` on `0.data`. A cache that restarted in that moment
   took `1.data`. The two tests together failed in 8 of 300 runs, and the other tests with a restart had the same race. It also showed a bug, [D3F1](D3F1-unused-data-file-keeps-deleted-values.md).
 - **Fix.** A mutex keeps a cache from closing while the child exists. The assertions are unchanged.
+
+## Two sequencers raced for the first epoch
+
+`no_node_gets_another_shard_when_the_sequencer_loses_most_nodes_or_is_replaced` started its standby before the other sequencer had claimed an epoch, and so failed with 6 of 16 seeds. It now waits for a barrier first.

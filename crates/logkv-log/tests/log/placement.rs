@@ -266,6 +266,8 @@ async fn no_node_gets_another_shard_when_the_sequencer_loses_most_nodes_or_is_re
         let store = create_store();
         let active = store.start_sequencer("a");
         let nodes = start_nodes(&store, 4, &Arc::new(AtomicU64::new(100_000))).await;
+        // Otherwise `b` could claim the first epoch.
+        nodes[0].client.request_barrier().await;
         let standby = store.start_sequencer("b");
         sleep_ms(10_000).await;
         // The reads of the hot shard need two replicas, so it alone gets another for one that is lost.
@@ -414,4 +416,27 @@ async fn subscription_that_precedes_its_split_gets_the_new_shard() {
     for route in &node.client.get_view().clone().shards {
         wait_until(5, || replicas[route.id.0 as usize].get_committed_txid() == txid).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn last_node_to_leave_the_predecessor_keeps_its_routes() {
+    let mut store = Store::new(1);
+    store.config.shard_count = 8;
+    let predecessor = store.start_sequencer("a");
+    let nodes = start_nodes(&store, 4, &Arc::default()).await;
+    let get_view = |index: usize| nodes[index].client.get_view().clone();
+    wait_until(30, || is_balanced(&get_view(0), 4)).await;
+    let standbys = ["b", "c"].map(|name| store.start_sequencer(name));
+    sleep_ms(3000).await;
+    let expected = get_view(0).shards.clone();
+    // The predecessor then outlasts its resignation, and the first node is slow to reach the successor.
+    standbys[1].host.pause_process();
+    store.network.partition_hosts("node0", "b");
+    predecessor.shutdown.cancel();
+    let epoch = get_view(0).epoch;
+    wait_until(2, || get_view(1).epoch > epoch).await;
+    sleep_ms(250).await;
+    store.network.heal_partitions();
+    wait_until(1, || get_view(0).epoch > epoch).await;
+    assert_eq!(get_view(0).shards, expected);
 }

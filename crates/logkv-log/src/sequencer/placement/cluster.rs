@@ -40,6 +40,8 @@ pub struct Cluster {
     view: Arc<ClusterView>,
     reports: Reports,
     has_served_nodes: bool,
+    /// The nodes that disconnect afterwards have moved to the successor, and still serve their shards.
+    has_announced_handoff: bool,
     /// The committed control state.
     control: ControlState,
     config: SequencerConfig,
@@ -74,6 +76,7 @@ impl Cluster {
             view: Arc::new(ClusterView { epoch, ..ClusterView::default() }),
             reports: Reports::new(),
             has_served_nodes: false,
+            has_announced_handoff: false,
             control,
             config: process.config.clone(),
             members: BTreeMap::new(),
@@ -136,7 +139,8 @@ impl Cluster {
     }
 
     /// Tells the nodes to connect to the successor.
-    pub fn announce_handoff(&self) {
+    pub fn announce_handoff(&mut self) {
+        self.has_announced_handoff = true;
         self.members.values().for_each(|member| member.sender.send(&SequencerMessage::Handoff));
     }
 
@@ -329,7 +333,7 @@ impl Cluster {
             lease: self.config.lease,
             message_interval: self.config.compute_message_interval(nodes.len()),
             settings: self.control.settings.clone(),
-            has_placement: self.placed_nodes.is_some(),
+            has_placement: self.placed_nodes.is_some() && !self.has_announced_handoff,
             nodes,
             shards: self.control.shards.iter().map(create_route).collect(),
             ..*self.view
