@@ -33,6 +33,9 @@ use crate::statistics::OperationKind;
 /// Between the attempts of a write whose snapshot was stale, which a handoff causes.
 const SNAPSHOT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(1), Duration::from_millis(50));
 
+/// Other tasks run whenever a transaction has started to read this many keys.
+const MAX_READS_PER_POLL: usize = 64;
+
 /// A mutation is indexed by each replica, matched to watches, flushed and compacted. In gets, it
 /// costs this much, and one more for each of these bytes.
 const MUTATION_COST: usize = 4;
@@ -385,9 +388,19 @@ impl Session {
     }
 
     async fn read_states(&self, write: &Write, keys: Vec<&str>, at: Txid) -> Result<Vec<KeyState>> {
-        let reads: Vec<_> =
-            keys.into_iter().map(|key| self.read_state(write, key, at, 0)).collect();
-        try_join_all(reads).await
+        let mut groups = Vec::new();
+        for (index, keys) in keys.chunks(MAX_READS_PER_POLL).enumerate() {
+            // It waits for no earlier group, which may need the bucket.
+            groups.push(async move {
+                for _ in 0..index {
+                    tokio::task::yield_now().await;
+                }
+                let reads: Vec<_> =
+                    keys.iter().map(|key| self.read_state(write, key, at, 0)).collect();
+                try_join_all(reads).await
+            });
+        }
+        Ok(try_join_all(groups).await?.into_iter().flatten().collect())
     }
 
     /// Counts `read_count` reads against the `reads_per_s` of the replica that serves it.

@@ -73,3 +73,22 @@ async fn other_tasks_run_while_a_batch_of_many_keys_is_decoded_and_validated() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn other_tasks_run_while_a_transaction_reads_many_keys() {
+    let cluster = Cluster::start(1, |_| {}).await;
+    let count_polls = async |key_count: usize| {
+        let adds = (0..key_count).map(|index| create_add(&index.to_string()));
+        let mut write =
+            Box::pin(cluster.admin.transact(create_transaction("acme", adds.collect())));
+        let mut poll_count = 0;
+        let poll_write = |context: &mut std::task::Context<'_>| {
+            poll_count += 1;
+            write.poll_unpin(context)
+        };
+        std::future::poll_fn(poll_write).await.unwrap();
+        poll_count
+    };
+    let counts = [count_polls(1).await, count_polls(1000).await];
+    assert!(counts[1] >= counts[0] + 10, "{counts:?}");
+}
