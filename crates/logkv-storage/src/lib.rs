@@ -23,7 +23,7 @@ mod upload_limit;
 pub use bucket::{Bucket, BucketError, ObjectInfo};
 pub use cache::{
     CacheConfig, CacheQuota, CacheStatistics, CachedObject, MAX_QUEUE_DELAY, ObjectCache,
-    READ_AHEAD_BYTES, Residency, charge_tenant,
+    READ_AHEAD_BYTES, Residency, charge_conditions, charge_tenant,
 };
 pub use client::{BucketClient, CreateOutcome};
 pub use limiter::Priority;

@@ -66,3 +66,39 @@ async fn queue_of_bucket_reads_does_not_refuse_conditions() {
         join_all((0..).zip(&requests).map(send_request)).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn conditions_of_two_tenants_take_turns_in_the_queue_of_bucket_reads() {
+    let cluster = Cluster::start(1, |config| {
+        (config.cache.capacity_bytes, config.cache.memory_capacity_bytes) = (0, 0);
+        (config.index.inline_value_bytes, config.index.memory_size_bytes) = (0, 0);
+    })
+    .await;
+    let limits = MemoryLimits { pool_size_bytes: 1 << 40, ..MemoryLimits::new(0) };
+    cluster.nodes[0].enforce_memory_limits(limits, 0);
+    let create_request = async |tenant: &str, group: usize, key_count: usize| {
+        let keys = Vec::from_iter((0..key_count).map(|index| format!("{group}/{index}")));
+        let puts = keys.iter().map(|key| v1::Mutation::put(key, vec![b'v'; 4 << 10]));
+        let request = create_transaction(tenant, puts.collect());
+        let txid = cluster.admin.transact(request).await.unwrap().txid;
+        let conditions = keys.into_iter().map(|key| v1::Condition { key, txid }).collect();
+        let request = create_transaction(tenant, vec![v1::Mutation::delete("key")]);
+        v1::TransactRequest { conditions, ..request }
+    };
+    let heavy_requests = join_all((0..4).map(|group| create_request("heavy", group, 900))).await;
+    let light_request = create_request("light", 0, 1).await;
+    sleep_s(30).await;
+    let delay = Duration::from_millis(300);
+    cluster.buckets[0].set_faults(move |_| Some(Fault::Delay(delay)));
+    let measure_light_write = async |start_delay| {
+        tokio::time::sleep(start_delay).await;
+        let start = tokio::time::Instant::now();
+        cluster.admin.transact(light_request.clone()).await.unwrap();
+        start.elapsed()
+    };
+    let idle_duration = measure_light_write(Duration::ZERO).await;
+    let heavy_writes =
+        join_all(heavy_requests.into_iter().map(|each| cluster.admin.transact(each)));
+    let (_, duration) = tokio::join!(heavy_writes, measure_light_write(idle_duration - delay));
+    assert!(duration <= idle_duration + 2 * delay, "{duration:?} instead of {idle_duration:?}");
+}

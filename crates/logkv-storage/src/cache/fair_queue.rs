@@ -29,22 +29,33 @@ const BURST_DURATION: Duration = Duration::from_millis(10);
 /// The weight of each permit in the moving average of the time for which they are held.
 const SAMPLE_WEIGHT: f64 = 1.0 / 256.0;
 
-/// The hash of the tenant whose client waits for a read. `None` is the node itself, as in a conditional
-/// write, whose reads are never refused.
+/// The hash of the tenant whose client waits for a read. `None` is the node itself, whose reads are never
+/// refused.
 pub(super) type Requester = Option<u64>;
 
 tokio::task_local! {
-    static TENANT_HASH: u64;
+    /// The requester, and whether its reads may be refused.
+    static REQUESTER: (u64, bool);
 }
 
 /// Charges the disk reads, the misses and the cached blocks of `read` to the tenant with `tenant_hash`.
 /// They may then fail with [`BucketError::QueueFull`].
 pub fn charge_tenant<F: Future>(tenant_hash: u64, read: F) -> impl Future<Output = F::Output> {
-    TENANT_HASH.scope(tenant_hash, read)
+    REQUESTER.scope((tenant_hash, true), read)
+}
+
+/// Like [`charge_tenant`], for the reads of conditions and adds, which are never refused. They have their
+/// own turns, so they cause no refusal of the tenant's other reads.
+pub fn charge_conditions<F: Future>(tenant_hash: u64, read: F) -> impl Future<Output = F::Output> {
+    REQUESTER.scope((!tenant_hash, false), read)
+}
+
+pub(super) fn is_read_refusable() -> bool {
+    REQUESTER.try_with(|(_, is_refusable)| *is_refusable).unwrap_or(false)
 }
 
 pub(super) fn get_requester() -> Requester {
-    TENANT_HASH.try_with(|hash| *hash).ok()
+    REQUESTER.try_with(|(hash, _)| *hash).ok()
 }
 
 /// The side of a waiting read that the queue holds. Dropping it refuses the read.
@@ -189,7 +200,6 @@ impl FairQueue {
         }
         let state = &mut *guard;
         state.refuse_overdue_reads(now);
-        let is_refusable = is_refusable && requester.is_some();
         if is_refusable && !state.can_start_in_time(requester, now) {
             return Err(record_refusal(self.tier));
         }

@@ -19,7 +19,7 @@ use tokio::sync::{Semaphore, watch};
 
 use super::blocks::Owner;
 use super::disk::extract_range;
-use super::fair_queue::{FairQueue, Ticket, get_requester};
+use super::fair_queue::{FairQueue, Ticket, get_requester, is_read_refusable};
 use super::{CachedObject, ObjectCache, Residency};
 use crate::transfer_window::{self, TransferWindow};
 use crate::{BucketError, Priority};
@@ -317,7 +317,7 @@ impl CachedObject {
             if residency != Residency::Pinned {
                 cache.bucket.record_demand();
             }
-            cache.enqueue_miss(owner, !is_imminent)
+            cache.enqueue_miss(owner, !is_imminent && is_read_refusable())
         };
         let ticket = (priority == Priority::Foreground).then(enqueue).transpose()?;
         let fetch_end = range.end.max(range.start + read_ahead_bytes.unwrap_or(0));

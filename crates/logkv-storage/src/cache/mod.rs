@@ -34,7 +34,7 @@ use tokio::sync::Notify;
 use self::blocks::BlockTable;
 use self::disk::{Allocation, Disk};
 use self::fair_queue::FairQueue;
-pub use self::fair_queue::{MAX_QUEUE_DELAY, charge_tenant};
+pub use self::fair_queue::{MAX_QUEUE_DELAY, charge_conditions, charge_tenant};
 use self::fetch::DownloadLimits;
 pub use self::fetch::READ_AHEAD_BYTES;
 pub use self::object::{CachedObject, Residency};

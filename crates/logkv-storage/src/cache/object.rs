@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::ObjectCache;
 use super::disk::{Allocation, Disk, DiskRange};
-use super::fair_queue::get_requester;
+use super::fair_queue::{get_requester, is_read_refusable};
 use super::fetch::Fetches;
 use crate::{BucketError, Priority};
 
@@ -257,8 +257,8 @@ impl CachedObject {
             match fetch.await {
                 Ok(Some(bytes)) => return decode(bytes).ok_or_else(create_error),
                 Ok(None) => {}
-                // The node's own read had joined a tenant's fetch.
-                Err(BucketError::QueueFull(_)) if get_requester().is_none() => {}
+                // It had joined the fetch of a read that may be refused.
+                Err(BucketError::QueueFull(_)) if !is_read_refusable() => {}
                 Err(error) => return Err(error),
             }
         }
@@ -294,7 +294,8 @@ impl CachedObject {
         } else {
             let disk = self.disk.clone();
             let start_read = move |permit| disk.start_read(location, permit);
-            let ticket = cache.disk_queue.take_ticket(get_requester(), true, start_read)?;
+            let ticket =
+                cache.disk_queue.take_ticket(get_requester(), is_read_refusable(), start_read)?;
             let read_count = self.state.disk_read_count.fetch_add(1, Relaxed) + 1;
             if read_count.is_multiple_of(self.size_bytes.div_ceil(DISK_READ_COST_BYTES))
                 && cache.fits_in_memory(self)
