@@ -27,7 +27,6 @@ use crate::Session;
 use crate::memory::FairPermit;
 use crate::node::NodeState;
 use crate::read::Progress;
-use crate::replica::Replica;
 use crate::statistics::OperationKind;
 
 /// Between the attempts of a write whose snapshot was stale, which a handoff causes.
@@ -246,47 +245,14 @@ impl Session {
         Err(error)
     }
 
-    /// Admits `write`, or else returns the replica to pass to [`Self::wait_for_pacer`].
-    pub(crate) fn find_pacing_replica(&self, write: &Write) -> Option<Arc<Replica>> {
-        let (state, hash) = (self.get_state(), write.tenant_hash);
-        let table = state.routing.get_table();
-        let replica = table
-            .find_shard(hash)?
-            .replica
-            .as_ref()
-            .filter(|replica| replica.write_pacer.is_active())?;
-        let (size_bytes, now) =
-            (write.get_encoded_size(self.get_writer()), state.environment.get_instant());
-        (!replica.write_pacer.try_admit_write(hash, size_bytes, now)).then(|| replica.clone())
-    }
-
-    pub(crate) async fn wait_for_pacer(
-        &self,
-        replica: &Replica,
-        writes: Vec<&Write>,
-    ) -> Result<()> {
-        let state = self.get_state();
-        let size_bytes = writes.iter().map(|write| write.get_encoded_size(self.get_writer())).sum();
-        let catch_up = async { drop(replica.wait_for_txid(state.log.get_committed_txid()).await) };
-        let outcome = state
-            .limit_wait(replica.write_pacer.wait_for_turn(&state.environment, size_bytes, catch_up))
-            .await;
-        if outcome.is_err() {
-            writes
-                .iter()
-                .for_each(|write| state.log.get_activity().count_refusal(write.get_tenant()));
-        }
-        outcome
-    }
-
     async fn submit_write(
         &self,
         write: &Write,
         read_set: Option<ReadSet>,
         deadline: Option<Instant>,
     ) -> WriteOutcome {
-        if let Some(replica) = self.find_pacing_replica(write)
-            && let Err(error) = Box::pin(self.wait_for_pacer(&replica, vec![write])).await
+        if let Some(pacer) = self.find_pacer(write)
+            && let Err(error) = Box::pin(self.wait_for_pacer(&pacer, vec![write])).await
         {
             return WriteOutcome::Failed(error);
         }

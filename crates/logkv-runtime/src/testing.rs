@@ -51,6 +51,8 @@ impl TestNetwork {
             pauses_control_pool: true.into(),
             frozen_us: 0.into(),
             wall_offset_s: 0.into(),
+            stream_poll_us: 0.into(),
+            next_reading_lag_us: 0.into(),
         }))
     }
 
@@ -99,6 +101,9 @@ struct HostState {
     /// The time that this host's clocks did not count.
     frozen_us: AtomicU64,
     wall_offset_s: AtomicI64,
+    /// See [`TestHost::set_stream_poll_time`].
+    stream_poll_us: AtomicU64,
+    next_reading_lag_us: AtomicU64,
 }
 
 /// Controls one host.
@@ -134,6 +139,12 @@ impl TestHost {
         self.0.pause.lock().unwrap().take().into_iter().flatten().for_each(Waker::wake);
     }
 
+    /// Makes each poll of a task of [`ThreadPool::Stream`] measure `duration` for its work, which takes no
+    /// virtual time: its first reading of the clock is early by that much.
+    pub fn set_stream_poll_time(&self, duration: Duration) {
+        self.0.stream_poll_us.store(duration.as_micros() as u64, Relaxed);
+    }
+
     /// Sets the error of the wall clock.
     pub fn set_wall_offset(&self, offset_s: i64) {
         self.0.wall_offset_s.store(offset_s, Relaxed);
@@ -142,7 +153,8 @@ impl TestHost {
 
 impl Platform for TestHost {
     fn get_instant(&self) -> Instant {
-        let frozen_time = Duration::from_micros(self.0.frozen_us.load(Relaxed));
+        let lag_us = self.0.next_reading_lag_us.swap(0, Relaxed);
+        let frozen_time = Duration::from_micros(self.0.frozen_us.load(Relaxed) + lag_us);
         Instant::from_origin(
             self.0.network.origin.elapsed() + Duration::from_secs(60) - frozen_time,
         )
@@ -184,7 +196,12 @@ impl Platform for TestHost {
                 wakers.push(context.waker().clone());
                 return Poll::Pending;
             }
-            task.as_mut().poll(context)
+            if pool == ThreadPool::Stream {
+                host.0.next_reading_lag_us.store(host.0.stream_poll_us.load(Relaxed), Relaxed);
+            }
+            let poll = task.as_mut().poll(context);
+            host.0.next_reading_lag_us.store(0, Relaxed);
+            poll
         });
         tokio::spawn(async move {
             tokio::select! {

@@ -303,9 +303,9 @@ impl Pipeline {
         let write = self.session.prepare_write(request)?;
         arrivals.admit_request(write.tenant_hash, write.get_cost())?;
         if !write.has_reads() {
-            match self.session.find_pacing_replica(&write) {
+            match self.session.find_pacer(&write) {
                 None => sorted.writes.push((id, write)),
-                Some(replica) => sorted.paced_writes.add_write(replica, id, write),
+                Some(pacer) => sorted.paced_writes.add_write(pacer, id, write),
             }
             return Ok(());
         }

@@ -34,7 +34,7 @@ pub(crate) enum SnapshotSource {
     Latest,
     /// It needs no sequencer.
     Committed(Txid),
-    /// A time, a txid that may be in the future, or the two sides of a diff.
+    /// A time, a txid that may be in the future, the two sides of a diff, or the txid of a pacer's probe.
     Points,
 }
 
@@ -42,6 +42,9 @@ impl Session {
     /// Takes the remaining steps of `read`, on this node or on one of its shard's replicas.
     pub(crate) async fn serve_read(&self, read: Read, progress: Progress) -> Result<Outcome> {
         let (state, hash) = (self.get_state(), read.tenant_hash);
+        if let (true, Some(&point::Kind::Txid(txid))) = (read.is_pacer_probe, read.get_point()) {
+            return Box::pin(state.answer_pacer_probe(hash, Txid(txid))).await;
+        }
         let steps = async {
             let (snapshots, _memory) = match progress {
                 Progress::Admitted(txid) => ([txid; 2], None),
@@ -96,7 +99,9 @@ impl Session {
 impl Read {
     pub fn find_snapshot(&self, state: &NodeState) -> SnapshotSource {
         match self.get_point() {
-            _ if matches!(self.query, Query::Diff(_)) => SnapshotSource::Points,
+            _ if matches!(self.query, Query::Diff(_)) || self.is_pacer_probe => {
+                SnapshotSource::Points
+            }
             None => SnapshotSource::Latest,
             Some(&point::Kind::Txid(txid)) if state.log.is_committed(Txid(txid)) => {
                 SnapshotSource::Committed(Txid(txid))

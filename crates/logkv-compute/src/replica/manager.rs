@@ -278,7 +278,10 @@ impl Manager {
             Location::Remote
         };
         let index = replica.as_ref().and_then(|replica| replica.get_index());
-        ShardEntry { id: route.id, range: route.range, location, replica, index }
+        let table = self.state.routing.get_table();
+        let previous = table.find_shard(route.range.first).filter(|shard| shard.id == route.id);
+        let remote_pacer = previous.map(|shard| shard.remote_pacer.clone()).unwrap_or_default();
+        ShardEntry { id: route.id, range: route.range, location, replica, index, remote_pacer }
     }
 
     fn update_indexers(&mut self) {

@@ -4,6 +4,8 @@ mod acquisition;
 mod catch_up;
 mod loading;
 mod manager;
+mod pacing;
+mod remote_pacer;
 mod waiters;
 mod write_pacer;
 
@@ -19,6 +21,8 @@ use parking_lot::RwLock;
 use tokio::sync::Notify;
 
 pub(crate) use self::manager::run_replica_manager;
+pub(crate) use self::pacing::ShardPacer;
+pub(crate) use self::remote_pacer::RemotePacer;
 use self::waiters::TxidWaiters;
 use self::write_pacer::WritePacer;
 use crate::changes::{Dispatcher, SubscriptionEnd};

@@ -18,7 +18,7 @@ const MAX_UTILIZATION: f64 = 0.5;
 /// The time constant of the measurements.
 const DECAY_TIME: Duration = Duration::from_millis(100);
 /// How far the schedule may be ahead of the clock before a write waits. It is well below a commit's time.
-const BURST_DURATION: Duration = Duration::from_millis(50);
+pub(super) const BURST_DURATION: Duration = Duration::from_millis(50);
 /// A tenant with a smaller share of the shard's recent bytes never waits.
 const MIN_PACED_SHARE: f64 = 0.125;
 const TENANT_COUNTER_COUNT: usize = 64;
@@ -43,9 +43,27 @@ impl PacerState {
         self.tenant_bytes[index] >= MIN_PACED_SHARE * self.tenant_bytes.iter().sum::<f64>()
     }
 
+    /// Decays the sums until `now`.
+    fn decay_sums(&mut self, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.decay_instant, now);
+        let factor = (-elapsed.div_duration_f64(DECAY_TIME)).exp();
+        self.busy_time_s *= factor;
+        self.applied_bytes *= factor;
+        self.tenant_bytes.iter_mut().for_each(|bytes| *bytes *= factor);
+    }
+
+    fn is_busy(&self) -> bool {
+        self.busy_time_s / DECAY_TIME.as_secs_f64() > MAX_UTILIZATION / 2.0
+    }
+
+    /// Returns the seconds per byte.
+    fn get_cost(&self) -> f64 {
+        self.busy_time_s / self.applied_bytes.max(1.0)
+    }
+
     /// The schedule is bounded, since an estimate from small writes overstates the cost of a large one.
     fn charge_write(&mut self, size_bytes: usize, now: Instant) {
-        let cost_s = size_bytes as f64 * self.busy_time_s / self.applied_bytes.max(1.0);
+        let cost_s = size_bytes as f64 * self.get_cost();
         let end = self.schedule_end.max(now) + Duration::from_secs_f64(cost_s / MAX_UTILIZATION);
         self.schedule_end = end.min(now + BURST_DURATION + DECAY_TIME);
     }
@@ -83,15 +101,26 @@ impl WritePacer {
     /// Records that the task was busy from `start` to `end`, and appended `size_bytes`.
     pub fn record_work(&self, start: Instant, end: Instant, size_bytes: usize) {
         let state = &mut *self.state.lock();
-        let elapsed = end - std::mem::replace(&mut state.decay_instant, end);
-        let factor = (-elapsed.div_duration_f64(DECAY_TIME)).exp();
+        state.decay_sums(end);
         // A longer time was a pause of the process.
-        state.busy_time_s =
-            state.busy_time_s * factor + (end - start).min(DECAY_TIME).as_secs_f64();
-        state.applied_bytes = state.applied_bytes * factor + size_bytes as f64;
-        state.tenant_bytes.iter_mut().for_each(|bytes| *bytes *= factor);
-        let is_busy = state.busy_time_s / DECAY_TIME.as_secs_f64() > MAX_UTILIZATION / 2.0;
-        self.is_active.store(is_busy && self.has_readers.load(Relaxed), Relaxed);
+        state.busy_time_s += (end - start).min(DECAY_TIME).as_secs_f64();
+        state.applied_bytes += size_bytes as f64;
+        self.is_active.store(state.is_busy() && self.has_readers.load(Relaxed), Relaxed);
+    }
+
+    /// Returns the measured seconds per byte, if the task is busy. It ignores `has_readers`, since other
+    /// nodes can send many seconds of work before a first read is counted.
+    pub fn get_active_cost(&self) -> Option<f64> {
+        let state = self.state.lock();
+        state.is_busy().then(|| state.get_cost())
+    }
+
+    /// Replaces the measurements with the [`Self::get_active_cost`] of another node.
+    pub fn set_remote_cost(&self, cost: Option<f64>, now: Instant) {
+        let mut state = self.state.lock();
+        state.decay_sums(now);
+        (state.busy_time_s, state.applied_bytes) = (cost.unwrap_or(0.0), 1.0);
+        self.is_active.store(cost.is_some(), Relaxed);
     }
 
     /// Returns whether writes must pass [`Self::try_admit_write`].

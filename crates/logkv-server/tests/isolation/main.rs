@@ -7,6 +7,7 @@ mod delayed_attempts;
 mod open_streams;
 mod read_limits;
 mod reflection;
+mod remote_pacing;
 mod shares;
 mod slow_links;
 mod streams;
