@@ -9,6 +9,7 @@ import h2.config
 import h2.connection
 import h2.events
 import h2.settings
+import hyperframe.frame
 
 from store import start_thread
 
@@ -30,6 +31,26 @@ class Stream:
                 chunk, remaining = remaining[:window_bytes], remaining[window_bytes:]
                 connection.state.send_data(self.stream_id, bytes(chunk), is_last and not remaining)
                 connection.flush_frames()
+
+    def send_copies(self, message, copy_count):
+        """Sends a frame for each copy, faster than h2 can. Returns early if the call has ended."""
+        encoded, connection = message.SerializeToString(), self.connection
+        payload = struct.pack(">BI", 0, len(encoded)) + encoded
+        frame = hyperframe.frame.DataFrame(self.stream_id, payload).serialize()
+        with connection.condition:
+            while copy_count:
+                connection.condition.wait_for(
+                    lambda: self.has_ended or self.get_send_window() >= len(payload)
+                )
+                if self.has_ended:
+                    return
+                frame_count = min(copy_count, self.get_send_window() // len(payload))
+                for state in connection.state, connection.state.streams[self.stream_id]:
+                    state.outbound_flow_control_window -= frame_count * len(payload)
+                connection.socket.sendall(frame * frame_count)
+                copy_count -= frame_count
+            connection.state.end_stream(self.stream_id)
+            connection.flush_frames()
 
     def start_reading(self):
         with self.connection.condition:
@@ -102,6 +123,10 @@ class GrpcConnection:
                         self.apply_event(event)
                     self.flush_frames()
                     self.condition.notify_all()
+        with self.condition:
+            for stream in self.streams.values():
+                stream.has_ended = True
+            self.condition.notify_all()
 
     def apply_event(self, event):
         match event:

@@ -72,7 +72,7 @@ async fn stalled_pipelines_are_slowed_within_their_share_and_throttled_beyond_it
     let outcomes = join_all(responses.into_iter().map(read_responses)).await;
     let complete = (Code::Ok, LARGE_GET_COUNT + 20);
     assert_eq!([outcomes[0], outcomes[8]], [complete; 2], "{outcomes:?}");
-    // Each stalled pipeline holds at least a window of 8 MiB, and the tenant's share is 32 MiB.
+    // Each stalled pipeline holds at least 8 MiB, and the tenant's share is 32 MiB.
     let is_throttled = |(code, _): &(Code, usize)| *code == Code::ResourceExhausted;
     assert!(outcomes[4..8].iter().all(is_throttled), "{outcomes:?}");
 }
@@ -85,4 +85,16 @@ async fn stalled_pipeline_with_many_small_messages_stays_open() {
     let response = open_stalled_pipeline(&cluster, "acme", &probes, 20).await;
     sleep_s(5).await;
     assert_eq!(read_responses(response).await, (Code::Ok, LARGE_GET_COUNT));
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_pipeline_with_a_message_for_each_request_is_slowed() {
+    let cluster = Cluster::start(1, |_| {}).await;
+    cluster.put_value("acme", "large", VALUE_BYTES).await;
+    let get = Operation::Get(create_get("acme", &"k".repeat(60)));
+    let burst = vec![frame_message(&create_batch([get])); 10_000];
+    // These are 15 MB.
+    let response = open_stalled_pipeline(&cluster, "acme", &burst, 20).await;
+    sleep_s(8).await;
+    assert_eq!(read_responses(response).await, (Code::Ok, LARGE_GET_COUNT + 200_000));
 }
