@@ -6,8 +6,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 - On an overloaded machine, a handoff's predecessor once claimed the next epoch itself, and the upgrade tests saw unexpected takeovers.
 - A handoff on a MinIO of four servers timed out about 20 s after one of them was killed.
-- On an idle store, a node that is cut off from the sequencer stays ready, and a load balancer keeps using it.
-- An unread live watch delivers its buffered changes after they have expired.
 - With 1.5 million live timers, the pass that removes stale timers delayed expiry by 4 s. This was not repeated after the fix of [R2E2](bugs/R2E2-timer-cleanup-delays-expiry.md).
 - A node with a stalled cache disk had not exited 30 s after SIGTERM.
 - At a `writes_per_s` limit, conditional writes get a smaller part of the quota than in release 0.2.
@@ -28,9 +26,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - If the upload of a challenge's answer lands but reports a failure, the holder and the standby may disagree, which causes a takeover.
 - Behind a proxy, a client of 0.3 gets no heartbeats from servers of 0.2, so a Rust replay with gaps of over 3 s may never finish.
 - Behind a proxy, a Python replay that keeps receiving may hide a silent pipeline.
-- A short forwarded catch-up waits behind 60 long ones without a progress event.
-- The reads of conditional writes bypass the cache's fair queues.
-- Callers without a token can keep the 32 reflection calls, or 4,096 health watches, busy.
 - No tool repairs a flipped version byte of a checkpoint.
 - The values of one get or page, up to 4 MiB, have 10 s on a link of any rate. A node whose cache disk is stalled when it starts does not start.
 

@@ -1,14 +1,30 @@
 # H20: reads fail while a shard that has lost both replicas is loaded again
 
-Status: open
+Status: given up
 
 - **Found by** the project's own fault and load runs ([node-failure.md](../node-failure.md), [independent-check.md](../independent-check.md)).
 - **Symptom.** A partition that cuts off both replicas of a shard leaves a sequencer, most nodes and the bucket connected, so it should fail no request of the Rust client. Gets fail if the new replicas need longer to load the shard than the client retries.
 - **Cause.** Only a shard's replicas cache it. A new replica's reads wait for whole files for 10 s, and after that, or if the state exceeds the memory, its queue for the bucket refuses most misses.
   The client's timeout does not depend on the shard's size, and beyond 1,024 requests it retries only for half of it. In one run the new replicas also refused the tenant's reads and writes as overloaded; that was not traced.
-- **Fix.** None was attempted. Serving every miss as a ranged GET, ahead of the prefetch, would hold only while a shard's read rate is below its nodes' bucket request rate, and it would delay the load.
-  Above that rate, only another warm replica helps: a partition of k nodes needs k + 1.
+- **No complete fix exists.** After the partition, only the bucket has the shard. If the distinct values that clients request within their timeout exceed what the remaining links carry in that time, some get fails
+  under any design that has no third copy. A partition of k nodes needs k + 1 warm replicas, so no replica count covers every partition that the promise allows.
 - **Test.** `test_partition_of_both_replicas_fails_no_get` in `tests/known_issues`. With `lost_replica_count=1`, no get failed.
+
+## An attempt for lower read rates
+
+That argument does not cover a read rate far below the links, and gets fail there too. One build had two changes. With *ranges*, a cold replica's miss never waits for a whole file, fetches only its own bytes,
+and is never refused. With *one prefetch*, a replica downloads one file at a time instead of eight. The table has the failed gets in the test's setup, where 625 gets/s fill one link. Each is one run on a loaded machine.
+
+| Gets/s | Unchanged | Ranges | One prefetch | Both |
+|---|---|---|---|---|
+| 50 | 3% | | | None |
+| 200 | 8% | None | 4% | None |
+| 1,000, as in the test | 54%, in an earlier run | | | 76% |
+
+Three earlier runs with both changes failed 36 to 93% of the gets at a load average near 300; two of them reported that no sequencer answered.
+
+It was not kept. It does not pass the test, where it seems to fail more gets. It also removes the wait for whole files, which keeps a cold replica under load from spending its request budget on single values
+([node-failure.md](../node-failure.md)); that cost was not measured. So the failures at low rates can probably be fixed, by using ranges only when the prefetch is slow. That was not built.
 
 ## Each part at a small scale
 

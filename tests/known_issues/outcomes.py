@@ -4,7 +4,6 @@ import enum
 import importlib
 import os
 import subprocess
-import time
 import traceback
 
 import pytest
@@ -25,19 +24,6 @@ class BrokenPromiseError(Exception):
 def check_promise(condition, message):
     if not condition:
         raise BrokenPromiseError(message)
-
-
-def check_latency(send_request, description, limit_s, duration_s, interval_s=0):
-    """Repeats `send_request` for `duration_s`. Each must return 200 within `limit_s`."""
-    deadline, maximum_s = time.monotonic() + duration_s, 0
-    while (start_time := time.monotonic()) < deadline:
-        status, _ = send_request()
-        latency_s = time.monotonic() - start_time
-        maximum_s = max(maximum_s, latency_s)
-        message = f"{description} returned {status} after {latency_s:.1f} s"
-        check_promise(status == 200 and latency_s < limit_s, message)
-        time.sleep(interval_s)
-    print(f"{description} took at most {maximum_s:.1f} s")
 
 
 def mark_known_issue(bug_id):

@@ -143,14 +143,6 @@ class Process:
         self.child.send_signal(signal_number)
         self.child.wait()
 
-    def confine_to_busy_core(self, core_index, loop_count):
-        """Makes all threads share one of the available cores with `loop_count` busy loops."""
-        core = str(sorted(os.sched_getaffinity(0))[core_index])
-        command = ["taskset", "--all-tasks", "--cpu-list", "--pid", core, str(self.child.pid)]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-        for _ in range(loop_count):
-            subprocess.Popen(["taskset", "--cpu-list", core, "sh", "-c", "while :; do :; done"])
-
     def open_connection(self, token=ADMIN_TOKEN, timeout_s=30):
         return Connection(self.address, token, timeout_s)
 
