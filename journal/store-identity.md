@@ -55,3 +55,5 @@ The gap waits for a write, so that a restored store's committed txid is the one 
 The error is `history_expired`, after which every documented program takes a new snapshot, and the console reads from the floor.
 
 Each gap names its copy by a hash of the secret, the URL and the modification time of `store`, and an original names itself in an empty gap. So another tool's copy skips too.
+
+A restore that keeps `store`, and a disk-level clone, look like an ordinary start. So every later epoch skips as well, and leaves its gap readable ([R2I7](bugs/R2I7-incremental-restore-reuses-txids.md)).

@@ -1,6 +1,8 @@
 # L12: after a restore, watches skip changes and cursors mix snapshots
 
-Status: partly fixed
+Status: given up
+
+Format 3 is fixed. A copy that stays in format 1 or 2 cannot be.
 
 **Found by** an independent test of the documented restore, with running watches.
 
@@ -18,8 +20,11 @@ The table of request IDs stored only the low half of a txid, and assumed that al
 **Other tools' copies.** In format 3, an original records a hash of its location in an empty gap, with its first write. A store whose location no gap names is a copy, and skips too.
 Rewriting the object `store` therefore causes one skip, which loses nothing.
 
-**What remains, and why no fix is possible.** Releases 0.1 and 0.2 must read a store in format 1 or 2, and they require consecutive txids. Committing the skipped txids as empty transactions would need a bound on the original's, which the copy lacks.
-So in those formats a txid or a cursor that a program has saved is still accepted, until `upgrade-format 3` and one write precede the copy. A disk-level clone cannot know that it is one ([L17](L17-clone-passes-for-original.md)).
+**Why a copy in format 1 or 2 cannot skip.** Until `upgrade-format`, the earlier release must be able to continue the store. Its reader requires each header's `previous` to equal the link that it computed, and computes the last txid
+as that of `previous` plus the number of directory entries. So only entries advance the txid, at 52 bytes each, and the copy has no bound on the original's txids but the clock. A checkpoint with a higher txid would pass that release's
+sequencer, but not its `verify` and `rebuild-index`, which replay from an earlier one. The copy's first write must therefore get the original's next txid, and a request that names it is the same in both stores.
+This was established by reading release 0.2. A cursor could name its store, but the earlier releases' cursors do not, and those releases refuse a longer one after a rollback; that was not built.
+An operator who needs no rollback runs `upgrade-format 3` before the first write ([N3O5](N3O5-upgraded-copy-reuses-txids.md)).
 
 **Tests.** `restored_store_assigns_no_txid_of_its_original_or_of_an_earlier_restore` in `tests/cluster/stand_in/backup.rs`, and `copy_by_another_tool_assigns_no_txid_of_its_original` in the log's tests.
 

@@ -41,15 +41,15 @@ async fn backup_under_writes_and_a_handoff_restores_every_version_up_to_its_txid
     restored.restart_processes().await;
     let restored_client = restored.create_client();
     assert_eq!(restored.get_status().await.committed_txid, txid);
-    let mut transaction_count = 0;
     for tenant in tenants {
         let expected = read_snapshot(&client, tenant, "", Some(txid)).await.unwrap();
         assert_eq!(read_snapshot(&restored_client, tenant, "", None).await.unwrap(), expected);
         let history = read_history(&restored_client, tenant, "", 0).await.unwrap();
-        assert!(read_history(&client, tenant, "", 0).await.unwrap().starts_with(&history));
-        transaction_count += history.len() as u64;
+        let mut expected = read_history(&client, tenant, "", 0).await.unwrap();
+        expected.retain(|(commit_txid, _)| *commit_txid <= txid);
+        assert!(!expected.is_empty());
+        assert_eq!(history, expected);
     }
-    assert_eq!(transaction_count, txid - 2);
     assert!(read_snapshot(&restored_client, "deleted", "", None).await.unwrap().is_empty());
     assert!(restored_client.put("a", "new", "value").await.unwrap().txid > txid);
     restored.check_command(&["verify"]).await;
@@ -139,16 +139,17 @@ async fn restored_store_assigns_no_txid_of_its_original_or_of_an_earlier_restore
         let txid = restored.create_client().put("acme", "key", "first").await.unwrap().txid;
         restored.wait_until_indexed().await;
         restored.restart_cold().await;
-        assert_eq!(
-            restored.create_client().put("acme", "key", "second").await.unwrap().txid,
-            txid + 1
-        );
+        let second_txid = restored.create_client().put("acme", "key", "second").await.unwrap().txid;
         for client in restored.create_node_clients() {
             let read_value =
                 async |txid| client.get(create_get_request("acme", "key", Some(txid))).await;
             for (txid, expected) in [(copied_txid, "copied"), (txid - 1, "copied"), (txid, "first")]
             {
                 assert_eq!(read_value(txid).await.unwrap().value.unwrap(), expected);
+            }
+            // The gap of an ordinary restart is readable.
+            for readable_txid in [txid + 1, second_txid - 1] {
+                assert_eq!(read_value(readable_txid).await.unwrap().value.unwrap(), "first");
             }
             for lost_txid in &lost_txids {
                 let replay = read_history(&client, "acme", "", *lost_txid).await;
@@ -159,7 +160,7 @@ async fn restored_store_assigns_no_txid_of_its_original_or_of_an_earlier_restore
             assert_eq!(read_history(&client, "acme", "", 0).await.unwrap().len(), 3);
         }
         restored.check_command(&["verify"]).await;
-        lost_txids.extend([txid, txid + 1]);
+        lost_txids.extend([txid, second_txid]);
     }
 }
 

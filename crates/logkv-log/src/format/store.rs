@@ -24,6 +24,9 @@ pub struct StoreDescriptor {
     /// Where this object was read, and when it was stored there. It tells a store from its copies.
     #[serde(skip)]
     location: String,
+    /// Whether that root has the marker with which `logkv backup` starts a copy.
+    #[serde(skip)]
+    has_backup_marker: bool,
 }
 
 /// One copy of a store.
@@ -31,7 +34,7 @@ pub struct StoreDescriptor {
 pub struct CopyIdentity {
     /// Hashes the secret, the URL and the modification time of the descriptor.
     pub id: u64,
-    /// Whether `logkv backup` has copied the store, or an ancestor of it, in format 3.
+    /// Whether `logkv backup` has written this root, or has copied an ancestor in format 3.
     pub is_backup: bool,
 }
 
@@ -48,7 +51,7 @@ impl Stored for StoreDescriptor {
             return decode_postcard(body);
         }
         let (store_id, secret) = decode_postcard(body)?;
-        Ok(Self { store_id, secret, ancestor_keys: Vec::new(), location: String::new() })
+        Ok(Self::new(store_id, secret, Vec::new()))
     }
 }
 
@@ -56,16 +59,26 @@ impl StoreDescriptor {
     /// The name of the object.
     pub const OBJECT_NAME: &str = "store";
 
+    fn new(store_id: u128, secret: [u128; 2], ancestor_keys: Vec<PublicIssuerKey>) -> Self {
+        Self { store_id, secret, ancestor_keys, location: String::new(), has_backup_marker: false }
+    }
+
     /// Reads the descriptor.
     pub async fn read(bucket: &BucketClient) -> Result<Self, BucketError> {
-        let (descriptor, object) = futures::join!(
+        let marker_name = format!("{BACKUP_MARKER_PREFIX}0");
+        let (descriptor, object, marker) = futures::join!(
             bucket.get_stored::<Self>(Self::OBJECT_NAME),
-            bucket.head(Self::OBJECT_NAME)
+            bucket.head(Self::OBJECT_NAME),
+            bucket.head(&marker_name)
         );
         // The GET's error comes first, because it names the cause.
         let (descriptor, creation_time) = (descriptor?, Timestamp::from(object?.last_modified));
         let location = format!("{} {creation_time}", bucket.get_bucket().get_url());
-        Ok(Self { location, ..descriptor })
+        let has_backup_marker = match marker {
+            Err(BucketError::NotFound(_)) => false,
+            outcome => outcome.map(|_| true)?,
+        };
+        Ok(Self { location, has_backup_marker, ..descriptor })
     }
 
     /// Reads the descriptor, and creates the store if the bucket has no object of one. Refuses a bucket
@@ -89,8 +102,7 @@ impl StoreDescriptor {
         if existing_name.is_none() {
             let [store_id, secret @ ..] =
                 [(); 3].map(|()| bucket.get_environment().get_random_u128());
-            let descriptor =
-                Self { store_id, secret, ancestor_keys: Vec::new(), location: String::new() };
+            let descriptor = Self::new(store_id, secret, Vec::new());
             bucket.create(Self::OBJECT_NAME, descriptor.encode().into()).await?;
         }
         // Another process may have created the store since the first read.
@@ -123,13 +135,13 @@ impl StoreDescriptor {
         let mut ancestor_keys = self.ancestor_keys.clone();
         ancestor_keys.push(self.derive_issuer_key().get_public_key());
         let secret = [(); 2].map(|()| environment.get_random_u128());
-        Self { store_id: self.store_id, secret, ancestor_keys, location: String::new() }
+        Self::new(self.store_id, secret, ancestor_keys)
     }
 
     /// Returns what tells this copy of the store from all others, except disk-level clones.
     pub fn get_copy_identity(&self) -> CopyIdentity {
         let id = xxh3_64(&self.derive_location_key("logkv copy ID"));
-        CopyIdentity { id, is_backup: !self.ancestor_keys.is_empty() }
+        CopyIdentity { id, is_backup: self.has_backup_marker || !self.ancestor_keys.is_empty() }
     }
 
     /// Returns whether `other` has the same secret, which a backup of format 3 has not.

@@ -46,7 +46,7 @@ pub struct StoreSettings {
     pub retention_classes: OrdMap<Duration, RetentionClass>,
     /// When a tenant was last deleted.
     pub last_deletion_time: Option<Timestamp>,
-    /// One for each backup in this store's ancestry that has taken a write, in order.
+    /// In order: one for each copy in this store's ancestry that has taken a write, and those of the last epochs.
     pub txid_gaps: Vec<TxidGap>,
 }
 
@@ -69,7 +69,7 @@ impl StoreSettings {
         match change.clone() {
             SettingsChange::SetRetention(retention) => settings.retention = retention,
             SettingsChange::UpgradeFormat(version) => settings.format_version = version,
-            SettingsChange::SkipTxids(gap) => settings.txid_gaps.push(gap),
+            SettingsChange::SkipTxids(gap) => settings.add_txid_gap(gap),
             SettingsChange::RecordFirstTimer => settings.has_timers = true,
             SettingsChange::ChangeTenant(name, change) => {
                 settings.change_tenant(&name, change, commit_time)

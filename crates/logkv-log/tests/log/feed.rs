@@ -131,8 +131,8 @@ async fn without_a_sequencer_a_named_txid_is_read_from_the_bucket_but_not_commit
     sleep_ms(3000).await;
     let _restarted = store.start_sequencer("c");
     assert_eq!(future.await.unwrap().unwrap_err().get_code(), ErrorCode::FutureTxid);
-    node.put_key("later").await;
-    wait_until(5, || cold.get_committed_txid() == Txid(201)).await;
+    let txid = node.put_key("later").await;
+    wait_until(5, || cold.get_committed_txid() == txid).await;
     assert_eq!(cold.get_committed_rows(), store.read_log().await[100..]);
 }
 

@@ -23,7 +23,55 @@ async fn copy_by_another_tool_assigns_no_txid_of_its_original() {
     assert!(txid.0 > 1 << 30, "{txid}");
     sequencer.host.kill_process();
     let _successor = copy.start_sequencer("c");
-    assert_eq!(copy_node.put_key("second").await, Txid(txid.0 + 1));
+    let second_txid = copy_node.put_key("second").await;
+    assert!(second_txid > txid, "{second_txid} follows {txid}");
+    // Only the copy's first gap is refused.
+    assert!(copy_node.client.confirm_txid(Txid(2)).await.is_err());
+    for readable_txid in [txid.0 + 1, (txid.0 + second_txid.0) / 2] {
+        copy_node.client.confirm_txid(Txid(readable_txid)).await.unwrap();
+    }
+}
+
+/// A clone has the bytes and the modification times that a restore of the changed objects leaves.
+#[tokio::test(start_paused = true)]
+async fn restore_that_keeps_the_descriptor_assigns_no_txid_again() {
+    for has_handoff in [false, true] {
+        let mut store = Store::new(5);
+        let (active, standby, node) = store.start_cluster().await;
+        let copied_txid = node.put_key("copied").await;
+        let copy = store.objects.clone_objects();
+        let mut last_txid = node.put_key("lost").await;
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+        // Each restore also loses the write of the previous one.
+        for _ in 0..3 {
+            store.objects = copy.clone_objects().into();
+            let (first, node) = (store.start_sequencer("a"), store.start_node("node").await);
+            let second = store.start_sequencer("b");
+            if has_handoff {
+                sleep_ms(5000).await;
+                node.client.request_handoff().await.unwrap();
+            }
+            let txid = node.put_key("new").await;
+            assert!(txid > last_txid, "{txid} follows {last_txid}");
+            store.assert_log([(copied_txid, "copied".into()), (txid, "new".into())]).await;
+            last_txid = txid;
+            [first.host, second.host, node.host].iter().for_each(|host| host.kill_process());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn settings_do_not_grow_with_the_epochs() {
+    let store = Store::new(6);
+    let (_active, _standby, node) = store.start_cluster().await;
+    for _ in 0..20 {
+        node.put_key("key").await;
+        sleep_ms(5000).await;
+        node.client.request_handoff().await.unwrap();
+    }
+    let gap_count = node.client.get_view().settings.txid_gaps.len();
+    assert!(gap_count < 10, "{gap_count} gaps");
+    node.client.confirm_txid(Txid(2)).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -37,7 +37,8 @@ async fn segments_are_deleted_only_when_expired_and_covered_by_snapshots() {
         .await
         .unwrap();
     let _restarted = store.start_sequencer("a");
-    assert_eq!(node.put_key("later").await, Txid(201));
+    assert_eq!(node.client.request_barrier().await, Txid(200));
+    assert!(node.put_key("later").await > Txid(200));
     assert_eq!(node.client.get_status().await.unwrap().retention_floor_txid, 200);
 }
 
@@ -53,7 +54,7 @@ async fn sequencer_that_is_paused_for_longer_than_the_retention_stays_fenced() {
     let stale = isolated.submit_write(&isolated.create_write("acme", "stale"));
     sleep_ms(5).await;
     isolated.host.pause_process();
-    node.put_keys("k", 100).await;
+    let commits = node.put_keys("k", 100).await;
     sleep_ms(60_000).await;
     let first_epoch_names = store.list_names("log/0000000001/").await;
     assert!(!first_epoch_names.is_empty() && !first_epoch_names[0].ends_with("000000"));
@@ -61,7 +62,8 @@ async fn sequencer_that_is_paused_for_longer_than_the_retention_stays_fenced() {
         .iter()
         .for_each(|host| host.resume_process(Duration::from_secs(60)));
     assert!(matches!(stale.await, WriteOutcome::Failed(_)));
-    assert_eq!(node.put_key("last").await, Txid(102));
+    assert_eq!(node.client.get_view().settings.txid_gaps.last().unwrap().start_txid, Txid(1));
+    assert_eq!(node.put_key("last").await, Txid(commits[0].0.0 + 100));
 }
 
 #[tokio::test(start_paused = true)]
@@ -215,7 +217,7 @@ async fn claimant_that_is_paused_during_its_takeover_disturbs_nothing() {
         sleep_ms(pause_after_ms).await;
         claimant.host.pause_process();
         let successor = store.start_sequencer("c");
-        node.put_keys("second", 100).await;
+        let last_txid = node.put_keys("second", 100).await.last().unwrap().0;
         sleep_ms(40_000).await;
         let epoch = node.client.get_view().epoch;
         // Its probes would end its term before it does any harm.
@@ -223,7 +225,7 @@ async fn claimant_that_is_paused_during_its_takeover_disturbs_nothing() {
             .bucket
             .set_faults(|request| request.matches("GET", "epochs/").then_some(Fault::Fail));
         claimant.host.resume_process(Duration::ZERO);
-        assert_eq!(node.put_keys("third", 300).await.last().unwrap().0, Txid(500));
+        assert_eq!(node.put_keys("third", 300).await.last().unwrap().0, Txid(last_txid.0 + 300));
         assert_eq!(node.client.get_view().epoch, epoch, "paused after {pause_after_ms} ms");
         [claimant.host, successor.host, node.host].iter().for_each(|host| host.kill_process());
     }

@@ -30,9 +30,7 @@ use crate::format::{
     SummarizedTransaction,
 };
 use crate::sequencer::config::SequencerConfig;
-use crate::state::{
-    ControlRecord, ControlState, LogState, RequestMatch, SettingsChange, TailSize, TxidGap,
-};
+use crate::state::{ControlRecord, ControlState, LogState, RequestMatch, SettingsChange, TailSize};
 use crate::wire::{Commit, ReadSet, WriteOutcome};
 
 const MAX_SEGMENTS_IN_FLIGHT: usize = 384;
@@ -131,6 +129,8 @@ pub struct Appender<R> {
     pub(super) settings_history: SettingsHistory,
     /// Set until this epoch's first write in format 3.
     pub unrecorded_copy: Option<CopyIdentity>,
+    /// Whether this epoch has created the store.
+    is_new_store: bool,
     config: SequencerConfig,
     store_id: u128,
     next_position: Position,
@@ -185,6 +185,7 @@ impl<R> Appender<R> {
             is_window_full: false,
             required_request_time: None,
             unrecorded_copy: None,
+            is_new_store: state.committed.control.shards.is_empty(),
             settings_history: SettingsHistory::new(state.change_times.clone()),
             store_id,
             next_position: epoch.get_position(0),
@@ -401,9 +402,10 @@ impl<R> Appender<R> {
             WindowWait::None | WindowWait::Completed => {}
         }
         let Some((write, sums)) = self.apply_read_set(write, now, stage) else { return };
-        let has_gaps = self.proposed_control.settings.format_version >= FormatVersion::V3;
-        if let Some(copy) = self.unrecorded_copy.take_if(|_| has_gaps) {
-            self.record_copy(copy);
+        let may_skip_txids = self.batch.is_empty()
+            && self.state.committed.control.settings.format_version >= FormatVersion::V3;
+        if let Some(copy) = self.unrecorded_copy.take_if(|_| may_skip_txids) {
+            self.skip_txids(copy);
         }
         let (txid, size) = (Txid(self.get_last_txid().0 + 1), write.get_size());
         if write.transaction.is_tenant_deletion {
@@ -557,23 +559,16 @@ impl<R> Appender<R> {
         Txid(base_txid.0 + self.batch.len() as u64)
     }
 
-    /// Records `copy` in a gap, unless one names it. The gap of an original is empty. Any other precedes the
-    /// epoch's first write, and starts the open batch.
-    fn record_copy(&mut self, copy: CopyIdentity) {
-        let gaps = &self.proposed_control.settings.txid_gaps;
-        if gaps.iter().any(|gap| gap.copy_id == copy.id) {
-            return;
+    /// Proposes the gaps that precede the epoch's first write. They start the open batch, which has no write.
+    fn skip_txids(&mut self, copy: CopyIdentity) {
+        let (settings, last_txid) = (&self.proposed_control.settings, self.cut_head.last_txid);
+        let gaps =
+            settings.plan_txid_gaps(copy, last_txid, self.min_commit_time, self.is_new_store);
+        for gap in &gaps {
+            self.propose_record(ControlRecord::ChangeSettings(SettingsChange::SkipTxids(*gap)))
+                .expect("the store has format 3");
         }
-        let (is_original, txid) = (gaps.is_empty() && !copy.is_backup, self.cut_head.last_txid);
-        let gap = match is_original {
-            true => TxidGap { copy_id: copy.id, start_txid: txid, end_txid: txid },
-            false => TxidGap::new(copy.id, txid, self.min_commit_time),
-        };
-        self.propose_record(ControlRecord::ChangeSettings(SettingsChange::SkipTxids(gap)))
-            .expect("the store has format 3");
-        if !is_original {
-            self.batch_records.rotate_right(1);
-        }
+        self.batch_records.rotate_right(gaps.len());
     }
 
     fn has_batch(&self) -> bool {
