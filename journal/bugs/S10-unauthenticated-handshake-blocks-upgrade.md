@@ -1,6 +1,8 @@
 # S10: weaknesses of the handshake and of old tokens
 
-Status: partly fixed
+Status: given up
+
+The handshake and backups are fixed. The rest cannot be, or was not attempted.
 
 - **Found by** a review of the code and the journal.
 - **Symptom.** Whoever reached a sequencer's port could block `upgrade-format` with handshakes that name another protocol version.
@@ -8,7 +10,9 @@ Status: partly fixed
 - **Fix.** The server answers such a peer in the peer's version, checks its proof, and sends nothing more. For the next 5 s it answers with its own version, so that the peer reports the mismatch too.
 - **A first attempt** closed that connection after 1.5 s. An old standby takes a close for a vacant epoch unless its own timeout of 1 s came first, and on an overloaded machine the upgrade tests saw unexpected takeovers. The server now waits for the standby to close.
 - **Test.** `peer_of_another_protocol_version_is_refused_with_the_upgrade_order` in `crates/logkv-log/src/wire/tests.rs`.
-- **What remains, and why no fix is possible.** A token of release 0.1 names no issuer, and its key is in every copy, so a copy cannot tell it from its own. `token revoke release-0.1` ends them all, but release 0.1 ignores that after a rollback
-  ([token-issuers.md](../token-issuers.md)). The manual states both. A panic outside the wrapped parsers aborts a node; no trigger is known ([panics.md](../panics.md)).
+- **Backups.** A root with the marker of `logkv backup` refuses the tokens of release 0.1, unless its nodes accept an issuer. `backup_accepts_tokens_of_release_0_1_only_if_it_replaces_its_original` in `tests/format` shows it.
+- **What remains, and why no fix is possible.** In history A, a store of release 0.1 moves to another bucket and is then upgraded. In history B, the same objects are a copy beside a running original. The token and the buckets are equal,
+  and A must accept it. For another tool's copy of a store that 0.3 has already served, a record of the issuer IDs in the log would tell; that was not attempted.
+  `token revoke release-0.1` ends all such tokens, and only the released binary could honor that after a rollback ([token-issuers.md](../token-issuers.md)). A panic outside the wrapped parsers aborts a node; no trigger is known ([panics.md](../panics.md)).
 
 `test_copy_refuses_token_of_release_0_1` in `tests/known_issues` shows what is still open, as an expected failure.

@@ -159,6 +159,45 @@ async fn tokens_of_release_0_1_can_be_revoked_together() {
     assert!(node.open_session(&new_token).is_ok());
 }
 
+/// Returns the fixture of `version` with the markers of `logkv backup`.
+fn read_fixture_as_backup(version: FormatVersion) -> Fixture {
+    let mut fixture = Fixture::read_files(version);
+    fixture.objects.extend(["backup-run-0", "backup-complete"].map(|name| (name.into(), vec![1])));
+    fixture
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_accepts_tokens_of_release_0_1_only_if_it_replaces_its_original() {
+    let Fixture { objects, expected } = read_fixture_as_backup(FormatVersion::V1);
+    let mut cluster = Cluster::create(&objects, WALL_OFFSET_S).await;
+    let _sequencer = cluster.start_sequencer("sequencer");
+    let (node, _) = cluster.start_ready_node().await;
+    let error = node.open_session(&expected.valid_token).err().unwrap();
+    let (_, issuer) = error.message.split_once("LOGKV_ACCEPTED_TOKEN_ISSUERS=").unwrap();
+    cluster.accepted_token_issuers = vec![issuer.into()];
+    let node = cluster.start_node().await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    node.open_session(&expected.valid_token).map(drop).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_in_format_2_refuses_the_later_txids_of_its_original_once_it_is_upgraded() {
+    let Fixture { objects, expected } = read_fixture_as_backup(FormatVersion::V2);
+    let cluster = Cluster::create(&objects, WALL_OFFSET_S).await;
+    let _sequencer = cluster.start_sequencer("sequencer");
+    let (_node, admin) = cluster.start_ready_node().await;
+    let copied_txid = admin.get_status(v1::GetStatusRequest {}).await.unwrap().committed_txid;
+    assert!(expected.commits.iter().all(|commit| commit.txid <= copied_txid));
+    admin.upgrade_format(v1::UpgradeFormatRequest { format_version: 3 }).await.unwrap();
+    let (tenant, mutations) = (TENANTS[0].to_owned(), vec![v1::Mutation::put("new", "")]);
+    let request = v1::TransactRequest { tenant: tenant.clone(), mutations, ..<_>::default() };
+    let txid = admin.transact(request).await.unwrap().txid;
+    assert!(txid > copied_txid + (1 << 30), "{txid}");
+    let as_of = Some(Txid(copied_txid + 1000).into());
+    let error = admin.scan(v1::ScanRequest { tenant, as_of, ..<_>::default() }).await.unwrap_err();
+    assert_eq!(error.get_code(), ErrorCode::HistoryExpired, "{error}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn new_store_has_every_kind_of_object_and_opens_whole() {
     let fixture = generate_fixture().await;

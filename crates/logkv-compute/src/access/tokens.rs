@@ -20,7 +20,7 @@ use crate::config::NodeConfig;
 pub(crate) const MAX_TOKEN_TTL: Duration = Duration::from_secs(3650 * 24 * 3600);
 /// The tenant of a token that reads every tenant.
 pub(crate) const ALL_TENANTS: &str = "*";
-/// Revoking this ID revokes every token that names no issuer, and so is valid on every copy of the store.
+/// Revoking this ID revokes every token that names no issuer, and so is valid on other tools' copies of the store.
 pub(crate) const RELEASE_0_1_TOKENS_ID: &str = "release-0.1";
 /// In [`NodeConfig::token_secrets`], the key that derives from the bucket alone.
 pub const NO_TOKEN_SECRET: &str = "none";
@@ -122,6 +122,8 @@ pub(crate) struct TokenAuthority {
     copy_signatures: CopySignatures,
     issuer_ids: Vec<String>,
     accepted_issuer_ids: Vec<String>,
+    /// Set in a backup that replaces no original. Release 0.1 has then issued its tokens for another store.
+    is_issuer_required: bool,
     /// Tokens are compared by their hashes, whose equality takes constant time.
     admin_token_hashes: Vec<Hash>,
     /// Identifies a node of release 0.1, which is refused.
@@ -146,6 +148,8 @@ impl TokenAuthority {
             copy_signatures: CopySignatures::new(store, &config.token_secrets),
             issuer_ids,
             accepted_issuer_ids: config.accepted_token_issuers.clone(),
+            is_issuer_required: store.get_copy_identity().is_backup
+                && config.accepted_token_issuers.is_empty(),
             admin_token_hashes: config.iterate_admin_tokens().map(hash_token).collect(),
             unversioned_node_token_hash: hash_token(&unversioned_node_token),
             verified_tokens: Cache::new(CACHED_TOKEN_COUNT),
@@ -219,6 +223,9 @@ impl TokenAuthority {
             (AnyClaims::Tenant(_), Some(issuer)) if !is_own && !is_accepted => {
                 Err(create_copy_refusal(issuer))
             }
+            (AnyClaims::Tenant(_), None) if self.is_issuer_required => {
+                Err(self.create_clone_refusal())
+            }
             (AnyClaims::Tenant(claims), issuer) => Ok(Principal::Tenant(Arc::new(Claims {
                 has_issuer: issuer.is_some(),
                 issuing_claim: claims.issuing_claim.filter(|_| !is_accepted),
@@ -227,7 +234,7 @@ impl TokenAuthority {
         }
     }
 
-    /// Returns the error for a token whose issuing claim is not in this store.
+    /// Returns the error for a token that does not name the other copy which has issued it.
     pub fn create_clone_refusal(&self) -> Error {
         create_copy_refusal(&self.issuer_ids[0])
     }
