@@ -3,7 +3,6 @@
 import contextlib
 import os
 import shutil
-import time
 
 import pytest
 
@@ -18,7 +17,6 @@ def test_copy_of_a_stopped_store_keeps_history_txids_and_tokens(tmp_path, tenant
             client.put_many({str(index): "value" for index in range(100)})
             client.delete("0")
             expected = list(client.history())
-    time.sleep(1.1)  # At the same URL, a copy differs only by modification times in whole seconds.
     shutil.copytree(tmp_path / "original/bucket", tmp_path / "copy/bucket")
     with (
         start_cluster(tmp_path / "copy") as cluster,

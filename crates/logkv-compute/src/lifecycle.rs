@@ -56,6 +56,7 @@ impl Node {
         let routing = Routing::new(&environment, &config, &tokens)?;
         let log = Arc::new(LogClient::start(bucket.clone(), &store, config.url));
         log.record_start_delay(environment.get_instant() - start);
+        let identity = location.compute_identity(&store);
         let state = Arc::new(NodeState {
             index_context: IndexContext::new(bucket, cache.clone(), config.index),
             admission: Admission::new(config.max_waiting_requests, log.get_activity().clone()),
@@ -70,6 +71,7 @@ impl Node {
             environment: environment.clone(),
             cache,
             tokens,
+            location,
             routing,
             log,
         });
@@ -84,7 +86,7 @@ impl Node {
             environment.spawn_task(run_cache_erasure(state.clone())),
             environment.with_pool(ThreadPool::Stream).spawn_task(run_lease_renewal(state.clone())),
         ];
-        Ok(Self(Arc::new(RunningNode { state, _tasks }), location.compute_identity(&store).into()))
+        Ok(Self(Arc::new(RunningNode { state, _tasks }), identity.into()))
     }
 
     /// Returns what tells the node's store from other stores and from its copies.

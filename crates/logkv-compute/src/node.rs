@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use logkv_index::IndexContext;
 use logkv_log::feed::{LatestTxid, LogClient};
+use logkv_log::format::StoreLocation;
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::{Result, TenantHash, Timestamp, Txid};
 use logkv_runtime::{BacklogPacer, Environment, Task};
@@ -25,6 +26,7 @@ pub(crate) struct NodeState {
     pub cache: Arc<ObjectCache>,
     pub index_context: Arc<IndexContext>,
     pub tokens: TokenAuthority,
+    pub location: StoreLocation,
     pub revocations: RevocationLease,
     pub routing: Routing,
     pub admission: Admission,

@@ -64,7 +64,13 @@ impl Session {
     ) -> Result<v1::CreateTokenResponse> {
         self.authorize_admin()?;
         let (ttl, state) = (validate_token_request(&request)?, self.get_state());
-        let settings = self.read_latest_settings().await?;
+        let mut settings = self.read_latest_settings().await?;
+        // A copy that is made after this token's creation must get other issuer IDs.
+        let delay = state.location.get_ambiguous_duration(state.get_time());
+        if !delay.is_zero() {
+            state.environment.sleep(delay).await;
+            settings = self.read_latest_settings().await?;
+        }
         let tenant = if request.all_tenants { ALL_TENANTS } else { &request.tenant };
         let claims = Claims {
             token_id: format!("{:0TOKEN_ID_DIGITS$x}", state.environment.get_random_u64()),

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use logkv_protocol::StoreIdentity;
+use logkv_protocol::{StoreIdentity, Timestamp};
 use logkv_runtime::Backoff;
 use logkv_storage::{BucketClient, BucketError, ObjectInfo};
 use xxhash_rust::xxh3::xxh3_64;
@@ -14,6 +14,8 @@ use super::{Epoch, EpochClaim, StoreDescriptor};
 
 /// A new store's first claim follows its descriptor within this time.
 const FIRST_CLAIM_TIMEOUT: Duration = Duration::from_secs(3);
+/// A file system takes modification times from a coarse clock.
+const FILE_CLOCK_LAG: Duration = Duration::from_millis(50);
 
 /// Where a store's objects are, and when its first ones were stored there.
 pub struct StoreLocation {
@@ -21,6 +23,7 @@ pub struct StoreLocation {
     is_url_unique: bool,
     /// The name and the modification time of each object.
     objects: Vec<String>,
+    last_creation_time: Timestamp,
 }
 
 impl StoreLocation {
@@ -35,10 +38,19 @@ impl StoreLocation {
             format!("{name} {time_s}")
         };
         Ok(Self {
+            last_creation_time: first_claim.as_ref().unwrap_or(&descriptor).last_modified.into(),
             url: bucket.get_bucket().get_url().into(),
             is_url_unique: bucket.get_bucket().is_url_unique(),
             objects: first_claim.into_iter().chain([descriptor]).map(describe_object).collect(),
         })
+    }
+
+    /// Returns how long a copy at the same URL would still get the same IDs, which hash times in whole seconds.
+    pub fn get_ambiguous_duration(&self, now: Timestamp) -> Duration {
+        let next_second = Timestamp((self.last_creation_time.0 / 1_000_000 + 1) * 1_000_000);
+        let duration = next_second + FILE_CLOCK_LAG - now;
+        // A longer one shows that `now` is not from the bucket's clock.
+        if duration > Duration::from_secs(2) { Duration::ZERO } else { duration }
     }
 
     /// Returns the *issuer IDs*. A token names them, and is valid where one of them matches.
