@@ -1,6 +1,8 @@
 # L17: a disk-level clone passes for its original
 
-Status: partly fixed
+Status: given up
+
+The join of processes and the reuse of txids are fixed. The rest cannot be.
 
 **Found by** an independent test of the operator's tools, with a clone that keeps modification times.
 
@@ -21,8 +23,15 @@ Status: partly fixed
 
 Three tests of the log failed too. Without the handshake's test, they failed with 8, 12 and 1 of 24 other seeds, so they were [replaced](Q8-tests-changed-with-the-fixes.md).
 
-**What remains, and why no fix is possible.** A clone that starts is, by every read and write of its bucket, the original after a crash. So it must accept the tokens of the epochs that it has copied, and it has the identity that clients check.
-If both buckets are full, neither side can create an object, and the handshake succeeds so that nodes can start.
+**Later fixes.** In format 3 a clone reuses no txid ([R2I7](R2I7-incremental-restore-reuses-txids.md)), and a running node does not join it ([N3O4](N3O4-running-node-joins-clone.md)).
+A copy within the second of the store's creation had the original's times too. A token's creation now waits for the end of that second ([Q4](Q4-tests-avoid-failing-behavior.md)).
+
+**What remains, and why no fix is possible.** In history A, an S3 server's disk moves to another machine, and new processes start on it. In history B the disk is cloned, and they start on the clone, from which the original is unreachable.
+Every request has the same answer in both. A must accept the earlier tokens and clients, and B must refuse them. A clone that does reach its original could notice it, but that was not built:
+a false alarm would lock every tenant out.
+
+If both buckets are full, and deleting a part of the sequencer's reserve frees nothing, neither side can create an object. The handshake then succeeds, because nodes must serve reads from a full bucket,
+and it is not repeated when space returns. Repeating it was not attempted.
 
 **Cost.** A process's first connection takes a PUT and a HEAD longer. A node reads one claim for the first token of each earlier epoch, and answers that token `unavailable` if neither it nor the sequencer can.
 

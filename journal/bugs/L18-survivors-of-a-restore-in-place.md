@@ -1,6 +1,8 @@
 # L18: processes that survive a restore in place
 
-Status: partly fixed
+Status: given up
+
+All that was found is fixed. The attempt to close the last 300 ms under load failed.
 
 **Found by** an independent test of the operator's tools.
 
@@ -30,14 +32,22 @@ since the bucket can be replaced while the response is on its way.
 
 **Test.** `write_whose_upload_outlasts_a_replacement_is_not_acknowledged` in the same file.
 
-## A gap below the checked segments: open
+## A gap below the checked segments: fixed, except for 300 ms under load
 
-An earlier version of this file argued that no later write can be acknowledged, because its check starts after the replacement. But a check covers only the last committed segment and,
-since [R2I5](R2I5-later-writes-acknowledged-after-replacement.md), the last durable one. It passes if the root has those and lacks an earlier one, and later writes then follow a gap. That happens in two cases:
+**Symptom.** Later writes were acknowledged after a gap, if the root had the last committed and the last durable segment but lacked an earlier one. That follows a copy during a slow upload,
+an upload that lands just after the replacement, or a late response ([N3O1](N3O1-late-put-response-hides-replacement.md)).
 
-- Another tool took the copy during a slow upload, and it has the last segment but not its predecessor.
-- An upload lands just after the replacement, within 100 ms of a check that passed, and commits before the next check ends. This case was found by reading.
+**Cause.** The checks took the highest slot for the one that had landed last. After a 404 they also checked the current head instead of the missing one.
 
-A fix must keep checking each segment until a later upload is known to have landed after it, and a successor must check the same segments. It was not attempted.
+**Fix.** A segment stays in the checks until it is found after a later upload has started and ended, since a copy with that one has both. A segment commits only once the earlier ones among these were found after its upload started.
+A successor checks the segments that overlapped its last known one while it waits for the lease, and a predecessor does so before it resigns.
+A first version made the successor's check a step of the recovery, which raised the median failover after a pause from about 1.2 to 1.4 s. To keep that median within its limit,
+the check for a successor's claim now runs beside the reading of the clocks.
 
-`test_no_write_is_acknowledged_after_restore_of_copy_with_gap` in `tests/known_issues` shows the first case, as an expected failure.
+**The failed attempt.** Under load about 25 segments overlap. With the exact rule (`MAX_ROTATION_LAG` of zero), each commit waits for the slowest of their checks. On virtual time with a write every 5 ms, p50 and p99 rose
+from 181 and 207 ms to 253 and 327 ms, against a limit of 225 ms, and planned handoffs exceeded their 500 ms. So while more than four uploads overlap, a segment may have been found up to 300 ms before an upload's start,
+and the latencies are unchanged. A write that starts within that time after a replacement can be acknowledged, if the copy has the last committed segment and the failing check is slower than the upload.
+
+**Cost.** Under load, a check takes four HEADs instead of one or two.
+
+**Tests.** `copy_that_lacks_only_an_earlier_segment_is_not_extended` in the same file. `test_no_write_is_acknowledged_just_after_removal_of_recent_segment` in `tests/known_issues` shows what remains, as an expected failure.

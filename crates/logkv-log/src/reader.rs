@@ -192,11 +192,11 @@ impl LogReader {
         Ok(None)
     }
 
-    /// Returns the head of the newest checkpoint, or the start of the log if there is none.
-    pub(crate) async fn read_checkpoint_head(&self) -> Result<SegmentLink, BucketError> {
+    /// Returns the newest checkpoint, or the state at the start of the log if there is none.
+    pub(crate) async fn read_newest_checkpoint(&self) -> Result<Checkpoint, BucketError> {
         match self.find_newest_checkpoint().await? {
-            Some((_, newest)) => Ok(self.read_checkpoint(&newest).await?.head),
-            None => Ok(SegmentLink::default()),
+            Some((_, newest)) => self.read_checkpoint(&newest).await,
+            None => Ok(Checkpoint::default()),
         }
     }
 
@@ -233,6 +233,33 @@ impl LogReader {
             head.last_txid
         );
         Err(BucketError::corrupt(&position.get_object_name(), cause))
+    }
+
+    /// Fails if a segment is missing that was uncommitted when the last one of `head` was cut. A copy may have
+    /// only that last one, which is left to [`Self::verify_head`].
+    pub(crate) async fn verify_overlapping_segments(
+        &self,
+        head: SegmentLink,
+    ) -> Result<(), BucketError> {
+        let Some(last @ Position { epoch, slot }) = head.end.get_previous() else { return Ok(()) };
+        let first_slot = match self.read_header(last).await {
+            Err(BucketError::NotFound(_)) => return Ok(()),
+            outcome => outcome?.committed_end.max(epoch.get_position(0)).slot,
+        };
+        let require_segment = async |position: Position| {
+            let name = position.get_object_name();
+            match self.bucket.get_range(&name, 0..1).await {
+                Err(BucketError::NotFound(_)) if self.has_expired(position).await? => Ok(()),
+                Err(BucketError::NotFound(_)) => {
+                    let cause = "it was committed, but is missing. Objects were deleted, or the \
+                                 bucket was replaced by an older copy";
+                    Err(BucketError::corrupt(&name, cause))
+                }
+                outcome => outcome.map(drop),
+            }
+        };
+        let positions = (first_slot..slot).map(|slot| epoch.get_position(slot));
+        try_join_all(positions.map(require_segment)).await.map(drop)
     }
 
     /// Returns whether the newest checkpoint allows the deletion of the segment at `position`.

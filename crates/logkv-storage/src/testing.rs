@@ -44,6 +44,8 @@ pub enum Fault {
     DropResponse,
     /// The request takes effect this much later.
     Delay(Duration),
+    /// The request takes effect, and its response arrives this much later.
+    DelayResponse(Duration),
 }
 
 type FaultRule = Box<dyn FnMut(&Request) -> Option<Fault> + Send>;
@@ -106,9 +108,11 @@ impl TestBucket {
                 Some(Fault::SlowDown) => Err(BucketError::SlowDown("injected fault".into())),
                 Some(Fault::Conflict) => Err(BucketError::Conflict(name)),
                 Some(Fault::DropResponse) => effect.await.and(Err(error)),
-                Some(Fault::Delay(_)) | None => effect.await,
+                Some(Fault::Delay(_) | Fault::DelayResponse(_)) | None => effect.await,
             };
-            environment.sleep(latency - latency_before).await;
+            let delay =
+                if let Some(Fault::DelayResponse(delay)) = fault { delay } else { Duration::ZERO };
+            environment.sleep(latency - latency_before + delay).await;
             drop(sender.send(outcome));
         });
         response.await.expect("the bucket's process must outlive its clients")

@@ -15,7 +15,7 @@ use crate::format::{
     SegmentLink, StoreDescriptor, is_log_object,
 };
 use crate::reader::{LogReader, SEGMENT_SIZE_HINT_BYTES};
-use crate::state::{Checkpoint, LogState};
+use crate::state::{Checkpoint, LogState, TxidGap};
 use crate::wire::{Credentials, Purpose, open_connection};
 
 const CONCURRENT_SEGMENT_READS: usize = 64;
@@ -47,12 +47,19 @@ impl RetainedLog {
 
     /// Returns the end of the durable log, without the segments that restore its state.
     pub async fn read_head(&self) -> Result<SegmentLink, BucketError> {
-        let head = retry_replaced_checkpoint(|| self.reader.read_checkpoint_head()).await?;
+        Ok(self.read_head_and_gaps().await?.0)
+    }
+
+    /// Like [`Self::read_head`], with the gaps in the txids that the newest checkpoint records.
+    pub async fn read_head_and_gaps(&self) -> Result<(SegmentLink, Vec<TxidGap>), BucketError> {
+        let Checkpoint { head, control, .. } =
+            retry_replaced_checkpoint(|| self.reader.read_newest_checkpoint()).await?;
         let end = self.find_end(head.end).await?;
-        match end.get_previous().filter(|_| end != head.end) {
-            Some(position) => Ok(self.reader.read_header(position).await?.get_link()),
-            None => Ok(head),
-        }
+        let head = match end.get_previous().filter(|_| end != head.end) {
+            Some(position) => self.reader.read_header(position).await?.get_link(),
+            None => head,
+        };
+        Ok((head, control.settings.txid_gaps.clone()))
     }
 
     /// Returns the state at the end of the durable log, reading only what `known_state` lacks.

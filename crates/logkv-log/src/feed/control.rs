@@ -159,6 +159,7 @@ async fn find_sequencer(
         let lookup = async {
             shared.environment.sleep(delay).await;
             let claim = EpochClaim::find_newest(&shared.bucket, claimed_epoch).await?;
+            claim.iter().for_each(|claim| shared.claimants.write().record_claim(claim));
             // In a partition, the only reachable process may be a standby that no view has named.
             let needs_standby = !shared.fallback.has_contact();
             Ok::<_, BucketError>(match claim {
@@ -225,9 +226,12 @@ async fn wait_for_sequencer(
                     _ => return Err(io::Error::other("expected the origin of an epoch")),
                 }
             };
-            if let Some(loss) =
-                shared.find_loss_in_epoch(known_log, origin).await.map_err(io::Error::other)?
-            {
+            let (own_claim, loss) = futures::join!(
+                shared.require_own_claim(known_log, origin, &address),
+                shared.find_loss_in_epoch(known_log, origin)
+            );
+            own_claim?;
+            if let Some(loss) = loss.map_err(io::Error::other)? {
                 return Ok(Err(loss));
             }
             if origin.epoch < min_epoch {

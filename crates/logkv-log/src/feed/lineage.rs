@@ -7,6 +7,7 @@
 //! log up to that epoch is a prefix of the node's, and it suffices to find where that prefix ends.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,6 +56,11 @@ pub(super) struct Claimants {
 }
 
 impl Claimants {
+    /// Records a claim that was read from this node's bucket.
+    pub fn record_claim(&mut self, claim: &EpochClaim) {
+        self.by_epoch.insert(claim.epoch, ClaimReference::new(claim.epoch, claim.claimant_id));
+    }
+
     pub fn record_origin(&mut self, origin: EpochOrigin) {
         let claim = ClaimReference::new(origin.epoch, origin.claimant_id);
         self.by_epoch.insert(origin.epoch, claim);
@@ -124,6 +130,29 @@ impl LogClientState {
         outcome
     }
 
+    /// Fails if the sequencer at `address`, which serves the epoch of `origin`, has claimed it in a clone of this
+    /// node's bucket. One that has met this node's previous sequencer needs no request.
+    pub(super) async fn require_own_claim(
+        &self,
+        known_log: Option<KnownLog>,
+        origin: EpochOrigin,
+        address: &str,
+    ) -> io::Result<()> {
+        let Some(known_id) = known_log.map(|log| log.origin.claimant_id) else { return Ok(()) };
+        let met_id = origin.predecessor.filter(|each| each.was_met).map(|each| each.claimant_id);
+        let read_claim = self.claimants.read().by_epoch.get(&origin.epoch).copied();
+        let is_read = read_claim == Some(ClaimReference::new(origin.epoch, origin.claimant_id));
+        if origin.claimant_id == known_id || met_id == Some(known_id) || is_read {
+            return Ok(());
+        }
+        let stored_id = EpochClaim::read_claimant_id(&self.bucket, origin.epoch).await;
+        if stored_id.map_err(io::Error::other)? != Some(origin.claimant_id) {
+            self.credentials.require_bucket_test(address);
+            return Err(io::Error::other("this node's bucket lacks the sequencer's claim"));
+        }
+        Ok(())
+    }
+
     /// Returns what the log of the epoch of `origin` lacks. A handoff to the next epoch needs no request.
     pub(super) async fn find_loss_in_epoch(
         &self,
@@ -135,7 +164,7 @@ impl LogClientState {
             if origin.claimant_id == known_id {
                 return Ok(None);
             }
-            let is_successor = origin.previous_claimant_id == Some(known_id);
+            let is_successor = origin.predecessor.is_some_and(|each| each.claimant_id == known_id);
             if (!is_successor && self.is_claim_lost(log).await?)
                 || (origin.epoch > log.origin.epoch && self.is_end_lost(log, origin.start).await?)
             {

@@ -23,7 +23,7 @@ use super::retention::{
 };
 use crate::format::{Epoch, EpochClaim, Position};
 use crate::state::LogState;
-use crate::wire::EpochOrigin;
+use crate::wire::{EpochOrigin, Predecessor};
 
 /// Allows for monotonic clocks whose rates differ.
 const CLOCK_DRIFT_FACTOR: f64 = 1.0 + MAX_CLOCK_DRIFT_PERCENT as f64 / 100.0;
@@ -52,7 +52,7 @@ pub async fn run_terms(process: Arc<Process>, terms: watch::Sender<Option<HeldTe
         let claim =
             process.shutdown.run_until_cancelled(election.win_claim(&process, &mut standby));
         let Some(claim) = claim.await else { return };
-        let end = run_term(&process, &terms, &claim, election.previous_claimant_id, standby).await;
+        let end = run_term(&process, &terms, &claim, election.predecessor, standby).await;
         election.record_term_end(&end);
         if end.is_log_damaged {
             let repair = takeover::wait_until_log_is_readable(&process, claim.epoch);
@@ -66,7 +66,7 @@ async fn run_term(
     process: &Arc<Process>,
     terms: &watch::Sender<Option<HeldTerm>>,
     claim: &EpochClaim,
-    previous_claimant_id: Option<u128>,
+    predecessor: Option<Predecessor>,
     standby: Standby,
 ) -> TermEnd {
     tracing::info!(%claim.epoch, "claimed an epoch");
@@ -86,7 +86,7 @@ async fn run_term(
         never = record_pauses(process, &mut pause_instant) => match never {},
         () = term.wait_until_ended() => {}
         () = wait_for_handoff(&held) => term.end_with("handing over"),
-        Err(error) = serve_epoch(process, &held, claim, previous_claimant_id, standby) => {
+        Err(error) = serve_epoch(process, &held, claim, predecessor, standby) => {
             term.end_with_error(&error)
         }
     }
@@ -137,10 +137,12 @@ async fn resign_epoch(log: &ActiveLog, end: Position) -> Result<(), BucketError>
         drop(log.subscribe_to_head().wait_for(|head| head.link.end >= end).await);
         environment.sleep(FLUSH_DELAY).await;
     };
-    let (is_sealed, has_successor, ()) = futures::join!(
+    let (is_sealed, has_successor, (), ()) = futures::join!(
         takeover::seal_slot(&log.process.bucket, end),
         handoff.wait_for_successor(),
         commit,
+        // After a resignation, the successor checks only the last segment.
+        log.term.continuity.confirm_recent_uploads(environment.get_instant()),
     );
     if is_sealed? && has_successor {
         environment.sleep_until(log.release_lease()).await;
@@ -179,7 +181,7 @@ async fn serve_epoch(
     process: &Arc<Process>,
     held: &HeldTerm,
     claim: &EpochClaim,
-    previous_claimant_id: Option<u128>,
+    predecessor: Option<Predecessor>,
     standby: Standby,
 ) -> Result<(), BucketError> {
     let (environment, term) = (&process.environment, &held.term);
@@ -189,6 +191,9 @@ async fn serve_epoch(
     } else {
         claim.max_lease.mul_f64(CLOCK_DRIFT_FACTOR)
     };
+    let (reader, known_head) = (process.reader.clone(), process.get_known_head());
+    let overlap_check =
+        environment.spawn_task(async move { reader.verify_overlapping_segments(known_head).await });
     let claim_name = EpochClaim::get_object_name(claim.epoch);
     let ((state, has_resignation), claim_object, ()) = futures::try_join!(
         recover_state(process, term, standby, lease_wait),
@@ -196,13 +201,21 @@ async fn serve_epoch(
         process.refresh_descriptor(),
     )?;
     let claim_reading = (claim_object.last_modified.into(), claim_instant);
-    let clock =
-        create_commit_clock(process, &state.committed, claim_reading, has_resignation).await?;
+    let check_successor = async {
+        match has_resignation {
+            true => Ok(()),
+            false => takeover::require_no_successor(&process.bucket, claim.epoch).await,
+        }
+    };
+    let (clock, ()) = futures::try_join!(
+        create_commit_clock(process, &state.committed, claim_reading, has_resignation),
+        check_successor,
+    )?;
     let has_shards = !state.committed.control.shards.is_empty();
     let origin = EpochOrigin {
         epoch: claim.epoch,
         claimant_id: claim.claimant_id,
-        previous_claimant_id,
+        predecessor,
         start: state.committed.head,
     };
     let active = Arc::new(ActiveSequencer::start(process, term, origin, state, clock));
@@ -214,6 +227,8 @@ async fn serve_epoch(
     held.set_recovered(active.clone());
     let recovery_time = environment.get_instant() - claim_instant;
     if !has_resignation {
+        // A predecessor that resigns has made this check.
+        overlap_check.await?;
         first_commit.clone().await;
         environment.sleep_until(claim_instant + lease_wait).await;
     }

@@ -3,7 +3,8 @@
 //! A disk-level clone has the same URL, bytes and modification times, and its newest claim names the
 //! original's sequencer. Only a new object tells them apart. So in its first handshake a process creates
 //! one, which the sequencer must find. If the process cannot create it, the two exchange these roles.
-//! Addresses that it learns afterwards come from that sequencer or from newer claims, and need no test.
+//! Addresses that it learns afterwards come from that sequencer or from newer claims. They need a test only
+//! once a sequencer there serves an epoch whose claim is not in this process's bucket.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -92,6 +93,10 @@ impl BucketTests {
             true => state.untested_addresses.get(address).cloned(),
             false => Some(state.untested_addresses.entry(address.into()).or_default().clone()),
         }
+    }
+
+    pub fn require_test(&self, address: &str) {
+        self.state.lock().untested_addresses.insert(address.into(), AddressState::default());
     }
 
     pub fn record_failure(&self) {

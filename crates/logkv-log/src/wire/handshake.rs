@@ -75,6 +75,11 @@ impl Credentials {
         self.has_met_other_release() || self.bucket_tests.has_recent_test()
     }
 
+    /// Makes the next handshakes with the sequencer at `address` test its bucket, until one passes.
+    pub(crate) fn require_bucket_test(&self, address: &str) {
+        self.bucket_tests.require_test(address);
+    }
+
     pub(super) fn create_proof(
         &self,
         version: ProtocolVersion,

@@ -49,10 +49,17 @@ impl Purpose {
 pub struct EpochOrigin {
     pub epoch: Epoch,
     pub claimant_id: u128,
-    /// Of the claim for the previous epoch.
-    pub previous_claimant_id: Option<u128>,
+    pub predecessor: Option<Predecessor>,
     /// The end of the earlier epochs.
     pub start: SegmentLink,
+}
+
+/// The claimant of the previous epoch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Predecessor {
+    pub claimant_id: u128,
+    /// Whether its successor has reached it or is the same process, and so uses the same bucket.
+    pub was_met: bool,
 }
 
 /// A reading of the sending node's monotonic clock, which only that node interprets.

@@ -6,10 +6,12 @@ use bytes::Bytes;
 use logkv_log::audit::RetainedLog;
 use logkv_log::feed::WriteOutcome;
 use logkv_log::format::{Epoch, EpochClaim, StoreDescriptor};
+use logkv_storage::Bucket;
 use logkv_storage::envelope::Stored;
 use logkv_storage::testing::Fault;
+use tokio::time::{Instant, sleep_until};
 
-use crate::support::{Node, Store, get_txid, sleep_ms, start_indexer};
+use crate::support::{Node, Sequencer, Store, get_txid, sleep_ms, start_indexer, wait_until};
 
 type Objects = Vec<(String, Bytes)>;
 
@@ -144,6 +146,10 @@ async fn deposed_sequencer_does_not_report_the_deletions_of_its_successor() {
     let (active, _standby, node) = store.start_cluster().await;
     node.put_keys("k", 20).await;
     sleep_ms(5000).await;
+    // The next check must start before the unanswered lease probes end the term, which takes 2 s.
+    let check_count = active.bucket.count_requests("HEAD", "store");
+    wait_until(5, || active.bucket.count_requests("HEAD", "store") > check_count).await;
+    sleep_ms(2500).await;
     // Only the check for missing objects reaches the bucket, so the sequencer cannot see a new epoch.
     let checked_names = ["store", "epochs/0000000001", "log/0000000001/000000000000"];
     active.bucket.set_faults(move |request| {
@@ -347,6 +353,70 @@ async fn segment_that_a_replacement_removes_before_its_commit_leaves_no_gap() {
     writes.push((node.submit_write(&node.create_write("acme", "later")), "later"));
     for (write, key) in writes {
         commits.push((get_txid(write.await), key.into()));
+    }
+    store.assert_log(commits).await;
+}
+
+/// Starts a write whose upload meets the faults of `get_fault`. Returns the name of its segment, and its outcome.
+async fn start_slow_write(
+    store: &Store,
+    sequencer: &Sequencer,
+    node: &Node,
+    mut get_fault: impl FnMut(&str) -> Option<Fault> + Send + 'static,
+) -> (String, impl Future<Output = WriteOutcome>) {
+    sleep_ms(3000).await;
+    let log = RetainedLog::open(store.get_client()).await.unwrap();
+    let name = log.read_head().await.unwrap().end.get_object_name();
+    let slow_name = name.clone();
+    sequencer.bucket.set_faults(move |request| {
+        (request.name == slow_name).then(|| get_fault(request.method))?
+    });
+    (name, node.submit_write(&node.create_write("acme", "slow")))
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_that_lacks_only_an_earlier_segment_is_not_extended() {
+    for event in ["none", "kill", "handoff"] {
+        let store = Store::new(1);
+        let (active, standby, node) = store.start_cluster().await;
+        node.put_keys("copied", 5).await;
+        let get_fault =
+            |method: &str| (method == "PUT").then_some(Fault::Delay(Duration::from_secs(1)));
+        let (slow_name, slow_write) = start_slow_write(&store, &active, &node, get_fault).await;
+        sleep_ms(100).await;
+        node.put_key("second").await;
+        get_txid(slow_write.await);
+        // The upload's hedges land too.
+        sleep_ms(3000).await;
+        replace_objects(&store, &slow_name, Vec::new()).await;
+        match event {
+            "kill" => active.host.kill_process(),
+            "handoff" => drop(node.client.request_handoff().await),
+            _ => {}
+        }
+        let outcome = node.submit_write(&node.create_write("acme", "later")).await;
+        assert!(matches!(outcome, WriteOutcome::Failed(_)), "{event}: {outcome:?}");
+        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn segment_that_a_replacement_removes_before_its_late_response_leaves_no_gap() {
+    let store = Store::new(1);
+    let (active, _standby, node) = store.start_cluster().await;
+    let mut commits = node.put_keys("copied", 5).await;
+    // The delay includes the read by which a hedge learns of the first attempt's success. No hedge lands later.
+    let removal_instant = Instant::now() + Duration::from_secs(4);
+    let get_fault = move |method: &str| match Instant::now() < removal_instant {
+        true => Some(Fault::DelayResponse(Duration::from_secs(2))),
+        false => (method == "PUT").then_some(Fault::Delay(Duration::from_secs(600))),
+    };
+    let (slow_name, slow_write) = start_slow_write(&store, &active, &node, get_fault).await;
+    sleep_until(removal_instant + Duration::from_millis(200)).await;
+    store.objects.delete(&[slow_name]).await.unwrap();
+    let later_write = node.submit_write(&node.create_write("acme", "later"));
+    for (outcome, key) in [(slow_write.await, "slow"), (later_write.await, "later")] {
+        commits.push((get_txid(outcome), key.into()));
     }
     store.assert_log(commits).await;
 }

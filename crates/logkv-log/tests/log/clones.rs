@@ -1,6 +1,7 @@
 //! Disk-level clones of a bucket, which have the same bytes and modification times.
 
 use logkv_log::audit::is_foreign_sequencer;
+use logkv_log::feed::WriteOutcome;
 use logkv_log::format::StoreDescriptor;
 
 use crate::support::{Store, sleep_ms};
@@ -46,4 +47,22 @@ async fn handshake_tells_a_clone_from_its_original_while_one_is_full() {
         assert!(is_foreign_sequencer(&clone.get_client(), &descriptor, "a").await);
         assert!(!is_foreign_sequencer(&original.get_client(), &descriptor, "a").await);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_node_does_not_join_the_sequencer_of_a_clone_at_a_known_address() {
+    let original = Store::new(3);
+    let (active, node) = (original.start_sequencer("a"), original.start_node("node").await);
+    let mut commits = node.put_keys("copied", 5).await;
+    sleep_ms(1000).await;
+    active.host.kill_process();
+    let clone = clone_store(&original);
+    let _clone_sequencer = clone.start_sequencer("a");
+    let outcome = node.submit_write(&node.create_write("acme", "refused")).await;
+    assert!(matches!(outcome, WriteOutcome::Failed(_)), "{outcome:?}");
+    clone.assert_log(commits.clone()).await;
+    let _successor = original.start_sequencer("b");
+    node.client.request_barrier().await;
+    commits.extend(node.put_keys("later", 1).await);
+    original.assert_log(commits).await;
 }

@@ -288,9 +288,13 @@ async fn upload_segment(
     metrics::counter!("logkv_log_bytes_total").increment(bytes.len() as u64);
     let bucket = log.process.bucket.with_eager_hedging(log.process.config.is_hedging_eager);
     let upload = bucket.create_until_resolved(&name, bytes);
-    match log.term.continuity.confirm_upload(&log.process.environment, upload).await {
+    match log
+        .term
+        .continuity
+        .confirm_upload(&log.process.environment, header.get_link(), upload)
+        .await
+    {
         CreateOutcome::Created => {
-            log.term.continuity.record_durable_segment(header.get_link());
             finished_uploads.lock().push((header, start));
             log.signal.notify_one();
         }

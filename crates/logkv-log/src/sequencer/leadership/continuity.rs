@@ -3,8 +3,8 @@
 //! A create succeeds even if the bucket was replaced by an older copy, and the segment then follows a
 //! gap. So checks of the last committed segment run beside each upload, which counts as durable only when
 //! a check that started no earlier, and at most [`MAX_CHECK_AGE`] before its end, has succeeded
-//! (journal/bucket-mistakes.md). The checks include the last durable segment, which may wait for a slow
-//! upload of an earlier slot and then commits without a check of its own.
+//! (journal/bucket-mistakes.md). The checks also cover the [recent uploads](super::recent_uploads), each of
+//! which must be found after a segment's upload has started, before that segment commits.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,11 +12,11 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use logkv_runtime::{Environment, Instant};
-use logkv_storage::BucketError;
-use parking_lot::Mutex;
+use logkv_storage::{BucketError, CreateOutcome};
 use tokio::sync::{Notify, watch};
 
-use crate::format::SegmentLink;
+use super::recent_uploads::RecentUploads;
+use crate::format::{Position, SegmentLink};
 use crate::sequencer::process::Process;
 
 /// The time after which a check is repeated during an upload. Under load, uploads start
@@ -46,34 +46,55 @@ pub struct ContinuityChecks {
     demand: Notify,
     /// Cloned by each upload in flight.
     uploads: Arc<()>,
-    /// The durable segment with the highest slot, committed or not.
-    last_durable: Mutex<SegmentLink>,
+    recent_uploads: watch::Sender<RecentUploads>,
 }
 
 impl ContinuityChecks {
-    /// Includes the segment that `link` ends in later checks, until a later one is durable.
-    pub fn record_durable_segment(&self, link: SegmentLink) {
-        let mut last_durable = self.last_durable.lock();
-        if last_durable.end < link.end {
-            *last_durable = link;
-        }
-    }
-
-    /// Returns the output of `upload`, once the bucket is known to have held the log near its end.
-    pub async fn confirm_upload<F: Future>(
+    /// Returns the outcome of the `upload` of the segment that `link` ends, once the bucket is known to have held
+    /// the log near its end.
+    pub async fn confirm_upload(
         &self,
         environment: &Environment,
-        upload: F,
-    ) -> F::Output {
+        link: SegmentLink,
+        upload: impl Future<Output = CreateOutcome>,
+    ) -> CreateOutcome {
         let _upload = self.uploads.clone();
-        let upload = async { (upload.await, environment.get_instant()) };
-        let ((output, end), ()) = futures::join!(upload, self.confirm_log());
+        let (start, number) = (environment.get_instant(), self.request_check());
+        let (outcome, end) = (upload.await, environment.get_instant());
+        if outcome == CreateOutcome::Created {
+            let mut last_start = start;
+            self.recent_uploads.send_if_modified(|uploads| {
+                last_start = uploads.add_upload(link, start..end);
+                false
+            });
+            if !self.recent_uploads.borrow().is_confirmed(link.end, last_start) {
+                self.demand.notify_one();
+            }
+            self.wait_for_recent_uploads(link.end, last_start).await;
+        }
+        self.wait_for_check(number).await;
         self.wait_for_progress(|progress| progress.confirmed_instant + MAX_CHECK_AGE >= end).await;
-        output
+        outcome
     }
 
     /// Waits for a check that starts after this call and finds the last committed segment.
     pub async fn confirm_log(&self) {
+        self.wait_for_check(self.request_check()).await
+    }
+
+    /// Waits until the segments that are durable `now` are found again.
+    pub async fn confirm_recent_uploads(&self, now: Instant) {
+        let (_upload, end) = (self.uploads.clone(), self.recent_uploads.borrow().get_end());
+        self.request_check();
+        self.wait_for_recent_uploads(end, now).await
+    }
+
+    fn count_uploads(&self) -> usize {
+        Arc::strong_count(&self.uploads) - 1
+    }
+
+    /// Returns the number of the next check, which starts at once.
+    fn request_check(&self) -> u64 {
         let mut number = 0;
         self.progress.send_if_modified(|progress| {
             number = progress.started_count + 1;
@@ -81,7 +102,14 @@ impl ContinuityChecks {
             false
         });
         self.demand.notify_one();
-        self.wait_for_check(number).await
+        number
+    }
+
+    async fn wait_for_recent_uploads(&self, end: Position, instant: Instant) {
+        let mut uploads = self.recent_uploads.subscribe();
+        let outcome =
+            uploads.wait_for(|uploads| uploads.is_confirmed(end, instant)).await.map(drop);
+        outcome.expect("self holds the sender")
     }
 
     /// Like [`Self::confirm_log`], but it causes no request, and so may take [`IDLE_INTERVAL`] longer.
@@ -105,7 +133,7 @@ impl ContinuityChecks {
         process: &Process,
         get_head: impl Fn() -> SegmentLink,
     ) -> BucketError {
-        let (environment, Self { progress, demand, uploads, .. }) = (&process.environment, self);
+        let (environment, Self { progress, demand, .. }) = (&process.environment, self);
         let mut checks = FuturesUnordered::new();
         let mut start = environment.get_instant();
         loop {
@@ -113,14 +141,17 @@ impl ContinuityChecks {
                 *progress.borrow();
             let hedge_interval = HEDGE_INTERVAL
                 * (1 + (started_count - confirmed_number) / CHECKS_PER_BACKOFF_STEP) as u32;
-            let is_required = required_number > confirmed_number || Arc::strong_count(uploads) > 1;
+            let is_required = required_number > confirmed_number || self.count_uploads() > 0;
             let interval =
                 if is_required { hedge_interval.min(IDLE_INTERVAL) } else { IDLE_INTERVAL };
             tokio::select! {
                 biased;
-                Some((number, instant, outcome)) = checks.next() => {
+                Some((number, instant, target, is_head, outcome)) = checks.next() => {
+                    let is_found = matches!(outcome, Ok(Ok(())));
+                    self.recent_uploads
+                        .send_modify(|uploads| uploads.record_outcome(target, instant, is_found));
                     match outcome {
-                        Ok(Ok(())) if number > confirmed_number => {
+                        Ok(Ok(())) if is_head && number > confirmed_number => {
                             progress.send_modify(|progress| {
                                 (progress.confirmed_number, progress.confirmed_instant) = (number, instant)
                             })
@@ -139,36 +170,25 @@ impl ContinuityChecks {
                 progress.started_count += 1;
                 false
             });
-            let check = environment.timeout(CHECK_TIMEOUT, self.check_log_end(process, &get_head));
-            checks.push(async move { (started_count + 1, start, check.await) });
+            let (number, mut targets) = (started_count + 1, Vec::new());
+            self.recent_uploads.send_if_modified(|uploads| {
+                targets = uploads.select_targets(get_head(), start);
+                false
+            });
+            checks.extend(targets.into_iter().enumerate().map(|(index, target)| async move {
+                let check = environment.timeout(CHECK_TIMEOUT, check_segment(process, target.link));
+                (number, start, target, index == 0, check.await)
+            }));
         }
-    }
-
-    async fn check_log_end(
-        &self,
-        process: &Process,
-        get_head: &impl Fn() -> SegmentLink,
-    ) -> Result<(), BucketError> {
-        let last_durable = *self.last_durable.lock();
-        let check_uncommitted = async {
-            match last_durable.end > get_head().end {
-                true => check_last_segment(process, &|| last_durable).await,
-                false => Ok(()),
-            }
-        };
-        futures::try_join!(check_last_segment(process, get_head), check_uncommitted).map(drop)
     }
 }
 
-async fn check_last_segment(
-    process: &Process,
-    get_head: &impl Fn() -> SegmentLink,
-) -> Result<(), BucketError> {
-    let Some(position) = get_head().end.get_previous() else { return Ok(()) };
-    let name = position.get_object_name();
-    match process.bucket.get_bucket().head(&name).await {
+/// Fails unless the bucket has the segment that `link` ends.
+async fn check_segment(process: &Process, link: SegmentLink) -> Result<(), BucketError> {
+    let Some(position) = link.end.get_previous() else { return Ok(()) };
+    match process.bucket.get_bucket().head(&position.get_object_name()).await {
         // The segment may have expired during a pause, and the 404 of a HEAD may be a proxy's.
-        Err(BucketError::NotFound(_)) => process.reader.verify_head(get_head()).await,
+        Err(BucketError::NotFound(_)) => process.reader.verify_head(link).await,
         outcome => outcome.map(drop),
     }
 }

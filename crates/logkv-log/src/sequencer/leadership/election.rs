@@ -17,6 +17,7 @@ use super::standby::{Standby, TakeoverTimeouts};
 use super::term::TermEnd;
 use crate::format::{CLAIM_PREFIX, Epoch, EpochClaim, find_log_object};
 use crate::sequencer::process::Process;
+use crate::wire::Predecessor;
 
 const INITIAL_TIMEOUTS: TakeoverTimeouts = TakeoverTimeouts {
     vacant: Duration::ZERO,
@@ -34,13 +35,20 @@ const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Election {
     newest_claim: Option<EpochClaim>,
     /// The claimant of the epoch before the one that this process won last.
-    pub previous_claimant_id: Option<u128>,
+    pub predecessor: Option<Predecessor>,
+    /// The last claimant that this process was or has reached, and that therefore uses the same bucket.
+    met_claimant_id: Option<u128>,
     timeouts: TakeoverTimeouts,
 }
 
 impl Election {
     pub fn new() -> Self {
-        Self { newest_claim: None, previous_claimant_id: None, timeouts: INITIAL_TIMEOUTS }
+        Self {
+            newest_claim: None,
+            predecessor: None,
+            met_claimant_id: None,
+            timeouts: INITIAL_TIMEOUTS,
+        }
     }
 
     pub fn record_term_end(&mut self, end: &TermEnd) {
@@ -91,7 +99,8 @@ impl Election {
             if let Some(claim) = self.newest_claim.as_ref().filter(is_other) {
                 tracing::info!(%claim.epoch, claim.address, "standing by");
                 if standby.follow_sequencer(process, claim, self.timeouts).await {
-                    self.timeouts = INITIAL_TIMEOUTS;
+                    (self.timeouts, self.met_claimant_id) =
+                        (INITIAL_TIMEOUTS, Some(claim.claimant_id));
                 }
             }
             let claim = create_claim(process, self.newest_claim.as_ref());
@@ -101,7 +110,11 @@ impl Election {
             match process.bucket.create(&name, claim.encode().into()).await? {
                 CreateOutcome::Created => {
                     let previous = self.newest_claim.replace(claim.clone());
-                    self.previous_claimant_id = previous.map(|claim| claim.claimant_id);
+                    let met_id = self.met_claimant_id.replace(claim.claimant_id);
+                    self.predecessor = previous.map(|EpochClaim { claimant_id, .. }| Predecessor {
+                        claimant_id,
+                        was_met: met_id == Some(claimant_id),
+                    });
                     return Ok(claim);
                 }
                 CreateOutcome::Occupied(bytes) => {

@@ -8,6 +8,7 @@ pub mod heartbeats;
 pub mod lease;
 pub mod probes;
 mod reachability;
+mod recent_uploads;
 pub mod seals;
 pub mod standby;
 pub mod standby_reports;

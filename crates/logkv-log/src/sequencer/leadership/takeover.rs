@@ -24,7 +24,7 @@ const INITIAL_SEAL_COUNT: usize = 4;
 const MAX_SEAL_COUNT: usize = 512;
 
 /// Seals every epoch below `epoch`, which this process has claimed, and returns the state at the end
-/// of the log, which must include `known_head`.
+/// of the log, which must include `known_head`. It is valid once [`require_no_successor`] has passed.
 pub async fn recover_log(
     bucket: &BucketClient,
     reader: &LogReader,
@@ -62,10 +62,7 @@ pub async fn recover_log(
             try_join_all(later_epochs.map(|earlier| require_claim(bucket, earlier, epoch))),
         )?;
         if are_later_epochs_empty.into_iter().all(|is_empty| is_empty) {
-            futures::try_join!(
-                reader.advance_state(&mut state, sealed_end),
-                require_no_successor(bucket, epoch),
-            )?;
+            reader.advance_state(&mut state, sealed_end).await?;
             return Ok(state);
         }
     }
@@ -73,7 +70,7 @@ pub async fn recover_log(
 
 /// Fails if the epoch after `epoch` is claimed. While this process was paused, its holder may have deleted
 /// the segments whose slots were then sealed. A node would take that early end for a loss of the log.
-async fn require_no_successor(bucket: &BucketClient, epoch: Epoch) -> Result<(), BucketError> {
+pub async fn require_no_successor(bucket: &BucketClient, epoch: Epoch) -> Result<(), BucketError> {
     let name = EpochClaim::get_object_name(Epoch(epoch.0 + 1));
     match bucket.head(&name).await {
         Err(BucketError::NotFound(_)) => Ok(()),
@@ -107,6 +104,7 @@ pub async fn wait_until_log_is_readable(process: &Process, epoch: Epoch) {
     let read_log = async || {
         process.refresh_descriptor().await?;
         process.reader.verify_head(known_head).await?;
+        process.reader.verify_overlapping_segments(known_head).await?;
         let mut state = process.reader.load_state(None, true).await?;
         let end = process.reader.find_verified_end(state.committed.head.end, epoch).await?;
         process.reader.advance_state(&mut state, end).await
