@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::Args;
 use indicatif::{HumanBytes, HumanCount};
-use logkv_index::{IndexConfig, IndexContext, back_up_store, find_lost_segment};
+use logkv_index::{IndexConfig, IndexContext, back_up_store, find_lost_segment_if_listable};
 use logkv_storage::{BucketClient, CacheConfig, ObjectCache};
 
 use super::location::open_destination;
@@ -28,7 +28,7 @@ pub struct BackupArguments {
 /// Copies the store, and verifies the copy.
 pub fn run_backup(BackupArguments { destination, source }: &BackupArguments) -> ExitCode {
     let outcome = source.run_command(async |store, progress| {
-        find_lost_segment(&store.bucket).await?.map_or(Ok(()), Err)?;
+        find_lost_segment_if_listable(&store.bucket).await?.map_or(Ok(()), Err)?;
         let (bucket, _lock) = open_destination(destination).await?;
         let bucket = BucketClient::new(store.bucket.get_environment().clone(), bucket);
         bucket.set_request_budget(BUCKET_REQUESTS_PER_S);

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use indicatif::{HumanBytes, HumanCount};
 use logkv_index::{
-    IndexConfig, IndexContext, Progress, find_lost_segment, rebuild_index, verify_store,
+    IndexConfig, IndexContext, Progress, find_lost_segment_if_listable, rebuild_index, verify_store,
 };
 use logkv_log::audit::RetainedLog;
 use logkv_log::format::StoreDescriptor;
@@ -162,7 +162,7 @@ fn format_verify_report(report: &logkv_index::VerifyReport) -> String {
 pub fn run_rebuild_index(arguments: &MaintenanceArguments) -> ExitCode {
     let outcome = arguments.run_command(async |store, progress| {
         RetainedLog::open(store.bucket.clone()).await?.delete_corrupt_checkpoints().await?;
-        find_lost_segment(&store.bucket).await?.map_or(Ok(()), Err)?;
+        find_lost_segment_if_listable(&store.bucket).await?.map_or(Ok(()), Err)?;
         let sequencer = SequencerLink::open(&store.bucket, &store.descriptor).await?;
         let report = rebuild_index(&store.context, &sequencer.log, progress).await?;
         if report.shard_count > 0 {

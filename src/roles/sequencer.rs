@@ -188,7 +188,7 @@ pub fn run_sequencer(arguments: SequencerArguments) -> Result<ExitCode> {
     })
 }
 
-/// Fails if the index proves that the log has lost its last segments, whose txids an epoch would reuse.
+/// Fails if the index proves that the log has lost its last segments.
 /// Other damage is left to the recovery, which reports it and waits for its repair.
 ///
 /// Returns the rest of a check that outlasts [`INDEX_CHECK_TIMEOUT`], whose output is such a loss.
@@ -198,18 +198,14 @@ async fn require_indexed_segments(
     let environment = bucket.get_environment();
     let mut backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(5));
     loop {
-        let bucket = bucket.clone();
-        let mut check = async move { find_lost_segment(&bucket).await }.boxed();
+        let checked_bucket = bucket.clone();
+        let mut check = async move { find_lost_segment(&checked_bucket).await }.boxed();
         let Ok(outcome) = environment.timeout(INDEX_CHECK_TIMEOUT, &mut check).await else {
             tracing::warn!(
                 timeout = ?INDEX_CHECK_TIMEOUT,
                 "starting before the index is checked for lost segments; expire its delete markers"
             );
-            let log_error = |error| {
-                tracing::warn!(%error, "cannot compare the log's end with the index");
-                None
-            };
-            return Ok(check.map(move |outcome| outcome.unwrap_or_else(log_error)).boxed());
+            return Ok(finish_index_check(bucket.clone(), check).boxed());
         };
         match outcome {
             Ok(None) => break,
@@ -225,6 +221,23 @@ async fn require_indexed_segments(
         backoff.wait_for_delay(environment).await;
     }
     Ok(std::future::ready(None).boxed())
+}
+
+/// Returns the loss that `check` finds beside the running sequencer. It repeats a check that fails.
+async fn finish_index_check(
+    bucket: BucketClient,
+    check: impl Future<Output = Result<Option<BucketError>, BucketError>>,
+) -> Option<BucketError> {
+    let mut backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(3600));
+    let mut outcome = check.await;
+    loop {
+        match outcome {
+            Ok(loss) => return loss,
+            Err(error) => tracing::warn!(%error, "cannot compare the log's end with the index"),
+        }
+        backoff.wait_for_delay(bucket.get_environment()).await;
+        outcome = find_lost_segment(&bucket).await;
+    }
 }
 
 fn create_config(arguments: &SequencerArguments, address: String) -> SequencerConfig {

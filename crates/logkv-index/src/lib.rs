@@ -25,7 +25,7 @@ pub use direction::{Direction, PREFIX_END};
 pub use indexer::{IndexLog, PassSchedule, planner, run_garbage_collector, run_indexer};
 pub use maintenance::{
     BackupReport, Progress, RebuildReport, VerifyReport, back_up_store, find_lost_segment,
-    rebuild_index, verify_store,
+    find_lost_segment_if_listable, rebuild_index, verify_store,
 };
 pub use read::{
     DiffPage, HistoryPage, HistoryQuery, HistoryRecords, NewTimers, RangeQuery, ScanPage, Version,

@@ -1,7 +1,8 @@
 //! Detects the loss of the log's last segments, which neither a later segment nor a checkpoint records.
 //!
 //! An indexer flushes only transactions that are durable, so no manifest, committed or not, may end
-//! beyond the log. The manifests are read first, because the log of a running store grows meanwhile.
+//! beyond the log, or among the txids that a later epoch has skipped. The manifests are read first, because
+//! the log of a running store grows meanwhile.
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -22,11 +23,25 @@ pub async fn find_lost_segment(bucket: &BucketClient) -> Result<Option<BucketErr
     Ok(try_join_all(searches).await?.into_iter().flatten().next())
 }
 
+/// Like [`find_lost_segment`], but only warns if its requests keep failing. Millions of delete markers
+/// make every listing of the index time out, and a backup or a repair must still be possible.
+pub async fn find_lost_segment_if_listable(
+    bucket: &BucketClient,
+) -> Result<Option<BucketError>, BucketError> {
+    match find_lost_segment(bucket).await {
+        Err(error @ BucketError::Transient(_)) => {
+            tracing::warn!(%error, "cannot check index/ for lost segments; expire its delete markers");
+            Ok(None)
+        }
+        outcome => outcome,
+    }
+}
+
 async fn search_prefix(
     bucket: &BucketClient,
     prefix: String,
 ) -> Result<Option<BucketError>, BucketError> {
-    let (mut start_after, mut log_txid) = (Some(String::new()), Txid::ZERO);
+    let (mut start_after, mut log_txid, mut gaps) = (Some(String::new()), Txid::ZERO, Vec::new());
     while let Some(previous) = start_after {
         let mut ranks = 0..OBJECTS_PER_LISTING;
         let objects = bucket.list_while(&prefix, &previous, |_| ranks.next().is_some()).await?;
@@ -35,20 +50,29 @@ async fn search_prefix(
         names.retain(|name| is_manifest_name(name));
         let reads = stream::iter(names).map(|name| read_watermark(bucket, name));
         let watermarks: Vec<_> = reads.buffered(CONCURRENT_READS).try_collect().await?;
-        let Some((txid, name)) = watermarks.into_iter().max().filter(|(txid, _)| *txid > log_txid)
-        else {
-            continue;
-        };
-        let head = RetainedLog::open(bucket.clone()).await?.read_head().await?;
-        if head.last_txid < txid {
-            let cause = format!(
-                "the log ends before it at txid {}, but {name} has indexed txid {txid}; restore the \
-                 missing segments, or delete the manifests beyond the log to accept their loss",
-                head.last_txid
-            );
-            return Ok(Some(BucketError::corrupt(&head.end.get_object_name(), cause)));
+        if let Some((txid, name)) = watermarks.iter().max().filter(|(txid, _)| *txid > log_txid) {
+            let head;
+            (head, gaps) = RetainedLog::open(bucket.clone()).await?.read_head_and_gaps().await?;
+            if head.last_txid < *txid {
+                let cause = format!(
+                    "the log ends before it at txid {}, but {name} has indexed txid {txid}; restore \
+                     the missing segments, or delete the manifests beyond the log to accept their loss",
+                    head.last_txid
+                );
+                return Ok(Some(BucketError::corrupt(&head.end.get_object_name(), cause)));
+            }
+            log_txid = head.last_txid;
         }
-        log_txid = head.last_txid;
+        for (txid, name) in &watermarks {
+            if let Some(gap) = gaps.iter().find(|gap| gap.contains_txid(*txid)) {
+                let cause = format!(
+                    "it has indexed txid {txid}, but the log has lost its segments after txid {} and \
+                     continued; restore a backup, or delete this manifest to accept their loss",
+                    gap.start_txid
+                );
+                return Ok(Some(BucketError::corrupt(name, cause)));
+            }
+        }
     }
     Ok(None)
 }

@@ -8,7 +8,7 @@ mod rebuild;
 mod verify;
 
 pub use backup::{BackupReport, back_up_store};
-pub use lost_segments::find_lost_segment;
+pub use lost_segments::{find_lost_segment, find_lost_segment_if_listable};
 pub use rebuild::{RebuildReport, rebuild_index};
 pub use verify::{VerifyReport, verify_store};
 

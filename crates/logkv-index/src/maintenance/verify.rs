@@ -21,7 +21,7 @@ use logkv_storage::{BucketError, Priority};
 use serde::Serialize;
 
 use super::digests::{compute_state_digest, verify_delta, verify_image};
-use super::{Progress, find_lost_segment};
+use super::{Progress, find_lost_segment_if_listable};
 use crate::IndexContext;
 use crate::layer::Run;
 use crate::manifest::{Manifest, RunMeta, WindowMeta};
@@ -261,7 +261,7 @@ pub async fn verify_store(
         .await?
         .into_iter()
         .try_for_each(|error| record_problem(&mut report, error))?;
-    if let Some(error) = find_lost_segment(&context.bucket).await.unwrap_or_else(Some) {
+    if let Some(error) = find_lost_segment_if_listable(&context.bucket).await.unwrap_or_else(Some) {
         record_problem(&mut report, error)?;
     }
     let (audits, state) = match audit_shards(context, &log, progress).await {

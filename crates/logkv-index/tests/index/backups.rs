@@ -9,7 +9,8 @@ use bytes::Bytes;
 use logkv_index::{IndexContext, back_up_store, verify_store};
 use logkv_log::audit::RetainedLog;
 use logkv_log::format::StoreDescriptor;
-use logkv_log::state::{ControlRecord, SettingsChange};
+use logkv_log::state::{ControlRecord, SettingsChange, TxidGap};
+use logkv_protocol::Txid;
 use logkv_runtime::Environment;
 use logkv_storage::envelope::FormatVersion;
 use logkv_storage::testing::{Fault, TestBucket};
@@ -153,6 +154,46 @@ fn backup_of_a_source_that_was_rolled_back_does_not_verify_later_segments() {
         source.delete(&[last_name]).await.unwrap();
         let error = copy.run_backup(source.clone(), None).await.unwrap_err();
         assert!(error.to_string().contains("its log ends at"), "{error}");
+    });
+}
+
+/// The delay stands for millions of delete markers.
+#[test]
+fn store_is_verified_although_listings_of_the_index_time_out() {
+    run_on_virtual_time(1, async |environment| {
+        let fixture = Fixture::start(&environment, create_small_config()).await;
+        write_keys(&fixture, 5).await;
+        let copy = Destination::new(&environment);
+        copy.run_backup(fixture.store.objects.clone(), None).await.unwrap();
+        let rule = Some(("LIST", "index/", Fault::Delay(Duration::from_secs(600))));
+        let report = verify_store(&copy.create_context(rule), &|_, _, _| {}).await.unwrap();
+        assert_eq!(report.problems, Vec::<String>::new());
+    });
+}
+
+#[test]
+fn manifest_among_skipped_txids_proves_a_loss() {
+    run_on_virtual_time(1, async |environment| {
+        let lost = Fixture::start(&environment, create_small_config()).await;
+        write_keys(&lost, 5).await;
+        let fixture = Fixture::start(&environment, create_small_config()).await;
+        let gap = TxidGap { copy_id: 0, start_txid: Txid::ZERO, end_txid: Txid(1000) };
+        for change in
+            [SettingsChange::UpgradeFormat(FormatVersion::V3), SettingsChange::SkipTxids(gap)]
+        {
+            fixture.store.commit_record(ControlRecord::ChangeSettings(change)).unwrap();
+        }
+        let txid = write_keys(&fixture, 5).await;
+        let copy = Destination::new(&environment);
+        copy.run_backup(fixture.store.objects.clone(), None).await.unwrap();
+        copy.assert_intact(txid).await;
+        for name in lost.store.list_names("index/").await {
+            let bytes = lost.store.objects.get(&name, None).await.unwrap();
+            copy.objects.create(&name, bytes).await.unwrap();
+        }
+        let report = verify_store(&copy.create_context(None), &|_, _, _| {}).await.unwrap();
+        let problems = report.problems.concat();
+        assert!(problems.contains("has lost its segments after txid 0"), "{problems}");
     });
 }
 
