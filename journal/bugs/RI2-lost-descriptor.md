@@ -15,7 +15,8 @@ whose secret nobody else has. With that and the accepted issuer, the store's tok
 
 **Test.** The procedure was run on real processes. `tests/python/test_backup_tokens.py` covers its last step.
 
-**Why no fix is possible.** The object's only content that cannot be derived is the secret, and a backup either holds that or does not. The guarantees assume that only logkv deletes objects.
+**Why no fix is possible.** If the secret can be derived from a backup alone, its readers can sign for the live store, which is S4. Encrypting it needs a key outside the bucket, and keeping the object itself there does the same.
+A second copy in the live root would help only if a single object is lost, and was not built. The guarantees assume that only logkv deletes objects.
 A running sequencer could create the object again from memory, but could not tell a loss from a root that an operator empties for a restore.
 
 `test_descriptor_from_backup_repairs_live_store` in `tests/known_issues` shows it, as an expected failure.

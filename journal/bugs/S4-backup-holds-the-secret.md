@@ -1,6 +1,8 @@
 # S4: a reader of a backup can sign tokens for the live store
 
-Status: partly fixed
+Status: given up
+
+Format 3 is fixed. Backups in formats 1 and 2, and other tools' copies, cannot be without a key outside the bucket.
 
 **Found by** a review of [token-issuers.md](../token-issuers.md), which recorded it as a limit.
 
@@ -11,7 +13,8 @@ Status: partly fixed
 
 **Cost.** A tenant token has about 125 more characters. Tokens that an earlier release created do not work on such a backup. The accepted issuer's ID differs from that of a plain copy.
 
-**What remains, and why no fix is possible.** Releases 0.1 and 0.2 must open a backup in format 1 or 2 and accept its tokens. They verify a token with the key that signs it, so that backup keeps the secret.
+**What remains, and why no fix is possible.** A restore of a backup in format 1 or 2, also by the earlier release, must accept the original's tokens on request. Those are HMACs, whose verifying key also signs, and a restore has
+only the backup. So whoever reads the backup has what the restore has. A new secret would end every token of the earlier releases in a disaster, and encrypting the old one needs a key outside the bucket.
 Another tool copies every object, and a process starts from the bucket alone, so such a copy holds whatever the store signs with. Only a secret outside the bucket helps, which is `LOGKV_TOKEN_SECRETS`. The manual gives a reader of the bucket the admin's rights.
 
 **Test.** `backup_lacks_the_secret_of_its_original_and_still_verifies_its_tokens` in `crates/logkv-compute/tests/tokens.rs`.
