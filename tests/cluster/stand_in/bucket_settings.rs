@@ -1,5 +1,7 @@
 //! Buckets that are versioned, hold foreign objects or ignore conditions.
 
+use std::collections::BTreeSet;
+
 use logkv_log::format::Epoch;
 use rustix::process::Signal;
 use serde_json::json;
@@ -11,15 +13,25 @@ async fn count_scanned_markers(cluster: &Cluster) -> [u64; 2] {
     ["checkpoints", "log"].map(|prefix| prefixes[prefix].scanned_marker_count)
 }
 
-/// Writes until the first segment of the epoch is deleted. That deletion pass may still be running.
-async fn wait_for_deletion(cluster: &Cluster) {
+/// A deletion pass creates one of these when it is complete. A listing would cross delete markers.
+fn list_boundary_terminators(cluster: &Cluster) -> BTreeSet<String> {
+    let entries = std::fs::read_dir(cluster.get_path("bucket/objects/snapshots/log"));
+    let entries = entries.into_iter().flatten().flatten();
+    let names = entries.map(|entry| entry.file_name().into_string().unwrap());
+    names.filter(|name| name.ends_with("%2Eend.object")).collect()
+}
+
+/// Writes until the first segment of the epoch is deleted, and a pass has completed since.
+async fn wait_for_deletion_passes(cluster: &Cluster) {
     let client = cluster.create_client();
     let first_segment = Epoch(cluster.wait_for_standby().await.epoch).get_position(0);
     let path =
         cluster.get_path(&format!("bucket/objects/{}.object", first_segment.get_object_name()));
-    wait_until("the epoch's first segment is deleted", async || {
+    let mut previous = None;
+    wait_until("a deletion pass has completed", async || {
         client.put("acme", "key", "value").await.unwrap();
-        !path.exists()
+        let (is_deleted, terminators) = (!path.exists(), list_boundary_terminators(cluster));
+        is_deleted && !terminators.is_subset(previous.get_or_insert(terminators.clone()))
     })
     .await;
 }
@@ -27,12 +39,12 @@ async fn wait_for_deletion(cluster: &Cluster) {
 #[tokio::test]
 async fn sequencers_list_across_no_delete_marker() {
     let mut cluster = Cluster::start_with_profile("versioned", &["--retention=5s"]).await;
-    wait_for_deletion(&cluster).await;
+    wait_for_deletion_passes(&cluster).await;
     cluster.restart_process(cluster.get_active_sequencer().await.pid, Signal::KILL).await;
-    wait_for_deletion(&cluster).await;
+    wait_for_deletion_passes(&cluster).await;
     assert_eq!(count_scanned_markers(&cluster).await, [0, 0]);
     cluster.restart_cold().await;
-    wait_for_deletion(&cluster).await;
+    wait_for_deletion_passes(&cluster).await;
     assert_eq!(count_scanned_markers(&cluster).await, [0, 0]);
     tokio::join!(cluster.list_objects("checkpoints"), cluster.list_objects("log"));
     assert!(!count_scanned_markers(&cluster).await.contains(&0));
