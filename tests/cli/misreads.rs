@@ -127,3 +127,27 @@ async fn rows_of_different_namespaces_are_not_merged() {
     let dump = create_dump("namespace", [json!("a"), json!("b")]);
     cli.run_with_input(&format!("{command} --ignore-field namespace"), dump).expect_success();
 }
+
+#[tokio::test]
+async fn advised_option_ignores_a_namespace_field_in_another_case() {
+    let cli = Cli::start().await;
+    let rows = json!(["a", "b"].map(|name| json!({"key": "k", "value": "v", "Namespace": name})));
+    cli.run_with_input("import", rows.to_string()).expect_failure(2, "--ignore-field namespace");
+    cli.run_with_input("import --ignore-field namespace", rows.to_string()).expect_success();
+}
+
+#[tokio::test]
+async fn exports_of_different_tenants_are_not_merged() {
+    let cli = Cli::start().await;
+    let [first, second] = ["first", "second"].map(|tenant| {
+        cli.commit_write(&format!("put key {tenant} --tenant {tenant}"));
+        cli.read_text(&format!("export --tenant {tenant}"))
+    });
+    for command in ["import", "import --allow-edited"] {
+        cli.run_with_input(command, first.clone() + &second).expect_failure(2, "tenant \"second\"");
+    }
+    assert_eq!(cli.count_keys(), 0);
+    cli.run_with_input("import", first.repeat(2)).expect_success();
+    cli.run_with_input("import --ignore-field tenant", first + &second).expect_success();
+    assert_eq!(cli.read_text("get key"), "second");
+}

@@ -91,12 +91,17 @@ impl FormatArguments {
             && row.other_fields.keys().all(|name| name == "ttl_ms")
     }
 
+    /// Returns whether rows may differ in `name`, one of [`KEY_SPACE_FIELDS`], which match in any case.
+    pub fn ignores_key_space(&self, name: &str) -> bool {
+        self.ignore_field.iter().any(|ignored| ignored.eq_ignore_ascii_case(name))
+    }
+
     /// Returns the values of [`KEY_SPACE_FIELDS`] in `row`, with `null` for the default.
     pub fn get_key_space(&self, row: &Row) -> KeySpace {
         KeySpace(KEY_SPACE_FIELDS.map(|name| {
             let mut fields = row.other_fields.iter().filter(|(other, field)| {
                 other.eq_ignore_ascii_case(name)
-                    && !self.ignore_field.contains(other)
+                    && !self.ignores_key_space(name)
                     && **field != ""
                     && **field != "default"
             });

@@ -4,6 +4,7 @@ use anyhow::Result;
 use logkv_protocol::json::{self, AppendJson};
 use logkv_protocol::limits::MAX_VALUE_BYTES;
 use logkv_protocol::{Error, v1};
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
@@ -25,6 +26,7 @@ pub struct RowReader<'a> {
     export_digest: Option<RowDigest>,
     has_read_export: bool,
     first_key_space: Option<KeySpace>,
+    first_export_tenant: Option<String>,
     /// The latest row as an export encodes it.
     encoded_row: Vec<u8>,
     pub row_count: u64,
@@ -40,6 +42,7 @@ impl<'a> RowReader<'a> {
             export_digest: None,
             has_read_export: false,
             first_key_space: None,
+            first_export_tenant: None,
             encoded_row,
             row_count: 0,
         })
@@ -88,6 +91,7 @@ impl<'a> RowReader<'a> {
         } else if self.verifies_exports && self.export_digest.is_none() {
             self.check_row_outside_export(&row).map_err(add_remedy)?;
         }
+        self.check_export_tenant(&row)?;
         let (end, txid) = (self.parse_field::<ExportEnd>(&row, END_FIELD), row.txid.as_u64());
         // The digest covers the time to live even if the import ignores it.
         let ttl_ms = row.other_fields.get("ttl_ms").and_then(Value::as_u64);
@@ -102,6 +106,23 @@ impl<'a> RowReader<'a> {
             digest.and_then(|digest| digest.verify_end(&end)).map_err(add_remedy)?;
         }
         Ok(put)
+    }
+
+    /// Refuses the first line of an export of another tenant than the first export's, even if it is edited.
+    fn check_export_tenant(&mut self, row: &Row) -> Result<(), Error> {
+        let Some(Ok(ExportStart { tenant, .. })) =
+            row.other_fields.get(START_FIELD).map(ExportStart::deserialize)
+        else {
+            return Ok(());
+        };
+        let first_tenant = self.first_export_tenant.get_or_insert_with(|| tenant.clone());
+        if tenant == *first_tenant || self.format.ignores_key_space("tenant") {
+            return Ok(());
+        }
+        Err(Error::invalid_argument(format!(
+            "an export of tenant {tenant:?} follows one of tenant {first_tenant:?}, so equal keys \
+             would replace each other; import each separately, or pass --ignore-field tenant"
+        )))
     }
 
     /// Refuses a row that follows an export, and a first line that only an export has. Without the
