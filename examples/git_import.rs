@@ -12,10 +12,14 @@
 //! | `files/PATH` | The content of a file, or the target of a symbolic link |
 //! | `objects/PATH` | The object ID of a submodule, or of a file above the value limit |
 //! | `commit` | The commit's ID |
+//! | `incomplete` | Empty. It exists only between the transactions of one commit |
 //!
 //! A commit above the transaction limits takes several transactions, and the last one writes
 //! `commit`. A new run continues after the commit that this key names. Its first commit also undoes
 //! what an incomplete run has left, so the import owns every key under `files/` and `objects/`.
+//!
+//! Every transaction writes `commit` or `incomplete`, and requires the versions of both that its run
+//! has seen last. So a late transaction of a failed run cannot commit among those of the next run.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, BufReader, Read, Write};
@@ -25,10 +29,14 @@ use std::process::{Child, ChildStdout, Command, Stdio};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
 use futures::TryStreamExt;
-use logkv_client::{Client, ClientConfig, Environment, v1};
+use logkv_client::{Client, ClientConfig, Environment, ErrorCode, v1};
 use logkv_protocol::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS, MAX_VALUE_BYTES};
 
 const COMMIT_KEY: &str = "commit";
+const INCOMPLETE_KEY: &str = "incomplete";
+/// What each transaction reserves for a condition and a mutation of each of these two keys.
+const RESERVED_OPERATION_COUNT: usize = 4;
+const RESERVED_BYTES: usize = 256;
 const ABSENT_MODE: &str = "000000";
 const SUBMODULE_MODE: &str = "160000";
 
@@ -67,8 +75,18 @@ pub async fn import_repository(
 ) -> Result<()> {
     let mut repository = Repository::open(directory)?;
     let commits = repository.list_commits(revision)?;
-    let request = v1::GetRequest { tenant: tenant.into(), key: COMMIT_KEY.into(), as_of: None };
-    let v1::GetResponse { value, txid: imported_txid, .. } = client.get(request).await?;
+    let get_key = |key: &str| {
+        client.get(v1::GetRequest { tenant: tenant.into(), key: key.into(), as_of: None })
+    };
+    let v1::GetResponse { value, txid: imported_txid, .. } = get_key(COMMIT_KEY).await?;
+    let mut writer = CommitWriter {
+        client,
+        tenant,
+        mutations: Vec::new(),
+        size_bytes: 0,
+        commit_txid: imported_txid,
+        incomplete_txid: get_key(INCOMPLETE_KEY).await?.txid,
+    };
     let imported_count = match value {
         None => 0,
         Some(last) => {
@@ -78,7 +96,6 @@ pub async fn import_repository(
     };
     for (index, commit) in commits.iter().enumerate().skip(imported_count) {
         let parent = commits[..index].last().map(String::as_str);
-        let mut writer = CommitWriter { client, tenant, mutations: Vec::new(), size_bytes: 0 };
         let changes = repository.list_changes(parent, commit)?;
         if index == imported_count {
             write_tree(&mut writer, &mut repository, commit, &changes, imported_txid).await?;
@@ -89,8 +106,7 @@ pub async fn import_repository(
                 }
             }
         }
-        writer.add_mutation(v1::Mutation::put(COMMIT_KEY, commit.clone())).await?;
-        report_commit(commit, writer.commit_mutations().await?);
+        report_commit(commit, writer.finish_commit(commit).await?);
     }
     Ok(())
 }
@@ -159,28 +175,50 @@ struct CommitWriter<'a> {
     tenant: &'a str,
     mutations: Vec<v1::Mutation>,
     size_bytes: usize,
+    /// The versions of the two keys. An absent key has 0.
+    commit_txid: u64,
+    incomplete_txid: u64,
 }
 
 impl CommitWriter<'_> {
     async fn add_mutation(&mut self, mutation: v1::Mutation) -> Result<()> {
         let size_bytes =
             mutation.key.len() + mutation.value.as_ref().map_or(0, |value| value.len());
-        if self.mutations.len() == MAX_TRANSACTION_OPERATIONS
-            || self.size_bytes + size_bytes > MAX_TRANSACTION_BYTES
+        if self.mutations.len() + RESERVED_OPERATION_COUNT == MAX_TRANSACTION_OPERATIONS
+            || self.size_bytes + size_bytes + RESERVED_BYTES > MAX_TRANSACTION_BYTES
         {
-            self.commit_mutations().await?;
+            self.mutations.push(v1::Mutation::put(INCOMPLETE_KEY, ""));
+            self.incomplete_txid = self.commit_mutations().await?;
         }
         self.size_bytes += size_bytes;
         self.mutations.push(mutation);
         Ok(())
     }
 
+    /// Writes the last transaction of `commit`, and returns its txid.
+    async fn finish_commit(&mut self, commit: &str) -> Result<u64> {
+        self.mutations.push(v1::Mutation::put(COMMIT_KEY, commit.to_owned()));
+        if self.incomplete_txid != 0 {
+            self.mutations.push(v1::Mutation::delete(INCOMPLETE_KEY));
+        }
+        (self.commit_txid, self.incomplete_txid) = (self.commit_mutations().await?, 0);
+        Ok(self.commit_txid)
+    }
+
     /// Waits for the commit, because concurrent transactions have no defined order.
     async fn commit_mutations(&mut self) -> Result<u64> {
         let (tenant, mutations) = (self.tenant.to_owned(), std::mem::take(&mut self.mutations));
         self.size_bytes = 0;
-        let request = v1::TransactRequest { tenant, mutations, ..Default::default() };
-        Ok(self.client.transact(request).await?.txid)
+        let conditions = [(COMMIT_KEY, self.commit_txid), (INCOMPLETE_KEY, self.incomplete_txid)];
+        let conditions =
+            conditions.map(|(key, txid)| v1::Condition { key: key.into(), txid }).into();
+        let request = v1::TransactRequest { tenant, conditions, mutations, ..Default::default() };
+        match self.client.transact(request).await {
+            Err(error) if error.get_code() == ErrorCode::ConditionFailed => {
+                Err(error).context("another run has written meanwhile; a new run continues")
+            }
+            result => Ok(result?.txid),
+        }
     }
 }
 

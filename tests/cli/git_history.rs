@@ -216,3 +216,40 @@ async fn import_removes_the_changes_of_an_incomplete_commit_that_was_replaced() 
     let history = read_history(&client, TENANT, "files/kept", 0).await.unwrap();
     assert_eq!(history.len(), 1, "an unchanged file was written again");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transaction_is_refused_after_one_of_another_run() {
+    for is_other_run_complete in [true, false] {
+        let (repository, cluster) = (create_empty_repository(), Cluster::start(&[]).await);
+        let (client, directory) = (cluster.create_client(), repository.0.path());
+        for content in ["first", "second"] {
+            repository.write_file("file", content);
+            repository.commit_all();
+        }
+        repository.run_steps(&["switch --create other HEAD~1"]);
+        (0..1100).for_each(|index| repository.write_file(&format!("many/{index}"), ""));
+        if !is_other_run_complete {
+            // The other run fails at this path, after one transaction.
+            repository.write_file(&vec!["z".repeat(200); 6].join("/"), "");
+        }
+        repository.commit_all();
+
+        // The other run writes between the two commits of `main`.
+        let mut report_count = 0;
+        let run_other_import = |_: &str, _| {
+            report_count += 1;
+            if report_count == 1 {
+                let import =
+                    git_import::import_repository(&client, TENANT, directory, "other", |_, _| ());
+                let result = tokio::task::block_in_place(|| {
+                    tokio::runtime::Handle::current().block_on(import)
+                });
+                assert_eq!(result.is_ok(), is_other_run_complete);
+            }
+        };
+        let result =
+            git_import::import_repository(&client, TENANT, directory, "main", run_other_import)
+                .await;
+        assert!(result.unwrap_err().to_string().contains("another run"));
+    }
+}
