@@ -64,6 +64,12 @@ impl Client {
         &self.get_router().config
     }
 
+    /// Counts the responses that arrived after their requests had timed out or moved to another node.
+    /// While the count grows, new requests wait behind such responses.
+    pub fn get_late_response_count(&self) -> u64 {
+        self.get_router().late_response_count.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// Routes by `topology` from now on. With `is_direct`, nothing else replaces it.
     pub fn set_topology(&self, topology: v1::Topology) {
         self.get_router().set_topology(topology);

@@ -12,6 +12,7 @@ pub mod import;
 mod journal;
 mod manifest;
 mod objects;
+mod read_retry;
 mod read_window;
 pub mod restore;
 mod row_format;

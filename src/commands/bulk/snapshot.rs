@@ -12,6 +12,7 @@ use futures::{StreamExt, TryStreamExt};
 use logkv_client::{Client, Result, Txid, v1};
 use logkv_protocol::limits::{MAX_PAGE_ROWS, PAGE_SIZE_BYTES};
 
+use super::read_retry::ReadRetrier;
 use super::read_window::ReadWindow;
 use super::{prefetch_items, prefetch_many_items};
 use crate::commands::parameters::get_page_limit;
@@ -47,17 +48,49 @@ impl RangeLength {
     }
 }
 
+/// What the concurrent requests of one snapshot share.
+struct PageReader {
+    client: Client,
+    window: ReadWindow,
+    retrier: ReadRetrier,
+}
+
+impl PageReader {
+    async fn read_page(&self, request: &v1::ScanRequest) -> Result<v1::ScanResponse> {
+        self.retrier.retry_read(|| self.client.scan(request.clone())).await
+    }
+}
+
+/// Reads all pages of `request`, without their values.
+fn read_key_pages(reader: Arc<PageReader>, request: v1::ScanRequest) -> Pages {
+    let read_page = move |request: Option<v1::ScanRequest>| {
+        let reader = reader.clone();
+        async move {
+            let Some(request) = request else { return Ok(None) };
+            let page = reader.read_page(&request).await?;
+            let (v1::ScanRequest { tenant, limit, .. }, cursor) =
+                (request, page.next_cursor.clone());
+            let next_request = (!cursor.is_empty()).then(|| v1::ScanRequest {
+                tenant,
+                limit,
+                cursor,
+                ..Default::default()
+            });
+            Ok(Some((page, next_request)))
+        }
+    };
+    let request =
+        v1::ScanRequest { keys_only: true, with_ttl: false, limit: Some(MAX_PAGE_ROWS), ..request };
+    stream::try_unfold(Some(request), read_page).boxed()
+}
+
 /// Returns the pages of `request` in key order. There is at least one, and their cursors are unusable.
 pub fn read_pages(client: &Client, request: v1::ScanRequest) -> Pages {
-    let keys_request = v1::ScanRequest {
-        keys_only: true,
-        with_ttl: false,
-        limit: Some(MAX_PAGE_ROWS),
-        ..request.clone()
-    };
-    let key_pages = prefetch_items(client.scan_all(keys_request));
-    let window = Arc::new(ReadWindow::new(client.get_config().timeout));
-    let (client, length, mut next_request) = (client.clone(), RangeLength::new(), request);
+    let (window, retrier) =
+        (ReadWindow::new(client.get_config().timeout), ReadRetrier::for_client(client));
+    let reader = Arc::new(PageReader { client: client.clone(), window, retrier });
+    let key_pages = prefetch_items(read_key_pages(reader.clone(), request.clone()));
+    let (length, mut next_request) = (RangeLength::new(), request);
     let divide_page = move |key_page: v1::ScanResponse| {
         let Some(last_entry) = key_page.items.last() else {
             let pages: Pages = stream::iter([Ok(key_page)]).boxed();
@@ -66,8 +99,7 @@ pub fn read_pages(client: &Client, request: v1::ScanRequest) -> Pages {
         next_request.as_of = Some(Txid(key_page.read_txid).into());
         let request = next_request.clone();
         next_request.start_after = last_entry.key.clone();
-        let ranges =
-            start_ranges(client.clone(), window.clone(), request, key_page.items, length.clone());
+        let ranges = start_ranges(reader.clone(), request, key_page.items, length.clone());
         stream::iter(ranges).boxed()
     };
     let ranges: BoxStream<Result<Pages>> =
@@ -77,8 +109,7 @@ pub fn read_pages(client: &Client, request: v1::ScanRequest) -> Pages {
 
 /// Divides `keys`, the first rows of `request`, into ranges. Each starts when it is taken.
 fn start_ranges(
-    client: Client,
-    window: Arc<ReadWindow>,
+    reader: Arc<PageReader>,
     mut request: v1::ScanRequest,
     keys: Vec<v1::Entry>,
     length: RangeLength,
@@ -87,29 +118,22 @@ fn start_ranges(
     std::iter::from_fn(move || {
         let row_count = length.get_row_count().min(keys.len());
         let last_key = keys.nth(row_count.checked_sub(1)?)?.key;
-        let (pages, length) = (
-            read_range(client.clone(), window.clone(), request.clone(), row_count),
-            length.clone(),
-        );
+        let (pages, length) =
+            (read_range(reader.clone(), request.clone(), row_count), length.clone());
         request.start_after = last_key;
         Some(prefetch_items(pages.inspect_ok(move |page| length.observe_rows(&page.items)).boxed()))
     })
 }
 
 /// Reads the first `row_count` rows of `request`.
-fn read_range(
-    client: Client,
-    window: Arc<ReadWindow>,
-    request: v1::ScanRequest,
-    row_count: usize,
-) -> Pages {
+fn read_range(reader: Arc<PageReader>, request: v1::ScanRequest, row_count: usize) -> Pages {
     let read_page = move |(cursor, remaining_count): (Option<String>, usize)| {
-        let (client, window, request) = (client.clone(), window.clone(), request.clone());
+        let (reader, request) = (reader.clone(), request.clone());
         async move {
             let Some(cursor) = cursor.filter(|_| remaining_count > 0) else { return Ok(None) };
             let limit = get_page_limit(remaining_count as u64);
-            let scan = client.scan(v1::ScanRequest { cursor, limit, ..request });
-            let page = window.read_page(remaining_count, scan).await?;
+            let request = v1::ScanRequest { cursor, limit, ..request };
+            let page = reader.window.read_page(remaining_count, reader.read_page(&request)).await?;
             let next_cursor = Some(page.next_cursor.clone()).filter(|cursor| !cursor.is_empty());
             let remaining_count = remaining_count - page.items.len();
             Ok(Some((page, (next_cursor, remaining_count))))

@@ -337,7 +337,10 @@ impl Driver {
 
     fn handle_response(&mut self, response: v1::Response) {
         // A request that timed out or moved to another node is no longer in flight here.
-        let Some(mut request) = self.in_flight.remove_request(response.id) else { return };
+        let Some(mut request) = self.in_flight.remove_request(response.id) else {
+            self.router.late_response_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+            return;
+        };
         self.replacement.record_response(!self.in_flight.is_empty());
         match &response.outcome {
             // Only the node can tell a miss from a hit, which must not be refused with it.

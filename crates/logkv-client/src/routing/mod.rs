@@ -10,7 +10,7 @@ mod topology;
 mod topology_signal;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -53,6 +53,8 @@ pub(crate) struct Router {
     hot_tenants: HotTenants,
     /// See [`crate::Client::restrict_to_replicas`]. 0 means no restriction.
     pub replica_offset: AtomicUsize,
+    /// See [`crate::Client::get_late_response_count`].
+    pub late_response_count: AtomicU64,
     /// Set once every handle is dropped. Each task then ends when its requests are complete.
     is_closed: AtomicBool,
 }
@@ -73,6 +75,7 @@ impl Router {
             pacer: BacklogPacer::new(environment.clone()),
             hot_tenants: HotTenants::new(environment.get_instant()),
             replica_offset: AtomicUsize::new(0),
+            late_response_count: AtomicU64::new(0),
             is_closed: AtomicBool::new(false),
             environment,
             config,
