@@ -16,4 +16,5 @@ mod streams;
 #[path = "../support/mod.rs"]
 mod support;
 mod tenant_floor;
+mod undo;
 mod usage;

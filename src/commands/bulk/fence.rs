@@ -1,18 +1,20 @@
-//! Ends the transactions that an interrupted import has left in flight.
+//! Ends the transactions that an interrupted bulk command has left in flight.
 //!
 //! A paused node or a proxy may deliver such a transaction until its request ID expires, and it would
-//! then overwrite the next import's rows. At most one write commits under a request ID. So the next
-//! import sends a *fence* with that ID: the delete of a key that does not exist. Either the earlier
+//! then overwrite the next command's keys. At most one write commits under a request ID. So the next
+//! command sends a *fence* with that ID: the delete of a key that does not exist. Either the earlier
 //! transaction has committed and the fence is refused, or the earlier one will be.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_client::{Client, ErrorCode, RequestId, Result, v1};
+use logkv_protocol::Timestamp;
 use logkv_protocol::limits::{MAX_KEY_BYTES, MAX_REQUEST_ID_AGE, MAX_REQUEST_ID_LEAD};
 
 use super::writer::retry_request;
 
 const CONCURRENT_REQUEST_COUNT: usize = 64;
 
+#[derive(Clone)]
 pub struct RequestFence {
     pub client: Client,
     pub tenant: String,
@@ -30,14 +32,23 @@ impl RequestFence {
         fences.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect().await
     }
 
-    async fn fence_request(&self, request_id: RequestId) -> Result<()> {
+    /// Returns once every write that the sequencer has accepted is committed, and writes nothing.
+    /// The refusal of an expired ID is final, so the sequencer delays it until then.
+    pub async fn wait_for_accepted_writes(&self) -> Result<()> {
+        self.fence_request(RequestId::new(Timestamp(0), 0)).await
+    }
+
+    /// Returns the absent key that the fence for `request_id` deletes.
+    pub fn format_key(&self, request_id: RequestId) -> String {
         let suffix = format!(".import-fence-{request_id}");
         let prefix_length = self.key_prefix.floor_char_boundary(MAX_KEY_BYTES - suffix.len());
+        self.key_prefix[..prefix_length].to_owned() + &suffix
+    }
+
+    async fn fence_request(&self, request_id: RequestId) -> Result<()> {
         let request = v1::TransactRequest {
             tenant: self.tenant.clone(),
-            mutations: vec![v1::Mutation::delete(
-                self.key_prefix[..prefix_length].to_owned() + &suffix,
-            )],
+            mutations: vec![v1::Mutation::delete(self.format_key(request_id))],
             request_id: request_id.to_bytes(),
             ..Default::default()
         };

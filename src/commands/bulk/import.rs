@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use super::batch::{Batch, plan_batches};
 use super::create_progress;
-use super::journal::Journal;
+use super::journal::{Journal, STATE_DIRECTORY_VARIABLE, find_state_directory};
 use super::row_format::FormatArguments;
 use super::rows::RowReader;
 use super::writer::{BulkWriter, WriteSummary, mark_incomplete};
@@ -51,7 +51,7 @@ pub struct ImportArguments {
     #[arg(long)]
     restart: bool,
     /// Where progress is recorded [default: $XDG_STATE_HOME/logkv or ~/.local/state/logkv]
-    #[arg(long, env = "LOGKV_STATE_DIR", value_name = "DIR")]
+    #[arg(long, env = STATE_DIRECTORY_VARIABLE, value_name = "DIR")]
     state_dir: Option<PathBuf>,
 }
 
@@ -152,7 +152,7 @@ async fn start_journal(
     latest_txid: u64,
     progress: &ProgressBar,
 ) -> Result<Option<Journal>> {
-    let journal = find_state_directory(arguments)
+    let journal = find_state_directory(arguments.state_dir.clone())
         .and_then(|directory| Journal::open(&directory, connection, first_batch));
     let mut journal = match journal {
         Ok(journal) => journal,
@@ -162,7 +162,7 @@ async fn start_journal(
             return Ok(None);
         }
     };
-    journal.fence_other_imports().await?;
+    journal.fence_other_commands().await?;
     if arguments.restart {
         journal.clear_records().await?;
     }
@@ -171,11 +171,6 @@ async fn start_journal(
     }
     journal.start_run(connection, latest_txid).await?;
     Ok(Some(journal))
-}
-
-fn find_state_directory(arguments: &ImportArguments) -> Result<PathBuf> {
-    let user_directory = || Some(dirs::state_dir().or_else(dirs::data_local_dir)?.join("logkv"));
-    arguments.state_dir.clone().or_else(user_directory).context("--state-dir is not set")
 }
 
 fn format_result(result: &ImportResult) -> String {

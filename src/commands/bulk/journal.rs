@@ -10,6 +10,8 @@
 //!
 //! The result is therefore that of an uninterrupted import, even into a store that was emptied. The
 //! attempts that a run does not resume, also those of other inputs, are [fenced](super::fence) first.
+//!
+//! `restore` and `delete --prefix` resume without a journal. Theirs only names the attempts to fence.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{BufRead, BufReader, ErrorKind, Write};
@@ -26,6 +28,18 @@ use super::batch::{Batch, hash_key};
 use super::fence::{RequestFence, is_fence};
 use crate::commands::connection::Connection;
 use crate::commands::output::encode_json_line;
+
+pub const STATE_DIRECTORY_VARIABLE: &str = "LOGKV_STATE_DIR";
+/// A journal's name is `KIND-TENANT-ID.jsonl`.
+const IMPORT_KIND: &str = "import";
+const CHANGE_KIND: &str = "change";
+
+/// Returns `configured_directory`, or else the user's default.
+pub fn find_state_directory(configured_directory: Option<PathBuf>) -> Result<PathBuf> {
+    let user_directory = || Some(dirs::state_dir().or_else(dirs::data_local_dir)?.join("logkv"));
+    let directory = configured_directory.or_else(user_directory);
+    directory.with_context(|| format!("{STATE_DIRECTORY_VARIABLE} is not set"))
+}
 
 /// One line of the file.
 #[derive(Serialize, Deserialize)]
@@ -125,17 +139,20 @@ impl EarlierRuns {
         }
     }
 
+    fn has_other_store(&self, fence: &RequestFence) -> bool {
+        let stores = self.store.as_ref().zip(fence.client.get_store_identity());
+        stores.is_some_and(|(store, current)| !store.is_same_store(current))
+    }
+
     /// Fences the attempts from `batch_index` on that are not known to be committed.
     async fn fence_attempts(&self, fence: &RequestFence, batch_index: usize) -> Result<()> {
-        if let (Some(store), Some(current)) = (&self.store, fence.client.get_store_identity())
-            && !store.is_same_store(current)
-        {
+        if self.has_other_store(fence) {
             return Ok(());
         }
         let attempts = self.attempts.iter().skip(batch_index).map(|(_, attempt)| attempt);
         let request_ids = attempts.filter(|each| each.txid.is_none()).map(|each| each.request_id);
         let outcome = fence.fence_requests(request_ids.collect()).await;
-        outcome.context("cannot end the transactions of an interrupted import")
+        outcome.context("cannot end the transactions of an interrupted command")
     }
 
     /// Returns whether another writer changed a key of `batch` after `attempt`.
@@ -149,6 +166,21 @@ impl EarlierRuns {
 fn find_common_prefix<'a>(left: &'a str, right: &str) -> &'a str {
     let length = left.bytes().zip(right.bytes()).take_while(|(left, right)| left == right).count();
     &left[..left.floor_char_boundary(length)]
+}
+
+/// Returns the kind and the tenant of the journal at `path`.
+fn parse_journal_name(path: &Path) -> Option<(&str, &str)> {
+    let name = path.file_name()?.to_str()?.strip_suffix(".jsonl")?;
+    name.rsplit_once('-')?.0.split_once('-')
+}
+
+/// Creates the file at `path` in `directory` durably, or opens it.
+fn open_file(directory: &Path, path: &Path) -> Result<File> {
+    let file = fs::create_dir_all(directory)
+        .and_then(|()| File::options().read(true).append(true).create(true).open(path))
+        .with_context(|| format!("cannot create {}", path.display()))?;
+    File::open(directory)?.sync_all()?;
+    Ok(file)
 }
 
 pub struct Journal {
@@ -168,36 +200,54 @@ impl Journal {
     /// that standard input and a renamed file resume too.
     pub fn open(directory: &Path, connection: &Connection, first_batch: &Batch) -> Result<Self> {
         let tenant = connection.tenant.clone();
-        let path =
-            directory.join(format!("import-{tenant}-{}.jsonl", first_batch.compute_digest()));
-        let file = fs::create_dir_all(directory)
-            .and_then(|()| File::options().read(true).append(true).create(true).open(&path))
-            .with_context(|| format!("cannot create {}", path.display()))?;
+        let name = format!("{IMPORT_KIND}-{tenant}-{}.jsonl", first_batch.compute_digest());
+        let path = directory.join(name);
+        let file = open_file(directory, &path)?;
         if let Err(TryLockError::WouldBlock) = file.try_lock() {
             bail!("another import is using {}", path.display());
         }
         let mut earlier_runs = EarlierRuns::default();
         file.set_len(earlier_runs.read_records(&file))?;
-        File::open(directory)?.sync_all()?;
         let (client, key_prefix) =
             (connection.client.clone(), first_batch.mutations[0].key.clone());
         let fence = RequestFence { client, tenant, key_prefix };
         Ok(Self { path, file, earlier_runs, fence, batch_count: 0, skipped_key_count: 0 })
     }
 
-    /// Fences the attempts of the tenant's interrupted imports of other inputs.
-    pub async fn fence_other_imports(&self) -> Result<()> {
+    /// Creates the journal of one run of `restore` or `delete --prefix`, which starts after `start_txid`.
+    pub fn create_for_change(
+        directory: &Path,
+        fence: RequestFence,
+        start_txid: u64,
+    ) -> Result<Self> {
+        let run_id = u128::from_be_bytes(fence.client.create_request_id().0);
+        let path = directory.join(format!("{CHANGE_KIND}-{}-{run_id:032x}.jsonl", fence.tenant));
+        let file = open_file(directory, &path)?;
+        // Another command locks it only to read it.
+        file.lock()?;
+        let (earlier_runs, store) =
+            (EarlierRuns::default(), fence.client.get_store_identity().cloned());
+        let mut journal =
+            Self { path, file, earlier_runs, fence, batch_count: 0, skipped_key_count: 0 };
+        journal.append_record(&Record::Start { txid: start_txid, store })?;
+        Ok(journal)
+    }
+
+    /// Fences the attempts of the tenant's other interrupted commands.
+    pub async fn fence_other_commands(&self) -> Result<()> {
         let directory = self.path.parent().expect("the path ends with a file name");
-        let get_tenant_part =
-            |path: &Path| Some(path.file_name()?.to_str()?.rsplit_once('-')?.0.to_owned());
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
-            if path == self.path || get_tenant_part(&path) != get_tenant_part(&self.path) {
+            let Some((kind @ (IMPORT_KIND | CHANGE_KIND), tenant)) = parse_journal_name(&path)
+            else {
+                continue;
+            };
+            if path == self.path || tenant != self.fence.tenant {
                 continue;
             }
             let mut other_runs = EarlierRuns::default();
             match File::open(&path) {
-                // Its import is running, or has completed.
+                // Its command is running, or has completed.
                 Ok(file) if matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)) => {
                     continue;
                 }
@@ -207,6 +257,14 @@ impl Journal {
                 ),
             };
             other_runs.fence_attempts(&self.fence, 0).await?;
+            // A journal without its first record may be about to be locked.
+            if kind == CHANGE_KIND
+                && other_runs.start_txid.is_some()
+                && !other_runs.has_other_store(&self.fence)
+            {
+                // A concurrent command may have deleted it, and a second fence is harmless.
+                fs::remove_file(&path).ok();
+            }
         }
         Ok(())
     }
@@ -268,7 +326,7 @@ impl Journal {
         self.append_record(&Record::Attempt { batch_index, digest, request_id, key_prefix })
     }
 
-    /// Deletes the journal of an import whose batches have all committed.
+    /// Deletes the journal of a command whose batches have all committed.
     pub async fn finish_run(&mut self) -> Result<()> {
         if self.batch_count < self.earlier_runs.attempts.len() {
             return self.reject_input().await;

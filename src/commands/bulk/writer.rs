@@ -1,17 +1,18 @@
 //! Commits batches concurrently, and those that share a key in order.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use foldhash::HashSet;
 use indicatif::{HumanCount, ProgressBar};
-use logkv_client::{Client, Error, ErrorCode, RequestId, v1};
+use logkv_client::{Error, ErrorCode, RequestId, v1};
 use serde::Serialize;
 use tokio::task::JoinSet;
 
 use super::batch::{Batch, hash_key};
 use super::commit::{Request, commit_batch};
-use super::conflicts::remove_conflicts;
+use super::conflicts::ConflictReader;
 use super::journal::Journal;
 use super::window::SendWindow;
 use crate::commands::connection::Connection;
@@ -66,7 +67,7 @@ struct PendingBatch {
 
 struct Response {
     pending: PendingBatch,
-    /// The txid, or `None` if no mutation remained.
+    /// The txid, or `None` if a condition failed. The batch then has only the remaining mutations.
     result: logkv_client::Result<Option<u64>>,
     conflicting_keys: Vec<String>,
     latency: Duration,
@@ -79,6 +80,7 @@ pub struct BulkWriter<'a> {
     journal: Option<&'a mut Journal>,
     in_flight: JoinSet<Response>,
     window: SendWindow,
+    conflict_reader: Arc<ConflictReader>,
     /// Invariant: no two batches in flight share a key hash.
     in_flight_key_hashes: HashSet<u64>,
     batch_count: usize,
@@ -103,6 +105,7 @@ impl<'a> BulkWriter<'a> {
             journal,
             in_flight: JoinSet::new(),
             window: SendWindow::default(),
+            conflict_reader: Arc::new(ConflictReader::new(connection)),
             in_flight_key_hashes: HashSet::default(),
             batch_count: 0,
             start_txid,
@@ -166,13 +169,16 @@ impl<'a> BulkWriter<'a> {
         if let Some(journal) = &mut self.journal {
             journal.record_attempt(pending.index, &pending.batch, request_id)?;
         }
-        let tenant = self.connection.tenant.clone();
+        let (tenant, reader) = (self.connection.tenant.clone(), self.conflict_reader.clone());
         self.in_flight.spawn(async move {
             let (start, mut conflicting_keys) = (Instant::now(), Vec::new());
             let batch = &mut pending.batch;
-            let result =
-                commit_unchanged_keys(&client, &tenant, batch, request, &mut conflicting_keys)
-                    .await;
+            let result = match commit_batch(&client, &tenant, batch, request).await {
+                Err(error) if error.get_code() == ErrorCode::ConditionFailed => {
+                    reader.remove_conflicts(batch, &mut conflicting_keys).await.map(|()| None)
+                }
+                result => result.map(Some),
+            };
             Response { pending, result, conflicting_keys, latency: start.elapsed() }
         });
         Ok(())
@@ -187,8 +193,11 @@ impl<'a> BulkWriter<'a> {
             Err(error) if error.get_code() == ErrorCode::RequestIdExpired => {
                 return self.send_batch(pending, None);
             }
-            // Another import has used the ID for a fence.
+            // Another command has used the ID for a fence.
             Err(error) if error.get_code() == ErrorCode::InvalidArgument && pending.is_resumed => {
+                return self.send_batch(pending, None);
+            }
+            Ok(None) if !pending.batch.mutations.is_empty() => {
                 return self.send_batch(pending, None);
             }
             result => result?,
@@ -209,27 +218,6 @@ impl<'a> BulkWriter<'a> {
         let key_count = self.summary.put_count + self.summary.delete_count;
         self.progress.set_message(format!("{} keys", HumanCount(key_count)));
     }
-}
-
-/// Commits `batch`, less the keys whose conditions fail. Returns the txid, if any key remained.
-async fn commit_unchanged_keys(
-    client: &Client,
-    tenant: &str,
-    batch: &mut Batch,
-    mut request: Request,
-    conflicting_keys: &mut Vec<String>,
-) -> logkv_client::Result<Option<u64>> {
-    while !batch.mutations.is_empty() {
-        match commit_batch(client, tenant, batch, request).await {
-            Err(error) if error.get_code() == ErrorCode::ConditionFailed => {
-                *batch = remove_conflicts(client, tenant, std::mem::take(batch), conflicting_keys)
-                    .await?;
-                request.id = client.create_request_id();
-            }
-            result => return result.map(Some),
-        }
-    }
-    Ok(None)
 }
 
 /// Replaces a code that means "not applied", for a command that has sent a transaction.
