@@ -10,7 +10,8 @@ A node that reaches no sequencer answers probes but no request, and does not kno
 the topology. So the connection reports slow requests, and its owner asks another node.
 
 A proxy may send each call to another node. So a watch or a replay also fails if it misses its
-heartbeats while the pipeline answers.
+heartbeats while the pipeline answers. Likewise, the bytes of such a call excuse the pipeline's
+silence only until a ping shows that no answer is queued behind them.
 """
 
 import asyncio
@@ -68,17 +69,36 @@ _MAX_REQUEST_DOUBLINGS = 10
 """The client cannot see the progress of an upload, and a request's deadline ends its wait."""
 
 
+@dataclass(slots=True)
+class QueueProgress:
+    """Shared by the requests of one method call, which wait behind each other on the link."""
+
+    success_time: float = -math.inf
+    """When the last successful response arrived."""
+
+    def get_queue_time_s(self, start_time: float) -> float:
+        """Returns how long a request that was queued at `start_time` has waited for the others."""
+        return max(self.success_time - start_time, 0)
+
+
 class Exchange:
     """Requests in flight. With no requests it is a probe, which any response completes."""
 
-    def __init__(self, ids: range, deadline: float, silence_count: int) -> None:
+    def __init__(
+        self, ids: range, deadline: float, silence_count: int, progress: QueueProgress
+    ) -> None:
         self.ids = ids
-        self.deadline = deadline
+        self.progress = progress
+        self._start_time, self._initial_deadline = time.monotonic(), deadline
         max_doublings = _MAX_REQUEST_DOUBLINGS if ids else _MAX_FAILOVER_DOUBLINGS
         self.silent_tick_limit = _FAILOVER_TICK_COUNT << min(silence_count, max_doublings)
         self.responses: dict[int, v1.Response] = {}
         self.completion: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self.error: LogkvError | None = None
+
+    @property
+    def deadline(self) -> float:
+        return self._initial_deadline + self.progress.get_queue_time_s(self._start_time)
 
     def complete_with(self, error: LogkvError | None) -> None:
         if not self.completion.done():
@@ -135,6 +155,10 @@ class Connection:
         """The open calls beside the pipeline."""
         self._silence_counts_by_waiting_call: dict[StreamingCall[Any], int] = {}
         self._silent_tick_count = 0
+        self._is_ping_answered: asyncio.Event | None = None
+        """Of the ping that was sent during the pipeline's current silence."""
+        self._is_probe_overtaken = False
+        """Whether a message of another call has ended after the answer to that ping."""
         self._timer: asyncio.TimerHandle | None = None
         self.task = asyncio.create_task(self._run_tasks())
 
@@ -150,17 +174,21 @@ class Connection:
         return bytes(request_id)
 
     async def exchange_requests(
-        self, requests: Sequence[v1.Request], deadline: float, silence_count: int
+        self,
+        requests: Sequence[v1.Request],
+        deadline: float,
+        silence_count: int,
+        progress: QueueProgress,
     ) -> list[v1.Response | LogkvError]:
         """Returns each request's response, or why it has none although it may have been sent."""
-        exchange = await self._run_exchange(requests, deadline, silence_count)
+        exchange = await self._run_exchange(requests, deadline, silence_count, progress)
         if exchange.error is None:
             return [exchange.responses[id_] for id_ in exchange.ids]
         return [exchange.responses.get(id_, exchange.error) for id_ in exchange.ids]
 
     async def probe_node(self, deadline: float, silence_count: int) -> None:
         """Returns when the node responds."""
-        if error := (await self._run_exchange((), deadline, silence_count)).error:
+        if error := (await self._run_exchange((), deadline, silence_count, QueueProgress())).error:
             raise error
 
     async def stream_responses(
@@ -278,6 +306,8 @@ class Connection:
         self._silence_counts_by_waiting_call[call] = silence_count
         try:
             if (response := await call.receive_response()) is not None:
+                if self._is_ping_answered is not None and self._is_ping_answered.is_set():
+                    self._is_probe_overtaken = True
                 return response
         finally:
             del self._silence_counts_by_waiting_call[call]
@@ -309,10 +339,14 @@ class Connection:
                 call.fail_with(error)
 
     async def _run_exchange(
-        self, requests: Sequence[v1.Request], deadline: float, silence_count: int
+        self,
+        requests: Sequence[v1.Request],
+        deadline: float,
+        silence_count: int,
+        progress: QueueProgress,
     ) -> Exchange:
         ids = range(self._next_id, self._next_id + len(requests))
-        exchange = Exchange(ids, deadline, silence_count)
+        exchange = Exchange(ids, deadline, silence_count, progress)
         if self.error is not None:
             exchange.complete_with(self.error)
             return exchange
@@ -435,20 +469,28 @@ class Connection:
     def _is_receiving_message(self) -> bool:
         """Returns whether a message has grown, behind which a probe's answer may be queued."""
         meters = [call.message_meter for call in self._silence_counts_by_waiting_call]
-        return sum(meter.take_progress() for meter in [self._pipeline_meter, *meters]) > 0
+        has_call_progress = sum(meter.take_progress() for meter in meters) > 0
+        if has_call_progress and self._is_ping_answered is None and self._hooks.may_be_proxy():
+            self._is_ping_answered = self._transport.send_ping()
+        has_pipeline_progress = self._pipeline_meter.take_progress()
+        return has_pipeline_progress or (has_call_progress and not self._is_probe_overtaken)
 
     def _handle_batch(self, batch: v1.ResponseBatch) -> None:
         self.is_open, self._silent_tick_count = True, 0
+        self._is_ping_answered, self._is_probe_overtaken = None, False
         self._clock_offset_ns = batch.time_us * 1000 - time.monotonic_ns()
         self._pipeline_meter.take_progress()
         self._record_isolation(batch.lacks_sequencer)
         self._hooks.on_version(batch.topology_version)
         while self._probes:
             self._probes.pop().complete_with(None)
+        now = time.monotonic()
         for response in batch.responses:
             # An exchange that timed out or was cancelled is no longer registered.
             if exchange := self._exchanges_by_id.pop(response.id, None):
                 exchange.responses[response.id] = response
+                if not response.HasField("error"):
+                    exchange.progress.success_time = now
                 if len(exchange.responses) == len(exchange.ids):
                     exchange.complete_with(None)
 

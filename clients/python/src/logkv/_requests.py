@@ -5,7 +5,7 @@ import time
 from collections.abc import Iterable, Iterator, Sequence
 from uuid import UUID
 
-from logkv._connection import BATCH_SIZE_BYTES, MAX_MESSAGE_BYTES, Connection
+from logkv._connection import BATCH_SIZE_BYTES, MAX_MESSAGE_BYTES, Connection, QueueProgress
 from logkv._errors import (
     NODE_FAILURES,
     TRANSIENT_ERRORS,
@@ -34,6 +34,10 @@ _EARLY_ID_LEAD_MS = 2500
 _GROUP_REQUEST_COUNT = 1000
 _GROUP_SIZE_BYTES = 1 << 20
 _CONCURRENT_GROUP_COUNT = 16
+_INITIAL_WINDOW_BYTES = 2 * _GROUP_SIZE_BYTES
+_MAX_PROMPT_LATENCY_S = 4.0
+"""The window doubles with each round of faster groups. So a write's request ID does not expire in
+the client's queue, and the client's other calls do not wait there for long."""
 _MIN_RETRY_REQUEST_COUNT = 16
 
 
@@ -108,7 +112,7 @@ class PendingRequest:
 
 async def execute_request(router: Router, tenant: str, message: v1.Request) -> v1.Response:
     request = PendingRequest(message)
-    await _execute_group(router, tenant, [request])
+    await _execute_group(router, tenant, [request], QueueProgress())
     return require_response(request.get_final_outcome())
 
 
@@ -126,23 +130,36 @@ async def execute_requests(
 ) -> list[Outcome]:
     """Runs independent requests in concurrent groups.
 
-    No group starts after a failure, unless that is one of `expected_errors`.
+    No group starts after a failure, unless that is one of `expected_errors`. The time for which a
+    request waits behind the responses to the others does not count toward its timeout.
     """
     requests = [PendingRequest(message) for message in messages]
     groups = _split_into_groups(requests)
-    has_failed = False
+    has_failed, progress = False, QueueProgress()
+    free_bytes, window_change = _INITIAL_WINDOW_BYTES, asyncio.Condition()
+
+    def can_take_group() -> bool:
+        return free_bytes > 0 or has_failed
 
     async def execute_groups() -> None:
-        nonlocal has_failed
+        nonlocal has_failed, free_bytes
         for group in groups:
+            async with window_change:
+                await window_change.wait_for(can_take_group)
             if has_failed:
                 error = UnavailableError("not sent, because another request of the batch failed")
                 for request in group:
                     request.outcome = error
                 continue
-            await _execute_group(router, tenant, group)
+            start, size_bytes = time.monotonic(), sum(request.size_bytes for request in group)
+            free_bytes -= size_bytes
+            await _execute_group(router, tenant, group, progress)
+            is_prompt = time.monotonic() - start < _MAX_PROMPT_LATENCY_S
+            free_bytes += 2 * size_bytes if is_prompt else size_bytes
             errors = (each.outcome for each in group if isinstance(each.outcome, LogkvError))
             has_failed |= not all(isinstance(error, expected_errors) for error in errors)
+            async with window_change:
+                window_change.notify_all()
 
     await asyncio.gather(*(execute_groups() for _ in range(_CONCURRENT_GROUP_COUNT)))
     return [request.get_final_outcome() for request in requests]
@@ -161,17 +178,23 @@ def _split_into_groups(requests: Sequence[PendingRequest]) -> Iterator[list[Pend
         yield group
 
 
-async def _execute_group(router: Router, tenant: str, requests: list[PendingRequest]) -> None:
+async def _execute_group(
+    router: Router, tenant: str, requests: list[PendingRequest], progress: QueueProgress
+) -> None:
     """Sets the outcome of each request, after retrying until the timeout."""
     call = object()
     try:
-        await _repeat_attempts(router, tenant, requests, call)
+        await _repeat_attempts(router, tenant, requests, call, progress)
     finally:
         router.retry_budget.unbudgeted_calls.discard(call)
 
 
 async def _repeat_attempts(
-    router: Router, tenant: str, requests: list[PendingRequest], call: object
+    router: Router,
+    tenant: str,
+    requests: list[PendingRequest],
+    call: object,
+    progress: QueueProgress,
 ) -> None:
     start, budget = time.monotonic(), router.retry_budget
     budget.record_requests(len(requests), start)
@@ -187,7 +210,10 @@ async def _repeat_attempts(
                 request.outcome = error
             sent, unsent = requests, []
         else:
-            await _send_attempt(connection, sent, deadline, silence_count)
+            send_time = time.monotonic()
+            await _send_attempt(connection, sent, deadline, silence_count, progress)
+            queue_time_s = progress.get_queue_time_s(send_time)
+            start, deadline = start + queue_time_s, deadline + queue_time_s
         failed = [each for each in sent if isinstance(each.outcome, TRANSIENT_ERRORS)]
         errors = [each.outcome for each in failed if isinstance(each.outcome, LogkvError)]
         requests = failed + unsent
@@ -215,13 +241,17 @@ async def _repeat_attempts(
 
 
 async def _send_attempt(
-    connection: Connection, requests: list[PendingRequest], deadline: float, silence_count: int
+    connection: Connection,
+    requests: list[PendingRequest],
+    deadline: float,
+    silence_count: int,
+    progress: QueueProgress,
 ) -> None:
     for request in requests:
         if request.write and not request.write.request_id:
             request.write.request_id = connection.create_request_id()
     messages = [request.message for request in requests]
-    outcomes = await connection.exchange_requests(messages, deadline, silence_count)
+    outcomes = await connection.exchange_requests(messages, deadline, silence_count, progress)
     cluster_time_ms = connection.get_time_ms()
     for request, outcome in zip(requests, outcomes, strict=True):
         request.record_outcome(outcome)

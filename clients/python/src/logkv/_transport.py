@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections import deque
 from collections.abc import AsyncIterator
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
@@ -105,6 +106,7 @@ class Transport:
             config=Configuration(http2_connection_window_size=_CONNECTION_WINDOW_BYTES),
         )
         self._channel.address_cache = address_cache
+        self._unanswered_pings: deque[asyncio.Event] = deque()
         config.store_binding.bind_channel(self._channel)
         # grpclib omits the brackets of an IPv6 address, which makes `:authority` invalid.
         self._channel._authority = self._url_parts.netloc
@@ -136,6 +138,21 @@ class Transport:
             raise self._convert_status(status, names_store) from None
         except Exception as error:
             raise await self._convert_error(error, call.initial_metadata is not None) from None
+
+    def send_ping(self) -> asyncio.Event:
+        """Returns an event that the peer's answer sets."""
+        is_answered = asyncio.Event()
+        # grpclib has no public interface for pings.
+        if (protocol := self._channel._protocol) and not protocol.connection.is_closing():
+            self._unanswered_pings.append(is_answered)
+            protocol.connection.ping_ack_process = self._handle_ping_answer  # type: ignore[method-assign]
+            protocol.connection._connection.ping(bytes(8))
+            protocol.connection.flush()
+        return is_answered
+
+    def _handle_ping_answer(self) -> None:
+        if self._unanswered_pings:
+            self._unanswered_pings.popleft().set()
 
     def record_failure(self) -> None:
         """Makes later connections try the host's other addresses before this one's."""
