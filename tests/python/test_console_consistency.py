@@ -2,6 +2,7 @@
 
 import json
 import re
+import time
 from datetime import timedelta
 
 import pytest
@@ -281,3 +282,21 @@ def test_snapshot_is_not_labelled_latest_while_slow_versions_delay_a_change(
     histories.release_all()
     expect(page.locator("#key-rows td code").last).to_have_text("new")
     expect(label).to_contain_text("Latest")
+
+
+def test_silent_watch_ends_before_the_timeout_of_other_requests(page, own_cluster, tenant):
+    """Only the watch reaches the paused node, as behind a load balancer."""
+    page.clock.install(time=time.time() - 3600)
+    page.clock.pause_at(time.time())
+    page.route("**/livez", lambda route: route.fulfill(body="ok"))
+    with page.expect_request(re.compile(r"/watch\?")) as watch:
+        sign_in(page, own_cluster, f"data?tenant={tenant}")
+    expect(page.locator("#live-state")).to_have_text("0 received")
+    expect(page.locator("#snapshot-label")).to_contain_text("Latest")
+    with own_cluster.pause_node(0):
+        # A heartbeat that is still in transit restarts the timer.
+        for _ in range(3):
+            page.clock.run_for(3100)
+        expect(page.locator("#live-state")).to_have_text("Reconnecting")
+        expect(page.locator("#snapshot-label")).not_to_contain_text("Latest")
+    assert watch.value.headers["logkv-heartbeat-ms"] == "1000"

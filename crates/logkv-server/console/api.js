@@ -29,9 +29,9 @@ export async function readEntry(tenant, key, txid, signal) {
 }
 
 /** Yields the complete lines of a response. */
-async function* readLines(path, parameters, signal) {
+async function* readLines(path, parameters, signal, options) {
   let remainder = "";
-  for await (const text of streamText(path, parameters, signal)) {
+  for await (const text of streamText(path, parameters, signal, options)) {
     const lines = text.split("\n");
     lines[0] = remainder + lines[0];
     remainder = lines.pop();
@@ -62,7 +62,9 @@ export function readFirstTransaction(tenant, parameters, signal) {
 /** Yields the `progress` and `transaction` events of one watch connection, and always throws. */
 export async function* readWatchEvents(tenant, parameters, signal) {
   let fields = {};
-  for await (const line of readLines(getTenantPath(tenant, "watch"), parameters, signal)) {
+  // Behind a load balancer, a probe may reach another node than the watch.
+  const options = { heartbeatMs: 1000 };
+  for await (const line of readLines(getTenantPath(tenant, "watch"), parameters, signal, options)) {
     const field = /^(\w+): ?(.*)$/s.exec(line);
     if (field) fields[field[1]] = field[2];
     if (line || !fields.data) continue;

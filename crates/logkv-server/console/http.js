@@ -7,6 +7,7 @@ import { getToken } from "./token.js";
 /** Longer than the 10 s for which a node waits for a handoff, and than a stream's heartbeat. */
 const SILENCE_TIMEOUT_MS = 15_000;
 const PROBE_TIMEOUT_MS = 3000;
+const MISSED_HEARTBEAT_COUNT = 3;
 const RETRY_DELAY_MS = 1000;
 const TRANSIENT_CODES = ["unavailable", "throttled", "slow_subscriber"];
 
@@ -31,8 +32,13 @@ export function getServerTime() {
   return Date.now() + clockOffsetMs;
 }
 
-/** Yields the body of a GET in pieces, and throws once the node is silent for `timeoutMs`. */
-export async function* streamText(path, parameters, signal, timeoutMs = SILENCE_TIMEOUT_MS) {
+/**
+ * Yields the body of a GET in pieces, and throws once the node is silent for `timeoutMs`. With
+ * `heartbeatMs`, a body that has started must have a heartbeat at that interval.
+ */
+export async function* streamText(path, parameters, signal, options = {}) {
+  let { timeoutMs = SILENCE_TIMEOUT_MS, heartbeatMs } = options;
+  const headers = heartbeatMs ? { "logkv-heartbeat-ms": heartbeatMs } : {};
   const controller = new AbortController();
   const limitWait = (promise) => {
     const error = createUnavailableError(`the node did not answer within ${timeoutMs / 1000} s`);
@@ -41,10 +47,13 @@ export async function* streamText(path, parameters, signal, timeoutMs = SILENCE_
   };
   const requestSignal = AbortSignal.any([signal, controller.signal]);
   try {
-    const response = await limitWait(sendRequest(path, parameters, requestSignal));
+    const response = await limitWait(sendRequest(path, parameters, headers, requestSignal));
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
     const readChunk = () => limitWait(reader.read());
-    for (let chunk = await readChunk(); !chunk.done; chunk = await readChunk()) yield chunk.value;
+    for (let chunk = await readChunk(); !chunk.done; chunk = await readChunk()) {
+      if (heartbeatMs) timeoutMs = MISSED_HEARTBEAT_COUNT * heartbeatMs;
+      yield chunk.value;
+    }
   } catch (error) {
     requestSignal.throwIfAborted();
     throw error instanceof ApiError ? error : createUnavailableError("the node is unreachable");
@@ -54,7 +63,7 @@ export async function* streamText(path, parameters, signal, timeoutMs = SILENCE_
 }
 
 export async function fetchText(path, parameters, signal, timeoutMs) {
-  return (await Array.fromAsync(streamText(path, parameters, signal, timeoutMs))).join("");
+  return (await Array.fromAsync(streamText(path, parameters, signal, { timeoutMs }))).join("");
 }
 
 export async function fetchJson(path, parameters, signal) {
@@ -62,12 +71,12 @@ export async function fetchJson(path, parameters, signal) {
 }
 
 /** Sends a GET without the `parameters` that are empty, and throws on an error status. */
-async function sendRequest(path, parameters, signal) {
+async function sendRequest(path, parameters, otherHeaders, signal) {
   const query = Object.entries(parameters)
     .filter(([, value]) => (value ?? "") !== "")
     .map(([name, value]) => `${name}=${encodeURIComponent(value)}`);
   const url = query.length ? `${path}?${query.join("&")}` : path;
-  const headers = { Authorization: `Bearer ${getToken()}` };
+  const headers = { ...otherHeaders, Authorization: `Bearer ${getToken()}` };
   const response = await fetch(url, { headers, signal, cache: "no-store" });
   const serverTimeUs = response.headers.get("logkv-time-us");
   if (serverTimeUs) clockOffsetMs = Math.floor(serverTimeUs / 1000) - Date.now();

@@ -1,11 +1,16 @@
 //! The request headers that change a request's meaning.
 
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
 use http::header::{IF_MATCH, IF_NONE_MATCH};
 use http::{HeaderMap, HeaderName};
-use logkv_protocol::{Error, Result};
+use logkv_protocol::{Error, HEARTBEAT_HEADER, Result};
 
 pub(crate) const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 pub(crate) const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
+
+const HEARTBEAT_INTERVALS_MS: RangeInclusive<u64> = 500..=60_000;
 
 /// What a request addresses, which decides the headers that take effect.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,6 +57,19 @@ pub(crate) fn reject_unsupported_headers(headers: &HeaderMap, resource: Resource
         return Err(Error::invalid_argument(message));
     }
     Ok(())
+}
+
+pub(crate) fn parse_heartbeat_interval(headers: &HeaderMap) -> Result<Option<Duration>> {
+    let Some(value) = headers.get(HEARTBEAT_HEADER) else { return Ok(None) };
+    match value.to_str().ok().and_then(|text| text.parse().ok()) {
+        Some(interval_ms) if HEARTBEAT_INTERVALS_MS.contains(&interval_ms) => {
+            Ok(Some(Duration::from_millis(interval_ms)))
+        }
+        _ => Err(Error::invalid_argument(format!(
+            "header {HEARTBEAT_HEADER} is {:.80}; expected an integer in {HEARTBEAT_INTERVALS_MS:?}",
+            format!("{value:?}")
+        ))),
+    }
 }
 
 /// Returns `name` as users write it, such as `Content-Range`.

@@ -1,7 +1,6 @@
 //! The calls with a stream of responses. Those are already encoded, so they bypass the generated service.
 
 use std::convert::Infallible;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,7 +14,7 @@ use hyper::body::Frame;
 use logkv_compute::{EncodedBatch, MemoryAccount, MemoryPurpose, Session};
 use logkv_protocol::limits::MAX_MESSAGE_BYTES;
 use logkv_protocol::pipeline::FrameDecoder;
-use logkv_protocol::{BoundedCodec, Error, HEARTBEAT_HEADER, Result, v1};
+use logkv_protocol::{BoundedCodec, Error, Result, v1};
 use logkv_runtime::{Environment, ThreadPool};
 use prost::Message;
 use tonic::body::Body;
@@ -25,6 +24,7 @@ use tonic::{Status, Streaming};
 use super::convert_status;
 use super::request_messages::receive_messages;
 use super::services::SessionService;
+use crate::headers::parse_heartbeat_interval;
 use crate::memory::StreamAccounts;
 use crate::unread_input::{Input, monitor_input};
 
@@ -32,8 +32,6 @@ pub(super) const OPERATIONS: [&str; 4] = ["pipeline", "multiplex_watches", "watc
 
 /// Messages in gRPC's framing, or consecutive parts of them.
 type Messages = BoxStream<'static, Result<Bytes>>;
-
-const HEARTBEAT_INTERVALS_MS: RangeInclusive<u64> = 500..=60_000;
 
 /// The parts of each batch's message, and the progress mark that repeats its txids.
 type FramedBatches = BoxStream<'static, Result<(Vec<Bytes>, EncodedBatch)>>;
@@ -114,19 +112,6 @@ fn frame_batches(
         (batch.into_grpc_message(&account).collect(), progress_mark)
     };
     batches.map_ok(frame_batch).boxed()
-}
-
-fn parse_heartbeat_interval(headers: &HeaderMap) -> Result<Option<Duration>> {
-    let Some(value) = headers.get(HEARTBEAT_HEADER) else { return Ok(None) };
-    match value.to_str().ok().and_then(|text| text.parse().ok()) {
-        Some(interval_ms) if HEARTBEAT_INTERVALS_MS.contains(&interval_ms) => {
-            Ok(Some(Duration::from_millis(interval_ms)))
-        }
-        _ => Err(Error::invalid_argument(format!(
-            "header {HEARTBEAT_HEADER} is {:.80}; expected an integer in {HEARTBEAT_INTERVALS_MS:?}",
-            format!("{value:?}")
-        ))),
-    }
 }
 
 /// Repeats the last batch's progress mark after each `interval` without a batch. Behind a proxy, only the

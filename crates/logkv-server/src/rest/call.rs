@@ -132,7 +132,7 @@ async fn parse_call(context: &Context, request: Request) -> Result<Call> {
     })
 }
 
-pub(super) struct Headers(HeaderMap);
+pub(super) struct Headers(pub HeaderMap);
 
 impl Headers {
     /// Returns an empty map with this one's memory, which hyper then reuses for the next request.

@@ -20,7 +20,7 @@ use logkv_runtime::Environment;
 use super::call::Call;
 use super::query::parse_integer;
 use super::response::{append_json_line, estimate_json_size};
-use crate::headers::LAST_EVENT_ID;
+use crate::headers::{LAST_EVENT_ID, parse_heartbeat_interval};
 use crate::memory::StreamAccounts;
 
 /// Turns off the response buffer of nginx and of proxies that follow it.
@@ -52,12 +52,15 @@ pub(super) async fn watch_changes(mut call: Call) -> Result<Response> {
     if let Some(text) = call.headers.get_text(&LAST_EVENT_ID)?.filter(|text| !text.is_empty()) {
         after = Some(Txid(parse_integer("Last-Event-ID", text)?).into());
     }
+    let interval = parse_heartbeat_interval(&call.headers.0)?.unwrap_or(HEARTBEAT_INTERVAL);
     let accounts = get_accounts(&call.session, &call.tenant);
     let stream_accounts = StreamAccounts::new(&call.session, &call.tenant);
     let batches =
         call.session.watch(v1::WatchRequest { tenant: call.tenant, selector, after }).await?;
-    let chunks =
-        encode_batches::<EventEncoder>(accounts, add_heartbeats(call.environment, batches));
+    let chunks = encode_batches::<EventEncoder>(
+        accounts,
+        add_heartbeats(call.environment, interval, batches),
+    );
     Ok(create_stream_response("text/event-stream", stream_accounts, chunks))
 }
 
@@ -122,16 +125,16 @@ fn encode_batches<E: Encoder>(
 }
 
 /// Inserts an empty batch with the previous `resume_txid` after each silent interval.
-fn add_heartbeats(environment: Environment, batches: Batches) -> Batches {
+fn add_heartbeats(environment: Environment, interval: Duration, batches: Batches) -> Batches {
     stream::unfold(
         (environment, batches, None),
-        |(environment, mut batches, resume_txid)| async move {
+        move |(environment, mut batches, resume_txid)| async move {
             let item = match resume_txid {
                 None => batches.next().await?,
                 Some(resume_txid) => {
-                    environment.timeout(HEARTBEAT_INTERVAL, batches.next()).await.unwrap_or_else(
-                        |_| Some(Ok(EncodedBatch::create_progress_mark(Txid(resume_txid)))),
-                    )?
+                    environment.timeout(interval, batches.next()).await.unwrap_or_else(|_| {
+                        Some(Ok(EncodedBatch::create_progress_mark(Txid(resume_txid))))
+                    })?
                 }
             };
             let resume_txid = item.as_ref().ok().map(|batch| batch.get_txid_fields().resume_txid);
