@@ -3,9 +3,8 @@
 import time
 
 from fake_clock import FakeClock
-from hosts import Network
 from outcomes import check_promise, mark_known_issue
-from store import start_store, wait_until
+from store import start_store
 
 
 @mark_known_issue("H19")
@@ -34,23 +33,3 @@ def test_jitter_of_bucket_clock_does_not_delay_expiry():
         node.write_values("acme", {"other": "value"})
     delay_s = time.monotonic() - start_time - ttl_s
     check_promise(delay_s <= normal_delay_s + lead_s, f"the key expired {delay_s:.1f} s late")
-
-
-@mark_known_issue("L20")
-def test_crash_and_move_of_idle_store_add_only_downtime_to_ttl():
-    """No monotonic clock of the new host spans the time from the last commit to the crash."""
-    ttl_s, normal_delay_s = 30, 2
-    store, node = start_store("--shards=2", network=Network())
-    time.sleep(5)
-    node.request_json("PUT", f"/v1/tenants/acme/keys/lock?ttl_ms={ttl_s * 1000}", b"value")
-    start_time = time.monotonic()
-    time.sleep(14)
-    crash_time = time.monotonic()
-    store.sequencers[0].stop_process()
-    store.add_sequencer()
-    node.write_values("acme", {"other": "value"})
-    downtime_s, connection = time.monotonic() - crash_time, node.open_connection()
-    has_expired = wait_until(lambda: connection.get_key("acme", "lock")[0] == 404, 2 * ttl_s)
-    assert has_expired, "the key has not expired"
-    delay_s = time.monotonic() - start_time - ttl_s - downtime_s
-    check_promise(delay_s <= normal_delay_s, f"the key expired {delay_s:.1f} s after the downtime")

@@ -30,6 +30,11 @@ const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_PASSES_PER_SHARD: usize = 4096;
 /// A pass fails during every handoff, so only a longer delay is a problem.
 const MAX_NORMAL_DELAY: Duration = Duration::from_secs(30);
+/// A successor on a new host cannot count the time since the last commit toward a time to live. So the
+/// log has a commit in each such interval while a timer is due within [`NEAR_TIMER_DURATION`].
+const COMMIT_INTERVAL_US: u64 = 1_000_000;
+/// The sequencer's own idle commits, every 15 s, lose about 0.5% of this.
+const NEAR_TIMER_DURATION: Duration = Duration::from_secs(3000);
 
 /// Expires the versions in `index` until the future is dropped.
 pub(crate) async fn run_expiry(state: Arc<NodeState>, index: Arc<ShardIndex>) {
@@ -49,6 +54,7 @@ pub(crate) async fn run_expiry(state: Arc<NodeState>, index: Arc<ShardIndex>) {
     };
     owners.into_iter().for_each(|tenant| schedule.add_due_time(tenant, Timestamp(0)));
     let (mut passes, mut last_error) = (FuturesUnordered::new(), None);
+    let (mut closed_time, mut _commit_task) = (Timestamp(0), None);
     loop {
         let now = environment.get_instant();
         let timer_time = state.get_time() - state.log.get_view().settings.clock_offset;
@@ -60,6 +66,13 @@ pub(crate) async fn run_expiry(state: Arc<NodeState>, index: Arc<ShardIndex>) {
             passes.push(environment.spawn_task(async move {
                 (pass.fire_timers(start_time, timer_time).await, pass.tenant)
             }));
+        }
+        // Every shard requests the same time, so they share one commit.
+        let time = Timestamp(state.get_time().0 / COMMIT_INTERVAL_US * COMMIT_INTERVAL_US);
+        if time != closed_time && schedule.has_user_timer_before(timer_time + NEAR_TIMER_DURATION) {
+            let log = state.log.clone();
+            let commit = async move { drop(log.resolve_time(time).await) };
+            (closed_time, _commit_task) = (time, Some(environment.spawn_task(commit)));
         }
         environment.sleep(TICK_INTERVAL).await;
         while let Some(Some((outcome, tenant))) =

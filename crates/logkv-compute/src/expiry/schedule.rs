@@ -9,6 +9,8 @@ use std::time::Duration;
 use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
 
+use crate::session::CATALOG_TENANT;
+
 #[derive(Default)]
 pub(super) struct Schedule {
     due_times: BTreeMap<String, Timestamp>,
@@ -22,6 +24,11 @@ impl Schedule {
     pub fn add_due_time(&mut self, tenant: String, time: Timestamp) {
         let due_time = self.due_times.entry(tenant).or_insert(time);
         *due_time = time.min(*due_time);
+    }
+
+    /// Returns whether a timer of a client's key waits for a time before `end_time`.
+    pub fn has_user_timer_before(&self, end_time: Timestamp) -> bool {
+        self.due_times.iter().any(|(tenant, time)| *time < end_time && tenant != CATALOG_TENANT)
     }
 
     /// Returns the tenant and the start time of each pass to start, most overdue first, so that at most
