@@ -27,7 +27,11 @@ impl Session {
         let (state, age) = (self.get_state(), self.measure_request_age().await?);
         // A repeat after a concurrent change is not delayed by the first attempt.
         let commit = |request_id| {
-            state.log.commit_settings_request(request_id, request.clone(), state.get_time() - age)
+            state.log.commit_settings_request(
+                request_id,
+                request.clone(),
+                state.log.get_arrival_time(age),
+            )
         };
         self.run_change(request_id, is_id_required, commit).await?;
         Ok(v1::Acknowledgement {})

@@ -73,7 +73,7 @@ impl Session {
             )));
         }
         let age = self.measure_request_age().await?;
-        let arrival_time = self.get_state().get_time() - age;
+        let arrival_time = self.get_state().log.get_arrival_time(age);
         let commit = |request_id| self.commit_deletion(&tenant, request_id, arrival_time);
         let response = self.run_change(request_id, self.may_be_proxied, commit).await?;
         // The acknowledgement may arrive before the view that refuses the tenant's older txids. The
@@ -97,7 +97,8 @@ impl Session {
         // A deletion raises the token generation to its time.
         let generation_time = Timestamp(state.token_generation);
         let is_replaced = state.incarnation > 0
-            && self.get_state().get_time() - arrival_time > CONCURRENT_CHANGE_WINDOW
+            && self.get_state().log.get_arrival_time(Duration::ZERO) - arrival_time
+                > CONCURRENT_CHANGE_WINDOW
             && generation_time >= arrival_time;
         let mut write = self.authorize_write(v1::TransactRequest {
             tenant: tenant.to_owned(),

@@ -4,6 +4,7 @@
 //! stood still. A starting node has no store time, so a wait is a duration, and not a time.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use logkv_protocol::Timestamp;
@@ -66,6 +67,13 @@ impl LogClient {
         let mut detector = self.pause_detector.lock();
         detector.last_instant = self.shared.environment.get_instant();
         detector.pause = Some((duration, START_DRAIN_DURATION));
+    }
+
+    /// Returns the store's time `age` ago. Unlike [`Self::get_store_time`], it never takes the wall clock,
+    /// which may lead by a second.
+    pub fn get_arrival_time(&self, age: Duration) -> Timestamp {
+        let origin = Timestamp(self.shared.store_time_origin_us.load(Ordering::Relaxed));
+        origin + self.shared.environment.get_instant().since_origin() - age
     }
 
     /// Waits until this node has the store's time. Returns how long before then a request that is read now

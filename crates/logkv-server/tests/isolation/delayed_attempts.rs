@@ -190,3 +190,36 @@ async fn change_that_destroys_history_needs_an_id_beyond_loopback() {
     let lengthening = v1::SetTenantRetentionRequest { tenant: "acme".into(), ..Default::default() };
     session.set_tenant_retention(lengthening).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn change_at_a_paused_node_replaces_none_from_the_first_second_of_the_pause() {
+    for has_lagging_id in [true, false] {
+        let cluster = Cluster::start(2, |_| {}).await;
+        let (host, mut time) = (&cluster.node_hosts[1], cluster.nodes[0].get_time());
+        if has_lagging_id {
+            time = time - Duration::from_secs(2);
+        } else {
+            // The wall clock then leads by 0.9 s.
+            host.pause_process();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            host.resume_process(Duration::from_millis(100));
+            host.set_wall_offset(1);
+            sleep_s(5).await;
+            time = cluster.nodes[0].get_time() + Duration::from_millis(100);
+        }
+        let session = cluster.nodes[1].open_session(ADMIN_TOKEN).unwrap();
+        let request_id = RequestId::new(time, 1).to_bytes();
+        let request =
+            v1::SetRetentionRequest { retention_ms: 900_000, destroy_history: true, request_id };
+        let change = async { cluster.admin.set_retention(request).await.unwrap() };
+        pause_node_during(&cluster, false, change).await;
+        let outcome = set_retention(&session, 1000).await;
+        assert!(
+            matches!(outcome, Err(Unavailable | OutcomeUnknown)),
+            "{has_lagging_id}: {outcome:?}"
+        );
+        sleep_s(3).await;
+        let request = v1::GetTenantRetentionRequest { tenant: "acme".into() };
+        assert_eq!(session.get_tenant_retention(request).await.unwrap().retention_ms, 900_000);
+    }
+}

@@ -45,7 +45,7 @@ impl<R> Appender<R> {
     pub(super) fn propose_deletion(&mut self, transaction: &SummarizedTransaction, txid: Txid) {
         let tenant = transaction.get_view().get_tenant().get_public_name().to_owned();
         let setting = Setting::TenantIncarnation(tenant.clone());
-        self.settings_history.proposed_times.record_change(setting, self.min_commit_time);
+        self.settings_history.record_change(setting, self.min_commit_time, self.min_commit_time);
         // A deletion only adds 1 to the token generation, which the original of a copy may have done too.
         for change in
             [TenantChange::Delete(txid), TenantChange::RevokeTokens(self.min_commit_time.0)]

@@ -25,7 +25,9 @@ pub(super) struct SettingsHistory {
     /// The commit times of the earlier epochs' changes, whose request IDs are unknown.
     inherited_times: ChangeTimes,
     /// For this epoch's changes, the earliest creation time of a request ID that may follow them.
-    pub proposed_times: ChangeTimes,
+    proposed_times: ChangeTimes,
+    /// When this epoch's changes were proposed, which is up to [`CONCURRENT_CHANGE_WINDOW`] later.
+    record_times: ChangeTimes,
     /// This epoch's accepted requests. The IDs sort by their creation time.
     accepted_requests: BTreeMap<RequestId, SettingsRequest>,
     /// Requests are decided in the order of their arrival, also while one waits for its creation time.
@@ -34,8 +36,26 @@ pub(super) struct SettingsHistory {
 
 impl SettingsHistory {
     pub fn new(inherited_times: ChangeTimes) -> Self {
-        let (proposed_times, accepted_requests, decision_lock) = Default::default();
-        Self { inherited_times, proposed_times, accepted_requests, decision_lock }
+        let (proposed_times, record_times, accepted_requests, decision_lock) = Default::default();
+        Self { inherited_times, proposed_times, record_times, accepted_requests, decision_lock }
+    }
+
+    /// Records a change that is proposed at `now`, and that an ID from `order_time` on may follow.
+    pub fn record_change(&mut self, setting: Setting, order_time: Timestamp, now: Timestamp) {
+        self.proposed_times.record_change(setting.clone(), order_time);
+        self.record_times.record_change(setting, now.max(order_time));
+    }
+
+    /// Returns `setting`, or one that it depends on, if it was changed after `time`. `times` has this epoch's.
+    fn find_change(
+        &self,
+        times: &ChangeTimes,
+        setting: Setting,
+        time: Timestamp,
+    ) -> Option<Setting> {
+        setting.list_dependencies().into_iter().chain([setting]).find(|setting| {
+            times.get_change_time(setting) > time || self.is_changed_in_earlier_epoch(setting, time)
+        })
     }
 
     fn is_changed_in_earlier_epoch(&self, setting: &Setting, since: Timestamp) -> bool {
@@ -44,12 +64,9 @@ impl SettingsHistory {
 
     /// Fails if `setting`, or one that it depends on, was changed after `creation_time`.
     pub fn check_order(&self, setting: Setting, creation_time: Timestamp) -> Result<()> {
-        let is_changed = |setting: &Setting| {
-            self.proposed_times.get_change_time(setting) > creation_time
-                || self.is_changed_in_earlier_epoch(setting, creation_time)
+        let Some(changed) = self.find_change(&self.proposed_times, setting, creation_time) else {
+            return Ok(());
         };
-        let mut settings = setting.list_dependencies().into_iter().chain([setting]);
-        let Some(changed) = settings.find(is_changed) else { return Ok(()) };
         let message = format!(
             "another call has changed {changed} since request_id was created at {creation_time}, so \
              this change is not applied; to apply it nevertheless, send it with a new request ID"
@@ -115,7 +132,7 @@ impl<R> Appender<R> {
         history.check_order(setting.clone(), creation_time)?;
         // This refuses only the attempt, since a repeat shows that the caller still intends the change.
         if let Some(time) = delay_start_time
-            && history.check_order(setting.clone(), time).is_err()
+            && history.find_change(&history.record_times, setting.clone(), time).is_some()
         {
             return Err(Error::unavailable(format!(
                 "this attempt may have waited since {time}, and another call has \
@@ -127,7 +144,7 @@ impl<R> Appender<R> {
         self.propose_record(record).map_err(Error::invalid_argument)?;
         // A caller whose clock lags does not make its change older than those that it replaces.
         let change_time = creation_time.max(now - CONCURRENT_CHANGE_WINDOW);
-        self.settings_history.proposed_times.record_change(setting, change_time);
+        self.settings_history.record_change(setting, change_time, now);
         self.settings_history.accepted_requests.insert(request_id, request);
         Ok(())
     }
