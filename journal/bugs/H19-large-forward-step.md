@@ -15,8 +15,9 @@ Status: given up
 **Why no fix is possible for reads.** While a step is held back, a wrong and a right one look alike to every process. A read at the new time must resolve to the same txid forever, so answering it
 moves every later commit time past it, which is following the step. The promise that commit times hold a large step back therefore implies this refusal, and `--max-clock-step` selects between the two.
 
-**Why writes stay refused.** Accepting such an ID would need a second lifetime for it: if the step is undone, the ID becomes valid again when the true time reaches it, long after its segment has left the
-minute that a successor loads. A repeat would then be applied twice, which is worse than a refusal. This was not built.
+**Why writes stay refused.** The same two histories decide it. After a wrong step the ID is 10 minutes in the future, and the API promises to refuse one that is over 5 s ahead. After a right step it is current.
+No process can tell them apart, so accepting it needs a weaker promise. That is possible, but was not attempted: the checkpoint would have to name the segments that hold such IDs until the commit clock has passed them,
+for 100 days after a wrong step of 100 days, or a repeat would be applied twice. The refusal is `unavailable`, so it loses nothing and is no wrong answer.
 
 **Changed.** Once the sequencer has read the bucket's new time, which takes up to 2 s, such a request ID gets `unavailable` instead of `invalid_argument`, so callers repeat it. The clients create IDs on the store's clock, and are not affected.
 

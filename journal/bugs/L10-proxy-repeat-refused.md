@@ -1,6 +1,6 @@
 # L10: behind nginx, an applied write was answered `unavailable`
 
-Status: partly fixed
+Status: given up (only for the cases under "What remains")
 
 - **Found by** an independent model test of the clients.
 - **Symptom.** A node and the sequencer died during a PUT. nginx repeated it on another node, whose 503 made the caller write again under a new ID.
@@ -9,9 +9,12 @@ Status: partly fixed
   A pipeline is exempt, since a proxy cannot replay a stream that has been answered.
 - **The sequencer's `throttled`** stayed 429 at first. No attempt is in the log then, but one that a stalled node holds can commit later. It is now `outcome_unknown`, with its
   `retry_after_ms`, unless the ID is within 1 s of the store's time: a proxy abandons a stalled node only after a timeout.
-- **What remains.** A proxy that repeats within that second, or an ID whose lead equals the proxy's timeout, can still get a 429 before an earlier attempt commits. That attempt and the
-  caller's own retry are the same bytes, so refusing the ID for good would refuse the retry too, and `outcome_unknown` for every ID would hide all tenant limits behind a proxy.
-  A refusal of the token also says nothing of an earlier attempt, which may have committed before the token ended. Looking its ID up would answer a caller without a valid token.
+- **What remains.** A proxy that repeats within that second, or an ID whose lead equals the proxy's timeout, can still get a 429 before an earlier attempt commits. A repeat's 401 says nothing of an earlier attempt either.
+- **Attempt.** Every proxied `throttled` became `outcome_unknown`. The expected failure then passed, but a first write beyond `writes_per_s` got 504 without any fault, which failed
+  `refusal_of_a_proxied_write_is_definite_only_if_no_other_attempt_can_commit`. Every caller of a Kubernetes service counts as proxied, so that is worse than the bug. It was undone.
+- **Why no fix keeps every promise.** A first attempt and a repeat whose predecessor is still in the network are the same bytes at the same time. The first must be `throttled`, or `unauthenticated` for an ended token,
+  so the repeat is too. After a 429, the late predecessor and the caller's retry with the same ID are again the same bytes. The retry must commit, so the predecessor does. A caller that keeps its ID until it
+  gets a txid or `condition_failed`, as the API says, still writes at most once.
 - **Cost.** Behind a proxy, an outage or an overloaded node gives writes 504 instead of 503 or 429. So does a limit, for a retry and for a caller whose clock is wrong by over 1 s.
 - **Tests.** `proxied_write_without_a_sequencer_is_undecided_and_a_direct_one_is_unavailable` and `refusal_of_a_proxied_write_is_definite_only_if_no_other_attempt_can_commit`.
 
