@@ -33,6 +33,9 @@ use crate::{Bucket, BucketError, ObjectInfo};
 const MAX_LIST_PAGE_KEYS: usize = 1000;
 /// Ends the name of every S3 Express One Zone bucket.
 const DIRECTORY_BUCKET_SUFFIX: &str = "--x-s3";
+/// The HTTP client sends a whole chunk even if the request is dropped, which would take a slow link from
+/// the upload's repetition.
+const UPLOAD_CHUNK_BYTES: usize = 128 << 10;
 const RANGE_NOT_SATISFIABLE: u16 = 416;
 
 /// A store's root in an S3 bucket.
@@ -150,8 +153,10 @@ impl Bucket for S3Bucket {
 
     async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError> {
         let path = self.get_path(name);
+        let chunks = payload.chunks(UPLOAD_CHUNK_BYTES).map(|chunk| payload.slice_ref(chunk));
+        let payload = chunks.collect();
         let upload = self.run_request(name, |store| async move {
-            store.put_opts(&path, payload.into(), PutMode::Create.into()).await
+            store.put_opts(&path, payload, PutMode::Create.into()).await
         });
         // The version ID of an object in an unversioned bucket is absent or `null`.
         let is_versioned = upload.await?.version.is_some_and(|version| version != "null");

@@ -211,6 +211,25 @@ async fn response_that_stalls_in_its_body_is_replaced_and_its_connection_is_clos
 }
 
 #[tokio::test]
+async fn abandoned_upload_stops_sending_its_body() {
+    const PAYLOAD_BYTES: u64 = 128 << 20;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let bucket =
+        S3Bucket::new("s3://bucket", create_builder(&listener), Handle::current()).unwrap();
+    let receive_start = async {
+        let mut stream = listener.accept().await.unwrap().0;
+        stream.read_exact(&mut vec![0; 100_000]).await.unwrap();
+        stream
+    };
+    let mut stream = tokio::select! {
+        outcome = bucket.create("name", vec![0; PAYLOAD_BYTES as usize].into()) => panic!("{outcome:?}"),
+        stream = receive_start => stream,
+    };
+    let received_bytes = tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.unwrap();
+    assert!(received_bytes < PAYLOAD_BYTES / 2, "{received_bytes} bytes arrived");
+}
+
+#[tokio::test]
 async fn plaintext_endpoint_names_the_variable_that_allows_it() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let builder = create_builder(&listener).with_allow_http(false);
