@@ -1,6 +1,6 @@
 # H8: a full bucket is not freed, and its reserve runs out
 
-Status: partly fixed
+Status: given up
 
 - **Found by** an independent model test of release 0.2 on the running programs.
 - **Symptom.** Shortening the retention, as status advises, does not free a full bucket. Reads at a time, or 19 idle minutes, use up the reserve, and then latest reads stop too. Versioned and striped buckets have no working reserve.
@@ -14,12 +14,17 @@ Status: partly fixed
 | Each read at the current time, each idle commit and each replacement of a stalled indexer spent the reserve | While the bucket is full, such reads get `throttled`, and the others do not happen | `idle_time_and_reads_at_the_current_time_spend_no_reserve`, for the first two |
 | A sequencer whose segment did not fit ended its epoch, although no successor could start | It ends the epoch only once a deletion has been seen to free space | `full_bucket_whose_deletions_free_nothing_serves_latest_reads` |
 | After that fix, a sequencer whose uploads then failed for another reason kept its epoch forever. An independent model test found this by reading | Such a failure ends the state of being full | `sequencer_that_loses_its_uploads_after_a_full_bucket_is_replaced` |
+| A tail whose flush did not fit could never be replaced by an image | An expired tail is flushed in parts, from 256 KiB and doubling, each followed by its image. With a small image they may use the upper half of the reserve | `shorter_retention_frees_a_bucket_that_filled_before_the_first_flush` |
+| Segments are deleted only up to a floor, and the floor passed the whole tail in one step. With the parts alone, the running programs had deleted no segment after 70 s | In a full bucket, the floor is recorded at doubling distances | `floor_of_a_full_bucket_passes_an_unindexed_tail_in_doubling_steps` |
+
+With the last two, a bucket of 16 MiB that held only the log accepted writes again 70 s after the change of the retention with 0.5 MB of live values in one shard, and after 85 s with 0.8 MB in 16 shards.
+With 4 MB it did not within 175 s. Each is one run.
 
 - **Rejected.** Deleting expired segments that only deltas cover: `rebuild-index` could then not recreate the shard. A reserve as large as the largest shard: it doubles the cost of a small store.
 - **Cost.** Up to 7 more images while a shard's history grows to 256 MiB, within the rule that images add a third to the deltas. In a full bucket, a time after the last commit
   does not resolve, and a successor on a new host does not count the idle time toward the age of history.
 - **What remains.**
-  - If no shard has a closed window above the floor, and the next flush or image does not fit, only added capacity helps. That happens if a small bucket fills within
-    its first flush intervals. `test_shorter_retention_frees_bucket_that_filled_before_first_flush` in `tests/known_issues/test_infrastructure_faults.py` shows it.
-  - Where deletions free nothing, the retention cannot be changed, and latest reads end with the active sequencer's process: a successor must store a claim.
+  - If no shard has a closed window, and two images of the live values do not fit in the free space and 2 MiB of the reserve, only added capacity helps. A segment may be deleted only once its live
+    values are stored elsewhere, so with any fixed reserve there is such a size. `test_shorter_retention_frees_bucket_that_filled_before_first_flush` in `tests/known_issues/test_infrastructure_faults.py` shows it with 4 MB.
+  - Where deletions free nothing, the retention cannot be changed, and latest reads end with the active sequencer's process: a successor must store a claim, which fences its predecessor.
   - Striped buckets were not tested.

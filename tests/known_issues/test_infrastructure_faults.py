@@ -1,5 +1,6 @@
 """Faults of the bucket."""
 
+import itertools
 import os
 import signal
 import threading
@@ -13,15 +14,15 @@ from store import Node, start_minio_store, start_store, start_thread, wait_until
 
 @mark_known_issue("H8")
 def test_shorter_retention_frees_bucket_that_filled_before_first_flush():
-    """The first flush does not fit, so no snapshot can replace the segments."""
+    """The snapshot of 4 MB that would replace the segments does not fit."""
     store, node = start_store("--shards=1", profile="instant", tmpfs_size="16m")
     has_reserve = wait_until(lambda: store.get_bucket_counter("reserve", "object_count") == 64, 30)
     assert has_reserve, "the reserve is incomplete"
     store.set_bucket_faults([{"method": "PUT", "prefix": "index/", "action": "fail"}])
-    connection = node.open_connection()
+    connection, keys = node.open_connection(), itertools.cycle("abcdefgh")
 
     def write_value():
-        return connection.put_key("acme", "key", os.urandom(500_000))[0] == 200
+        return connection.put_key("acme", next(keys), os.urandom(500_000))[0] == 200
 
     assert wait_until(lambda: not write_value(), 60, interval_s=0), "the bucket did not fill"
     store.set_bucket_faults([])

@@ -14,7 +14,7 @@ mod references;
 mod schedule;
 mod writer;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,6 +43,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// In a full bucket, a flush leaves the space for this long to an image that would free more.
 const MAX_FLUSH_DEFERRAL: Duration = Duration::from_secs(60);
+/// The first flush of a part of an expired tail has this size, or one segment's slice.
+const MIN_PARTIAL_FLUSH_BYTES: u64 = 256 << 10;
+/// Two such images and a partial flush fit in the shared half of the reserve.
+const MAX_RESERVE_IMAGE_BYTES: u64 = 768 << 10;
 const DELETION_BACKOFF: Backoff = Backoff::new(RETRY_DELAY, Duration::from_secs(30));
 
 pub(crate) const MANIFEST_PREFIX: &str = writer::INDEX_PREFIX;
@@ -151,6 +155,8 @@ struct Indexer<'a> {
     is_bucket_full: bool,
     /// Set while the bucket is full and the open window has expired. No flush starts before it.
     deferral_end: Option<Instant>,
+    /// The size of the next flush of a part of an expired tail.
+    partial_flush_bytes: u64,
 }
 
 impl<'a> Indexer<'a> {
@@ -179,6 +185,7 @@ impl<'a> Indexer<'a> {
             expiry_instant: now,
             is_bucket_full: false,
             deferral_end: None,
+            partial_flush_bytes: MIN_PARTIAL_FLUSH_BYTES,
             shard,
             writer,
             log,
@@ -211,8 +218,15 @@ impl<'a> Indexer<'a> {
     async fn run_step(&mut self, deletions: &mut Deletions) -> Result<(), String> {
         let environment = &self.writer.context.environment;
         let needed_snapshot = self.needs_snapshot;
-        let flush = if self.defer_flush() { None } else { self.take_due_slices() };
-        let writer = if flush.is_some() { self.writer.start_scope() } else { self.writer.clone() };
+        let partial_end = self.find_partial_flush_end();
+        let flush = if self.defer_flush() { None } else { self.take_due_slices(partial_end) };
+        let writer = match (&flush, partial_end) {
+            (None, _) => self.writer.clone(),
+            (Some(_), Some(_)) if self.can_image_fit_in_reserve() => {
+                self.writer.start_reserve_scope()
+            }
+            (Some(_), _) => self.writer.start_scope(),
+        };
         let mut edit = ManifestEdit::new(&writer, self.manifest.clone());
         // A flush that fails must not take with it the changes that free space.
         if flush.is_none() || !self.is_bucket_full {
@@ -221,7 +235,12 @@ impl<'a> Indexer<'a> {
         let commit = if let Some((slices, through_txid)) = flush {
             edit.add_flush(slices, through_txid).await;
             let outcome = writer.run_until_full(edit.prepare_commit(self.name.clone())).await;
-            self.is_bucket_full = outcome.is_err();
+            self.is_bucket_full = outcome.is_err() || partial_end.is_some();
+            self.partial_flush_bytes = match (partial_end, &outcome) {
+                (None, _) => MIN_PARTIAL_FLUSH_BYTES,
+                (Some(_), Ok(_)) => 2 * self.partial_flush_bytes,
+                (Some(_), Err(_)) => MIN_PARTIAL_FLUSH_BYTES.max(self.partial_flush_bytes / 2),
+            };
             if let Err(error) = &outcome {
                 tracing::warn!(%self.shard.id, %error, "cannot flush");
                 (self.flush_instant, self.needs_snapshot) =
@@ -256,6 +275,36 @@ impl<'a> Indexer<'a> {
         is_deferred
     }
 
+    /// Returns the end of the expired part of the tail to flush, if the whole tail does not fit in the bucket.
+    /// Its image then lets its segments be deleted, which makes space for a larger part.
+    fn find_partial_flush_end(&self) -> Option<Txid> {
+        if !self.is_bucket_full {
+            return None;
+        }
+        let (watermark, applied_txid) =
+            (self.manifest.get_watermark(), self.shard.get_applied_txid());
+        let mut sizes = BTreeMap::<Txid, u64>::new();
+        for partition in self.shard.partitions.iterate_partitions() {
+            for slice in partition.read_unindexed().tail.iterate_slices(watermark, applied_txid) {
+                *sizes.entry(slice.last_txid).or_default() += slice.bytes.len() as u64;
+            }
+        }
+        let mut total_bytes = 0;
+        let (end_txid, _) = sizes.iter().find(|(_, size_bytes)| {
+            total_bytes += **size_bytes;
+            total_bytes >= self.partial_flush_bytes
+        })?;
+        let is_partial = sizes.last_key_value().is_some_and(|(last_txid, _)| end_txid < last_txid);
+        (is_partial && *end_txid <= self.log.get_floor_txid()).then_some(*end_txid)
+    }
+
+    /// Otherwise a partial flush would take the reserve from the other shards, and free nothing.
+    fn can_image_fit_in_reserve(&self) -> bool {
+        let window = &self.manifest.open_window;
+        window.deltas.is_empty()
+            && window.image.get_size(self.shard.range) <= MAX_RESERVE_IMAGE_BYTES
+    }
+
     /// Adds the expiry of a window, and the outputs of the finished jobs.
     async fn apply_maintenance(&mut self, edit: &mut ManifestEdit<'_>) -> Result<(), String> {
         let environment = &self.writer.context.environment;
@@ -284,9 +333,10 @@ impl<'a> Indexer<'a> {
         interval * planner::get_flush_factor(self.shard.range)
     }
 
-    /// Returns the committed tail and its end, if it should be flushed now.
-    fn take_due_slices(&mut self) -> Option<(Vec<Bytes>, Txid)> {
-        let (context, applied_txid) = (&self.writer.context, self.shard.get_applied_txid());
+    /// Returns the committed tail, up to `partial_end`, and its end, if it should be flushed now.
+    fn take_due_slices(&mut self, partial_end: Option<Txid>) -> Option<(Vec<Bytes>, Txid)> {
+        let (context, applied_txid) =
+            (&self.writer.context, partial_end.unwrap_or(self.shard.get_applied_txid()));
         let (now, watermark) = (context.environment.get_instant(), self.manifest.get_watermark());
         let (mut record_count, mut size_bytes) = (0, 0);
         for partition in self.shard.partitions.iterate_partitions() {

@@ -45,6 +45,8 @@ struct UploadScope {
     objects: Mutex<Vec<(String, u64)>>,
     /// Set when one does not fit in the bucket.
     error: SetOnce<BucketError>,
+    /// Whether they may use the shared half of the reserve.
+    may_use_reserve: bool,
 }
 
 #[derive(Clone)]
@@ -101,6 +103,12 @@ impl LayerWriter {
         Self { scope: Some(Arc::default()), ..self.clone() }
     }
 
+    /// Like [`Self::start_scope`], for uploads that let history be deleted.
+    pub(super) fn start_reserve_scope(&self) -> Self {
+        let scope = UploadScope { may_use_reserve: true, ..UploadScope::default() };
+        Self { scope: Some(scope.into()), ..self.clone() }
+    }
+
     /// Runs `work`, which uploads in this writer's scope and commits nothing. If the bucket is full, deletes
     /// those uploads and fails: waiting for space would hold up the commits that free it.
     pub(super) async fn run_until_full<F: Future>(
@@ -137,6 +145,7 @@ impl LayerWriter {
     ) -> CreateOutcome {
         // History is deleted only after a snapshot, and after a manifest that is not part of a flush.
         let may_use_reserve = name.starts_with(SNAPSHOT_PREFIX)
+            || self.scope.as_ref().is_some_and(|scope| scope.may_use_reserve)
             || self.scope.is_none()
                 && [".manifest", ".window", ".windows"].iter().any(|kind| name.ends_with(kind));
         loop {

@@ -66,3 +66,35 @@ fn shorter_retention_frees_a_full_bucket_while_a_flush_does_not_fit() {
         });
     }
 }
+
+#[test]
+fn shorter_retention_frees_a_bucket_that_filled_before_the_first_flush() {
+    run_on_virtual_time(1, async |environment| {
+        let objects = Arc::new(MemoryBucket::new(environment.clone()));
+        let store = Store::new(&environment, objects.clone(), 1, DEFAULT_RETENTION);
+        let _reserve = start_reserve(&BucketClient::new(environment.clone(), objects.clone()));
+        environment.sleep(Duration::from_secs(10)).await;
+        for serial in 0..60 {
+            let value = create_value(serial, VALUE_BYTES);
+            store.commit_writes(&[create_put(TENANT, format_key(serial % 2), value)]);
+        }
+        objects.limit_to_current_size();
+        let directory = TempDir::new().unwrap();
+        let cache = create_cache_config(directory.path(), 0);
+        let mut node = Node::start(&store, cache, IndexConfig::default());
+        node.start_indexers();
+        environment.sleep(Duration::from_secs(30)).await;
+        assert_eq!(store.log.lock().state.get_tail_size().record_count, 60);
+
+        let change = SettingsChange::SetRetention(Duration::from_secs(5));
+        store.commit_record(ControlRecord::ChangeSettings(change)).unwrap();
+        for _ in 0..300 {
+            store.advance_floor();
+            environment.sleep(Duration::from_secs(1)).await;
+        }
+        let boundary = store.get_control().get_deletion_boundary().unwrap();
+        assert_eq!(boundary.last_txid, store.get_head_txid());
+        let value = node.get_value(TENANT, &format_key(1), store.get_head_txid()).await;
+        assert_eq!(value.unwrap(), Some(create_value(59, VALUE_BYTES)));
+    });
+}

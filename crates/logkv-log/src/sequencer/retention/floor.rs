@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logkv_protocol::Timestamp;
+use logkv_protocol::{Timestamp, Txid};
 use logkv_runtime::Instant;
 use logkv_storage::BucketError;
 
@@ -128,9 +128,33 @@ async fn advance_floor(
         && (entry.last_txid > floor.last_txid || now - *floor_instant >= IDLE_SEGMENT_INTERVAL)
     {
         *floor_instant = now;
+        if log.process.bucket.get_bucket().is_full() {
+            for step in list_floor_steps(log, floor, entry) {
+                log.propose_floor(step, retention);
+            }
+        }
         log.propose_floor(entry, retention);
     }
     Ok(())
+}
+
+/// Returns floors between `floor` and `target`, at doubling distances from the lowest watermark of a tail.
+/// Segments are deleted only up to a floor, and a full bucket may have space for only a part of a tail.
+fn list_floor_steps(log: &ActiveLog, floor: TimeEntry, target: TimeEntry) -> Vec<TimeEntry> {
+    log.read_state(|view| {
+        let headers =
+            view.state.tails.iter().filter_map(|tail| tail.iterate_headers(Txid::ZERO).next());
+        let Some(start_txid) = headers.map(|header| header.previous.last_txid).min() else {
+            return Vec::new();
+        };
+        let times = &view.state.committed.times;
+        let mut steps: Vec<_> = (0..u32::BITS)
+            .map_while(|exponent| times.find_by_txid(Txid(start_txid.0 + (1 << exponent))))
+            .filter(|step| floor.position < step.position && step.position < target.position)
+            .collect();
+        steps.dedup_by_key(|step| step.position);
+        steps
+    })
 }
 
 /// Returns by how much clock steps delay the floor, if they keep a transaction beyond the retention.
