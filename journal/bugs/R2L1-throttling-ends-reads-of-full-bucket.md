@@ -6,6 +6,6 @@ Status: fixed
 - **Symptom.** In a full bucket whose deletions free nothing, 4 s of `SlowDown` ended the epoch. No claim fitted, so latest reads stopped.
 - **Cause.** One failure of another kind ended the state of being full. The pending segment had been stalled since the bucket filled, so the epoch ended at once.
 - **Fix.** That takes 30 s of consecutive failures.
-- **Limit.** After those, the sequencer cannot tell whether a successor could start, and ends its epoch. That is a part of what remains of H8.
+- **Limit.** After those, the sequencer ended its epoch, until the fix of [N3C5](N3C5-outage-of-full-bucket-ends-latest-reads.md).
 - **Cost.** A sequencer that loses a full bucket is replaced 30 s later.
 - **Test.** `full_bucket_serves_latest_reads_after_seconds_of_throttled_uploads` in `crates/logkv-log/tests/log/full_bucket.rs`.

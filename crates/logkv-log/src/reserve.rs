@@ -74,7 +74,7 @@ async fn maintain_reserve(bucket: BucketClient, is_full: watch::Sender<bool>) {
                 tracing::warn!(%error, "cannot create the reserve");
                 let now = environment.get_instant();
                 let start = *failure_start.insert(earlier_failure_start.unwrap_or(now));
-                // This ends the epoch, and no successor can start if the bucket is still full.
+                // The standbys then try to replace a sequencer whose segment is stalled.
                 if now - start >= FAILURE_TIMEOUT {
                     is_full.send_replace(false);
                     problem.clear_message();

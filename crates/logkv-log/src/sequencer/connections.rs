@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 use super::active::{HeldTerm, TermReceiver};
 use super::leadership::heartbeats::send_heartbeats;
 use super::leadership::lease::LeaseState;
+use super::leadership::term::BucketFaults;
 use super::node_connection::serve_node;
 use super::process::Process;
 use super::retention::record_standby_clock;
@@ -97,7 +98,13 @@ async fn serve_purpose(
         if let Purpose::Heartbeats(_) = purpose {
             let record_clock = |report| record_standby_clock(&held.get_active()?.log, report);
             let sender = sender.cast_message_type();
-            return send_heartbeats(&process, term, sender, receiver, record_clock).await;
+            let heartbeats = send_heartbeats(&process, term, sender, receiver, record_clock);
+            let has_fault =
+                |faults: &BucketFaults| faults.are_probes_failing || faults.is_upload_stalled;
+            return term.serve_until_fault(has_fault, heartbeats).await;
+        }
+        if is_node && term.are_probes_failing() {
+            return Ok(());
         }
         let Some(active) = held.wait_until_recovered().await else { return Ok(()) };
         if is_node {
@@ -113,14 +120,15 @@ async fn serve_purpose(
                 let time = active.log.get_store_time();
                 let connection_id =
                     active.cluster.lock().add_node(node_id, url, sender.cast_message_type(), time);
-                let outcome = serve_node(
+                let connection = serve_node(
                     &active,
                     (node_id, connection_id),
                     barriers,
                     sender.cast_message_type(),
                     receiver,
-                )
-                .await;
+                );
+                let outcome =
+                    term.serve_until_fault(|faults| faults.are_probes_failing, connection).await;
                 let is_silent =
                     outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut);
                 active.cluster.lock().remove_node(node_id, connection_id, is_silent);

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use logkv_log::state::SettingsChange;
+use logkv_log::format::{SEAL, SegmentHeader};
+use logkv_log::state::{ControlRecord, SettingsChange};
 use logkv_protocol::ErrorCode;
 use logkv_storage::testing::Fault;
 
@@ -149,4 +150,91 @@ async fn full_bucket_serves_latest_reads_after_seconds_of_throttled_uploads() {
     }
     let barrier = tokio::time::timeout(Duration::from_secs(1), node.client.request_barrier());
     assert_eq!(barrier.await, Ok(txid));
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_bucket_serves_latest_reads_after_outages() {
+    for (method, duration_s) in [("", 3), ("", 100), ("PUT", 100)] {
+        let mut store = Store::new(1);
+        store.has_reserve = true;
+        let (active, standby, node) = store.start_cluster().await;
+        let txid = node.put_key("k").await;
+        sleep_ms(30_000).await;
+        let set_outage = |has_outage: bool| {
+            for sequencer in [&active, &standby] {
+                sequencer.bucket.set_faults(move |request| match request.method {
+                    "DELETE" => Some(Fault::Fail),
+                    other => (has_outage && other.starts_with(method)).then_some(Fault::SlowDown),
+                });
+            }
+        };
+        set_outage(false);
+        store.get_client().create("filler", vec![0; 16 << 20].into()).await.unwrap();
+        store.objects.limit_to_current_size();
+        assert!(
+            get_error_code(&node.submit_write(&node.create_write("acme", "k")).await).is_some()
+        );
+        set_outage(true);
+        sleep_ms(1000 * duration_s).await;
+        set_outage(false);
+        let barrier = tokio::time::timeout(Duration::from_secs(5), node.client.request_barrier());
+        assert_eq!(barrier.await, Ok(txid), "after {duration_s} s without {method:?}");
+        sleep_ms(60_000).await;
+
+        store.get_client().delete(&["filler".into()]).await.unwrap();
+        sleep_ms(30_000).await;
+        assert!(node.put_key("k").await > txid);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sequencer_that_is_cut_off_from_a_full_bucket_is_replaced_if_a_claim_fits() {
+    let mut store = Store::new(1);
+    store.has_reserve = true;
+    let (active, _standby, node) = store.start_cluster().await;
+    let txid = node.put_key("k").await;
+    sleep_ms(30_000).await;
+    active.bucket.set_faults(|request| (request.method == "DELETE").then_some(Fault::Fail));
+    store.objects.limit_to_current_size();
+    let write = Write { value: vec![1; 1 << 20], ..node.create_write("acme", "k") };
+    assert!(get_error_code(&node.submit_write(&write).await).is_some());
+
+    active.bucket.set_faults(|_| Some(Fault::Fail));
+    sleep_ms(1000).await;
+    let barrier = tokio::time::timeout(Duration::from_secs(7), node.client.request_barrier());
+    assert_eq!(barrier.await, Ok(txid));
+}
+
+#[tokio::test(start_paused = true)]
+async fn floor_of_a_full_bucket_passes_an_unindexed_tail_in_doubling_steps() {
+    let mut store = Store::new(1);
+    store.has_reserve = true;
+    let (_active, _standby, node) = store.start_cluster().await;
+    let mut txids = Vec::new();
+    for _ in 0..10 {
+        txids.push(node.put_key("k").await);
+    }
+    sleep_ms(30_000).await;
+    store.objects.limit_to_current_size();
+    let write = Write { value: vec![1; 1 << 20], ..node.create_write("acme", "k") };
+    assert!(get_error_code(&node.submit_write(&write).await).is_some());
+    sleep_ms(30_000).await;
+    node.client
+        .change_settings(SettingsChange::SetRetention(Duration::from_secs(5)))
+        .await
+        .unwrap();
+    sleep_ms(10_000).await;
+
+    let mut floor_txids = Vec::new();
+    for name in store.list_names("log/").await {
+        let bytes = store.get_client().get(&name, 0).await.unwrap();
+        if bytes != SEAL {
+            for record in &SegmentHeader::parse(&name, &bytes).unwrap().control_records {
+                if let ControlRecord::AdvanceFloor(floor) = record {
+                    floor_txids.push(floor.last_txid);
+                }
+            }
+        }
+    }
+    assert_eq!(floor_txids[..5], [0, 1, 3, 7, 9].map(|index| txids[index]));
 }

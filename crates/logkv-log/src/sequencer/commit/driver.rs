@@ -176,6 +176,9 @@ impl AppenderDriver {
         }
         let committed = appender.commit_segments(now.instant);
         self.publish_commit(&appender.state, committed, now);
+        self.log.term.update_bucket_faults(|faults| {
+            (faults.may_be_full, faults.is_upload_stalled) = (appender.is_bucket_full, false);
+        });
         None
     }
 
@@ -211,9 +214,11 @@ impl AppenderDriver {
         }
         self.release_waiting_writes(appender, now);
         self.start_due_uploads(appender, now);
-        if !appender.is_bucket_full && is_stalled(appender, &self.log.process.bucket, now.instant) {
-            self.log.term.end_with("a segment upload does not finish");
-        }
+        let is_stalled = is_stalled(appender, &self.log.process.bucket, now.instant);
+        self.log.term.update_bucket_faults(|faults| {
+            faults.may_be_full |= appender.is_bucket_full;
+            faults.is_upload_stalled = is_stalled && !appender.is_bucket_full;
+        });
     }
 
     fn release_waiting_writes(&mut self, appender: &mut Appender<Waiter>, now: Now) {

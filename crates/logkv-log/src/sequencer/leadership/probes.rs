@@ -15,7 +15,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// A sequencer that has no successful probe for this long lets another take over.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Renews the lease until a successor appears or the bucket is unreachable, and then ends the term.
+/// Renews the lease until a successor appears, and then ends the term. It reports an unreachable bucket to the term.
 pub async fn run_probes(process: Arc<Process>, term: Arc<Term>) {
     let environment = &process.environment;
     let name = EpochClaim::get_object_name(term.epoch.get_next());
@@ -43,9 +43,8 @@ pub async fn run_probes(process: Arc<Process>, term: Arc<Term>) {
                 // Only confirmations wake the waiters.
                 term.lease.send_if_modified(|lease| { lease.started_count += 1; false });
                 let (lease, start) = (*term.lease.borrow(), environment.get_instant());
-                if lease.started_count - lease.confirmed_number > max_failure_count {
-                    return term.end_with("the bucket does not answer lease probes");
-                }
+                let are_probes_failing = lease.started_count - lease.confirmed_number > max_failure_count;
+                term.update_bucket_faults(|faults| faults.are_probes_failing = are_probes_failing);
                 // A GET, because the 404 of a HEAD does not say whether the bucket itself is missing.
                 let probe = environment.timeout(PROBE_TIMEOUT, process.bucket.get_probe_bucket().get(&name, None));
                 probes.push(async move { (lease.started_count, start, probe.await) });

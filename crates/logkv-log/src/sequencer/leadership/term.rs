@@ -1,7 +1,9 @@
 //! One epoch, from its claim to its end.
 
+use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use futures::FutureExt;
 use logkv_runtime::{Environment, Instant};
 use logkv_storage::BucketError;
 use tokio::sync::watch;
@@ -20,6 +22,7 @@ pub struct Term {
     pub continuity: ContinuityChecks,
     pub handoff: Handoff,
     pub(super) lease: watch::Sender<LeaseState>,
+    bucket_faults: watch::Sender<BucketFaults>,
     environment: Environment,
     /// See [`TermEnd::is_log_damaged`].
     is_log_damaged: AtomicBool,
@@ -28,6 +31,18 @@ pub struct Term {
     is_active: watch::Sender<bool>,
     /// Cancelled when the term ends, which ends its tasks and closes its connections.
     end: CancellationToken,
+}
+
+/// The faults that end a term, unless the bucket may be too full for a successor's claim. The term then
+/// continues, and closes the connections that keep the other processes from replacing it.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct BucketFaults {
+    /// Whether the bucket was found full, and no segment has been committed since it had space again.
+    pub may_be_full: bool,
+    /// Standbys and nodes are disconnected, since no probe would show a successor.
+    pub are_probes_failing: bool,
+    /// Standbys are disconnected.
+    pub is_upload_stalled: bool,
 }
 
 pub struct TermEnd {
@@ -46,6 +61,7 @@ impl Term {
             continuity: ContinuityChecks::default(),
             handoff: Handoff::new(process.shutdown.child_token()),
             lease: watch::Sender::default(),
+            bucket_faults: watch::Sender::default(),
             environment: process.environment.clone(),
             is_log_damaged: false.into(),
             is_active: watch::Sender::new(false),
@@ -87,6 +103,39 @@ impl Term {
         self.is_log_damaged
             .fetch_or(matches!(error, NotFound(_) | Corrupt { .. } | NewerFormat { .. }), Relaxed);
         self.end_with(&error.to_string());
+    }
+
+    /// Applies `update`, and ends the term if it has a fault while a successor's claim would fit.
+    pub fn update_bucket_faults(&self, update: impl FnOnce(&mut BucketFaults)) {
+        self.bucket_faults.send_if_modified(|faults| {
+            let previous = *faults;
+            update(faults);
+            *faults != previous
+        });
+        let faults = *self.bucket_faults.borrow();
+        if !faults.may_be_full && faults.are_probes_failing {
+            self.end_with("the bucket does not answer lease probes");
+        } else if !faults.may_be_full && faults.is_upload_stalled {
+            self.end_with("a segment upload does not finish");
+        }
+    }
+
+    /// Runs `connection` until `has_fault` holds.
+    pub async fn serve_until_fault(
+        &self,
+        has_fault: fn(&BucketFaults) -> bool,
+        connection: impl Future<Output = io::Result<()>>,
+    ) -> io::Result<()> {
+        let mut faults = self.bucket_faults.subscribe();
+        tokio::select! {
+            biased;
+            () = faults.wait_for(has_fault).map(drop) => Err(io::Error::other("the sequencer cannot use the bucket")),
+            outcome = connection => outcome,
+        }
+    }
+
+    pub fn are_probes_failing(&self) -> bool {
+        self.bucket_faults.borrow().are_probes_failing
     }
 
     pub fn is_log_damaged(&self) -> bool {
