@@ -11,7 +11,7 @@ from store import StandInStore, start_thread
 
 @mark_known_issue("D2L1")
 def test_large_writes_commit_on_sequencer_link_of_10_mbit():
-    """The writes need 21 s of the link. They share segments, and each segment has 8 s."""
+    """The writes need 21 s of the link. The first epoch's abandoned uploads go first."""
     timeout_s, store = 90, StandInStore()
     link = SlowLink(store.bucket.port, bytes_per_s=1_250_000)
     store.add_sequencer(AWS_ENDPOINT_URL=link.url)
