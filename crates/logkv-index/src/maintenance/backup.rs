@@ -4,6 +4,9 @@
 //! what that needs and the destination lacks. A round that finds nothing deleted is the last. If
 //! layers keep being replaced before they are copied, the copy gets its own, built from its log. No process
 //! opens the copy until it is verified; see [`super::backup_runs`].
+//!
+//! An operator may complete the copy of an earlier run and start it while this one is paused. Layers and
+//! segments beyond a seal do no harm there. Claims, manifests and time chunks do, and so are ordered.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,14 +16,16 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::audit::RetainedLog;
 use logkv_log::format::{
-    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, CLAIM_PREFIX, EpochClaim, Position, StoreDescriptor,
+    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, CLAIM_PREFIX, EpochClaim, Position, SEAL, StoreDescriptor,
     StoreLocation, TIME_INDEX_PREFIX, is_log_object,
 };
 use logkv_log::reader::SEGMENT_SIZE_HINT_BYTES;
 use logkv_log::shard::{ShardId, ShardState};
 use logkv_log::state::{Checkpoint, TimeChunk};
 use logkv_storage::envelope::{FormatVersion, Stored};
-use logkv_storage::{BucketClient, BucketError, CreateOutcome, Priority, TransferWindow};
+use logkv_storage::{
+    BucketClient, BucketError, CreateOutcome, ObjectInfo, Priority, TransferWindow,
+};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -60,6 +65,8 @@ struct Backup<'a> {
     window: TransferWindow,
     /// Except for segments. A window or a list of them is here only with all that it references.
     copied_names: Mutex<BTreeSet<String>>,
+    /// The manifests that this round has read, by name. They are stored after its segments.
+    manifests: Mutex<BTreeMap<String, Bytes>>,
     /// The objects that this round needed and did not find.
     missing_names: Mutex<BTreeSet<String>>,
     report: Mutex<BackupReport>,
@@ -83,13 +90,14 @@ pub async fn back_up_store(
     let new_descriptor = store.create_copy(source.get_environment()).encode().into();
     let mut run =
         BackupRun::start(destination, location.compute_identity(&store), new_descriptor).await?;
-    let (copied_names, missing_names, report) = Default::default();
+    let (copied_names, manifests, missing_names, report) = Default::default();
     let backup = Backup {
         source,
         destination,
         is_resumed: run.is_resumed(),
         window: TransferWindow::with_minimum_size(source.get_environment()),
         copied_names,
+        manifests,
         missing_names,
         report,
         progress,
@@ -163,6 +171,17 @@ async fn create_object(bucket: &BucketClient, name: &str, bytes: Bytes) -> Resul
     }
 }
 
+/// Returns the size of each of the log's objects under `prefix`, by name, up to `last_name`.
+async fn list_log_objects(
+    bucket: &BucketClient,
+    prefix: &str,
+    last_name: &str,
+) -> Result<BTreeMap<String, u64>, BucketError> {
+    let objects = bucket.list_while(prefix, "", |object| *object.name <= *last_name).await?;
+    let objects = objects.into_iter().filter(|object| is_log_object(&object.name));
+    Ok(objects.map(|object| (object.name, object.size_bytes)).collect())
+}
+
 impl Backup<'_> {
     /// Returns the state whose objects are all in the destination, apart from the layers of some shards.
     async fn run_rounds(
@@ -186,8 +205,10 @@ impl Backup<'_> {
                     self.record_absence(outcome)
                 };
                 let shards = try_join_all(state.control.shards.iter().map(copy_index)).await?;
-                self.record_absence(self.copy_log(log, &state, &mut copied_end).await)?;
+                self.record_absence(self.copy_log(log, run, &state, &mut copied_end).await)?;
+                let manifests = std::mem::take(&mut *self.manifests.lock());
                 if self.missing_names.lock().is_empty() {
+                    self.store_manifests(manifests).await?;
                     return Ok((state, shards.into_iter().flatten().flatten().collect()));
                 }
             }
@@ -224,7 +245,7 @@ impl Backup<'_> {
         let copy_manifest = async {
             let (manifest, description) = futures::join!(
                 Manifest::read(self.source, Some(name), None),
-                self.copy_once(name, 0)
+                self.source.get(name, 0)
             );
             let manifest = manifest?;
             let open_window = self.copy_window(&manifest.open_window).await;
@@ -234,7 +255,8 @@ impl Backup<'_> {
                 self.copy_closed_window(closed).await?;
             }
             usable_manifest = Some(manifest);
-            description.and(open_window)
+            self.manifests.lock().insert(name.clone(), description?);
+            open_window
         };
         match copy_manifest.await {
             Err(BucketError::NotFound(_)) if may_rebuild => {}
@@ -246,6 +268,15 @@ impl Backup<'_> {
             }
         }
         Ok(Some((shard.id, usable_manifest)))
+    }
+
+    async fn store_manifests(&self, manifests: BTreeMap<String, Bytes>) -> Result<(), BucketError> {
+        let destination = &self.destination.with_priority(Priority::Foreground);
+        let uploads = stream::iter(manifests).map(|(name, bytes)| async move {
+            let size_bytes = bytes.len() as u64;
+            create_object(destination, &name, bytes).await.map(|()| self.record_copy(size_bytes))
+        });
+        uploads.buffer_unordered(CONCURRENT_COPY_COUNT).try_collect().await
     }
 
     async fn copy_closed_window(&self, closed: &ClosedWindow) -> Result<(), BucketError> {
@@ -277,19 +308,15 @@ impl Backup<'_> {
     async fn copy_log(
         &self,
         log: &RetainedLog,
+        run: &BackupRun<'_>,
         state: &Checkpoint,
         copied_end: &mut Position,
     ) -> Result<(), BucketError> {
-        let last_chunk_name = TimeChunk::get_object_name(state.head.commit_time);
-        let last_claim_name = EpochClaim::get_object_name(state.head.end.epoch);
-        let (claims, chunks) = futures::try_join!(
-            self.source.list_while(CLAIM_PREFIX, "", |object| object.name <= last_claim_name),
-            self.source.list_while(TIME_INDEX_PREFIX, "", |object| object.name <= last_chunk_name),
-        )?;
-        let objects = claims.iter().chain(&chunks).filter(|object| is_log_object(&object.name));
-        self.copy_all(objects.map(|object| (&object.name, object.size_bytes))).await?;
-        // A listing omits a chunk that is lost, or that has expired since `state`.
-        log.find_time_index_damage(state).await?.into_iter().next().map_or(Ok(()), Err)?;
+        self.copy_claims(run, state).await?;
+        // Before the oldest chunk expires, unless the destination can become a store meanwhile.
+        if !run.is_resumed() {
+            self.copy_time_index(log, state).await?;
+        }
         let copy_segment = async |position: Position| {
             self.copy_object(position.get_object_name(), 0).await.map(|()| position.get_next())
         };
@@ -298,7 +325,44 @@ impl Backup<'_> {
         while let Some(end) = ends.try_next().await? {
             *copied_end = end;
         }
+        if run.is_resumed() {
+            // A sequencer that starts on the copy after this check finds the whole log of `state`.
+            run.require_incomplete().await?;
+            self.copy_time_index(log, state).await?;
+        }
         Ok(())
+    }
+
+    /// A resumed run creates the missing claims in order, so that the first claim of the copy's own sequencer
+    /// stops it before it has written to a later epoch.
+    async fn copy_claims(
+        &self,
+        run: &BackupRun<'_>,
+        state: &Checkpoint,
+    ) -> Result<(), BucketError> {
+        let last_name = EpochClaim::get_object_name(state.head.end.epoch);
+        let names = list_log_objects(self.source, CLAIM_PREFIX, &last_name).await?;
+        if !run.is_resumed() {
+            return self.copy_all(names.iter().map(|(name, size_bytes)| (name, *size_bytes))).await;
+        }
+        let copied_names = list_log_objects(self.destination, CLAIM_PREFIX, &last_name).await?;
+        run.require_incomplete().await?;
+        for name in names.into_keys().filter(|name| !copied_names.contains_key(name)) {
+            self.transfer_object(name, 0).await?;
+        }
+        Ok(())
+    }
+
+    async fn copy_time_index(
+        &self,
+        log: &RetainedLog,
+        state: &Checkpoint,
+    ) -> Result<(), BucketError> {
+        let last_name = TimeChunk::get_object_name(state.head.commit_time);
+        let chunks = list_log_objects(self.source, TIME_INDEX_PREFIX, &last_name).await?;
+        self.copy_all(chunks.iter().map(|(name, size_bytes)| (name, *size_bytes))).await?;
+        // A listing omits a chunk that is lost, or that has expired since `state`.
+        log.find_time_index_damage(state).await?.into_iter().next().map_or(Ok(()), Err)
     }
 
     async fn copy_all(
@@ -320,13 +384,18 @@ impl Backup<'_> {
 
     async fn copy_object(&self, name: String, size_bytes: u64) -> Result<(), BucketError> {
         let size_bytes = size_bytes.max(SEGMENT_SIZE_HINT_BYTES);
-        self.window.run_transfer(size_bytes as usize, self.transfer_object(name, size_bytes)).await
+        let transfer = async {
+            // A seal is not the source's object, and fails the transfer.
+            let is_copy = |object: ObjectInfo| object.size_bytes != SEAL.len() as u64;
+            if self.is_resumed && self.destination.head(&name).await.is_ok_and(is_copy) {
+                return Ok(());
+            }
+            self.transfer_object(name, size_bytes).await
+        };
+        self.window.run_transfer(size_bytes as usize, transfer).await
     }
 
     async fn transfer_object(&self, name: String, size_bytes: u64) -> Result<(), BucketError> {
-        if self.is_resumed && self.destination.head(&name).await.is_ok() {
-            return Ok(());
-        }
         // The highest priority would duplicate each slow transfer, on a link that is already full.
         let [source, destination] = [self.source, self.destination]
             .map(|bucket| bucket.with_priority(Priority::Foreground));
@@ -334,11 +403,13 @@ impl Backup<'_> {
             let bytes = source.get(&name, size_bytes).await?;
             create_object(&destination, &name, bytes.clone()).await.map(|()| bytes.len() as u64)
         });
-        let copied_bytes = copy.await?;
+        copy.await.map(|size_bytes| self.record_copy(size_bytes))
+    }
+
+    fn record_copy(&self, size_bytes: u64) {
         let mut report = self.report.lock();
         report.object_count += 1;
-        report.size_bytes += copied_bytes;
+        report.size_bytes += size_bytes;
         (self.progress)("objects", report.object_count, report.object_count);
-        Ok(())
     }
 }

@@ -142,7 +142,7 @@ impl<'a> BackupRun<'a> {
     }
 
     /// Fails if an operator has completed the copy without a marker. It may be a running store by now.
-    async fn require_incomplete(&self) -> Result<(), BucketError> {
+    pub async fn require_incomplete(&self) -> Result<(), BucketError> {
         match self.destination.head(BACKUP_COMPLETION_NAME).await {
             Err(BucketError::NotFound(_)) => Ok(()),
             Err(error) => Err(error),

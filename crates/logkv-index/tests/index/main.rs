@@ -9,6 +9,7 @@ mod faults;
 mod fixture;
 mod misplaced_objects;
 mod past_reads;
+mod paused_backups;
 mod properties;
 mod ranges;
 mod shapes;

@@ -1,0 +1,111 @@
+//! A continued backup that is paused while an operator completes the copy and starts a sequencer on it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use logkv_index::{IndexContext, back_up_store, find_lost_segment};
+use logkv_log::format::{Epoch, EpochClaim, Position, SEAL, Segment, SegmentHeader};
+use logkv_runtime::Environment;
+use logkv_storage::envelope::Stored;
+use logkv_storage::testing::{Fault, TestBucket};
+use logkv_storage::{Bucket, BucketClient, MemoryBucket, ObjectCache};
+use tempfile::TempDir;
+
+use crate::fixture::{Fixture, TENANT, create_put, create_small_config};
+use crate::support::node::create_cache_config;
+use crate::support::platform::run_on_virtual_time;
+
+const PAUSE: Duration = Duration::from_secs(4);
+
+async fn create_claim(objects: &dyn Bucket, epoch: Epoch, claimant_id: u128) {
+    let claim =
+        EpochClaim { epoch, claimant_id, address: String::new(), max_lease: Duration::ZERO };
+    objects.create(&EpochClaim::get_object_name(epoch), claim.encode().into()).await.unwrap();
+}
+
+fn build_first_segment(fixture: &Fixture, epoch: Epoch) -> Segment {
+    let previous = fixture.store.build_segment(&[], Vec::new()).header;
+    let header = SegmentHeader::new(
+        previous.store_id,
+        epoch.get_position(0),
+        previous.previous,
+        previous.get_link().commit_time,
+    );
+    Segment::build(header, &[])
+}
+
+async fn list_names(objects: &MemoryBucket, prefix: &str) -> Vec<String> {
+    let objects = objects.list(prefix, "", usize::MAX).await.unwrap();
+    objects.into_iter().map(|object| object.name).collect()
+}
+
+/// The run pauses at its first request under `paused_prefix` that has `paused_method`.
+async fn check_paused_run(
+    environment: Environment,
+    last_source_epoch: Epoch,
+    (paused_method, paused_prefix): (&'static str, &'static str),
+) {
+    let fixture = Fixture::start(&environment, create_small_config()).await;
+    let write_key = async || {
+        fixture.store.commit_writes(&[create_put(TENANT, "key", "value")]);
+        fixture.wait_until_indexed().await;
+    };
+    write_key().await;
+    let copy = Arc::new(MemoryBucket::new(environment.clone()));
+    let bucket = Arc::new(TestBucket::new(environment.clone(), copy.clone(), false));
+    let (client, directory) =
+        (BucketClient::new(environment.clone(), bucket.clone()), TempDir::new().unwrap());
+    let cache = ObjectCache::open(client.clone(), create_cache_config(directory.path(), 1 << 30));
+    let context = IndexContext::new(client.clone(), cache, create_small_config());
+    let source = BucketClient::new(environment.clone(), fixture.store.objects.clone());
+    bucket.set_faults(|request| request.matches("GET", "log/").then_some(Fault::Fail));
+    back_up_store(&source, &context, &|_, _, _| {}).await.unwrap_err();
+    let last_name = list_names(&copy, "log/").await.pop().unwrap();
+    let copy_end = Position::parse_object_name(&last_name).unwrap().get_next();
+    let copy_segment = build_first_segment(&fixture, Epoch(2));
+    let copy_segment_name = copy_segment.header.position.get_object_name();
+    write_key().await;
+    for epoch in (2..=last_source_epoch.0).map(Epoch) {
+        create_claim(&*fixture.store.objects, epoch, 1).await;
+        fixture.store.commit_segment(build_first_segment(&fixture, epoch));
+    }
+    write_key().await;
+
+    let previous_count = bucket.count_requests(paused_method, paused_prefix);
+    bucket.set_faults(move |request| {
+        request.matches(paused_method, paused_prefix).then_some(Fault::Delay(PAUSE))
+    });
+    let start_copy = async {
+        while bucket.count_requests(paused_method, paused_prefix) == previous_count {
+            environment.sleep(Duration::from_millis(100)).await;
+        }
+        copy.create("backup-complete", Bytes::new()).await.unwrap();
+        create_claim(&*copy, Epoch(2), 2).await;
+        copy.create(&copy_end.get_object_name(), Bytes::from_static(SEAL)).await.unwrap();
+        copy.create(&copy_segment_name, copy_segment.bytes).await.unwrap();
+    };
+    let (outcome, ()) = futures::join!(back_up_store(&source, &context, &|_, _, _| {}), start_copy);
+    outcome.unwrap_err();
+    environment.sleep(PAUSE).await;
+    bucket.set_faults(|_| None);
+    let case = format!("{last_source_epoch:?}, {paused_method} {paused_prefix}");
+    assert_eq!(list_names(&copy, "epochs/").await.len(), 2, "{case}");
+    assert_eq!(list_names(&copy, "log/").await.pop(), Some(copy_segment_name), "{case}");
+    assert_eq!(find_lost_segment(&client).await, Ok(None), "{case}");
+}
+
+#[test]
+fn paused_backup_adds_no_epoch_and_no_manifest_to_a_started_copy() {
+    for (epoch, request) in [
+        (3, ("HEAD", "index/")),
+        (3, ("PUT", "epochs/")),
+        (1, ("HEAD", "index/")),
+        (1, ("HEAD", "log/")),
+        (1, ("PUT", "log/")),
+    ] {
+        run_on_virtual_time(1, async |environment| {
+            check_paused_run(environment, Epoch(epoch), request).await
+        });
+    }
+}
