@@ -22,7 +22,8 @@ pub(crate) async fn run_lease_renewal(state: Arc<NodeState>) {
             _ = state.log.request_barrier() => {}
             never = renew_from_bucket(&state) => match never {},
         }
-        state.environment.sleep_until(start + RENEWAL_INTERVAL).await;
+        let demand = state.log.wait_for_lease_demand();
+        state.environment.timeout_at(start + RENEWAL_INTERVAL, demand).await.ok();
     }
 }
 

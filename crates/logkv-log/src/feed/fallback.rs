@@ -18,6 +18,7 @@ use super::durable_log::{DurableLog, REFRESH_INTERVAL};
 use super::lineage::{KnownLog, LostLog};
 use super::state::LogClientState;
 use super::unchanged_view::renew_unchanged_view;
+use super::view::lease::WallOffset;
 use crate::format::{Epoch, EpochClaim};
 use crate::reader::LogReader;
 use crate::segment_cache::SegmentCache;
@@ -76,7 +77,7 @@ async fn follow_log(
     let mut known_state = None;
     loop {
         fallback.demand.notified().await;
-        let start = environment.get_instant();
+        let (offset, start) = (WallOffset::read(environment), environment.get_instant());
         let is_first = known_state.is_none();
         let outcome = tokio::select! {
             biased;
@@ -94,7 +95,8 @@ async fn follow_log(
                     shared.probe_store_time().await;
                 }
                 shared.raise_store_time(state.committed.head.commit_time);
-                publish_state(shared, known_state.insert(state), segments.clone(), start)
+                publish_state(shared, known_state.insert(state), segments.clone(), start);
+                shared.confirm_wall_offset(offset)
             }
             Err(error) => tracing::warn!(%error, "cannot read the log from the bucket"),
         }

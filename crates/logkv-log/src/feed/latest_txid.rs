@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use logkv_protocol::Txid;
 use logkv_protocol::v1::ClockSample;
 use logkv_runtime::{Instant, is_loopback_address};
@@ -10,6 +11,7 @@ use logkv_runtime::{Instant, is_loopback_address};
 use super::LogClient;
 use super::barriers::{BarrierSettings, Barriers, LatestRead};
 use super::state::{BarrierChannel, LogClientState};
+use super::view::lease::WallOffset;
 use crate::wire::{BarrierKind, BarrierReply, LeaseProof, NodeMessage, Sender};
 
 /// A node has at most two barriers in flight, and a reading may precede the one after those.
@@ -55,7 +57,9 @@ pub struct ClientClockReadings(VecDeque<(u64, u64)>);
 impl LogClient {
     /// Returns the committed txid at some instant after this call. The caller applies the timeout.
     pub fn request_barrier(&self) -> impl Future<Output = Txid> + Send + use<> {
-        self.find_latest_txid(None).wait_for_txid()
+        let (shared, offset) = (self.shared.clone(), WallOffset::read(&self.shared.environment));
+        let txid = self.find_latest_txid(None).wait_for_txid();
+        txid.inspect(move |_| shared.confirm_wall_offset(offset))
     }
 
     /// Returns the committed txid at some instant after `client_clock` was read, or else after this

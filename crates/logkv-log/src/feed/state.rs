@@ -1,7 +1,7 @@
 //! What the tasks and connections of a [`super::LogClient`] share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -19,6 +19,7 @@ use super::lineage::Claimants;
 use super::peer_routes::Peers;
 use super::received::ReceivedSlices;
 use super::tenant_filter::TenantFilter;
+use super::view::lease::WallOffset;
 use crate::activity::ActivitySampler;
 use crate::format::{Epoch, Position, StoreDescriptor};
 use crate::shard::NodeId;
@@ -80,6 +81,10 @@ pub(super) struct LogClientState {
     pub settings_txid: AtomicU64,
     /// When the view's lease was last renewed, since the monotonic clock's origin.
     pub view_lease_start_ms: AtomicU64,
+    /// The wall clock's lead over the monotonic clock, from before a renewal of that lease.
+    pub view_lease_wall_offset_ms: AtomicI64,
+    /// Notified when only the wall clock has ended that lease.
+    pub view_lease_demand: Notify,
     pub tenant_filter: TenantFilter,
     /// The last write that a sequencer acknowledged, which may be above `committed_txid`.
     pub last_acknowledgement: Mutex<(Epoch, Txid)>,
@@ -120,6 +125,8 @@ impl LogClientState {
             // Any view that arrives later holds the settings up to now.
             view_lease_start_ms: (environment.get_instant().since_origin().as_millis() as u64)
                 .into(),
+            view_lease_wall_offset_ms: WallOffset::read(environment).0.into(),
+            view_lease_demand: Notify::new(),
             tenant_filter: TenantFilter::default(),
             last_acknowledgement: Mutex::default(),
             activity: Arc::new(ActivitySampler::new(environment.clone())),

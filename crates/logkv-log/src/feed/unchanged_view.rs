@@ -11,6 +11,7 @@ use logkv_storage::{BucketError, Priority};
 
 use super::lineage::KnownLog;
 use super::state::LogClientState;
+use super::view::lease::WallOffset;
 use crate::format::{EpochClaim, Position};
 use crate::reader::LogReader;
 use crate::state::ControlRecord;
@@ -27,11 +28,16 @@ pub(super) async fn renew_unchanged_view(
 ) -> Infallible {
     let environment = &shared.environment;
     environment.sleep(START_DELAY).await;
-    let mut view_end = Some(*shared.settings_end.lock());
-    while let Some(known_end) = view_end {
-        let start = environment.get_instant();
-        match find_unchanged_end(shared, known_end, known_log).await {
-            Ok(end) => view_end = end.inspect(|_| shared.renew_view_lease(start)),
+    let mut view_end = *shared.settings_end.lock();
+    loop {
+        let (offset, start) = (WallOffset::read(environment), environment.get_instant());
+        match find_unchanged_end(shared, view_end, known_log).await {
+            Ok(None) => break,
+            Ok(Some(end)) => {
+                view_end = end;
+                shared.renew_view_lease(start);
+                shared.confirm_wall_offset(offset);
+            }
             Err(error) => tracing::warn!(%error, "cannot read the end of the log from the bucket"),
         }
         environment.sleep_until(start + RENEWAL_INTERVAL).await;

@@ -1,6 +1,6 @@
 //! What a node knows of the cluster and of the sequencer's clock.
 
-mod lease;
+pub(super) mod lease;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;

@@ -41,3 +41,33 @@ async fn newest_segments_renew_the_lease_unless_they_change_the_settings() {
     assert_eq!(count_leased_seconds(false).await, 40);
     assert!(count_leased_seconds(true).await < 20);
 }
+
+#[tokio::test(start_paused = true)]
+async fn lease_ends_during_a_suspension_that_only_the_wall_clock_counts() {
+    let store = Store::new(2);
+    let (_active, _standby, node) = store.start_cluster().await;
+    let has_lease =
+        || node.client.check_view_lease(node.host.get_environment().get_instant()).is_ok();
+    let earlier_barrier = node.client.request_barrier();
+    sleep_ms(100).await;
+    node.host.set_wall_offset(25);
+    assert!(!has_lease());
+    earlier_barrier.await;
+    assert!(!has_lease());
+    node.client.request_barrier().await;
+    assert!(has_lease());
+    // A step back must not hide a later suspension.
+    node.host.set_wall_offset(-3600);
+    assert!(has_lease());
+    node.client.request_barrier().await;
+    ["a", "b"].iter().for_each(|name| {
+        store.network.partition_hosts(&node.host.get_environment().get_clock_id(), name)
+    });
+    node.host.set_wall_offset(-3575);
+    assert!(!has_lease());
+    for _ in 0..15 {
+        node.client.request_log_reading();
+        sleep_ms(1000).await;
+    }
+    assert!(has_lease());
+}
