@@ -263,7 +263,7 @@ impl LogReader {
     }
 
     /// Returns whether the newest checkpoint allows the deletion of the segment at `position`.
-    async fn has_expired(&self, position: Position) -> Result<bool, BucketError> {
+    pub(crate) async fn has_expired(&self, position: Position) -> Result<bool, BucketError> {
         let Some((_, newest)) = self.find_newest_checkpoint().await? else { return Ok(false) };
         Ok(position < self.read_checkpoint(&newest).await?.control.get_retained_start())
     }

@@ -271,6 +271,9 @@ pub async fn verify_store(
     if let Err(error) = verify_time_index(&log, &state, &mut report).await {
         record_problem(&mut report, error)?;
     }
+    if let Err(error) = log.require_deletion_checkpoint(&state).await {
+        record_problem(&mut report, error)?;
+    }
     let mut sums: Vec<_> = audits.values().map(RunningSums::new).collect();
     if let Err(error) = verify_log(&log, &state, &mut sums, &mut report, progress).await {
         record_problem(&mut report, error)?;
@@ -367,7 +370,7 @@ async fn verify_log(
     report: &mut VerifyReport,
     progress: Progress<'_>,
 ) -> Result<(), BucketError> {
-    let (mut start, mut last_link) = (state.control.get_retained_start(), None);
+    let (mut start, mut last_link) = (state.get_deletion_end(), None);
     loop {
         let pass = async {
             let mut segments = log.read_segments(start, state.head.end).await?;
@@ -382,7 +385,7 @@ async fn verify_log(
         };
         let Err(error) = pass.await else { break };
         let BucketError::NotFound(name) = &error else { return Err(error) };
-        start = log.read_state().await?.control.get_retained_start();
+        start = log.read_state().await?.get_deletion_end();
         if Position::parse_object_name(name).is_none_or(|position| position >= start) {
             return Err(error);
         }

@@ -1,6 +1,7 @@
 //! Pauses, splits, expiry and damaged objects.
 
 mod full_bucket;
+mod log_objects;
 mod rebuilds;
 
 use std::time::Duration;
@@ -39,7 +40,8 @@ async fn find_name(fixture: &Fixture, prefix: &str, suffix: &str) -> String {
 
 async fn corrupt_object(fixture: &Fixture, name: &String) {
     let mut bytes = fixture.store.objects.get(name, None).await.unwrap().to_vec();
-    bytes[30] ^= 1;
+    let index = 30.min(bytes.len() - 1);
+    bytes[index] ^= 1;
     fixture.store.objects.delete(std::slice::from_ref(name)).await.unwrap();
     fixture.store.objects.create(name, bytes.into()).await.unwrap();
 }

@@ -8,11 +8,12 @@ use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
+use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError, TransferWindow};
 
 use crate::format::{
-    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, Epoch, EpochClaim, LOG_PREFIX, Position, Segment,
-    SegmentLink, StoreDescriptor, is_log_object,
+    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, CLAIM_PREFIX, Epoch, EpochClaim, LOG_PREFIX, Position,
+    Segment, SegmentLink, StoreDescriptor, is_log_object,
 };
 use crate::reader::{LogReader, SEGMENT_SIZE_HINT_BYTES};
 use crate::state::{Checkpoint, LogState, TxidGap};
@@ -73,12 +74,18 @@ impl RetainedLog {
         Ok(state)
     }
 
-    /// Returns the end of the durable log, which is known to reach `start`.
+    /// Returns the end of the durable log, which is known to reach `start`. Fails with
+    /// [`BucketError::NotFound`] if the segments from `start` on have expired meanwhile.
     pub async fn find_end(&self, start: Position) -> Result<Position, BucketError> {
         let claim = EpochClaim::find_newest_listed(&self.bucket, Epoch(0)).await?;
         let claimed_epoch = claim.as_ref().map_or(Epoch(0), |claim| claim.epoch);
         let newest_epoch = claim.map_or(start.epoch, |claim| claim.epoch);
-        let end = self.reader.find_verified_end(start, newest_epoch).await?;
+        let end = match self.reader.find_verified_end(start, newest_epoch).await {
+            Err(BucketError::Corrupt { .. }) if self.reader.has_expired(start).await? => {
+                return Err(BucketError::NotFound(start.get_object_name()));
+            }
+            outcome => outcome?,
+        };
         futures::try_join!(
             self.reader.require_listed(EpochClaim::get_object_name(claimed_epoch.get_next())),
             self.reader.require_listed_end(end, newest_epoch),
@@ -132,12 +139,40 @@ impl RetainedLog {
         Ok(positions.map(start_read).buffered(CONCURRENT_SEGMENT_READS).map(check_link).boxed())
     }
 
-    /// Returns the checkpoints that cannot be decoded, and the first missing claim.
+    /// Returns the checkpoints and the claims that cannot be decoded, and the first missing claim.
     pub async fn find_corrupt_metadata(&self) -> Result<Vec<BucketError>, BucketError> {
-        let mut errors = self.find_corrupt_checkpoints(BOUNDARY_PREFIX).await?;
-        errors.extend(self.find_corrupt_checkpoints(CHECKPOINT_PREFIX).await?);
+        let mut errors = self.find_corrupt_objects::<Checkpoint>(BOUNDARY_PREFIX).await?;
+        errors.extend(self.find_corrupt_objects::<Checkpoint>(CHECKPOINT_PREFIX).await?);
+        errors.extend(self.find_corrupt_objects::<EpochClaim>(CLAIM_PREFIX).await?);
         errors.extend(self.find_missing_claim().await?.map(BucketError::NotFound));
         Ok(errors)
+    }
+
+    /// Fails if segments of `state` have been deleted, and the checkpoint that replaces them is missing.
+    pub async fn require_deletion_checkpoint(&self, state: &Checkpoint) -> Result<(), BucketError> {
+        let has_checkpoint = async || {
+            let object = self.bucket.find_first(BOUNDARY_PREFIX, "", is_log_object).await?;
+            Ok::<_, BucketError>(object.is_some())
+        };
+        let check_first_segment = async {
+            let mut positions =
+                self.reader.list_positions(Position::default(), state.head.end).await?;
+            let name = positions.next().unwrap_or_default().get_object_name();
+            self.bucket.head(&name).await
+        };
+        if state.get_deletion_end() == Position::default() || has_checkpoint().await? {
+            return Ok(());
+        }
+        match check_first_segment.await {
+            // The first deletion may have started since the first listing.
+            Err(BucketError::NotFound(_)) if has_checkpoint().await? => Ok(()),
+            Err(BucketError::NotFound(_)) => {
+                let cause = "it lacks the checkpoint that replaces the expired segments; the next \
+                             sequencer that takes over writes one";
+                Err(BucketError::corrupt(BOUNDARY_PREFIX, cause))
+            }
+            outcome => outcome.map(drop),
+        }
     }
 
     /// Claims are dense, and each is created before the other objects of its epoch.
@@ -159,14 +194,14 @@ impl RetainedLog {
         }
     }
 
-    async fn find_corrupt_checkpoints(
+    async fn find_corrupt_objects<T: Stored>(
         &self,
         prefix: &str,
     ) -> Result<Vec<BucketError>, BucketError> {
         let mut objects = self.bucket.list_while(prefix, "", |_| true).await?;
         objects.retain(|object| is_log_object(&object.name));
         let check_object = |name: String| async move {
-            match self.bucket.get_stored::<Checkpoint>(&name).await {
+            match self.bucket.get_stored::<T>(&name).await {
                 Ok(_) | Err(BucketError::NotFound(_)) => Ok(None),
                 Err(error @ BucketError::Corrupt { .. }) => Ok(Some(error)),
                 Err(error) => Err(error),
@@ -187,7 +222,7 @@ impl RetainedLog {
         };
         // A chunk of a newer format ends the repair before it has changed anything.
         self.read_archive().await?;
-        let errors = self.find_corrupt_checkpoints(CHECKPOINT_PREFIX).await?;
+        let errors = self.find_corrupt_objects::<Checkpoint>(CHECKPOINT_PREFIX).await?;
         let mut names: Vec<_> = errors.into_iter().flat_map(get_name).collect();
         names.extend(self.list_superseded_checkpoints().await?);
         names.sort_unstable();

@@ -97,7 +97,7 @@ impl Stored for Checkpoint {
 
 impl Checkpoint {
     /// Returns the position below which it needs no segment.
-    pub(crate) fn get_deletion_end(&self) -> Position {
+    pub fn get_deletion_end(&self) -> Position {
         let Some(boundary) = self.control.get_deletion_boundary() else {
             return Position::default();
         };

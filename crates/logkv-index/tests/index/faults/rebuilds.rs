@@ -17,12 +17,14 @@ use crate::fixture::{Fixture, TENANT, create_put, create_small_config, format_ke
 use crate::support::node::create_cache_config;
 use crate::support::platform::run_on_virtual_time;
 
-/// What happens to the first commit.
+/// What happens to the first commit, or to the first reading of the state.
 enum Fault {
     /// It is applied, and the indexer merges its layers before the caller gets an error.
     LostReply,
     /// It arrives after the oldest window has expired.
     Delay,
+    /// The first segments are deleted after that reading.
+    Expiry,
 }
 
 struct FaultyLog<'a> {
@@ -41,7 +43,7 @@ impl IndexLog for FaultyLog<'_> {
     async fn commit_manifest(&self, commit: ManifestCommit) -> Result<()> {
         let store = &self.fixture.store;
         match (self.has_failed.swap(true, Relaxed), &self.fault) {
-            (true, _) => {}
+            (true, _) | (_, Fault::Expiry) => {}
             (false, Fault::LostReply) => {
                 store.commit_manifest(commit).await.unwrap();
                 write_keys(self.fixture, 20_000).await;
@@ -53,7 +55,15 @@ impl IndexLog for FaultyLog<'_> {
     }
 
     async fn get_control_state(&self) -> Result<ControlState> {
-        self.fixture.store.get_control_state().await
+        let store = &self.fixture.store;
+        let control = store.get_control();
+        if matches!(self.fault, Fault::Expiry) && !self.has_failed.swap(true, Relaxed) {
+            while store.get_control().get_retained_start() == control.get_retained_start() {
+                write_keys(self.fixture, 10).await;
+            }
+            store.delete_expired_segments().await;
+        }
+        Ok(control)
     }
 
     async fn confirm_log(&self) {}
@@ -105,6 +115,18 @@ fn rebuild_references_no_snapshot_that_expired_meanwhile() {
         }
         rebuild_and_verify(&fixture, Fault::Delay).await;
         assert_eq!(count_snapshots(), 1);
+    });
+}
+
+#[test]
+fn rebuild_reports_no_segment_as_lost_that_expired_meanwhile() {
+    run_on_virtual_time(2, async |environment| {
+        let retention = Duration::from_secs(60);
+        let fixture =
+            Fixture::start_with_retention(&environment, create_small_config(), retention).await;
+        write_keys(&fixture, 10).await;
+        *fixture.store.records_committed_end.lock() = true;
+        rebuild_and_verify(&fixture, Fault::Expiry).await;
     });
 }
 

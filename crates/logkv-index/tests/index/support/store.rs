@@ -43,6 +43,8 @@ pub struct Store {
     pub lost_response_share: Mutex<f64>,
     /// Whether a flush must match the log, as it must with a real sequencer.
     pub checks_flushes: Mutex<bool>,
+    /// Whether each segment proves that its predecessors were committed.
+    pub records_committed_end: Mutex<bool>,
     /// Present if segments are stored in the bucket.
     store_id: Option<u128>,
 }
@@ -105,6 +107,7 @@ impl Store {
             commit_gate,
             lost_response_share,
             checks_flushes: true.into(),
+            records_committed_end: false.into(),
             store_id,
         };
         store.commit_record(record).unwrap();
@@ -122,7 +125,9 @@ impl Store {
 
     /// Deletes the segments that snapshots cover, as the sequencer does.
     pub async fn delete_expired_segments(&self) {
-        let checkpoint = self.log.lock().state.create_checkpoint();
+        let mut checkpoint = self.log.lock().state.create_checkpoint();
+        // It then needs no segment for request IDs.
+        checkpoint.request_horizon = Timestamp(u64::MAX);
         let end = checkpoint.control.get_retained_start().get_object_name();
         let name = checkpoint.head.end.get_descending_name(BOUNDARY_PREFIX);
         self.delete_objects(BOUNDARY_PREFIX).await;
@@ -155,6 +160,9 @@ impl Store {
             time,
         );
         header.control_records = records;
+        if *self.records_committed_end.lock() {
+            header.committed_end = head.end;
+        }
         let encode = |(name, mutations): &Write| {
             let (tenant, mut record) = (Tenant::parse(name).unwrap(), Vec::new());
             let request_id = RequestId::new(time, self.environment.get_random_u128());
