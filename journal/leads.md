@@ -19,7 +19,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 - A node with complete routes stays ready while another release's sequencer refuses it and nothing commits.
 - The check of a virtual-hosted endpoint refuses a host name that does not start with the bucket's, such as a CNAME.
-- The seals that a paused claimant leaves in expired slots ([D2R6](bugs/D2R6-paused-claimant-announces-early-end.md)) may still stop a node that then misses two takeovers.
 - More than 7 standbys, or a shared boot ID, may log a clock record every second.
 - Only a warm replica can replace an indexer, so a long cold load may extend a stall.
 - A node that stays cold forwards only to replicas, without a time limit.

@@ -18,7 +18,7 @@ use logkv_storage::{BucketError, Priority};
 
 use super::LogClient;
 use super::state::LogClientState;
-use crate::format::{ClaimReference, Epoch, EpochClaim, Position, SEAL, SegmentLink};
+use crate::format::{ClaimReference, Epoch, EpochClaim, EpochEnd, Position, SEAL, SegmentLink};
 use crate::reader::LogReader;
 use crate::wire::{Call, EpochOrigin, Reply};
 
@@ -212,15 +212,19 @@ impl LogClientState {
         let known_end = log.origin.start.end.max(*self.committed_end.lock());
         while link.end.epoch > log.origin.epoch {
             link = match self.create_reader().read_header(link.end.epoch.get_position(0)).await {
-                Err(BucketError::NotFound(_)) => return self.is_sealed_below(known_end).await,
+                Err(BucketError::NotFound(_)) => return self.has_ended_below(known_end).await,
                 outcome => outcome?.previous,
             };
         }
         Ok(link.end < known_end || link.last_txid < log.committed_txid)
     }
 
-    /// Returns whether a seal precedes `end` in its epoch. Unlike segments, seals do not expire.
-    async fn is_sealed_below(&self, end: Position) -> Result<bool, BucketError> {
+    /// Returns whether the epoch of `end` has ended before it, from the objects that do not expire. Without
+    /// an [`EpochEnd`], a late seal in an expired slot passes for such an end.
+    async fn has_ended_below(&self, end: Position) -> Result<bool, BucketError> {
+        if let Some(EpochEnd(stored_end)) = EpochEnd::read(&self.bucket, end.epoch).await? {
+            return Ok(stored_end < end);
+        }
         let (prefix, end_name) = (end.epoch.get_log_prefix(), end.get_object_name());
         let objects = self.bucket.list_while(&prefix, "", |object| object.name < end_name).await?;
         Ok(objects.iter().any(|object| {

@@ -10,6 +10,7 @@ mod clock_steps;
 mod clock_takeovers;
 mod clones;
 mod earlier_formats;
+mod expired_epochs;
 mod failover;
 mod fairness;
 mod feed;

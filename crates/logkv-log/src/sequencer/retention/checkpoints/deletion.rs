@@ -6,14 +6,16 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use logkv_protocol::Timestamp;
+use logkv_storage::envelope::{FormatVersion, Stored};
 use logkv_storage::{BucketClient, BucketError, Priority};
 use tokio::sync::watch;
 
 use super::expired_names::ExpiredNames;
 use super::series::CheckpointSeries;
 use crate::deletion_queue::DeletionQueue;
-use crate::format::{BOUNDARY_PREFIX, Position, TIME_INDEX_PREFIX, is_log_object};
+use crate::format::{BOUNDARY_PREFIX, EpochEnd, Position, TIME_INDEX_PREFIX, is_log_object};
 use crate::reader::LogReader;
 use crate::state::{Checkpoint, TimeChunk};
 
@@ -104,8 +106,22 @@ impl SegmentDeleter {
             ExpiredNames::find(&self.bucket, reader, start, end),
             self.list_time_chunks(floor_time)
         )?;
+        if checkpoint.get_format_version() >= FormatVersion::V3 {
+            self.record_epoch_ends(&segment_names.epoch_ends).await;
+        }
         self.queue.add_names(chunk_names.into_iter().filter(|name| is_log_object(name)));
         Ok(Deletion { boundary_name, boundary_bytes, end, floor_time, segment_names })
+    }
+
+    /// Without these objects a node relies on the seals. So they neither hold up a deletion nor take the
+    /// reserve of a full bucket.
+    async fn record_epoch_ends(&self, ends: &[Position]) {
+        let create_object = async |end: &Position| EpochEnd(*end).create_object(&self.bucket).await;
+        if !self.bucket.get_bucket().is_full()
+            && let Err(error) = try_join_all(ends.iter().map(create_object)).await
+        {
+            tracing::warn!(%error, "cannot record the end of an expired epoch");
+        }
     }
 
     async fn list_time_chunks(&self, floor_time: Timestamp) -> Result<Vec<String>, BucketError> {

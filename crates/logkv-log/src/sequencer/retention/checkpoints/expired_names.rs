@@ -24,12 +24,14 @@ enum Part {
 pub struct ExpiredNames {
     /// The oldest is the last.
     parts: Vec<Part>,
+    /// The ends of epochs that only these segments record.
+    pub epoch_ends: Vec<Position>,
 }
 
 impl ExpiredNames {
     /// Describes every segment that a listing finds below `end`.
     pub fn list_below(end: Position) -> Self {
-        Self { parts: vec![Part::Listing(String::new(), end)] }
+        Self { parts: vec![Part::Listing(String::new(), end)], epoch_ends: Vec::new() }
     }
 
     /// Describes what may remain from `start` to `end`, exclusive.
@@ -39,11 +41,14 @@ impl ExpiredNames {
         start: Position,
         mut end: Position,
     ) -> Result<Self, BucketError> {
-        let mut parts = Vec::new();
+        let (mut parts, mut epoch_ends) = (Vec::new(), Vec::new());
         while end.epoch > start.epoch {
             let first = end.epoch.get_position(0);
             let previous_end = match reader.read_header(first).await {
-                Ok(header) => header.previous.end,
+                Ok(header) => {
+                    epoch_ends.extend(Some(header.previous.end).filter(|end| end.slot > 0));
+                    header.previous.end
+                }
                 // An interrupted deletion has completed the earlier epochs.
                 Err(BucketError::NotFound(_)) if !has_segment(bucket, start).await? => break,
                 // The segment is damaged, so only a listing finds those before it.
@@ -60,7 +65,7 @@ impl ExpiredNames {
         let start_slot = if end.epoch == start.epoch { start.slot } else { 0 };
         let slots = skip_deleted_slots(bucket, end.epoch, start_slot..end.slot).await?;
         parts.push(Part::Slots(end.epoch, slots));
-        Ok(Self { parts })
+        Ok(Self { parts, epoch_ends })
     }
 
     /// Returns the next names, or `None` after the last. An error changes nothing.
