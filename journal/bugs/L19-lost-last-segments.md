@@ -15,7 +15,7 @@ txids were reused. `verify` and `backup` exited with 0.
 them, and the sequencer exits with the name of the first lost segment. Its first version checked only 10,000 objects,
 for 10 s, and started if the bucket failed. It now repeats a check that fails. One that takes over 10 s continues
 beside the running sequencer, because waiting for it kept versioned stores down ([R2I2](R2I2-delete-markers-stop-sequencer-start.md)).
-Until it ends, such a sequencer hides the loss. It repeats a late check that fails, and in format 3 it reuses no txid ([R2I7](R2I7-incremental-restore-reuses-txids.md)).
+A store without a checkpoint waits for it ([N3O10](N3O10-late-check-makes-loss-permanent.md)). Until it ends, the sequencer of any other hides the loss. It repeats a late check that fails, and in format 3 it reuses no txid ([R2I7](R2I7-incremental-restore-reuses-txids.md)).
 Its first write then passes the manifest's txid, so a manifest in one of the last 8 gaps proves a loss too, once a checkpoint has that gap.
 
 **Survivors.** A standby that has seen a lost segment claims no further epoch, and a node that has seen one stops serving

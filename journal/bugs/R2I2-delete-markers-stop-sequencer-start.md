@@ -5,7 +5,7 @@ Status: fixed
 - **Found by** an independent review of the fix of [L19](L19-lost-last-segments.md), on the running programs.
 - **Symptom.** With 1.2 million delete markers under `index/`, the first write after a start took 26 s. With 3.3 million, none succeeded in 200 s.
 - **Cause.** That fix removed the time limit of the check for lost segments. Its listing crosses every marker, and a page that took over 60 s was repeated without end.
-- **Fix.** The limit of 10 s is back. The sequencer then starts, the check continues once beside it, and a loss that it finds ends the process. A check that fails within the limit is still repeated before the start.
+- **Fix.** The limit of 10 s is back. The sequencer then starts, the check continues once beside it, and a loss that it finds ends the process. A check that fails within the limit is still repeated before the start, and a store without a checkpoint has no limit ([N3O10](N3O10-late-check-makes-loss-permanent.md)).
   Manifests have random names, so no listing can find them all without crossing the markers.
 - **Cost.** The markers add up to 10 s to a process's start, and nothing to a takeover. Beyond that, a sequencer can serve a log whose indexed end is lost, which L19 lists as open.
 - **Test.** `sequencer_starts_although_listings_of_the_index_do_not_end` in `tests/cluster/stand_in/damaged_objects.rs`. No test covers the exit after a late result.

@@ -11,6 +11,7 @@ use clap::Args;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use logkv_index::find_lost_segment;
+use logkv_log::format::{CHECKPOINT_PREFIX, Epoch, EpochClaim, is_log_object};
 use logkv_log::sequencer::SequencerConfig;
 use logkv_protocol::limits::MIN_RETENTION;
 use logkv_runtime::{Backoff, ThreadPool};
@@ -191,7 +192,7 @@ pub fn run_sequencer(arguments: SequencerArguments) -> Result<ExitCode> {
 /// Fails if the index proves that the log has lost its last segments.
 /// Other damage is left to the recovery, which reports it and waits for its repair.
 ///
-/// Returns the rest of a check that outlasts [`INDEX_CHECK_TIMEOUT`], whose output is such a loss.
+/// Returns the rest of a check that outlasts [`wait_for_check_timeout`], whose output is such a loss.
 async fn require_indexed_segments(
     bucket: &BucketClient,
 ) -> Result<BoxFuture<'static, Option<BucketError>>, BucketError> {
@@ -200,7 +201,12 @@ async fn require_indexed_segments(
     loop {
         let checked_bucket = bucket.clone();
         let mut check = async move { find_lost_segment(&checked_bucket).await }.boxed();
-        let Ok(outcome) = environment.timeout(INDEX_CHECK_TIMEOUT, &mut check).await else {
+        let outcome = tokio::select! {
+            biased;
+            outcome = &mut check => Some(outcome),
+            () = wait_for_check_timeout(bucket) => None,
+        };
+        let Some(outcome) = outcome else {
             tracing::warn!(
                 timeout = ?INDEX_CHECK_TIMEOUT,
                 "starting before the index is checked for lost segments; expire its delete markers"
@@ -221,6 +227,27 @@ async fn require_indexed_segments(
         backoff.wait_for_delay(environment).await;
     }
     Ok(std::future::ready(None).boxed())
+}
+
+/// Waits for [`INDEX_CHECK_TIMEOUT`], and then for as long as the store has no checkpoint.
+///
+/// A checkpoint proves the log up to its last seconds. Without one, any part of the log may be missing, and a
+/// new epoch would make that loss permanent.
+async fn wait_for_check_timeout(bucket: &BucketClient) {
+    let first_claim_name = EpochClaim::get_object_name(Epoch(1));
+    loop {
+        bucket.get_environment().sleep(INDEX_CHECK_TIMEOUT).await;
+        if let Err(BucketError::NotFound(_)) = bucket.head(&first_claim_name).await {
+            return;
+        }
+        if let Ok(Some(_)) = bucket.find_first(CHECKPOINT_PREFIX, "", is_log_object).await {
+            return;
+        }
+        tracing::warn!(
+            "found no checkpoint, so waiting until the index is checked for lost segments; restore \
+             the checkpoints, or expire the delete markers of the index"
+        );
+    }
 }
 
 /// Returns the loss that `check` finds beside the running sequencer. It repeats a check that fails.
@@ -249,4 +276,37 @@ fn create_config(arguments: &SequencerArguments, address: String) -> SequencerCo
     config.is_single_host |= arguments.single_host;
     arguments.store.update_config(&mut config);
     config
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use logkv_runtime::testing::TestNetwork;
+    use logkv_storage::testing::{Fault, TestBucket};
+    use logkv_storage::{Bucket, MemoryBucket};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn start_waits_for_the_index_only_if_the_store_has_lost_its_checkpoints() {
+        let environment = TestNetwork::new(1).create_host("host").get_environment();
+        let objects = Arc::new(MemoryBucket::new(environment.clone()));
+        let bucket = TestBucket::new(environment.clone(), objects.clone(), true);
+        let delay = Duration::from_secs(600);
+        bucket.set_faults(move |request| {
+            request.matches("LIST", "index/").then_some(Fault::Delay(delay))
+        });
+        let bucket = BucketClient::new(environment.clone(), Arc::new(bucket));
+        let has_started = async |timeout| {
+            let outcome = environment.timeout(timeout, require_indexed_segments(&bucket)).await;
+            outcome.map(|outcome| assert!(outcome.is_ok())).is_ok()
+        };
+        assert!(has_started(2 * INDEX_CHECK_TIMEOUT).await);
+        objects.create("epochs/0000000001", "claim".into()).await.unwrap();
+        assert!(!has_started(delay).await);
+        let name = Epoch(1).get_position(1).get_descending_name(CHECKPOINT_PREFIX);
+        objects.create(&name, "checkpoint".into()).await.unwrap();
+        assert!(has_started(2 * INDEX_CHECK_TIMEOUT).await);
+    }
 }

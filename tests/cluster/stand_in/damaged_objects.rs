@@ -174,6 +174,8 @@ async fn index_proves_the_loss_of_the_last_segments() {
 async fn sequencer_starts_although_listings_of_the_index_do_not_end() {
     let cluster = Cluster::start(&["--sequencers=1"]).await;
     let process_id = cluster.get_active_sequencer().await.pid;
+    let has_checkpoint = async || !cluster.list_objects("checkpoints/state").await.is_empty();
+    wait_until("a checkpoint exists", has_checkpoint).await;
     let fault =
         json!({"method": "LIST", "prefix": "index/", "action": "delay", "delay_ms": 600_000});
     cluster.set_faults(json!([fault])).await;
