@@ -438,7 +438,8 @@ impl BucketClient {
         let (mut failure_count, mut hedge_permit) = (0usize, None);
         loop {
             let mut now = environment.get_instant();
-            let has_capacity = attempts.len() < max_attempt_count;
+            let has_capacity =
+                attempts.len() < max_attempt_count && failure_count < MAX_FAILED_ATTEMPTS;
             if has_capacity && now >= next_start {
                 if !attempts.is_empty() {
                     // A duplicate takes the link from an attempt that is receiving. So such an attempt
@@ -509,7 +510,9 @@ impl BucketClient {
                 latencies.lock().record_latency(latency.saturating_sub(transfer_time));
             }
             failure_count += 1;
-            if !is_failure || failure_count == MAX_FAILED_ATTEMPTS {
+            // The hedges of a listing time out long before its first attempt.
+            let is_listing = method == "list" && !attempts.is_empty();
+            if !is_failure || (failure_count >= MAX_FAILED_ATTEMPTS && !is_listing) {
                 if let Err(error @ (BucketError::Refused(_) | BucketError::Transient(_))) = &outcome
                     && !matches!(self.priority, Priority::Control | Priority::Background)
                 {

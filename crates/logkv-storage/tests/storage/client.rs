@@ -188,6 +188,17 @@ async fn listing_succeeds_although_each_attempt_is_slower_than_the_usual_timeout
 }
 
 #[tokio::test(start_paused = true)]
+async fn timeouts_of_hedges_do_not_end_a_listing() {
+    let (client, bucket) = create_client(false);
+    bucket.set_faults(|_| Some(Fault::Delay(Duration::from_secs(58))));
+    assert_eq!(client.find_first("p/", "", |_| true).await, Ok(None));
+    bucket.set_faults(|_| Some(Fault::Delay(Duration::from_secs(600))));
+    let start = Instant::now();
+    client.find_first("p/", "", |_| true).await.unwrap_err();
+    assert!(start.elapsed() < Duration::from_secs(66), "{:?}", start.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn hedge_delay_follows_the_latency_of_the_bucket() {
     let (client, bucket) = create_client(false);
     for latency in [40, 900, 40].map(Duration::from_millis) {
