@@ -16,3 +16,14 @@ Status: fixed
 ## Two sequencers raced for the first epoch
 
 `no_node_gets_another_shard_when_the_sequencer_loses_most_nodes_or_is_replaced` started its standby before the other sequencer had claimed an epoch, and so failed with 6 of 16 seeds. It now waits for a barrier first.
+
+## The admin's connections changed the tenants' shares
+
+`tenant_with_every_connection_yields_half_to_another` once found 6 watches of the second tenant and expected 7. With a pause of 1.3 s at a random moment, it failed that way in 9 of 90 runs.
+The client that created the tokens held some of the 16 connections, and not always the same number. The test now creates its tokens first and drops that client.
+It requires exactly 16 watches and then 8, where it required at least 12 and then half, and passed 88 of 88 runs with the pause.
+
+## What remains
+
+- The tests of real processes fail if the machine starves the bucket for 2 s, since the sequencer then ends its epoch. That happened in two runs of the cluster tests, both at a load above 150 on 32 cores.
+- Tests on Tokio's paused clock are not quite deterministic, since `watch` wakes its receivers in a random order. Only the simulator seeds that. Run a new one many times.

@@ -210,7 +210,8 @@ pub struct ClusterView {
     pub message_interval: Duration,
     /// The committed settings.
     pub settings: Arc<StoreSettings>,
-    /// False while a new sequencer waits for the nodes to report. Nodes keep their routes until then.
+    /// False while a new sequencer waits for the nodes to report, and once a handoff is announced. Nodes
+    /// keep their routes meanwhile.
     pub has_placement: bool,
     /// The URL of each connected node, except observers and nodes that have drained.
     pub nodes: BTreeMap<NodeId, String>,

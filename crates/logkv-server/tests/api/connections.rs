@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use futures::future::try_join_all;
 use futures::{TryStreamExt, stream};
 use logkv_protocol::{ErrorCode, v1};
 use logkv_runtime::{Connection, Environment};
@@ -185,16 +186,24 @@ async fn connections_without_a_valid_token_keep_no_client_out() {
     }
 }
 
-/// Opens watches of `tenant`, each on its own connection, until the node refuses one.
-async fn open_watches_until_refused(cluster: &Cluster, tenant: &str) -> Vec<Batches> {
+/// Returns `token_count` tokens of `tenant`. The share belongs to the tenant, however many it has.
+async fn create_tokens(cluster: &Cluster, tenant: &str, token_count: usize) -> Vec<String> {
     let scope = v1::Scope::Read.into();
     let request = v1::CreateTokenRequest { tenant: tenant.into(), scope, ..Default::default() };
+    let responses = (0..token_count).map(|_| cluster.admin.create_token(request.clone()));
+    try_join_all(responses).await.unwrap().into_iter().map(|response| response.token).collect()
+}
+
+/// Opens watches of `tenant`, each with its own token and connection, until the node refuses one.
+async fn open_watches_until_refused(
+    cluster: &Cluster,
+    tenant: &str,
+    tokens: &[String],
+) -> Vec<Batches> {
     let mut watches = Vec::new();
-    loop {
-        // The share belongs to the tenant, however many tokens it has.
-        let token = cluster.admin.create_token(request.clone()).await.unwrap().token;
+    for token in tokens {
         match cluster
-            .create_api(Interface::Http, 0, &token)
+            .create_api(Interface::Http, 0, token)
             .with_tenant(tenant)
             .watch(None, None)
             .await
@@ -205,26 +214,35 @@ async fn open_watches_until_refused(cluster: &Cluster, tenant: &str) -> Vec<Batc
             }
             Err(error) => panic!("{error}"),
         }
-        assert!(watches.len() < 100);
     }
+    panic!("the node accepted all {} watches of {tenant}", tokens.len());
 }
 
 #[tokio::test]
 async fn tenant_with_every_connection_yields_half_to_another() {
     let config = ServerConfig { max_connection_count: 16, ..Default::default() };
-    let (cluster, admin) = start_server(config).await;
-    let first_watches = open_watches_until_refused(&cluster, "first").await;
-    assert!(first_watches.len() >= 12, "{}", first_watches.len());
+    let (mut cluster, admin) = start_server(config).await;
+    let first_tokens = create_tokens(&cluster, "first", 17).await;
+    let second_tokens = create_tokens(&cluster, "second", 17).await;
+    // A client that has been used opens and closes connections by itself, which changes the shares.
+    cluster.admin = admin.client.clone();
+    let mut first_watches = Vec::new();
+    wait_until(async || {
+        let tokens = &first_tokens[first_watches.len()..];
+        first_watches.extend(open_watches_until_refused(&cluster, "first", tokens).await);
+        first_watches.len() == 16
+    })
+    .await;
     // More than the node keeps open past its limit.
     let mut silent_connections = Vec::new();
     for _ in 0..300 {
         silent_connections.push(send_bytes(&admin, b"").await);
     }
 
-    let second_watches = open_watches_until_refused(&cluster, "second").await;
+    let second_watches = open_watches_until_refused(&cluster, "second", &second_tokens).await;
 
-    assert_eq!(second_watches.len(), first_watches.len() / 2);
-    assert!(open_watches_until_refused(&cluster, "first").await.is_empty());
+    assert_eq!(second_watches.len(), 8);
+    assert!(open_watches_until_refused(&cluster, "first", &first_tokens).await.is_empty());
     // The admin's new connection replaces one more. The oldest ones stay, past the excess timeout.
     tokio::time::sleep(3 * SHORT_TIMEOUT).await;
     for (tenant, watches) in [("first", first_watches), ("second", second_watches)] {
