@@ -98,6 +98,7 @@ impl StripedBucket {
     }
 
     /// The stripes without an ID get that of the first.
+    #[allow(clippy::disallowed_methods, reason = "the simulator has no stripes")]
     async fn check_list_ids(&self) -> Result<(), BucketError> {
         let new_id = format!("{:032x}", rand::random::<u128>());
         let Some(expected) = read_or_create_list_id(&*self.stripes[0], new_id.into()).await? else {
