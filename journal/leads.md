@@ -11,8 +11,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - At a `writes_per_s` limit, conditional writes get a smaller part of the quota than in release 0.2.
 - During a restart of `logkv up`, the repeat of an applied write exits with 2 instead of 8.
 - `warm_replica_never_waits_for_the_bucket_across_compactions` had 2 cache misses with the default sizes of the first windows.
-- `unread_watches_are_cut_off_with_a_token_and_delay_nothing_else` failed in 3 of about 260 runs, most of them under stress: an unread watch got every change instead of being cut off, as one does whose source has moved.
-  Its setup accepted a placement with a move in progress, and no longer does. That cause is unconfirmed; a lost upstream watch would look the same.
 
 ## From reading
 

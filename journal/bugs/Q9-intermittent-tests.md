@@ -23,6 +23,15 @@ Status: fixed
 The client that created the tokens held some of the 16 connections, and not always the same number. The test now creates its tokens first and drops that client.
 It requires exactly 16 watches and then 8, where it required at least 12 and then half, and passed 88 of 88 runs with the pause.
 
+## Two cold replicas looked like two warm ones
+
+`unread_watches_are_cut_off_with_a_token_and_delay_nothing_else` failed in 4 of 115 runs, since a watch whose source moves catches up, and is then paced instead of being cut off.
+
+- **Wrong guesses.** A shard that was still moving between nodes, and a lost upstream watch.
+- **Cause.** The test waited until each shard had two serving replicas, which also holds while neither is warm. For about 70 ms after that, only the faster one served.
+  The other node relayed the watches, and detached them once it was warm itself. The routes changed after the wait in 6 of 23 runs.
+- **Fix.** The test first waits for a flush of its tenant's shard. The routes then changed in none of 36 runs. The assertions are unchanged.
+
 ## What remains
 
 - The tests of real processes fail if the machine starves the bucket for 2 s, since the sequencer then ends its epoch. That happened in two runs of the cluster tests, both at a load above 150 on 32 cores.

@@ -50,6 +50,9 @@ async fn write_values(
 #[tokio::test]
 async fn unread_watches_are_cut_off_with_a_token_and_delay_nothing_else() {
     let cluster = Cluster::start(&[]).await;
+    // While neither replica of a shard is warm, the status names both. A flush shows that one is warm.
+    cluster.create_client().put("acme", "start", "").await.unwrap();
+    cluster.wait_until_indexed().await;
     // A watch whose shard moves is catching up, and is then paced instead of being cut off.
     let is_balanced = |status: &v1::Status| {
         status.nodes.len() == 3
