@@ -16,6 +16,23 @@ alternated with 02a8f06, three runs each, in that order. Every run had 100% succ
 The first run was the machine's first, which probably explains its misses. Against the other two, the nodes use 4 to 6% more CPU, and a watch's delivery takes about 2 ms longer.
 The cost of each fix by itself was not measured.
 
+## The later fixes
+
+The same method, with d8e1313. Again every run had 100% success and no violation.
+
+| | d08c5ed | d8e1313 |
+|---|---|---|
+| Missed limits, of 33 | 10, 0, 0 | 2, 0, 0 |
+| Get p99 | 74.75, 3.12, 2.78 | 5.76, 4.51, 4.80 |
+| Get p99.9 | 270, 18, 19 | 19, 17, 25 |
+| Write p99 | 946, 230, 229 | 242, 234, 236 |
+| Watch delivery after the acknowledgement, p99 | 38.9, 13.1, 12.9 | 16.5, 14.7, 14.8 |
+| Replay p99 | 877, 569, 532 | 831, 668, 688 |
+| Cores of the compute nodes | 13.7, 12.7, 12.7 | 13.9, 13.7, 13.8 |
+
+The host was busiest during the first pair, whose virtual CPUs waited 41 and 58 s for it. In the other two, the nodes use 8% more CPU, and a get's p99 is 1.4 to 2 ms higher,
+just below its limit of 5 ms. That barriers now cross the control thread is a guess at the cause. The fixes after d8e1313 are not measured.
+
 ## Rolling restart
 
 On a machine that returns free memory to its host, `workloads/faults/rolling_restart.toml` had 60% of its gets succeed with cfa3720 and 83% with d08c5ed, in one run each. That suggested a regression.

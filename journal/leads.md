@@ -11,21 +11,29 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - At a `writes_per_s` limit, conditional writes get a smaller part of the quota than in release 0.2.
 - During a restart of `logkv up`, the repeat of an applied write exits with 2 instead of 8.
 - `warm_replica_never_waits_for_the_bucket_across_compactions` had 2 cache misses with the default sizes of the first windows.
+- A time chunk beyond the end of the log, after a copy was completed by hand, may resolve times to the original's txids.
+- `import` at 1.6 Mbit/s exited with 8 once, and then resumed.
+- Two simulator tests are close to their limits: `writes_resume_within_two_seconds…` (1,162 of 1,200 ms) and `restart_of_everything…`, which exceeded 2 s on 1 of 12 other schedules.
+- `short_step_changes_no_commit_time…` once failed with `request_id_expired`. A client may adopt a starting node's wall clock.
+- The simulator draws past txids uniformly, so many now fall into the gaps between epochs, which weakens its test of past reads.
 
 ## From reading
 
-- A node with complete routes stays ready while another release's sequencer refuses it and nothing commits.
+- A node that starts without a sequencer on a full bucket may refuse every tenant token.
+- A starting node whose wall clock leads may defeat the deletion check of R2S1. A `create_token` that overlaps a deletion may show its label to the name's next tenant.
+- The admin's large batches take no turns, and a batch that yields keeps an earlier routing table.
+- Repeated rollbacks of a store in format 1 may add its clock steps twice, and delay erasure.
+- A write that waits for hanging uploads may get `outcome_unknown` instead of `throttled`.
 - The check of a virtual-hosted endpoint refuses a host name that does not start with the bucket's, such as a CNAME.
 - More than 7 standbys, or a shared boot ID, may log a clock record every second.
 - Only a warm replica can replace an indexer, so a long cold load may extend a stall.
 - A node that stays cold forwards only to replicas, without a time limit.
 - If the upload of a challenge's answer lands but reports a failure, the holder and the standby may disagree, which causes a takeover.
 - Behind a proxy, a client of 0.3 gets no heartbeats from servers of 0.2, so a Rust replay with gaps of over 3 s may never finish.
-- Behind a proxy, a Python replay that keeps receiving may hide a silent pipeline.
 - No tool repairs a flipped version byte of a checkpoint.
 - The values of one get or page, up to 4 MiB, have 10 s on a link of any rate. A node whose cache disk is stalled when it starts does not start.
 
 ## Not tested
 
-Stopped monotonic clocks on real processes, colliding tenant hashes, Envoy, stream resets through nginx or TLS, an upgrade across several hosts, backups with
-archived time chunks, and 500 nodes with a checked history.
+Colliding tenant hashes, Envoy, stream resets through nginx or TLS, an upgrade across several hosts,
+and 500 nodes with a checked history.
