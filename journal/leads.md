@@ -13,7 +13,7 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - `warm_replica_never_waits_for_the_bucket_across_compactions` had 2 cache misses with the default sizes of the first windows.
 - A time chunk beyond the end of the log, after a copy was completed by hand, may resolve times to the original's txids.
 - `import` at 1.6 Mbit/s exited with 8 once, and then resumed.
-- Two simulator tests are close to their limits: `writes_resume_within_two_seconds…` (1,162 of 1,200 ms) and `restart_of_everything…`, which exceeded 2 s on 1 of 12 other schedules.
+- Two latency tests of the log are close to their limits: `writes_resume_within_two_seconds…` (1,162 of 1,200 ms) and `restart_of_everything…`, which exceeded 2 s on 1 of 12 other schedules.
 - `short_step_changes_no_commit_time…` once failed with `request_id_expired`. A client may adopt a starting node's wall clock.
 - The simulator draws past txids uniformly, so many now fall into the gaps between epochs, which weakens its test of past reads.
 
