@@ -1,6 +1,6 @@
 # N3C7: late seals in expired slots stopped a paused node
 
-Status: fixed
+Status: partly fixed
 
 - **Found by** an independent model test of the core, from a lead that the fix of [D2R6](D2R6-paused-claimant-announces-early-end.md) had left. No data was lost.
 - **Symptom.** A node that was paused over two takeovers, for longer than the retention, reported that the bucket had lost its log, and refused every request until it was restarted.

@@ -1,6 +1,6 @@
 # N3K4: behind a proxy, a Python replay kept requests on a paused node
 
-Status: fixed
+Status: partly fixed
 
 - **Found by** an independent model test of the clients, on the running programs.
 - **Symptom.** Behind nginx at 8 Mbit/s, a get failed after 15 s while a replay arrived from the healthy node.
@@ -10,3 +10,5 @@ Status: fixed
 - **Cost.** The failover waits for the link's queue. The get took 10 to 11 s, where a ping took up to 4.6 s and the first new connection was silent too. The ping uses private
   attributes of grpclib.
 - **Test.** `test_replay_from_another_node_does_not_hide_a_silent_pipeline`.
+
+`test_python_get_leaves_paused_node_during_replay_behind_nginx` in `tests/known_issues` shows what is still open, as an expected failure.

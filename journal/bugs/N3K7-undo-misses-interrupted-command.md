@@ -1,6 +1,6 @@
 # N3K7: an interrupted command's transaction committed after its undo
 
-Status: fixed
+Status: partly fixed
 
 - **Found by** an independent model test of the clients, on the running programs.
 - **Symptom.** After Ctrl-C on `delete --prefix`, the printed `restore --as-of` wrote nothing and succeeded. The keys vanished a second later.
@@ -13,3 +13,5 @@ Status: fixed
 - **Cost.** One read and at most one commit latency at the start, and one sync for each transaction. A fence that wins is in the history. A run without changes now needs a write token
   and a sequencer.
 - **Tests.** `transaction_that_arrives_after_the_undo_is_refused` and `undo_without_the_journal_waits_for_a_transaction_that_is_being_uploaded` in `tests/cli/undo.rs`.
+
+`test_undo_without_state_directory_covers_delayed_transaction` in `tests/known_issues` shows what is still open, as an expected failure.

@@ -66,3 +66,17 @@ class SlowLink(TcpProxy):
             self.end_times[is_request] = end_time = start_time + len(data) / self.bytes_per_s
         time.sleep(max(0, end_time - time.monotonic()))
         destination.sendall(data)
+
+
+class HoldingLink(TcpProxy):
+    """Holds each request that contains `marker` in `requests`, until `is_released` is set."""
+
+    def __init__(self, target_port, marker=None):
+        self.marker, self.requests, self.is_released = marker, [], threading.Event()
+        super().__init__(target_port)
+
+    def forward_bytes(self, data, destination, is_request):
+        if is_request and self.marker and self.marker in data:
+            self.requests.append(data)
+            self.is_released.wait()
+        destination.sendall(data)
