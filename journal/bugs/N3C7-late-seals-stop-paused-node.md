@@ -10,3 +10,5 @@ Status: partly fixed
 - **Limit.** The object is part of format 3. It is also omitted if the bucket is full or fails that PUT, because a deletion must not wait for it. Without it the node still relies on the seals, and refuses rather than serve a log that may be lost.
 - **Cost.** One small permanent object for each expired epoch.
 - **Test.** `late_seal_in_an_expired_slot_stops_no_node` and `loss_is_detected_after_the_later_epochs_have_expired` in the log's tests.
+
+`test_late_seals_stop_no_paused_node_in_format_2` in `tests/known_issues` shows what is still open, as an expected failure.
