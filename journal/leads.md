@@ -16,9 +16,16 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - Two latency tests of the log are close to their limits: `writes_resume_within_two_seconds…` (1,162 of 1,200 ms) and `restart_of_everything…`, which exceeded 2 s on 1 of 12 other schedules.
 - `short_step_changes_no_commit_time…` once failed with `request_id_expired`. A client may adopt a starting node's wall clock.
 - The simulator draws past txids uniformly, so many now fall into the gaps between epochs, which weakens its test of past reads.
+- In one of six runs of N3C7's expected failure, the resumed node refused connections, so it had probably exited. Its log was not kept.
+- Behind nginx at 8 Mbit/s, a Python put of 1 MB always timed out during a replay.
+- With two of three replicas cut off or paused, 12 key files were not replaced within 100 s of light writes. Release 0.2 replaces some within 40 s.
 
 ## From reading
 
+- A restore within 1 s of a skip of txids takes the fallback gap, which is 13 to 25 days ahead of the clock. Later epochs then skip nothing for that long, which would reopen [R2I7](bugs/R2I7-incremental-restore-reuses-txids.md).
+- Dead ranges measure their age in txids, and the progress bar of `export --history` subtracts txids. Both may misjudge a gap.
+- The barrier of an undo does not cover writes that wait in the sequencer without a txid. `restore` and `delete --prefix` miss the journal of an `import --state-dir`, and one unreadable journal fails them.
+- If one group of Python's `put_many` raises, the others may wait forever for the window.
 - A node that starts without a sequencer on a full bucket may refuse every tenant token.
 - A starting node whose wall clock leads may defeat the deletion check of R2S1. A `create_token` that overlaps a deletion may show its label to the name's next tenant.
 - The admin's large batches take no turns, and a batch that yields keeps an earlier routing table.
