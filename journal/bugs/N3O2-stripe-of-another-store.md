@@ -1,10 +1,12 @@
 # N3O2: a process accepted the stripe of another store
 
-Status: fixed
+Status: partly fixed
 
 - **Found by** an independent model test of the operator's tools.
 - **Symptom.** A node whose list had the second stripe of another store started, indexed into it, and left both stores failing `verify`.
 - **Cause.** A stripe's label held only its index and the stripe count.
 - **Fix.** Each stripe has the random ID of its list in the object `stripe-list-id`, and a process refuses stripes whose IDs differ. An ID in the label would have locked out release 0.2,
-  and left its stores without one. They get theirs when release 0.3 first opens them, so that one start still trusts its list.
-- **Test.** `stripe_of_another_store_is_refused` in `crates/logkv-storage/tests/storage/stripes.rs`.
+  and left its stores without one.
+- **What remains.** A list that mixes two stores of release 0.2 is accepted, as it is by that release. The first fix gave those stores an ID when they were first opened, and one wrong list then locked out an intact store ([R3K1](R3K1-wrong-stripe-list-locks-out-other-store.md)).
+  A successful recovery of the log does not prove a list either, since it may read nothing from the wrong stripe.
+- **Test.** `stripe_of_another_store_is_refused` in `crates/logkv-storage/tests/storage/stripes.rs`. `test_list_that_mixes_stripes_of_release_0_2_is_refused` in `tests/known_issues` shows what remains.

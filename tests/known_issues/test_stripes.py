@@ -31,16 +31,10 @@ def create_store_without_list_id(name):
     return stripes
 
 
-def run_verify(*stripes):
-    urls = ",".join(stripe.bucket.url for stripe in stripes)
-    variables = os.environ | stripes[0].variables | {"LOGKV_BUCKET_STRIPES": urls}
-    return subprocess.run([get_binary(), "verify"], env=variables, capture_output=True, text=True)
-
-
-@mark_known_issue("R3K1")
-def test_verify_with_wrong_stripe_list_leaves_other_store_usable():
+@mark_known_issue("N3O2")
+def test_list_that_mixes_stripes_of_release_0_2_is_refused():
     first, second = create_store_without_list_id("first"), create_store_without_list_id("second")
-    run_verify(first[0], second[1])
-    result = run_verify(*second)
-    assert result.returncode == 0 or "different stores" in result.stderr, result
-    check_promise(result.returncode == 0, f"with the correct list: {result.stderr.strip()}")
+    urls = f"{first[0].bucket.url},{second[1].bucket.url}"
+    variables = os.environ | first[0].variables | {"LOGKV_BUCKET_STRIPES": urls}
+    result = subprocess.run([get_binary(), "verify"], env=variables, capture_output=True, text=True)
+    check_promise("different stores" in result.stderr, f"the list is accepted: {result}")

@@ -7,7 +7,8 @@
 //! With a different list of stripes, objects would appear to be missing. So each stripe records its
 //! index and the stripe count, under the name of the store's descriptor: opening one stripe as a
 //! whole store then fails, and so does opening a whole store as a stripe. Each also has the
-//! random ID of its list, which tells it from the same stripe of another store.
+//! random ID of its list, which tells it from the same stripe of another store. The stripes that release 0.2
+//! has labelled never get one, because nothing shows that a process has their correct list.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -55,6 +56,9 @@ impl StripedBucket {
             Err(BucketError::NotFound(_)) => true,
             result => result.map(|()| false)?,
         };
+        if is_new {
+            self.create_list_ids().await?;
+        }
         let checks = (1..self.stripes.len()).map(|index| self.check_label(index, is_new));
         match try_join_all(checks).await {
             Err(BucketError::NotFound(_)) => {
@@ -97,26 +101,36 @@ impl StripedBucket {
         Err(BucketError::Refused(format!("an endpoint holds {actual}; expected {label}")))
     }
 
-    /// The stripes without an ID get that of the first.
+    /// Does nothing if any stripe has a label. Every ID therefore precedes the first label.
     #[allow(clippy::disallowed_methods, reason = "the simulator has no stripes")]
-    async fn check_list_ids(&self) -> Result<(), BucketError> {
-        let new_id = format!("{:032x}", rand::random::<u128>());
-        let Some(expected) = read_or_create_list_id(&*self.stripes[0], new_id.into()).await? else {
+    async fn create_list_ids(&self) -> Result<(), BucketError> {
+        if self.read_from_each_stripe(LABEL_NAME).await?.iter().any(Option::is_some) {
             return Ok(());
-        };
-        let reads =
-            self.stripes.iter().map(|stripe| read_or_create_list_id(&**stripe, expected.clone()));
-        match try_join_all(reads)
-            .await?
-            .iter()
-            .position(|id| id.as_ref().is_some_and(|id| *id != expected))
-        {
-            Some(index) => Err(BucketError::Refused(format!(
-                "stripes 1 and {} belong to different stores",
-                index + 1
-            ))),
-            None => Ok(()),
         }
+        let new_id = format!("{:032x}", rand::random::<u128>());
+        let id = create_list_id(&*self.stripes[0], new_id.into()).await?;
+        let uploads = self.stripes[1..].iter().map(|stripe| create_list_id(&**stripe, id.clone()));
+        try_join_all(uploads).await.map(drop)
+    }
+
+    /// Requires the same ID on every stripe, or none on any.
+    async fn check_list_ids(&self) -> Result<(), BucketError> {
+        let ids = self.read_from_each_stripe(LIST_ID_NAME).await?;
+        let Some(index) = ids.iter().position(|id| *id != ids[0]) else { return Ok(()) };
+        Err(BucketError::Refused(format!(
+            "stripes 1 and {} belong to different stores, according to their objects {LIST_ID_NAME}",
+            index + 1
+        )))
+    }
+
+    async fn read_from_each_stripe(&self, name: &str) -> Result<Vec<Option<Bytes>>, BucketError> {
+        let reads = self.stripes.iter().map(|stripe| async move {
+            match stripe.get(name, None).await {
+                Err(BucketError::NotFound(_)) => Ok(None),
+                result => result.map(Some),
+            }
+        });
+        try_join_all(reads).await
     }
 
     fn get_stripe_index(&self, name: &str) -> usize {
@@ -132,20 +146,11 @@ impl StripedBucket {
     }
 }
 
-/// Returns `None` if `stripe` has no ID and is too full for `id`: its store must stay readable.
-async fn read_or_create_list_id(
-    stripe: &dyn Bucket,
-    id: Bytes,
-) -> Result<Option<Bytes>, BucketError> {
-    match stripe.get(LIST_ID_NAME, None).await {
-        Err(BucketError::NotFound(_)) => {}
-        result => return result.map(Some),
-    }
+/// Returns the ID that `stripe` then has, which is `id` unless another process was earlier.
+async fn create_list_id(stripe: &dyn Bucket, id: Bytes) -> Result<Bytes, BucketError> {
     match stripe.create(LIST_ID_NAME, id.clone()).await {
-        Ok(()) => Ok(Some(id)),
-        Err(BucketError::Full(_)) => Ok(None),
-        Err(BucketError::Conflict(_)) => stripe.get(LIST_ID_NAME, None).await.map(Some),
-        Err(error) => Err(error),
+        Err(BucketError::Conflict(_)) => stripe.get(LIST_ID_NAME, None).await,
+        result => result.map(|()| id),
     }
 }
 

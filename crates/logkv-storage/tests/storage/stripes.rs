@@ -42,3 +42,22 @@ async fn store_of_release_0_2_opens_with_a_full_stripe() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn wrong_list_changes_no_stripe_of_release_0_2() {
+    let [a1, a2, b1, b2, c1, c2, empty] = [(); 7].map(|()| create_stripe());
+    for [first, second] in [[&a1, &a2], [&b1, &b2]] {
+        first.create("store", "stripe 1 of 2".into()).await.unwrap();
+        second.create("store", "stripe 2 of 2".into()).await.unwrap();
+    }
+    open_stripes([&c1, &c2]).await.unwrap();
+    for stripes in [[&a1, &b2], [&c1, &b2], [&a1, &c2], [&empty, &a2]] {
+        drop(open_stripes(stripes).await);
+    }
+    for stripes in [[&a1, &a2], [&b1, &b2], [&c1, &c2]] {
+        open_stripes(stripes).await.unwrap();
+    }
+    for stripe in [a1, a2, b1, b2] {
+        assert_eq!(stripe.list("", "", 10).await.unwrap().len(), 1);
+    }
+}
