@@ -318,3 +318,21 @@ impl ExportProgress {
         self.bar.set_message(format!("{row_count} rows, {size}"));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn progress_of_a_history_does_not_count_skipped_txids() {
+        let (mut progress, gap_end_txid) = (ExportProgress::new(false), 63_000_000_000_000);
+        // These are the first 2 of a million transactions.
+        for (row_count, after_txid) in [(0, 0), (1, 1), (2, gap_end_txid + 1)] {
+            let range = ExportRange::History { after_txid, through_txid: gap_end_txid + 999_999 };
+            let chunk = Chunk { lines: Vec::new(), row_count: 1, range, last_row: None };
+            progress.count_chunk(&chunk, row_count);
+        }
+        progress.bar.update(|state| assert!(state.fraction() < 0.01, "{}", state.fraction()));
+        assert_eq!(progress.bar.message(), "2 rows, 0 B");
+    }
+}

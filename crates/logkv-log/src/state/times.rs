@@ -128,6 +128,13 @@ impl TimeChunk {
         self.entries.get(self.entries.partition_point(|entry| entry.last_txid < txid)).copied()
     }
 
+    /// Returns the entries above `txid`, without those of the segments that assign no txid.
+    pub(crate) fn iterate_writes_after(&self, mut txid: Txid) -> impl Iterator<Item = TimeEntry> {
+        let index = self.entries.partition_point(|entry| entry.last_txid <= txid);
+        (self.entries.range(index..).copied())
+            .filter(move |entry| std::mem::replace(&mut txid, entry.last_txid) < entry.last_txid)
+    }
+
     /// Returns the first `entry_count` entries, if all were committed before `horizon`.
     pub fn copy_oldest(&self, entry_count: usize, horizon: Timestamp) -> Option<Self> {
         self.entries.get(entry_count).filter(|entry| entry.commit_time < horizon)?;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use logkv_log::format::{SEAL, SegmentHeader};
 use logkv_log::state::{ControlRecord, SettingsChange};
-use logkv_protocol::ErrorCode;
+use logkv_protocol::{ErrorCode, Txid};
 use logkv_storage::testing::Fault;
 
 use crate::support::{Store, Write, get_error_code, get_txid, sleep_ms, start_indexer};
@@ -207,11 +207,27 @@ async fn sequencer_that_is_cut_off_from_a_full_bucket_is_replaced_if_a_claim_fit
 
 #[tokio::test(start_paused = true)]
 async fn floor_of_a_full_bucket_passes_an_unindexed_tail_in_doubling_steps() {
+    check_floor_steps(None).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn floor_steps_do_not_depend_on_a_txid_gap() {
+    for takeover_index in [0, 3] {
+        let txids = check_floor_steps(Some(takeover_index)).await;
+        assert!(txids[takeover_index].0 > 1 << 32, "{txids:?}");
+    }
+}
+
+/// Returns the txids of the unindexed tail. A takeover precedes the write at `takeover_index`.
+async fn check_floor_steps(takeover_index: Option<usize>) -> Vec<Txid> {
     let mut store = Store::new(1);
     store.has_reserve = true;
-    let (_active, _standby, node) = store.start_cluster().await;
+    let (active, _standby, node) = store.start_cluster().await;
     let mut txids = Vec::new();
-    for _ in 0..10 {
+    for index in 0..10 {
+        if takeover_index == Some(index) {
+            active.host.kill_process();
+        }
         txids.push(node.put_key("k").await);
     }
     sleep_ms(30_000).await;
@@ -237,4 +253,5 @@ async fn floor_of_a_full_bucket_passes_an_unindexed_tail_in_doubling_steps() {
         }
     }
     assert_eq!(floor_txids[..5], [0, 1, 3, 7, 9].map(|index| txids[index]));
+    txids
 }

@@ -138,7 +138,7 @@ async fn advance_floor(
     Ok(())
 }
 
-/// Returns floors between `floor` and `target`, at doubling distances from the lowest watermark of a tail.
+/// Returns floors between `floor` and `target`, at doubling segment counts from the lowest watermark of a tail.
 /// Segments are deleted only up to a floor, and a full bucket may have space for only a part of a tail.
 fn list_floor_steps(log: &ActiveLog, floor: TimeEntry, target: TimeEntry) -> Vec<TimeEntry> {
     log.read_state(|view| {
@@ -147,13 +147,10 @@ fn list_floor_steps(log: &ActiveLog, floor: TimeEntry, target: TimeEntry) -> Vec
         let Some(start_txid) = headers.map(|header| header.previous.last_txid).min() else {
             return Vec::new();
         };
-        let times = &view.state.committed.times;
-        let mut steps: Vec<_> = (0..u32::BITS)
-            .map_while(|exponent| times.find_by_txid(Txid(start_txid.0 + (1 << exponent))))
+        (view.state.committed.times.iterate_writes_after(start_txid).zip(1usize..))
+            .filter_map(|(step, count)| count.is_power_of_two().then_some(step))
             .filter(|step| floor.position < step.position && step.position < target.position)
-            .collect();
-        steps.dedup_by_key(|step| step.position);
-        steps
+            .collect()
     })
 }
 
