@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::export_file::ExportFile;
 use super::manifest::{ExportRange, ExportStart, ManifestEncoder};
 use super::snapshot::read_pages;
-use super::{create_progress, prefetch_items, set_progress_style};
+use super::{create_progress, prefetch_items};
 use crate::commands::connection::Connection;
 use crate::commands::output::print_json_text;
 use crate::commands::parameters::{Point, RangeArguments, SnapshotArguments};
@@ -289,10 +289,9 @@ async fn copy_rows(
     Ok(ExportResult { row_count, resumed_count, txid })
 }
 
-/// A history has a bar over its txid range. The size of a snapshot is not known in advance.
+/// The size of an export is not known in advance, not even from a range of txids, which has gaps.
 struct ExportProgress {
     bar: ProgressBar,
-    start_txid: Option<u64>,
     size_bytes: u64,
 }
 
@@ -301,18 +300,10 @@ impl ExportProgress {
     fn new(is_visible: bool) -> Self {
         let bar = if is_visible { create_progress(None, "{msg}") } else { ProgressBar::hidden() };
         bar.set_message("0 rows");
-        Self { bar, start_txid: None, size_bytes: 0 }
+        Self { bar, size_bytes: 0 }
     }
 
     fn count_chunk(&mut self, chunk: &Chunk, row_count: u64) {
-        if let ExportRange::History { after_txid: resume_txid, through_txid } = chunk.range {
-            let start_txid = *self.start_txid.get_or_insert_with(|| {
-                self.bar.set_length(through_txid.saturating_sub(resume_txid));
-                set_progress_style(&self.bar, "{msg}");
-                resume_txid
-            });
-            self.bar.set_position(resume_txid - start_txid);
-        }
         self.size_bytes += chunk.lines.len() as u64;
         let (row_count, size) = (HumanCount(row_count), HumanBytes(self.size_bytes));
         self.bar.set_message(format!("{row_count} rows, {size}"));

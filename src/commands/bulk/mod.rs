@@ -32,20 +32,16 @@ use tokio_stream::wrappers::ReceiverStream;
 /// bar if `length` is known, and it shows the fields of `template`.
 pub fn create_progress(length: Option<u64>, template: &str) -> ProgressBar {
     let progress = length.map_or_else(ProgressBar::no_length, ProgressBar::new);
-    set_progress_style(&progress, template);
-    if !progress.is_hidden() {
-        progress.enable_steady_tick(Duration::from_millis(100));
-    }
-    progress.with_finish(ProgressFinish::AndClear)
-}
-
-fn set_progress_style(progress: &ProgressBar, template: &str) {
-    let template = match progress.length() {
+    let template = match length {
         Some(_) => format!("[{{bar:30}}] {{percent}}% {template}, {{eta}} left"),
         None => format!("{{spinner}} {template}, {{elapsed}}"),
     };
     let style = ProgressStyle::with_template(&template).expect("the templates are constants");
     progress.set_style(style.progress_chars("=> "));
+    if !progress.is_hidden() {
+        progress.enable_steady_tick(Duration::from_millis(100));
+    }
+    progress.with_finish(ProgressFinish::AndClear)
 }
 
 /// Reads `stream` on another thread, a few items ahead of the caller.
