@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** `list_floor_steps` in `crates/logkv-log/src/sequencer/retention/floor.rs` doubled a distance in txids, up to 2^31. The gap of txids before an epoch (e25f8bd) can be longer, so every step resolves to the first segment, which defeats the improvement of H8 (997abc3).
 - **Fix.** The steps double a count of the segments that hold writes. [D4R1](D4R1-export-progress-counts-skipped-txids.md) is the search for the same mistake elsewhere.
 - **Cost.** None.
-- **Test.** `floor_steps_do_not_depend_on_a_txid_gap` in `crates/logkv-log/tests/log/full_bucket.rs`, with a gap before the tail and one inside it.
+- **Test.** `floor_steps_do_not_depend_on_a_txid_gap` in `crates/logkv-log/tests/log/full_bucket.rs`, with a gap before the tail and one inside it. The reported case then accepted writes again, in a run of 160 s.
