@@ -18,7 +18,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - The simulator draws past txids uniformly, so many now fall into the gaps between epochs, which weakens its test of past reads.
 - In one of six runs of N3C7's expected failure, the resumed node refused connections, so it had probably exited. Its log was not kept.
 - Behind nginx at 8 Mbit/s, a Python put of 1 MB always timed out during a replay.
-- With two of three replicas cut off or paused, 12 key files were not replaced within 100 s of light writes. Release 0.2 replaces some within 40 s.
 
 ## From reading
 

@@ -12,3 +12,6 @@ Status: fixed
 - **Cost.** Each read reads the monotonic clock. After 8 s without a sequencer, every node reads its shards' tails from the bucket. If that takes longer than the
   lease, as it can with hundreds of nodes (H22), the admin's reads are now refused too.
 - **Tests.** `node_without_a_sequencer_learns_the_store_floor_from_the_bucket` and `isolated_node_refuses_the_admin_a_deleted_tenant`.
+
+**A false alarm.** The reproduction with deleted layers stopped reaching its verdict, because no key file was replaced in 100 s. That looked like a stalled compaction. The small first windows of
+[H8](H8-full-bucket-stays-full.md) had closed, and only an open window's deltas are merged. With 80 MB written beforehand, all 13 key files were replaced, and the node without a sequencer answered all 48 reads correctly.
