@@ -442,7 +442,9 @@ async fn node_is_unready_while_neither_side_of_its_handshake_can_create_an_objec
 #[tokio::test(start_paused = true)]
 async fn node_is_unready_while_a_sequencer_of_another_release_refuses_it() {
     let store = Store::start(None).await;
-    store.start_node("first", |_| {}).await;
+    let (running_node, _) = store.start_node("first", |_| {}).await;
+    sleep_s(5).await;
+    assert!(running_node.is_ready());
     store.sequencer.kill_process();
     sleep_s(1).await;
     let environment = store.network.create_host("sequencer").get_environment();
@@ -456,6 +458,7 @@ async fn node_is_unready_while_a_sequencer_of_another_release_refuses_it() {
         }
     });
     assert_never_ready(&store.start_node("second", |_| {}).await.0).await;
+    assert_never_ready(&running_node).await;
 }
 
 /// Returns a token of the first epoch, and a node that started in the second.

@@ -39,6 +39,11 @@ impl LogClient {
     pub fn has_sequencer_contact(&self) -> bool {
         self.shared.fallback.has_contact() || self.shared.credentials.has_incomplete_handshake()
     }
+
+    /// Returns whether a process of another release has just refused this node.
+    pub fn has_met_other_release(&self) -> bool {
+        self.shared.credentials.has_met_other_release()
+    }
 }
 
 /// Takes the log and the time from the bucket. It is cancelled when a sequencer is found.

@@ -10,6 +10,7 @@ use logkv_storage::envelope::FormatVersion;
 use logkv_storage::testing::Fault;
 use tokio::time::Instant;
 
+use crate::settings::set_retention;
 use crate::support::{Node, Sequencer, Store, get_error_code, get_txid, sleep_ms, wait_until};
 
 /// Writes with a request ID on the store's clock, as the clients do.
@@ -373,4 +374,30 @@ async fn planned_move_of_an_idle_store_extends_a_time_to_live_only_by_the_downti
     sleep_ms(1000).await;
     let _second = store.start_sequencer("b");
     write.assert_age(&store, &node, 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn sequencer_whose_clocks_stood_still_refuses_no_current_time_as_future() {
+    for kind in ["write", "read", "change"] {
+        let store = Store::new(1);
+        let (active, node) = (store.start_sequencer("a"), store.start_node("node").await);
+        node.put_key("k").await;
+        // No checkpoint is then due, which would read the bucket's clock.
+        sleep_ms(60_000).await;
+        active.host.pause_process();
+        sleep_ms(20_000).await;
+        active.host.resume_process(Duration::from_secs(20));
+        node.client.request_barrier().await;
+        let write = node.create_write("acme", "k");
+        let error_code = match kind {
+            "write" => get_error_code(&node.submit_write(&write).await),
+            "read" => {
+                let time = node.get_time() - Duration::from_secs(1);
+                node.client.resolve_time(time).await.err().map(|error| error.get_code())
+            }
+            _ => set_retention(&node, write.request_id, Duration::from_secs(1 << 30)).await.err(),
+        };
+        assert_eq!(error_code, None, "{kind}");
+        [active.host, node.host].iter().for_each(|host| host.kill_process());
+    }
 }

@@ -165,8 +165,8 @@ async fn idle_sequencer_whose_clocks_stood_still_accepts_writes_again() {
     active.host.pause_process();
     sleep_ms(30_000).await;
     active.host.resume_process(Duration::from_secs(30));
-    let refused = node.submit_write(&node.create_write("acme", "k")).await;
-    assert!(matches!(refused, WriteOutcome::Failed(_)));
+    let outcome = node.submit_write(&node.create_write("acme", "k")).await;
+    assert!(matches!(outcome, WriteOutcome::Committed(_)), "{outcome:?}");
     sleep_ms(3000).await;
     node.put_key("k").await;
     let expected = node.get_time();

@@ -19,6 +19,7 @@ use logkv_storage::envelope::FormatVersion;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::admission::{Admission, AdmissionDecision};
+use super::clock_check::ClockCheck;
 use super::evaluation::evaluate_reads;
 use super::quotas::WriteQuotas;
 use super::recent_keys::RecentKeys;
@@ -95,6 +96,8 @@ enum RequestLookup {
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Stage {
     New,
+    /// Its ID seemed to be from the future at this instant.
+    ClockCheck(Instant),
     AfterBackpressure,
     AfterContention,
 }
@@ -118,8 +121,7 @@ pub struct Appender<R> {
     /// The control state after every proposed record, which new records are validated against.
     pub proposed_control: ControlState,
     pub replies: Vec<(R, WriteOutcome)>,
-    /// Set when a request ID is refused as being from the future.
-    pub is_clock_suspect: bool,
+    pub(super) clock_check: Arc<ClockCheck>,
     /// While it is set, new writes are refused.
     pub is_bucket_full: bool,
     /// While it is set, new writes wait without a txid.
@@ -180,7 +182,7 @@ impl<R> Appender<R> {
         let mut appender = Self {
             proposed_control: state.committed.control.clone(),
             replies: Vec::new(),
-            is_clock_suspect: false,
+            clock_check: Arc::default(),
             is_bucket_full: false,
             is_window_full: false,
             required_request_time: None,
@@ -290,8 +292,8 @@ impl<R> Appender<R> {
                 Ok(RequestLookup::Refused(Error::invalid_argument(message)))
             }
             RequestMatch::Absent if creation_time > commit_time + MAX_REQUEST_ID_LEAD => {
-                self.is_clock_suspect = true;
                 if creation_time <= now.bucket_time + MAX_REQUEST_ID_LEAD {
+                    self.clock_check.demand.notify_one();
                     return Err(Error::unavailable(format!(
                         "request_id was created at {creation_time}, after the commit time \
                          {commit_time}, which has not followed a clock step"
@@ -341,7 +343,17 @@ impl<R> Appender<R> {
                     Error::outcome_unknown("the request ID cannot be looked up yet", request_id);
                 return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
             }
-            Err(error) => return self.replies.push((write.waiter, WriteOutcome::Failed(error))),
+            Err(error) => {
+                let start = if let Stage::ClockCheck(start) = stage { start } else { now.instant };
+                if error.get_code() == ErrorCode::InvalidArgument
+                    && !self.clock_check.has_probe_after(start)
+                    && self.has_delay_capacity()
+                {
+                    let release_instant = now.instant + REQUEST_LOOKUP_INTERVAL;
+                    return self.delay_write(write, release_instant, Stage::ClockCheck(start));
+                }
+                return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
+            }
         }
         if let Some(outcome) = self.find_refusal(&write) {
             return self.reply_after_commit(write.waiter, outcome);

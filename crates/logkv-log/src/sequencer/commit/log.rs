@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, broadcast, mpsc, watch};
 
 use super::appender::{Appender, Now};
+use super::clock_check::ClockCheck;
 use super::head::{CommittedHead, HeadPublisher};
 use super::horizon::Horizon;
 use super::recent_segments::RecentSegments;
@@ -203,9 +204,13 @@ impl ActiveLog {
         });
     }
 
-    /// Sets [`Appender::is_clock_suspect`], and returns its previous value.
-    pub fn replace_clock_suspect(&self, is_suspect: bool) -> bool {
-        std::mem::replace(&mut self.appender.lock().is_clock_suspect, is_suspect)
+    pub fn get_clock_check(&self) -> Arc<ClockCheck> {
+        self.appender.lock().clock_check.clone()
+    }
+
+    /// Returns once the clock is corrected by a probe that starts after this call, or that probe has failed.
+    pub async fn check_clock(&self) {
+        self.get_clock_check().wait_for_probe_after(self.process.environment.get_instant()).await;
     }
 
     /// Calls `update`, which may make a segment due.

@@ -2,6 +2,7 @@
 
 mod admission;
 mod appender;
+mod clock_check;
 mod deletions;
 mod driver;
 mod evaluation;

@@ -189,7 +189,11 @@ impl ActiveLog {
         request: SettingsRequest,
         arrival_time: Timestamp,
     ) -> Result<()> {
-        let (creation_time, now) = (request_id.get_creation_time(), self.get_store_time());
+        let creation_time = request_id.get_creation_time();
+        if creation_time - self.get_store_time() > MAX_REQUEST_ID_LEAD {
+            self.check_clock().await;
+        }
+        let now = self.get_store_time();
         if creation_time - now > MAX_REQUEST_ID_LEAD {
             let error = Error::invalid_argument(format!(
                 "request_id was created at {creation_time}, over {MAX_REQUEST_ID_LEAD:?} after {now}"

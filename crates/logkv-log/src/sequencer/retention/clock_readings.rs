@@ -19,6 +19,8 @@ use crate::state::Checkpoint;
 const CLOCK_STEP_THRESHOLD: Duration = Duration::from_secs(1);
 /// The intervals between readings while the clocks disagree. A step that is held back needs one to be followed.
 const OFFSET_BACKOFF: Backoff = Backoff::new(MAINTENANCE_INTERVAL, Duration::from_secs(15));
+/// Bounds the probes that callers with wrong clocks cause.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// The readings that a takeover adds if its claim was too slow to tell the time.
 const MAX_TAKEOVER_PROBES: usize = 2;
 /// A standby's report that took longer says too little.
@@ -98,17 +100,20 @@ pub async fn run_clock_readings(log: &ActiveLog) {
     let problem = environment.create_problem("clock");
     let mut wall_origin = read_wall_origin(environment);
     let (mut backoff, mut reading_instant) = (OFFSET_BACKOFF, None);
+    let (check, mut is_suspect) = (log.get_clock_check(), false);
     loop {
         let origin = read_wall_origin(environment);
         let has_stepped = (origin - wall_origin).max(wall_origin - origin) > CLOCK_STEP_THRESHOLD;
-        // Both of this host's clocks may have stood still, which only a caller's clock reveals.
-        let is_suspect = log.replace_clock_suspect(false);
-        let is_due = reading_instant.take_if(|due| *due <= environment.get_instant()).is_some();
+        let start = environment.get_instant();
+        let is_due = reading_instant.take_if(|due| *due <= start).is_some();
         let reading = match is_suspect || is_due || has_stepped {
             true => probe_clock(&log.process.bucket).await.inspect(|_| wall_origin = origin),
             false => None,
         };
         correct_clock(log, reading);
+        if is_suspect {
+            check.probe_instant.send_replace(start);
+        }
         let (now, wall_time) = read_host_clocks(environment);
         let (offset, is_inconclusive) = log.read_clock(|clock| {
             (clock.describe_offset(now, wall_time), clock.bucket.is_inconclusive())
@@ -122,7 +127,9 @@ pub async fn run_clock_readings(log: &ActiveLog) {
             Some(message) => problem.set_message(message),
             None => problem.clear_message(),
         }
-        environment.sleep(MAINTENANCE_INTERVAL).await;
+        let deadline = environment.get_instant() + MAINTENANCE_INTERVAL;
+        environment.sleep_until(start + MIN_PROBE_INTERVAL).await;
+        is_suspect = environment.timeout_at(deadline, check.demand.notified()).await.is_ok();
     }
 }
 

@@ -83,7 +83,11 @@ impl TimeResolver {
     pub async fn resolve_time(&self, time: Timestamp) -> Result<Txid> {
         let log = &self.log;
         if time > log.get_head().link.commit_time {
-            check_clock_lead(log, time, log.get_store_time())?;
+            let check_lead = || check_clock_lead(log, time, log.get_store_time());
+            if check_lead().is_err_and(|error| error.get_code() == ErrorCode::InvalidArgument) {
+                log.check_clock().await;
+            }
+            check_lead()?;
             if log.process.bucket.get_bucket().is_full() {
                 let message = format!(
                     "the bucket is full, so no time after the last commit at {} can be resolved",
@@ -168,7 +172,6 @@ fn check_clock_lead(log: &ActiveLog, time: Timestamp, now: Timestamp) -> Result<
     let environment = &log.process.environment;
     let bucket_time = log.read_clock(|clock| clock.bucket.get_time(environment.get_instant()));
     if time > now.max(bucket_time).max(environment.get_wall_time().into()) + MAX_CLOCK_LEAD {
-        log.replace_clock_suspect(true);
         return Err(Error::invalid_argument(format!(
             "time {time} is in the future; it is now {now}"
         )));
