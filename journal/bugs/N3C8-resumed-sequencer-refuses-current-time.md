@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** an independent model test of the running programs.
+- **Found by** an independent model test of the core, on the running programs.
 - **Symptom.** After its host was suspended, the sequencer answered `invalid_argument` to a write with a current request ID, and to a read of one second ago.
 - **Cause.** It compared them with its estimate of the bucket's clock, which had stood still too, and read that clock only afterwards.
 - **Fix.** A write, a read or a change whose time seems to be in the future waits for a probe that starts after it, and is then judged again.

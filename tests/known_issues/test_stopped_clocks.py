@@ -4,13 +4,12 @@ import signal
 import struct
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
 from hosts import Network, run_shell
 from outcomes import check_promise, mark_known_issue
-from store import StandInStore, start_store
+from store import start_store
 
 OFFSETS_PATH = Path("clock-offsets").resolve()
 
@@ -32,21 +31,6 @@ def suspend_process(process):
     with OFFSETS_PATH.open("r+b") as file:
         file.write(struct.pack("qq", *[time.monotonic_ns() - start_ns] * 2))
     process.child.send_signal(signal.SIGCONT)
-
-
-@mark_known_issue("N3C8")
-def test_sequencer_whose_clocks_stood_still_refuses_no_current_request_id():
-    """Its estimate of the bucket's clock has stood still too."""
-    store = StandInStore(network=Network())
-    sequencer, node = store.add_sequencer("--shards=1", **build_clock_library()), store.add_node()
-    node.write_values("acme", {"key": "value"})
-    time.sleep(3)
-    with ThreadPoolExecutor(1) as executor, suspend_process(sequencer):
-        time.sleep(7.5)
-        write = executor.submit(node.open_connection().put_key, "acme", "key")
-        time.sleep(0.5)
-    status, body = write.result()
-    check_promise(status != 400, f"a put with a current request ID returned {status} {body}")
 
 
 @mark_known_issue("N3C6")
