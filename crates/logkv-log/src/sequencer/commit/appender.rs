@@ -326,6 +326,22 @@ impl<R> Appender<R> {
         self.admit_write(write, now, Stage::New, WindowWait::None);
     }
 
+    /// Replies with `error`. If that is final, `write` is first judged again after a probe of the bucket's clock.
+    fn refuse_future_write(&mut self, write: Write<R>, error: Error, now: Instant, stage: Stage) {
+        let start = if let Stage::ClockCheck(start) = stage { start } else { now };
+        if error.get_code() == ErrorCode::InvalidArgument
+            && !self.clock_check.has_probe_after(start)
+            && self.has_delay_capacity()
+        {
+            return self.delay_write(
+                write,
+                now + REQUEST_LOOKUP_INTERVAL,
+                Stage::ClockCheck(start),
+            );
+        }
+        self.replies.push((write.waiter, WriteOutcome::Failed(error)));
+    }
+
     fn admit_write(&mut self, write: Write<R>, now: Now, stage: Stage, wait: WindowWait) {
         let SummarizedTransaction { tenant_hash, request, .. } = write.transaction;
         match self.find_request(&request, now) {
@@ -343,17 +359,7 @@ impl<R> Appender<R> {
                     Error::outcome_unknown("the request ID cannot be looked up yet", request_id);
                 return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
             }
-            Err(error) => {
-                let start = if let Stage::ClockCheck(start) = stage { start } else { now.instant };
-                if error.get_code() == ErrorCode::InvalidArgument
-                    && !self.clock_check.has_probe_after(start)
-                    && self.has_delay_capacity()
-                {
-                    let release_instant = now.instant + REQUEST_LOOKUP_INTERVAL;
-                    return self.delay_write(write, release_instant, Stage::ClockCheck(start));
-                }
-                return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
-            }
+            Err(error) => return self.refuse_future_write(write, error, now.instant, stage),
         }
         if let Some(outcome) = self.find_refusal(&write) {
             return self.reply_after_commit(write.waiter, outcome);
