@@ -23,16 +23,17 @@ Status: given up (only for the calls under "What remains")
 
 ## A change without a request ID that the network delays
 
-- **Fix.** Beyond loopback, a call with `destroy_history` needs an ID, as a deletion and every write do. So no network's delay destroys history.
-- **Cost.** The clients of release 0.2 cannot shorten a retention beyond loopback, and `curl` needs `Idempotency-Key`, which the error supplies.
-- **Test.** `change_that_destroys_history_needs_an_id_beyond_loopback` in `crates/logkv-server/tests/isolation`.
+- **First fix.** Beyond loopback, only a call with `destroy_history` needed an ID. A delayed change of limits, lengthening or revocation of a tenant's tokens still undid later changes.
+- **Fix.** These calls all have the rule of writes: only a direct call to a node on loopback may omit the ID. Revoking one token and upgrading the format commute with all other calls, and need none.
+- **Cost.** The clients of release 0.2 cannot make these changes beyond loopback, and `curl` needs `Idempotency-Key`, which the error supplies.
+- **Test.** `change_that_could_undo_a_later_one_needs_an_id_beyond_loopback` in `crates/logkv-server/tests/isolation`.
 
 ## What remains
 
-A direct call without an ID can replace a later change if something outside the node delays it: the network for limits, a lengthening or a revocation, or for any change a relay on loopback that keeps `Host`.
+A call without an ID to a node on loopback can replace a later change if a relay that keeps `Host` delays it.
 
 No fix accepts such calls. Let another caller change the setting at 1 s, and the node receive a connection and a call without an ID at 2 s. If it was sent at 0 s it must be refused, and if it was sent at 2 s it
 must be applied. The node sees the same bytes at the same times, since a link can delay the handshake and the close too. So dating a call by its connection, or waiting for its close, is not enough.
 
-The alternative is to require an ID everywhere. That refuses every change by the clients of release 0.2 and by a plain `curl`, also beside `logkv up`, to protect a setting that can be set again. Callers
+The alternative is to require an ID everywhere. That would also refuse a plain `curl` beside `logkv up`. Callers
 that send an ID, as the clients and the command line do, are safe. `test_change_without_id_that_a_link_delays_replaces_no_later_one` in `tests/known_issues` shows it, as an expected failure.

@@ -217,7 +217,7 @@ impl Session {
             let name = stored_name.as_deref().unwrap_or(tenant.name);
             self.get_state().check_incarnation(Tenant { name, ..tenant }, Txid(read_txid))?;
         }
-        let request_id = self.resolve_request_id(&request.request_id, self.may_be_proxied)?;
+        let request_id = self.resolve_request_id(&request.request_id)?;
         let clock_offset = match request.mutations.iter().any(|each| each.ttl_ms.is_some()) {
             true => self.get_state().log.get_view().settings.clock_offset,
             false => Duration::ZERO,
@@ -227,13 +227,13 @@ impl Session {
     }
 
     /// Parses `bytes`, or generates an ID if they are empty. Each copy of a repeated request would get another.
-    pub(crate) fn resolve_request_id(&self, bytes: &[u8], is_required: bool) -> Result<RequestId> {
+    pub(crate) fn resolve_request_id(&self, bytes: &[u8]) -> Result<RequestId> {
         if !bytes.is_empty() {
             return RequestId::from_slice(bytes);
         }
         let state = self.get_state();
         let request_id = RequestId::new(state.get_time(), state.environment.get_random_u128());
-        if !is_required {
+        if !self.may_be_proxied {
             return Ok(request_id);
         }
         let mut error = Error::invalid_argument(format!(

@@ -11,19 +11,12 @@ use logkv_protocol::{Error, ErrorCode, RequestId, Result, v1};
 use crate::Session;
 
 impl Session {
-    /// Commits `request` under the caller's `request_id`, which may be empty unless a proxy has sent it, or
-    /// a network may have delayed a request that destroys history.
+    /// Commits `request` under the caller's `request_id`, which only a direct call on loopback may omit.
     pub(super) async fn commit_settings_request(
         &self,
         request_id: Bytes,
         request: SettingsRequest,
     ) -> Result<v1::Acknowledgement> {
-        let is_destructive = matches!(
-            request,
-            SettingsRequest::SetRetention { destroy_history: true, .. }
-                | SettingsRequest::SetTenantRetention { destroy_history: true, .. }
-        );
-        let is_id_required = if is_destructive { self.may_be_proxied } else { self.is_proxied };
         let (state, age) = (self.get_state(), self.measure_request_age().await?);
         // A repeat after a concurrent change is not delayed by the first attempt.
         let commit = |request_id| {
@@ -33,7 +26,7 @@ impl Session {
                 state.log.get_arrival_time(age),
             )
         };
-        self.run_change(request_id, is_id_required, commit).await?;
+        self.run_change(request_id, commit).await?;
         Ok(v1::Acknowledgement {})
     }
 
@@ -47,11 +40,10 @@ impl Session {
     pub(super) async fn run_change<T, F: Future<Output = Result<T>>>(
         &self,
         request_id: Bytes,
-        is_id_required: bool,
         commit: impl Fn(RequestId) -> F,
     ) -> Result<T> {
         let (environment, is_id_generated) = (&self.get_state().environment, request_id.is_empty());
-        let mut request_id = self.resolve_request_id(&request_id, is_id_required)?;
+        let mut request_id = self.resolve_request_id(&request_id)?;
         let convert_refusal = self.create_refusal_converter(request_id);
         loop {
             let start = environment.get_instant();

@@ -75,7 +75,7 @@ impl Session {
         let age = self.measure_request_age().await?;
         let arrival_time = self.get_state().log.get_arrival_time(age);
         let commit = |request_id| self.commit_deletion(&tenant, request_id, arrival_time);
-        let response = self.run_change(request_id, self.may_be_proxied, commit).await?;
+        let response = self.run_change(request_id, commit).await?;
         // The acknowledgement may arrive before the view that refuses the tenant's older txids. The
         // deletion is committed, so a failure of this wait is not its outcome.
         drop(self.read_latest_settings().await);

@@ -172,7 +172,7 @@ async fn repeat_of_a_committed_deletion_at_a_paused_node_gets_its_txid() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn change_that_destroys_history_needs_an_id_beyond_loopback() {
+async fn change_that_could_undo_a_later_one_needs_an_id_beyond_loopback() {
     let cluster = Cluster::start(1, |_| {}).await;
     let mut session = cluster.admin.clone();
     session.may_be_proxied = true;
@@ -188,7 +188,21 @@ async fn change_that_destroys_history_needs_an_id_beyond_loopback() {
     request.request_id = error.request_id.clone().unwrap();
     session.set_tenant_retention(request).await.unwrap();
     let lengthening = v1::SetTenantRetentionRequest { tenant: "acme".into(), ..Default::default() };
-    session.set_tenant_retention(lengthening).await.unwrap();
+    let retention = v1::SetRetentionRequest { retention_ms: 1 << 32, ..Default::default() };
+    let mut limits = v1::SetTenantLimitsRequest { tenant: "acme".into(), ..Default::default() };
+    limits.limits = Some(Default::default());
+    let revocation = v1::RevokeTenantTokensRequest { tenant: "acme".into(), ..Default::default() };
+    for outcome in [
+        session.set_tenant_retention(lengthening).await,
+        session.set_retention(retention).await,
+        session.set_tenant_limits(limits).await,
+        session.revoke_tenant_tokens(revocation).await,
+    ] {
+        let error = outcome.unwrap_err();
+        assert!(error.get_code() == InvalidArgument && error.request_id.is_some(), "{error}");
+    }
+    let token = cluster.create_token("acme").await;
+    session.revoke_token(v1::RevokeTokenRequest { token }).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
