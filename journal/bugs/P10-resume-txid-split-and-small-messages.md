@@ -5,19 +5,18 @@ Status: given up
 - **Found by** independent testing of release 0.2 on the running programs.
 - **Symptom.** A pipeline with about 70,000 small unread messages is closed instead of slowed. With a tenant retention of 3 s or less, a watch's newest resume txid can be below the floor. A shard does not split if its tenants' boundary is inside one values file.
 - **Cause.** The `h2` crate sends GOAWAY after that many small DATA frames (`logkv-server/src/connections/mod.rs`). For the other two, see `logkv-compute/src/replica/manager.rs` and `logkv-index/src/indexer/edit.rs`.
-- **Test.** `test_three_stalled_pipelines_with_small_messages_keep_their_connection` in `tests/known_issues`, an expected failure. It shows what remains of the pipeline; all else is fixed.
+- **Test.** `test_stalled_pipelines_with_small_messages_are_slowed` in `tests/known_issues`, an expected failure. It shows what remains of the pipeline; all else is fixed.
 
 ## The pipeline
 
 `h2` charges each unread frame what it lacks to 256 bytes, against half of the connection's window, which is 16 MiB.
 
-- **First fix.** The node moved the small frames of a stalled call out of `h2` ([S3](S3-unread-anonymous-responses.md)). Taking a frame returns its window, so nothing slowed the client, and at 12 MiB its call ended with `throttled`.
-  A fast client still lost its connection, with one call and frames of 77 bytes, or two calls and frames of 97 bytes.
-- **Second fix.** A request's window is 1 MiB instead of 8, and the node's buffer 11 MiB instead of 4. A window full of frames of 16 bytes or more, which every request has, is within the budget, so it slows the client.
-  Both cases above now get every response. `stalled_pipeline_with_a_message_for_each_request_is_slowed` in `crates/logkv-server/tests/isolation` shows it.
-- **Cost.** One call uploads at most 1 MiB per round trip: 1 GB/s at 1 ms, and 33 MB/s at 30 ms. These are computed, not measured. Responses are not affected.
-- **Remains.** The budget is for the connection, and holds 16 s / (256 - s) windows of frames of s bytes: two at 29 bytes, and ten at 100. With more calls than that, each 12 MiB behind, the connection closes.
-  Three calls with frames of 29 bytes showed it, before and after this fix. A call with 12 MiB of unread empty batches still ends with `throttled`.
+- **Partial fix.** The node moves the small frames of a stalled call out of `h2` ([S3](S3-unread-anonymous-responses.md)), so the connection stays open.
+  `stalled_pipeline_with_many_small_messages_stays_open` in `crates/logkv-server/tests/isolation` shows it.
+- **Remains.** Taking a frame returns its window, so nothing slows the client, and at 12 MiB its call ends with `throttled`.
+  A fast client still loses its connection, with one call and frames of 77 bytes, or two calls and frames of 97 bytes.
+- **Failed attempt.** With a window of 1 MiB instead of 8 (76b90c8), both cases got every response, but three calls with frames of 29 bytes still lost the connection.
+  It made ordinary uploads over distant links time out ([R3K2](R3K2-uploads-time-out-on-distant-link.md)), which is worse, so it was undone.
 - **Why no setting removes it.** Enough calls fill the connection's window whatever a stream's is, and the budget is half of that window, so frames below 171 bytes always can exceed it. hyper 1.13 does not expose
   `h2`'s setting for the budget, and returns a frame's window as soon as it is read. Not reading the socket would block the window updates that end the stall.
   A fix needs that setting, or a server that drives `h2` without hyper, which was not attempted.

@@ -4,8 +4,7 @@
 //! input of a call that lags is moved to a buffer, where it is measured. Once that is full, the window
 //! slows the client, and counts as filled. A call whose tenant has no memory for that ends with `throttled`.
 //!
-//! The `h2` crate closes a connection with about 70,000 small unread frames. One window holds fewer, unless
-//! they are smaller than any request, so only those are moved beyond the buffer's size.
+//! The `h2` crate closes a connection with about 70,000 small unread frames, so those are always moved.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,7 +15,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream, Fuse};
 use logkv_compute::{MemoryPurpose, Reservation, Session};
-use logkv_protocol::limits::{CONNECTION_WINDOW_BYTES, MAX_UNREAD_INPUT_BYTES};
+use logkv_protocol::limits::{MAX_UNREAD_INPUT_BYTES, STREAM_WINDOW_BYTES};
 use logkv_protocol::{Error, Result};
 use logkv_runtime::Environment;
 use parking_lot::Mutex;
@@ -25,14 +24,11 @@ use crate::memory::BASE_REQUEST_BYTES;
 
 /// A call lags if it has not reached the end of its received input for this long.
 const LAG_INTERVAL: Duration = Duration::from_millis(250);
-/// The HTTP/2 window of a request's body. A larger one would raise [`SMALL_FRAME_BYTES`].
-pub(crate) const INPUT_WINDOW_BYTES: u32 = 1 << 20;
-const MAX_BUFFER_BYTES: usize = MAX_UNREAD_INPUT_BYTES - INPUT_WINDOW_BYTES as usize;
+const MAX_BUFFER_BYTES: usize = MAX_UNREAD_INPUT_BYTES - STREAM_WINDOW_BYTES as usize;
 const CHUNK_SIZE_BYTES: usize = 64 << 10;
 /// `h2` charges each frame what it lacks to 256 bytes, against half of the connection's window. A full
 /// stream window of smaller frames than this would exceed that.
-const SMALL_FRAME_BYTES: usize =
-    (256 * INPUT_WINDOW_BYTES).div_ceil(CONNECTION_WINDOW_BYTES / 2 + INPUT_WINDOW_BYTES) as usize;
+const SMALL_FRAME_BYTES: usize = 86;
 
 /// The bytes of a request's body.
 pub(crate) type Input = BoxStream<'static, Result<Bytes>>;

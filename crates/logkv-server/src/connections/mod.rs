@@ -22,7 +22,7 @@ use hyper::body::{Body as _, Incoming};
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
 use logkv_compute::{Node, PEER_PREFACE};
-use logkv_protocol::limits::{CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES};
+use logkv_protocol::limits::{CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES};
 use logkv_runtime::{Connection, Environment, HyperTimer, Instant, Listener, Transport};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio_util::sync::CancellationToken;
@@ -36,7 +36,6 @@ pub(crate) use self::table::ConnectionSlot;
 use self::table::{ConnectionHandle, ConnectionTable};
 use crate::ServerConfig;
 use crate::body::RequestBody;
-use crate::unread_input::INPUT_WINDOW_BYTES;
 
 /// Unary writes wait about 200 ms each, so this allows 20,000 per second on one connection.
 const MAX_CONCURRENT_STREAMS: u32 = 4096;
@@ -110,7 +109,7 @@ fn create_builder(environment: &Environment, config: &ServerConfig) -> Builder<S
         .timer(HyperTimer::new(environment.clone()))
         .keep_alive_interval(config.keepalive_interval)
         .keep_alive_timeout(2 * config.keepalive_interval)
-        .initial_stream_window_size(INPUT_WINDOW_BYTES)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(MAX_FRAME_BYTES)
         .max_header_list_size(MAX_HEAD_BYTES)

@@ -14,6 +14,7 @@ use logkv_protocol::fields::GRPC_HEADER_BYTES;
 use logkv_protocol::v1;
 use logkv_protocol::v1::request::Operation;
 use prost::Message;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tonic::body::Body;
 use tonic::{Code, Status};
 
@@ -87,14 +88,19 @@ async fn stalled_pipeline_with_many_small_messages_stays_open() {
     assert_eq!(read_responses(response).await, (Code::Ok, LARGE_GET_COUNT));
 }
 
+/// A call uploads at most one window per round trip.
 #[tokio::test(start_paused = true)]
-async fn stalled_pipeline_with_a_message_for_each_request_is_slowed() {
+async fn node_advertises_a_stream_window_of_at_least_8_mib() {
+    const INITIAL_WINDOW_SIZE_ID: [u8; 2] = [0, 4];
     let cluster = Cluster::start(1, |_| {}).await;
-    cluster.put_value("acme", "large", VALUE_BYTES).await;
-    let get = Operation::Get(create_get("acme", &"k".repeat(60)));
-    let burst = vec![frame_message(&create_batch([get])); 10_000];
-    // These are 15 MB.
-    let response = open_stalled_pipeline(&cluster, "acme", &burst, 20).await;
-    sleep_s(8).await;
-    assert_eq!(read_responses(response).await, (Code::Ok, LARGE_GET_COUNT + 200_000));
+    let mut socket = cluster.connect_socket().await;
+    socket.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await.unwrap();
+    // The first frame is SETTINGS.
+    let mut header = [0; 9];
+    socket.read_exact(&mut header).await.unwrap();
+    let mut settings = vec![0; header[2].into()];
+    socket.read_exact(&mut settings).await.unwrap();
+    let value = settings.chunks(6).find_map(|each| each.strip_prefix(&INITIAL_WINDOW_SIZE_ID));
+    let window_bytes = u32::from_be_bytes(value.unwrap().try_into().unwrap());
+    assert!(window_bytes >= 8 << 20, "the window has {window_bytes} bytes");
 }
