@@ -13,6 +13,7 @@ use logkv_log::feed::{
     Commit, KeyRead, KeyRule, KeyState, ReadSet, WriteBatch, WriteOutcome, WriteSink,
 };
 use logkv_log::record::Contents;
+use logkv_log::state::TenantState;
 use logkv_protocol::limits::{AVAILABILITY_TIMEOUT, PAGE_SIZE_BYTES};
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::validate_transaction;
@@ -51,6 +52,9 @@ pub(crate) struct Write {
     content_hash: u64,
     /// See [`Contents::clock_offset`].
     clock_offset: Duration,
+    /// Set if `read_txid` precedes the tenant's deletion: the answer unless an earlier attempt has
+    /// committed. Invariant: `stored_name` is then that of an ended incarnation.
+    deletion_error: Option<Error>,
 }
 
 fn compute_content_hash(request: &v1::TransactRequest) -> u64 {
@@ -72,9 +76,11 @@ fn compute_content_hash(request: &v1::TransactRequest) -> u64 {
 }
 
 impl Write {
-    /// Returns whether it has a condition or an add.
+    /// Returns whether it has a condition, an add, or a `read_txid` of a deleted tenant.
     pub fn has_reads(&self) -> bool {
-        !self.request.conditions.is_empty() || self.iterate_adds().next().is_some()
+        !self.request.conditions.is_empty()
+            || self.iterate_adds().next().is_some()
+            || self.deletion_error.is_some()
     }
 
     /// Returns the number of its conditions and adds.
@@ -102,6 +108,12 @@ impl Write {
             (&**key, KeyRule::Add { delta: *delta, min, max })
         });
         conditions.map(|each| (&*each.key, KeyRule::Condition(Txid(each.txid)))).chain(adds)
+    }
+
+    fn create_response(&self, commit: Commit, sums: Vec<i64>) -> v1::WriteResponse {
+        let results = (self.iterate_adds().zip(sums))
+            .map(|(add, value)| v1::AddResult { key: add.key.clone(), value });
+        v1::WriteResponse { results: results.collect(), ..convert_commit(commit) }
     }
 
     fn get_contents(&self) -> Contents<'_> {
@@ -212,18 +224,39 @@ impl Session {
         let keys = condition_keys.chain(request.mutations.iter().map(v1::Mutation::get_key));
         let tenant = self.authorize_keys(&request.tenant, Scope::Write, keys)?;
         let (tenant_hash, stored_name) = (tenant.hash, self.find_stored_name(tenant)?);
-        if let Some(read_txid) = request.read_txid {
-            // The sequencer refuses the stored name if this node has missed a deletion.
-            let name = stored_name.as_deref().unwrap_or(tenant.name);
-            self.get_state().check_incarnation(Tenant { name, ..tenant }, Txid(read_txid))?;
-        }
         let request_id = self.resolve_request_id(&request.request_id)?;
         let clock_offset = match request.mutations.iter().any(|each| each.ttl_ms.is_some()) {
             true => self.get_state().log.get_view().settings.clock_offset,
             false => Duration::ZERO,
         };
         let content_hash = compute_content_hash(&request);
-        Ok(Write { request, tenant_hash, stored_name, request_id, content_hash, clock_offset })
+        let mut write = Write {
+            request,
+            tenant_hash,
+            stored_name,
+            request_id,
+            content_hash,
+            clock_offset,
+            deletion_error: None,
+        };
+        self.check_read_txid(&mut write)?;
+        Ok(write)
+    }
+
+    /// Keeps `write` from a tenant that was created after its `read_txid`. The sequencer refuses an ended
+    /// incarnation unless the request ID has committed, also if this node has missed the deletion.
+    fn check_read_txid(&self, write: &mut Write) -> Result<()> {
+        let Some(read_txid) = write.request.read_txid else { return Ok(()) };
+        let (state, tenant) = (self.get_state(), write.get_tenant());
+        match state.check_incarnation(tenant, Txid(read_txid)) {
+            Err(error) if error.get_code() == ErrorCode::HistoryExpired => {
+                // Any deletion has ended the first incarnation.
+                write.set_incarnation(0);
+                write.deletion_error = Some(error);
+                Ok(())
+            }
+            outcome => outcome,
+        }
     }
 
     /// Parses `bytes`, or generates an ID if they are empty. Each copy of a repeated request would get another.
@@ -271,6 +304,13 @@ impl Session {
         write: Write,
         deadline: Option<Instant>,
     ) -> Result<v1::WriteResponse> {
+        if let Some(error) = &write.deletion_error {
+            return self
+                .find_earlier_commit(&write, deadline)
+                .boxed()
+                .await?
+                .ok_or_else(|| error.clone());
+        }
         let state = self.get_state();
         state.admission.admit_task(write.tenant_hash, write.count_reads())?;
         // Only the first attempt counts against the limit.
@@ -307,9 +347,25 @@ impl Session {
                 outcome => return convert_outcome(outcome),
             }
         };
-        let results = (write.iterate_adds().zip(sums))
-            .map(|(add, value)| v1::AddResult { key: add.key.clone(), value });
-        Ok(v1::WriteResponse { results: results.collect(), ..convert_commit(commit) })
+        Ok(write.create_response(commit, sums))
+    }
+
+    /// Returns the response to the attempt of `write` that committed before its incarnation ended, if any.
+    async fn find_earlier_commit(
+        &self,
+        write: &Write,
+        deadline: Option<Instant>,
+    ) -> Result<Option<v1::WriteResponse>> {
+        let refusal = TenantState::create_deletion_error(write.get_tenant());
+        match self.submit_write(write, None, deadline).await {
+            WriteOutcome::Committed(commit) => {
+                let sums = self.read_sums(write, commit.txid, commit.txid).await?;
+                Ok(Some(write.create_response(commit, sums)))
+            }
+            // Any other `unavailable` says nothing of an earlier attempt.
+            WriteOutcome::Failed(error) if error.message == refusal.message => Ok(None),
+            outcome => convert_outcome(outcome).map(Some),
+        }
     }
 
     /// Returns a snapshot for the reads of `write`, once few enough transactions of its tenant are reading.

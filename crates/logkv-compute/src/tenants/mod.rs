@@ -39,8 +39,7 @@ impl NodeState {
             return Err(error);
         }
         if state.incarnation != tenant.get_incarnation() {
-            let message = format!("tenant {tenant} was deleted during the request");
-            return Err(Error::unavailable(message));
+            return Err(TenantState::create_deletion_error(tenant));
         }
         Ok(())
     }

@@ -206,6 +206,35 @@ async fn change_that_could_undo_a_later_one_needs_an_id_beyond_loopback() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn transaction_with_read_txid_of_a_deleted_tenant_is_refused_unless_it_has_committed() {
+    let cluster = Cluster::start(1, |_| {}).await;
+    let create_request = |random| v1::TransactRequest {
+        request_id: RequestId::new(cluster.nodes[0].get_time(), random).to_bytes(),
+        read_txid: Some(0),
+        ..create_transaction("acme", vec![v1::Mutation::put("key", "value")])
+    };
+    let committed = create_request(1);
+    let original = cluster.admin.transact(committed.clone()).await.unwrap();
+    for _ in 0..2 {
+        cluster.delete_tenant("acme").await;
+        assert_eq!(cluster.admin.transact(committed.clone()).await.unwrap(), original);
+        let (plain, mut conditional) = (create_request(2), create_request(3));
+        conditional.conditions.push(v1::Condition { key: "key".into(), txid: 0 });
+        for request in [plain.clone(), conditional.clone()] {
+            let error = cluster.admin.transact(request).await.unwrap_err();
+            assert_eq!(error.get_code(), ErrorCode::HistoryExpired, "{error}");
+        }
+        let pipeline = Pipeline::open(&cluster.admin);
+        let requests = [committed.clone(), plain, conditional];
+        pipeline.send_batch(create_batch(requests.map(v1::request::Operation::Transact))).await;
+        let mut codes = pipeline.read_errors().await;
+        codes.sort();
+        assert_eq!(codes, [None, Some(ErrorCode::HistoryExpired), Some(ErrorCode::HistoryExpired)]);
+        assert!(!cluster.has_key("acme", "key").await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn change_at_a_paused_node_replaces_none_from_the_first_second_of_the_pause() {
     for has_lagging_id in [true, false] {
         let cluster = Cluster::start(2, |_| {}).await;

@@ -1,12 +1,20 @@
 //! The rules that keep writes from following the deletion of their tenant.
 
-use logkv_protocol::{Error, Txid};
+use logkv_protocol::{Error, Tenant, Txid};
 use logkv_storage::envelope::FormatVersion;
 
 use super::appender::Appender;
 use super::settings::add_new_request_id;
 use crate::format::SummarizedTransaction;
-use crate::state::{ControlRecord, Setting, SettingsChange, TenantChange};
+use crate::state::{ControlRecord, Setting, SettingsChange, TenantChange, TenantState};
+
+impl TenantState {
+    /// Returns the refusal of a request for an ended incarnation of `tenant`. Nodes recognize it by its
+    /// message, which is therefore part of the protocol.
+    pub fn create_deletion_error(tenant: Tenant<'_>) -> Error {
+        Error::unavailable(format!("tenant {tenant} was deleted during the request"))
+    }
+}
 
 impl<R> Appender<R> {
     /// Fails if `transaction` must not get a txid.
@@ -38,7 +46,7 @@ impl<R> Appender<R> {
         if settings.is_current_tenant(tenant) {
             return Ok(());
         }
-        Err(Error::unavailable(format!("tenant {tenant} was deleted during the request")))
+        Err(TenantState::create_deletion_error(tenant))
     }
 
     /// Records the deletion that `transaction` is, in the same segment.
