@@ -64,3 +64,19 @@ def test_scan_continues_after_the_caller_blocks_the_loop_for_the_timeout(cluster
         return scanned_keys
 
     assert asyncio.run(scan_keys()) == keys
+
+
+def test_put_many_leaves_no_task_after_one_group_has_raised(cluster, tenant, monkeypatch):
+    async def fail_group(*_):
+        await asyncio.sleep(0)
+        raise MemoryError
+
+    async def put_values():
+        async with cluster.create_client(tenant, logkv.AsyncClient) as client:
+            with pytest.raises(MemoryError):
+                await client.put_many({str(index): bytes(1 << 20) for index in range(8)})
+            names = [task.get_coro().__name__ for task in asyncio.all_tasks()]
+            assert "execute_groups" not in names
+
+    monkeypatch.setattr("logkv._requests._execute_group", fail_group)
+    asyncio.run(put_values())

@@ -161,7 +161,15 @@ async def execute_requests(
             async with window_change:
                 window_change.notify_all()
 
-    await asyncio.gather(*(execute_groups() for _ in range(_CONCURRENT_GROUP_COUNT)))
+    tasks = [asyncio.create_task(execute_groups()) for _ in range(_CONCURRENT_GROUP_COUNT)]
+    try:
+        await asyncio.gather(*tasks)
+    except Exception:
+        # The other tasks would send after the call has ended, or wait forever for the window.
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+        raise
     return [request.get_final_outcome() for request in requests]
 
 
