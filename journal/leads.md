@@ -9,7 +9,6 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 - With 1.5 million live timers, the pass that removes stale timers delayed expiry by 4 s. This was not repeated after the fix of [R2E2](bugs/R2E2-timer-cleanup-delays-expiry.md).
 - A node with a stalled cache disk had not exited 30 s after SIGTERM.
 - At a `writes_per_s` limit, conditional writes get a smaller part of the quota than in release 0.2.
-- During a restart of `logkv up`, the repeat of an applied write exits with 2 instead of 8.
 - `warm_replica_never_waits_for_the_bucket_across_compactions` had 2 cache misses with the default sizes of the first windows.
 - A time chunk beyond the end of the log, after a copy was completed by hand, may resolve times to the original's txids.
 - `import` at 1.6 Mbit/s exited with 8 once, and then resumed.

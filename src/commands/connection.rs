@@ -1,5 +1,6 @@
 //! The options of every client command, and the defaults that `logkv up` provides for them.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use logkv_protocol::cluster_file::ClusterFile;
 use serde::Serialize;
 
 use super::output::{print_json, print_line, print_notice};
-use crate::up::{DEFAULT_CLUSTER_PATH, is_cluster_stopped};
+use crate::up::{DEFAULT_CLUSTER_PATH, has_cluster_started, is_cluster_stopped};
 
 const DEFAULT_TENANT: &str = "default";
 pub const TENANT_VARIABLE: &str = "LOGKV_TENANT";
@@ -140,6 +141,12 @@ fn resolve_credentials(
     };
     let path_text = cluster_path.display();
     let cluster = ClusterFile::read(cluster_path).map_err(|error| {
+        // `logkv up` removes the file until it is ready, and an earlier run may have applied a write.
+        if error.kind() == ErrorKind::NotFound && has_cluster_started(cluster_path) {
+            return Error::unavailable(format!(
+                "the cluster in {path_text} is not ready; wait for `logkv up`, or start it again"
+            ));
+        }
         Error::invalid_argument(format!(
             "{missing} is not set, and {path_text} cannot supply it: {error}; \
              set it, or run `logkv up` in this directory"

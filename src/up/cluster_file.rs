@@ -37,6 +37,11 @@ pub fn remove_cluster_file(directory: &Path) -> Result<()> {
     }
 }
 
+/// Returns whether `path` names the cluster file of a directory in which `logkv up` has ever started.
+pub fn has_cluster_started(path: &Path) -> bool {
+    path.ends_with(CLUSTER_FILE_NAME) && path.with_file_name(ADMIN_TOKEN_FILE_NAME).exists()
+}
+
 /// Returns whether no `logkv up` holds the lock of the directory with the cluster file `path`. The
 /// file's addresses may then belong to any program, or to the cluster that it was copied from.
 pub fn is_cluster_stopped(path: &Path) -> bool {

@@ -137,6 +137,18 @@ async fn repeated_write_to_a_stopped_cluster_is_undecided() {
 }
 
 #[tokio::test]
+async fn repeated_write_to_a_restarting_cluster_is_undecided() {
+    let cli = Cli::start().await;
+    let request_id = RequestId::new(Timestamp::from(std::time::SystemTime::now()), 7);
+    let command = format!("add key 1 --request-id {request_id}");
+    cli.run(&command).expect_success();
+    // A starting `logkv up` holds the lock, and has removed this file.
+    std::fs::remove_file(cli.get_path("logkv-data/cluster.json")).unwrap();
+    cli.run(&command).expect_failure(8, "is not ready");
+    cli.run("add key 1").expect_failure(7, "is not ready");
+}
+
+#[tokio::test]
 async fn help_hides_the_token_and_completions_name_the_commands() {
     let cli = Cli::start().await;
     let child =
