@@ -11,6 +11,8 @@ import { createDiffElements, createValueElements } from "./values.js";
 const PAGE_VERSIONS = 20;
 const INITIAL_WINDOW_TXIDS = 4096;
 const WINDOW_GROWTH_FACTOR = 16;
+/** A longer range without a version may be the gap before an epoch, which says nothing of density. */
+const MIN_GAP_TXIDS = 2 ** 24;
 
 /** The versions up to one snapshot, loaded a page at a time. Loading shows nothing. */
 export class VersionList {
@@ -72,6 +74,10 @@ export class VersionList {
     const expectedCount = ++this.pageCount * PAGE_VERSIONS;
     let windowTxids = INITIAL_WINDOW_TXIDS;
     while (this.#throughTxid > 0 && this.#versions.length < expectedCount) {
+      if (windowTxids > INITIAL_WINDOW_TXIDS) {
+        const skippedTxids = await this.#skipEmptyRange(windowTxids);
+        if (skippedTxids >= MIN_GAP_TXIDS) windowTxids = INITIAL_WINDOW_TXIDS;
+      }
       const after = Math.max(0, this.#throughTxid - windowTxids);
       const limit = expectedCount - this.#versions.length;
       await retryOperation(() => this.#loadWindow(after, limit), this.#signal);
@@ -84,6 +90,37 @@ export class VersionList {
         if (error.code !== "history_expired" || !this.#versions.length) throw error;
       },
     );
+  }
+
+  /** Lowers `#throughTxid` toward the next version, and returns by how much. */
+  async #skipEmptyRange(windowTxids) {
+    const startTxid = this.#throughTxid;
+    try {
+      const entry = await readEntry(this.#tenant, this.#key, startTxid, this.#signal);
+      if (entry) this.#throughTxid = entry.txid;
+      else if (windowTxids >= MIN_GAP_TXIDS) await this.#skipToDeletion();
+    } catch (error) {
+      // The next window handles the retention floor.
+      if (error.code !== "history_expired") throw error;
+    }
+    return startTxid - this.#throughTxid;
+  }
+
+  /** No read returns the txid of a deletion, so this finds its window by an exponential search. */
+  async #skipToDeletion() {
+    const findNextTxid = async (after) => {
+      const parameters = { key: this.#key, after, through: this.#throughTxid };
+      return (await readFirstTransaction(this.#tenant, parameters, this.#signal))?.txid;
+    };
+    let [foundTxid, stepTxids] = [await findNextTxid(null), INITIAL_WINDOW_TXIDS];
+    while (foundTxid && this.#throughTxid - foundTxid > INITIAL_WINDOW_TXIDS) {
+      const halfTxids = Math.floor((this.#throughTxid - foundTxid) / 2);
+      const after = foundTxid + Math.min(stepTxids, halfTxids);
+      const txid = await findNextTxid(after);
+      if (txid) foundTxid = txid;
+      else this.#throughTxid = after;
+      stepTxids *= WINDOW_GROWTH_FACTOR;
+    }
   }
 
   /** Adds the newest `limit` versions above `after`, or above the floor if `after` is null. */
@@ -100,7 +137,8 @@ export class VersionList {
       }
     } catch (error) {
       if (error.code !== "history_expired") throw error;
-      if (after !== null) return this.#loadWindow(null, limit);
+      // A replay that the floor has overtaken lacks the newest versions.
+      if (after !== null || versions.length) return this.#loadWindow(null, limit);
     }
     this.#throughTxid = versions.length > limit ? versions.pop().txid : (after ?? 0);
     this.#versions.push(...versions);

@@ -1,0 +1,84 @@
+"""The console's backward search for a key's versions."""
+
+import asyncio
+import json
+import re
+from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
+
+import pytest
+from playwright.sync_api import expect
+
+import logkv
+from console import sign_in
+
+VERSION_COUNT = 6000
+KEY_HISTORY = re.compile(r"/history\?key=")
+# Counts the transactions that the console takes from replays.
+COUNTING_SCRIPT = """
+const parseJson = JSON.parse;
+window.transactionCount = 0;
+JSON.parse = (...parameters) => {
+  const value = parseJson(...parameters);
+  if (value?.changes) window.transactionCount++;
+  return value;
+};
+"""
+
+
+async def write_versions(cluster):
+    async with cluster.create_client("acme", logkv.AsyncClient) as client:
+        for _ in range(VERSION_COUNT // 500):
+            commits = await asyncio.gather(*(client.put("key", "old") for _ in range(500)))
+        return [commit.txid for commit in commits]
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_first_page_reads_part_of_the_history_before_a_txid_gap(page, own_cluster, is_deleted):
+    # Playwright's event loop runs in this thread.
+    with ThreadPoolExecutor(1) as executor:
+        txids = executor.submit(asyncio.run, write_versions(own_cluster)).result()
+    with own_cluster.create_client("acme") as client:
+        if is_deleted:
+            txids.append(client.delete("key").txid)
+        own_cluster.send_request("POST", "/v1/handoff")
+        txids.append(client.put("key", "new").txid)
+    assert txids[-1] > 2**32
+    page.add_init_script(COUNTING_SCRIPT)
+    sign_in(page, own_cluster, "data?tenant=acme&key=key")
+    expected_texts = [f"txid {txid}" for txid in sorted(txids, reverse=True)[:20]]
+    expect(page.locator("#version-list header a")).to_have_text(expected_texts)
+    assert 20 <= page.evaluate("transactionCount") < VERSION_COUNT
+
+
+def test_replay_that_expires_after_an_old_version_is_repeated(page, cluster, client):
+    for value in "old", "current":
+        client.put("key", value)
+    error_line = json.dumps({"error": {"code": "history_expired", "message": "expired"}})
+    # The first window starts below the floor, and the floor overtakes the second.
+    line_counts = [0, 1]
+
+    def expire_replay(route):
+        if not line_counts:
+            return route.continue_()
+        line_count, response = line_counts.pop(0), route.fetch()
+        lines = [*response.text().strip().splitlines()[:line_count], error_line, ""]
+        return route.fulfill(response=response, body="\n".join(lines))
+
+    page.route(KEY_HISTORY, expire_replay)
+    sign_in(page, cluster, f"data?tenant={client.tenant}&key=key")
+    expect(page.locator(".value")).to_have_text("current")
+    assert line_counts == []
+
+
+def test_search_ends_at_a_version_below_the_floor(page, own_cluster):
+    with own_cluster.create_client("acme") as client:
+        txids = [client.put("key", "old").txid]
+        floor_txid = client.put("other", "").txid
+        client.set_tenant_retention(timedelta(seconds=1), destroy_history=True)
+        own_cluster.wait_for_floor("acme", floor_txid)
+        client.set_tenant_retention(None)
+        own_cluster.send_request("POST", "/v1/handoff")
+        txids.insert(0, client.put("key", "new").txid)
+    sign_in(page, own_cluster, "data?tenant=acme&key=key")
+    expect(page.locator("#version-list header a")).to_have_text([f"txid {txid}" for txid in txids])
