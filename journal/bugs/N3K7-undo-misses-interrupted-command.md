@@ -13,5 +13,8 @@ Status: partly fixed
 - **Cost.** One read and at most one commit latency at the start, and one sync for each transaction. A fence that wins is in the history. A run without changes now needs a write token
   and a sequencer.
 - **Tests.** `transaction_that_arrives_after_the_undo_is_refused` and `undo_without_the_journal_waits_for_a_transaction_that_is_being_uploaded` in `tests/cli/undo.rs`.
+- **Other directories.** `restore` and `delete --prefix` missed the journal of an `import --state-dir`. Such an import now links its journal into their directory, and fences that directory's journals too. The first test covers it.
+- **Unreadable journals.** One failed every bulk command of its tenant for good. It is now ignored 65 s after its last change, when its IDs have expired:
+  `unreadable_journal_fails_an_undo_only_until_its_request_ids_have_expired`.
 
 `test_undo_without_state_directory_covers_delayed_transaction` in `tests/known_issues` shows what is still open, as an expected failure.

@@ -5,6 +5,8 @@
 //! command sends a *fence* with that ID: the delete of a key that does not exist. Either the earlier
 //! transaction has committed and the fence is refused, or the earlier one will be.
 
+use std::time::Duration;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_client::{Client, ErrorCode, RequestId, Result, v1};
 use logkv_protocol::Timestamp;
@@ -12,6 +14,8 @@ use logkv_protocol::limits::{MAX_KEY_BYTES, MAX_REQUEST_ID_AGE, MAX_REQUEST_ID_L
 
 use super::writer::retry_request;
 
+/// No transaction commits later than this after its request ID was recorded.
+pub const REQUEST_ID_LIFETIME: Duration = MAX_REQUEST_ID_AGE.saturating_add(MAX_REQUEST_ID_LEAD);
 const CONCURRENT_REQUEST_COUNT: usize = 64;
 
 #[derive(Clone)]
@@ -26,7 +30,7 @@ impl RequestFence {
     /// Returns once no transaction with one of `request_ids` can commit any more.
     pub async fn fence_requests(&self, mut request_ids: Vec<RequestId>) -> Result<()> {
         let now = self.client.create_request_id().get_creation_time();
-        let horizon = now - MAX_REQUEST_ID_AGE - MAX_REQUEST_ID_LEAD;
+        let horizon = now - REQUEST_ID_LIFETIME;
         request_ids.retain(|request_id| request_id.get_creation_time() >= horizon);
         let fences = stream::iter(request_ids).map(|request_id| self.fence_request(request_id));
         fences.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect().await

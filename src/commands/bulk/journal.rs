@@ -23,9 +23,10 @@ use futures::TryStreamExt;
 use logkv_client::{ErrorCode, KeySelector, RequestId, Txid, v1};
 use logkv_protocol::StoreIdentity;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::batch::{Batch, hash_key};
-use super::fence::{RequestFence, is_fence};
+use super::fence::{REQUEST_ID_LIFETIME, RequestFence, is_fence};
 use crate::commands::connection::Connection;
 use crate::commands::output::encode_json_line;
 
@@ -39,6 +40,43 @@ pub fn find_state_directory(configured_directory: Option<PathBuf>) -> Result<Pat
     let user_directory = || Some(dirs::state_dir().or_else(dirs::data_local_dir)?.join("logkv"));
     let directory = configured_directory.or_else(user_directory);
     directory.with_context(|| format!("{STATE_DIRECTORY_VARIABLE} is not set"))
+}
+
+/// Returns the directory of the commands that have no `--state-dir`.
+fn find_default_directory() -> Option<PathBuf> {
+    let variable = std::env::var_os(STATE_DIRECTORY_VARIABLE).filter(|path| !path.is_empty());
+    find_state_directory(variable.map(PathBuf::from)).ok()
+}
+
+/// Links the journal at `path` into the default directory, if it is elsewhere, so that the commands which
+/// use that directory fence its attempts. Returns the link.
+fn link_journal(path: &Path, tenant: &str) -> Option<PathBuf> {
+    let (directory, target) = (find_default_directory()?, path.canonicalize().ok()?);
+    fs::create_dir_all(&directory).ok()?;
+    if target.parent()? == directory.canonicalize().ok()? {
+        return None;
+    }
+    let path_hash = xxh3_64(target.as_os_str().as_encoded_bytes());
+    let link_path = directory.join(format!("{IMPORT_KIND}-{tenant}-{path_hash:016x}.jsonl"));
+    // An earlier run may have created it.
+    std::os::unix::fs::symlink(target, &link_path).ok();
+    link_path.exists().then_some(link_path)
+}
+
+fn get_directory(journal_path: &Path) -> &Path {
+    journal_path.parent().expect("the path ends with a file name")
+}
+
+fn create_change_path(directory: &Path, fence: &RequestFence) -> PathBuf {
+    let run_id = u128::from_be_bytes(fence.client.create_request_id().0);
+    directory.join(format!("{CHANGE_KIND}-{}-{run_id:032x}.jsonl", fence.tenant))
+}
+
+/// Returns whether every request ID in the journal at `path` has expired.
+fn has_expired(path: &Path) -> bool {
+    let age =
+        fs::metadata(path).and_then(|metadata| metadata.modified()).map(|time| time.elapsed());
+    matches!(age, Ok(Ok(age)) if age > REQUEST_ID_LIFETIME)
 }
 
 /// One line of the file.
@@ -185,6 +223,8 @@ fn open_file(directory: &Path, path: &Path) -> Result<File> {
 
 pub struct Journal {
     path: PathBuf,
+    /// See [`link_journal`].
+    link_path: Option<PathBuf>,
     /// Locked, so that concurrent imports of one input do not share it.
     file: File,
     earlier_runs: EarlierRuns,
@@ -210,8 +250,17 @@ impl Journal {
         file.set_len(earlier_runs.read_records(&file))?;
         let (client, key_prefix) =
             (connection.client.clone(), first_batch.mutations[0].key.clone());
+        let link_path = link_journal(&path, &tenant);
         let fence = RequestFence { client, tenant, key_prefix };
-        Ok(Self { path, file, earlier_runs, fence, batch_count: 0, skipped_key_count: 0 })
+        Ok(Self {
+            path,
+            link_path,
+            file,
+            earlier_runs,
+            fence,
+            batch_count: 0,
+            skipped_key_count: 0,
+        })
     }
 
     /// Creates the journal of one run of `restore` or `delete --prefix`, which starts after `start_txid`.
@@ -220,22 +269,34 @@ impl Journal {
         fence: RequestFence,
         start_txid: u64,
     ) -> Result<Self> {
-        let run_id = u128::from_be_bytes(fence.client.create_request_id().0);
-        let path = directory.join(format!("{CHANGE_KIND}-{}-{run_id:032x}.jsonl", fence.tenant));
+        let path = create_change_path(directory, &fence);
         let file = open_file(directory, &path)?;
         // Another command locks it only to read it.
         file.lock()?;
         let (earlier_runs, store) =
             (EarlierRuns::default(), fence.client.get_store_identity().cloned());
-        let mut journal =
-            Self { path, file, earlier_runs, fence, batch_count: 0, skipped_key_count: 0 };
+        let mut journal = Self {
+            path,
+            link_path: None,
+            file,
+            earlier_runs,
+            fence,
+            batch_count: 0,
+            skipped_key_count: 0,
+        };
         journal.append_record(&Record::Start { txid: start_txid, store })?;
         Ok(journal)
     }
 
     /// Fences the attempts of the tenant's other interrupted commands.
     pub async fn fence_other_commands(&self) -> Result<()> {
-        let directory = self.path.parent().expect("the path ends with a file name");
+        for path in [&self.path].into_iter().chain(&self.link_path) {
+            self.fence_directory(get_directory(path)).await?;
+        }
+        Ok(())
+    }
+
+    async fn fence_directory(&self, directory: &Path) -> Result<()> {
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
             let Some((kind @ (IMPORT_KIND | CHANGE_KIND), tenant)) = parse_journal_name(&path)
@@ -251,9 +312,9 @@ impl Journal {
                 Ok(file) if matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)) => {
                     continue;
                 }
-                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                Err(error) if error.kind() == ErrorKind::NotFound || has_expired(&path) => continue,
                 file => other_runs.read_records(
-                    &file.with_context(|| format!("cannot read {}", path.display()))?,
+                    &file.with_context(|| format!("cannot read {}, which is needed for {REQUEST_ID_LIFETIME:?} after its last change", path.display()))?,
                 ),
             };
             other_runs.fence_attempts(&self.fence, 0).await?;
@@ -270,13 +331,18 @@ impl Journal {
     }
 
     pub fn has_attempts(&self) -> bool {
-        !self.earlier_runs.attempts.is_empty()
+        !self.earlier_runs.attempts.is_empty() && !self.earlier_runs.has_other_store(&self.fence)
     }
 
     /// Compares the attempts with the history, or if there are none to resume, starts at
     /// `latest_txid`.
     pub async fn start_run(&mut self, connection: &Connection, latest_txid: u64) -> Result<()> {
-        if self.has_attempts() && self.earlier_runs.replay_history(connection).await? {
+        if self.earlier_runs.has_other_store(&self.fence) {
+            // The next command on that store fences the attempts of the copy.
+            let copy_path = create_change_path(get_directory(&self.path), &self.fence);
+            fs::copy(&self.path, &copy_path)
+                .with_context(|| format!("cannot create {}", copy_path.display()))?;
+        } else if self.has_attempts() && self.earlier_runs.replay_history(connection).await? {
             return Ok(());
         }
         self.clear_records().await?;
@@ -331,6 +397,14 @@ impl Journal {
         if self.batch_count < self.earlier_runs.attempts.len() {
             return self.reject_input().await;
         }
+        self.remove_files()
+    }
+
+    fn remove_files(&self) -> Result<()> {
+        if let Some(link_path) = &self.link_path {
+            // A link without a target is ignored.
+            fs::remove_file(link_path).ok();
+        }
         fs::remove_file(&self.path)
             .with_context(|| format!("cannot delete {}", self.path.display()))
     }
@@ -339,7 +413,7 @@ impl Journal {
     /// standard input cannot be read again, so the import fails and the next one starts afresh.
     async fn reject_input<T>(&mut self) -> Result<T> {
         self.earlier_runs.fence_attempts(&self.fence, 0).await?;
-        fs::remove_file(&self.path)?;
+        self.remove_files()?;
         bail!(
             "the input differs from that of the interrupted import; \
              run the command again to import it from the first line"
