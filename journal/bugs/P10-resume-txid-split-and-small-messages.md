@@ -5,7 +5,7 @@ Status: given up
 - **Found by** independent testing of release 0.2 on the running programs.
 - **Symptom.** A pipeline with about 70,000 small unread messages is closed instead of slowed. With a tenant retention of 3 s or less, a watch's newest resume txid can be below the floor. A shard does not split if its tenants' boundary is inside one values file.
 - **Cause.** The `h2` crate sends GOAWAY after that many small DATA frames (`logkv-server/src/connections/mod.rs`). For the other two, see `logkv-compute/src/replica/manager.rs` and `logkv-index/src/indexer/edit.rs`.
-- **Test.** `test_stalled_pipelines_with_small_messages_are_slowed` in `tests/known_issues`, an expected failure. It shows what remains of the pipeline; all else is fixed.
+- **Test.** `test_stalled_pipeline_with_small_messages_is_slowed`, `test_three_stalled_pipelines_with_small_messages_keep_their_connection` in `tests/known_issues`, expected failures. They show what remains of the pipeline; all else is fixed.
 
 ## The pipeline
 

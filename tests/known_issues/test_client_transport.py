@@ -4,7 +4,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
-import pytest
 from h2.exceptions import ProtocolError
 
 from http2 import GrpcConnection
@@ -45,9 +44,12 @@ def run_stalled_pipelines(call_count, request_count, key_size_bytes):
 
 
 @mark_known_issue("P10")
-@pytest.mark.parametrize(
-    ("call_count", "request_count", "key_size_bytes"), [(1, 200_000, 60), (3, 480_000, 12)]
-)
-def test_stalled_pipelines_with_small_messages_are_slowed(call_count, request_count, key_size_bytes):
-    """A window holds more frames of 77 or 29 bytes than h2 accepts."""
-    run_stalled_pipelines(call_count, request_count, key_size_bytes)
+def test_stalled_pipeline_with_small_messages_is_slowed():
+    """One window holds more frames of 77 bytes than h2 accepts."""
+    run_stalled_pipelines(call_count=1, request_count=200_000, key_size_bytes=60)
+
+
+@mark_known_issue("P10")
+def test_three_stalled_pipelines_with_small_messages_keep_their_connection():
+    """The frames of 29 bytes in three windows exceed the budget of h2, even at 1 MiB each."""
+    run_stalled_pipelines(call_count=3, request_count=480_000, key_size_bytes=12)
