@@ -257,20 +257,42 @@ async fn import_with_a_prefix_token_runs_again_after_a_key_is_corrected() {
     assert!(cli.read_text("scan") == format_rows(0..2500, "v"));
 }
 
+/// Pauses `command` from the arrival of its transaction until that request ID has expired, and commits
+/// `later_write` meanwhile. Returns the resumed command.
+async fn run_paused_command(
+    cli: &Cli,
+    command: &str,
+    later_write: &str,
+) -> crate::runner::RunningCommand {
+    let delay = json!({"method": "PUT", "prefix": "log/", "action": "delay", "delay_ms": 3000});
+    cli.cluster.set_faults(json!([delay])).await;
+    let child = cli.spawn(command);
+    // The tail includes a transaction during its upload.
+    cli.cluster.wait_for_status("the row has arrived", |status| status.tail_record_count > 0).await;
+    send_signal(child.id(), Signal::STOP);
+    cli.cluster.set_faults(json!([])).await;
+    cli.commit_write(later_write);
+    tokio::time::sleep(MAX_REQUEST_ID_AGE + Duration::from_secs(2)).await;
+    send_signal(child.id(), Signal::CONT);
+    child
+}
+
 #[tokio::test]
 async fn import_that_is_paused_until_its_request_id_expires_commits_once() {
     let cli = Cli::start().await;
     cli.write_file("rows.jsonl", create_rows(0..1, "imported"));
-    let delay = json!({"method": "PUT", "prefix": "log/", "action": "delay", "delay_ms": 3000});
-    cli.cluster.set_faults(json!([delay])).await;
-    let import = cli.spawn("import rows.jsonl");
-    // The tail includes a transaction during its upload.
-    cli.cluster.wait_for_status("the row has arrived", |status| status.tail_record_count > 0).await;
-    send_signal(import.id(), Signal::STOP);
-    cli.cluster.set_faults(json!([])).await;
-    cli.commit_write("put row/0000000 later0");
-    tokio::time::sleep(MAX_REQUEST_ID_AGE + Duration::from_secs(2)).await;
-    send_signal(import.id(), Signal::CONT);
+    let import = run_paused_command(&cli, "import rows.jsonl", "put row/0000000 later0").await;
     import.wait_for_exit().expect_success();
     assert_eq!(cli.read_text("scan"), format_rows(0..1, "later"));
+}
+
+#[tokio::test]
+async fn restore_that_is_paused_until_its_request_id_expires_commits_once() {
+    let cli = Cli::start().await;
+    let command = format!("restore --prefix row/ --as-of {}", cli.commit_write("put row/0 value"));
+    cli.commit_write("delete row/0");
+    cli.cluster.wait_until_indexed().await;
+    let restore = run_paused_command(&cli, &command, "delete row/0").await;
+    restore.wait_for_exit().expect_success();
+    assert_eq!(cli.read_text("history").lines().count(), 4);
 }

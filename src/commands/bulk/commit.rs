@@ -39,17 +39,11 @@ pub async fn commit_batch(
         let is_unknown = error.get_code() == ErrorCode::OutcomeUnknown;
         has_lost_response.fetch_or(is_unknown && error.retry_after_ms.is_none(), Relaxed);
     };
-    let expiry = match retry_request(|| client.transact(create_request()).inspect_err(record_error))
-        .await
-    {
-        // The conditions of a batch that has committed no longer hold.
-        Err(error)
-            if error.get_code() == ErrorCode::RequestIdExpired && batch.conditions.is_empty() =>
-        {
-            error
-        }
-        outcome => return Ok(outcome?.txid),
-    };
+    let expiry =
+        match retry_request(|| client.transact(create_request()).inspect_err(record_error)).await {
+            Err(error) if error.get_code() == ErrorCode::RequestIdExpired => error,
+            outcome => return Ok(outcome?.txid),
+        };
     match retry_request(|| find_commit(client, tenant, &batch.mutations[0].key, request)).await {
         Ok(txid) => txid.ok_or(expiry),
         // A short retention must not end a command that was only throttled.
