@@ -2,10 +2,10 @@
 
 use logkv_log::feed::WriteOutcome;
 use logkv_log::format::{Epoch, EpochClaim, StoreDescriptor};
-use logkv_protocol::Txid;
+use logkv_protocol::{RequestId, Txid};
 use logkv_storage::envelope::Stored;
 
-use crate::support::{Store, sleep_ms, wait_until};
+use crate::support::{Store, Write, get_txid, sleep_ms, wait_until};
 
 #[tokio::test(start_paused = true)]
 async fn copy_by_another_tool_assigns_no_txid_of_its_original() {
@@ -103,4 +103,35 @@ async fn new_node_joins_after_a_stopped_survivor_has_claimed_beyond_a_gap() {
     let node = store.start_node("new").await;
     wait_until(60, || node.client.is_connected()).await;
     node.put_key("new").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_whose_clock_lags_skips_the_txids_of_its_original() {
+    let original = Store::new(7);
+    let (_active, _standby, node) = original.start_cluster().await;
+    node.put_key("first").await;
+    sleep_ms(60_000).await;
+    node.put_key("copied").await;
+    let (copy, source) = (Store::new(8), original.get_client());
+    copy.host.set_wall_offset(-3600);
+    for name in original.list_names("").await {
+        if let Ok(bytes) = source.get(&name, 0).await {
+            copy.get_client().create(&name, bytes).await.unwrap();
+        }
+    }
+    sleep_ms(60_000).await;
+    node.client.request_handoff().await.unwrap();
+    let lost_txid = node.put_key("lost").await;
+    let (_copy_active, _copy_standby, copy_node) = copy.start_cluster().await;
+    let put_key = async |key: &str| {
+        let request_id = RequestId::new(copy_node.client.get_store_time(), key.len() as u128);
+        let write = Write { request_id, ..copy_node.create_write("acme", key) };
+        get_txid(copy_node.submit_write(&write).await)
+    };
+    let txid = put_key("new").await;
+    assert!(txid > lost_txid, "{txid} follows {lost_txid}");
+    sleep_ms(5000).await;
+    copy_node.client.request_handoff().await.unwrap();
+    let next_txid = put_key("next").await;
+    assert!(next_txid.0 > txid.0 + 1_000_000, "{next_txid} follows {txid}");
 }

@@ -423,7 +423,7 @@ impl<R> Appender<R> {
         let may_skip_txids = self.batch.is_empty()
             && self.state.committed.control.settings.format_version >= FormatVersion::V3;
         if let Some(copy) = self.unrecorded_copy.take_if(|_| may_skip_txids) {
-            self.skip_txids(copy);
+            self.skip_txids(copy, now.bucket_time);
         }
         let (txid, size) = (Txid(self.get_last_txid().0 + 1), write.get_size());
         if write.transaction.is_tenant_deletion {
@@ -578,10 +578,15 @@ impl<R> Appender<R> {
     }
 
     /// Proposes the gaps that precede the epoch's first write. They start the open batch, which has no write.
-    fn skip_txids(&mut self, copy: CopyIdentity) {
+    fn skip_txids(&mut self, copy: CopyIdentity, bucket_time: Timestamp) {
         let (settings, last_txid) = (&self.proposed_control.settings, self.cut_head.last_txid);
-        let gaps =
-            settings.plan_txid_gaps(copy, last_txid, self.min_commit_time, self.is_new_store);
+        let gaps = settings.plan_txid_gaps(
+            copy,
+            last_txid,
+            self.min_commit_time,
+            bucket_time,
+            self.is_new_store,
+        );
         for gap in &gaps {
             self.propose_record(ControlRecord::ChangeSettings(SettingsChange::SkipTxids(*gap)))
                 .expect("the store has format 3");
