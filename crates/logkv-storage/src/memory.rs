@@ -48,6 +48,11 @@ impl MemoryBucket {
         *self.capacity_bytes.lock() = Some(size_bytes);
     }
 
+    /// Reverts [`Self::limit_to_current_size`].
+    pub fn remove_size_limit(&self) {
+        *self.capacity_bytes.lock() = None;
+    }
+
     fn find_object(&self, name: &str) -> Result<(Bytes, SystemTime), BucketError> {
         self.objects.lock().get(name).cloned().ok_or_else(|| BucketError::NotFound(name.into()))
     }

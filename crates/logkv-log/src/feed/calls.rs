@@ -1,6 +1,7 @@
 //! Calls to the sequencer, which each new connection repeats until they are answered or abandoned.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::{Error, ErrorCode, Result};
@@ -23,9 +24,14 @@ pub(super) struct PendingCalls {
 }
 
 impl PendingCalls {
-    /// Sends every unanswered call on the new connection of `sender`.
-    pub fn resend_calls(&mut self, sender: &Sender<NodeMessage>) {
-        for (id, pending) in self.calls.iter_mut().filter(|(_, each)| each.reply_sender.is_some()) {
+    /// Sends the unanswered calls for which `is_selected` holds on the new connection of `sender`.
+    pub fn resend_calls(
+        &mut self,
+        sender: &Sender<NodeMessage>,
+        is_selected: impl Fn(&Call) -> bool,
+    ) {
+        let unanswered = self.calls.iter_mut().filter(|(_, each)| each.reply_sender.is_some());
+        for (id, pending) in unanswered.filter(|(_, each)| is_selected(&each.call)) {
             sender.send(&NodeMessage::Call(*id, pending.call.clone()));
             pending.send_count += 1;
         }
@@ -62,8 +68,10 @@ impl LogClientState {
         let guard = {
             let mut channel = self.channel.lock();
             channel.calls.last_id += 1;
-            let (id, send_count) = (channel.calls.last_id, channel.sender.is_some().into());
-            if let Some(sender) = &channel.sender {
+            let is_withheld = has_effect && self.is_read_only.load(Ordering::Relaxed);
+            let sender = channel.sender.as_ref().filter(|_| !is_withheld);
+            let (id, send_count) = (channel.calls.last_id, sender.is_some().into());
+            if let Some(sender) = sender {
                 sender.send(&NodeMessage::Call(id, call.clone()));
             }
             let reply_sender = Some(reply_sender);

@@ -15,19 +15,21 @@ use super::lineage::{KnownLog, LostLog};
 use super::state::{Link, LogClientState};
 use crate::format::{Challenge, Epoch, EpochClaim};
 use crate::wire::{
-    ClusterView, EpochOrigin, NodeMessage, Purpose, Receiver, Sender, SequencerMessage,
+    Call, ClusterView, EpochOrigin, NodeMessage, Purpose, Receiver, Sender, SequencerMessage,
     open_connection,
 };
 
 /// A lease is checked against a heartbeat, so they are several to a lease.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_HEARTBEAT_GAP: Duration = Duration::from_secs(1);
+const BUCKET_TEST_INTERVAL: Duration = Duration::from_secs(1);
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
 /// A standby that has lost the active sequencer leaves the view, but may still be the successor.
 const MAX_KNOWN_ADDRESSES: usize = 8;
 
-/// A connection, or the log that this node has read and the sequencer does not continue.
-type Connection = Result<(Sender<NodeMessage>, Receiver, Arc<ClusterView>, EpochOrigin), LostLog>;
+/// A connection and its address, or the log that this node has read and the sequencer does not continue.
+type Connection =
+    Result<(Sender<NodeMessage>, Receiver, Arc<ClusterView>, EpochOrigin, String), LostLog>;
 
 pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
     let environment = shared.environment.with_pool(ThreadPool::Control);
@@ -39,7 +41,7 @@ pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
             connection = search => connection,
             never = follow_bucket(&shared, known_log) => match never {},
         };
-        let (sender, mut receiver, mut view, origin) = match connection {
+        let (sender, mut receiver, mut view, origin, address) = match connection {
             Ok(connection) => connection,
             Err(lost_log) => return stop_serving(&shared, lost_log).await,
         };
@@ -52,12 +54,12 @@ pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
         shared.fallback.log.send_replace(None);
         shared.fallback.head.lock().take();
         record_view(&shared, view.clone(), &mut addresses);
-        resend_state(&shared, &sender);
-        // The lanes keep the connections that they opened before the welcome.
-        shared.write_link.send_if_modified(|current| {
-            current.replace(link.clone()).is_none_or(|previous| previous.epoch != link.epoch)
-        });
-        shared.link.send_replace(Some(link));
+        let is_read_only = shared.credentials.is_bucket_unproven(&address);
+        resend_state(&shared, &sender, is_read_only);
+        if !is_read_only {
+            set_write_link(&shared, &link);
+        }
+        shared.link.send_replace(Some(link.clone()));
         let _client_reports = start_client_reports(&shared, sender.clone());
         let _heartbeats = environment.spawn_task(send_heartbeats(shared.clone(), sender.clone()));
         let earlier_txid = known_log.map(|log| log.committed_txid);
@@ -71,7 +73,16 @@ pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
             let committed_txid = txids.into_iter().flatten().fold(origin.start.last_txid, Ord::max);
             Some(KnownLog { origin, committed_txid })
         };
-        let mut outcome = receive_messages(&shared, &mut receiver, &mut view, &mut addresses).await;
+        let mut outcome = tokio::select! {
+            biased;
+            error = repeat_bucket_test(&shared, &address, &link, &sender), if is_read_only => Err(error),
+            outcome = receive_messages(&shared, &mut receiver, &mut view, &mut addresses) => outcome,
+        };
+        if shared.is_read_only.load(Ordering::Relaxed) {
+            // The standbys of an unproven sequencer are unproven too.
+            addresses.iter().for_each(|address| shared.credentials.require_bucket_test(address));
+            outcome = outcome.and(Err(io::Error::other("an unproven sequencer hands over")));
+        }
         known_log = get_known_log();
         search = find_sequencer(&shared, addresses.clone(), known_log).boxed();
         let mut has_successor = false;
@@ -98,12 +109,51 @@ pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
                 error = outcome.err().map(tracing::field::display),
                 "lost the sequencer"
             );
-            shared.channel.lock().sender = None;
+            let mut channel = shared.channel.lock();
+            channel.sender = None;
+            shared.is_read_only.store(false, Ordering::Relaxed);
+            drop(channel);
             shared.link.send_replace(None);
             let is_lost = |link: &mut Link| link.epoch == origin.epoch;
             shared.write_link.send_if_modified(|link| link.take_if(is_lost).is_some());
         }
     }
+}
+
+/// The lanes keep the connections that they opened before the welcome.
+fn set_write_link(shared: &LogClientState, link: &Link) {
+    shared.write_link.send_if_modified(|current| {
+        current.replace(link.clone()).is_none_or(|previous| previous.epoch != link.epoch)
+    });
+}
+
+/// Ends the read-only state once the sequencer at `address` passes the test of its bucket. Returns only if
+/// it uses another bucket.
+async fn repeat_bucket_test(
+    shared: &LogClientState,
+    address: &str,
+    link: &Link,
+    sender: &Sender<NodeMessage>,
+) -> io::Error {
+    loop {
+        shared.environment.sleep(BUCKET_TEST_INTERVAL).await;
+        // No sequencer holds epoch 0, so the connection ends after the handshake.
+        let purpose = Purpose::Heartbeats(Epoch(0));
+        match open_connection::<()>(&shared.environment, &shared.credentials, address, purpose)
+            .await
+        {
+            Ok(_) => break,
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return error,
+            Err(_) => {}
+        }
+    }
+    {
+        let mut channel = shared.channel.lock();
+        shared.is_read_only.store(false, Ordering::Relaxed);
+        channel.calls.resend_calls(sender, Call::has_effect);
+    }
+    set_write_link(shared, link);
+    std::future::pending().await
 }
 
 /// Refuses every later request, since the txids of the lost log may now name other transactions.
@@ -120,13 +170,14 @@ async fn stop_serving(shared: &LogClientState, LostLog(cause): LostLog) {
 }
 
 /// Tells a new connection what the previous one knew or did not answer.
-fn resend_state(shared: &LogClientState, sender: &Sender<NodeMessage>) {
+fn resend_state(shared: &LogClientState, sender: &Sender<NodeMessage>, is_read_only: bool) {
     let mut channel = shared.channel.lock();
+    shared.is_read_only.store(is_read_only, Ordering::Relaxed);
     if channel.is_draining {
         sender.send(&NodeMessage::Drain);
     }
     sender.send(&NodeMessage::Report(channel.report.clone()));
-    channel.calls.resend_calls(sender);
+    channel.calls.resend_calls(sender, |call| !is_read_only || !call.has_effect());
     channel.sender = Some(sender.clone());
     shared.resend_barriers(sender);
 }
@@ -237,7 +288,9 @@ async fn wait_for_sequencer(
             if origin.epoch < min_epoch {
                 return Err(io::Error::other("the epoch has ended"));
             }
-            advance_write_link(shared, Link { epoch: origin.epoch, address: address.clone() });
+            if !shared.credentials.is_bucket_unproven(&address) {
+                advance_write_link(shared, Link { epoch: origin.epoch, address: address.clone() });
+            }
             let SequencerMessage::Welcome(view, time) = receiver.receive().await?.0 else {
                 return Err(io::Error::other("expected a welcome"));
             };
@@ -249,7 +302,7 @@ async fn wait_for_sequencer(
                 return Err(io::Error::other("the bucket's log may be newer than the view"));
             }
             shared.record_store_time(time, send_time);
-            Ok(Ok((sender, receiver, view, origin)))
+            Ok(Ok((sender, receiver, view, origin, address.clone())))
         };
         if let Ok(connection) = connect.await {
             return connection;

@@ -64,6 +64,9 @@ pub(super) struct LogClientState {
     /// Like `link`, but set as soon as a successor accepts writes, so that their uploads overlap its
     /// wait for the predecessor's lease.
     pub write_link: watch::Sender<Option<Link>>,
+    /// Set while the sequencer may use a clone of the bucket. It then gets no write and no call with an
+    /// effect. It changes only while `channel` is locked.
+    pub is_read_only: AtomicBool,
     pub view: ArcSwap<ClusterView>,
     pub view_changes: watch::Sender<()>,
     pub barrier_channel: Mutex<BarrierChannel>,
@@ -111,6 +114,7 @@ impl LogClientState {
             channel: Mutex::default(),
             link: watch::Sender::new(None),
             write_link: watch::Sender::new(None),
+            is_read_only: false.into(),
             view: ArcSwap::default(),
             view_changes: watch::Sender::default(),
             barrier_channel: Mutex::default(),

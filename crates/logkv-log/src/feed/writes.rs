@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -334,6 +335,10 @@ impl WriteLane {
             charges: Charges::new(),
             virtual_time: 0,
         };
+        if shared.is_read_only.load(Ordering::Relaxed) {
+            let error = Error::throttled("the bucket is full", Duration::from_secs(1));
+            return batch.report_failure(&error);
+        }
         let mut state = self.state.lock();
         let refused_tags = state.admit_batch(batch);
         if state.send_batches(shared) {

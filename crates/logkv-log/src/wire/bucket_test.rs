@@ -5,6 +5,8 @@
 //! one, which the sequencer must find. If the process cannot create it, the two exchange these roles.
 //! Addresses that it learns afterwards come from that sequencer or from newer claims. They need a test only
 //! once a sequencer there serves an epoch whose claim is not in this process's bucket.
+//!
+//! If both buckets are full, the test is inconclusive. Only a node's connections for reading are then opened.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,7 +18,7 @@ use logkv_storage::{BucketClient, BucketError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{Receiver, Sender};
+use super::{Purpose, Receiver, Sender};
 
 /// Allows for a PUT and a HEAD on a slow bucket.
 pub(super) const TEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -24,8 +26,17 @@ const LATE_UPLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 /// Several times the interval at which a process repeats a failed handshake.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Whether one address has passed. It is locked during a test, so that concurrent handshakes share one.
-type AddressState = Arc<tokio::sync::Mutex<bool>>;
+/// It is locked during a test, so that concurrent handshakes share one.
+type AddressState = Arc<tokio::sync::Mutex<TestResult>>;
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum TestResult {
+    #[default]
+    Untested,
+    /// Both buckets were full.
+    Inconclusive,
+    Passed,
+}
 
 #[derive(Serialize, Deserialize)]
 enum TestMessage {
@@ -99,6 +110,11 @@ impl BucketTests {
         self.state.lock().untested_addresses.insert(address.into(), AddressState::default());
     }
 
+    /// Returns whether `address`, which a handshake has registered, has yet to pass.
+    pub fn is_unproven(&self, address: &str) -> bool {
+        self.state.lock().untested_addresses.contains_key(address)
+    }
+
     pub fn record_failure(&self) {
         self.state.lock().last_failure = Some(self.bucket.get_environment().get_instant());
     }
@@ -115,11 +131,15 @@ impl BucketTests {
         &self,
         address: &str,
         address_state: AddressState,
+        purpose: &Purpose,
         sender: &Sender<()>,
         receiver: &mut Receiver,
     ) -> io::Result<()> {
-        let (sender, mut has_passed) = (sender.cast_message_type(), address_state.lock().await);
-        if *has_passed {
+        let (sender, mut result) = (sender.cast_message_type(), address_state.lock().await);
+        let needs_proof = !matches!(purpose, Purpose::Control { .. } | Purpose::Shard { .. });
+        let follows_control = matches!(purpose, Purpose::Shard { .. });
+        if *result == TestResult::Passed || (*result == TestResult::Inconclusive && follows_control)
+        {
             sender.send(&TestMessage::Verdict(true));
             return Ok(());
         }
@@ -129,17 +149,18 @@ impl BucketTests {
             TestMessage::Object(id) => self.send_verdict(id, &sender).await?,
             // A node must be able to start and serve reads while the bucket is full.
             TestMessage::NoObject { is_full: true }
-                if matches!(object, Err(BucketError::Full(_))) =>
+                if !needs_proof && matches!(object, Err(BucketError::Full(_))) =>
             {
                 sender.send(&TestMessage::Verdict(true));
-                true
+                *result = TestResult::Inconclusive;
+                return Ok(());
             }
             TestMessage::NoObject { .. } => {
                 return Err(io::Error::other("neither process can create an object"));
             }
         };
+        *result = if is_same { TestResult::Passed } else { TestResult::Untested };
         require_same_bucket(is_same)?;
-        *has_passed = true;
         let mut state = self.state.lock();
         state.has_passed = true;
         state.untested_addresses.remove(address);

@@ -80,6 +80,11 @@ impl Credentials {
         self.bucket_tests.require_test(address);
     }
 
+    /// Returns whether the sequencer at `address`, which a connection has reached, may use a clone of the bucket.
+    pub(crate) fn is_bucket_unproven(&self, address: &str) -> bool {
+        self.bucket_tests.is_unproven(address)
+    }
+
     pub(super) fn create_proof(
         &self,
         version: ProtocolVersion,
@@ -140,13 +145,14 @@ pub async fn open_connection<T>(
         credentials.refusals.check_version(environment, &peer, version)?;
         credentials.check_proof(version, "server", nonce, proof)?;
         let proof = *credentials.create_proof(version, "client", peer_nonce).as_bytes();
-        sender.cast_message_type().send(&(proof, purpose, test_state.is_some()));
+        sender.cast_message_type().send(&(proof, &purpose, test_state.is_some()));
         io::Result::Ok((sender, receiver))
     };
     let (sender, mut receiver) = limit_duration(environment, CONNECT_TIMEOUT, handshake).await?;
     receiver.start_writer(environment);
     if let Some(state) = test_state {
-        let test = credentials.bucket_tests.test_server(address, state, &sender, &mut receiver);
+        let test =
+            credentials.bucket_tests.test_server(address, state, &purpose, &sender, &mut receiver);
         limit_duration(environment, TEST_TIMEOUT, test)
             .await
             .inspect_err(|_| credentials.bucket_tests.record_failure())?;

@@ -3,8 +3,10 @@
 use logkv_log::audit::is_foreign_sequencer;
 use logkv_log::feed::WriteOutcome;
 use logkv_log::format::StoreDescriptor;
+use logkv_log::state::SettingsChange;
+use logkv_protocol::ErrorCode;
 
-use crate::support::{Store, sleep_ms};
+use crate::support::{Store, get_error_code, sleep_ms, wait_until};
 
 fn clone_store(original: &Store) -> Store {
     Store {
@@ -65,4 +67,55 @@ async fn running_node_does_not_join_the_sequencer_of_a_clone_at_a_known_address(
     node.client.request_barrier().await;
     commits.extend(node.put_keys("later", 1).await);
     original.assert_log(commits).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_joins_while_buckets_are_full_changes_only_its_own_store() {
+    for is_clone in [true, false] {
+        let original = Store::new(4);
+        let (_active, node) = (original.start_sequencer("a"), original.start_node("node").await);
+        let copied = node.put_keys("copied", 5).await;
+        sleep_ms(1000).await;
+        let clone = clone_store(&original);
+        let own_store = if is_clone { &clone } else { &original };
+        [&original, &clone].iter().for_each(|store| store.objects.limit_to_current_size());
+        let new_node = own_store.start_node("new").await;
+        wait_until(10, || new_node.client.is_connected()).await;
+        let retention = node.client.get_view().settings.retention;
+        let write = new_node.submit_write(&new_node.create_write("acme", "refused"));
+        original.objects.remove_size_limit();
+        let change = new_node.client.change_settings(SettingsChange::SetRetention(retention * 2));
+        let (outcome, change) = futures::join!(write, change);
+        assert_eq!(get_error_code(&outcome), Some(ErrorCode::Throttled), "{outcome:?}");
+        assert_eq!(change.is_err(), is_clone, "{change:?}");
+        assert_eq!(new_node.client.is_connected(), !is_clone);
+        original.assert_log(copied.clone()).await;
+        if !is_clone {
+            let later = new_node.put_keys("later", 1).await;
+            original.assert_log(copied.into_iter().chain(later)).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sequencer_of_a_full_clone_is_no_standby_of_the_full_original() {
+    let original = Store::new(5);
+    let (_active, node) = (original.start_sequencer("a"), original.start_node("node").await);
+    node.put_key("copied").await;
+    sleep_ms(1000).await;
+    let clone = clone_store(&original);
+    original.objects.limit_to_current_size();
+    let sequencer = clone.start_sequencer("c");
+    let objects = clone.objects.clone();
+    // The bucket fills after the process's start.
+    sequencer.bucket.set_faults(move |request| {
+        if request.matches("PUT", "checkpoints/probes/handshake") {
+            objects.limit_to_current_size();
+        }
+        None
+    });
+    for _ in 0..50 {
+        sleep_ms(100).await;
+        assert_eq!(node.client.get_view().sequencer_addresses, ["a"]);
+    }
 }
