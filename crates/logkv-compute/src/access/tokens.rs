@@ -122,7 +122,7 @@ pub(crate) struct TokenAuthority {
     copy_signatures: CopySignatures,
     issuer_ids: Vec<String>,
     accepted_issuer_ids: Vec<String>,
-    /// Set in a backup that replaces no original. Release 0.1 has then issued its tokens for another store.
+    /// Set in a backup that replaces no original. A token of release 0.1 may then be for another store.
     is_issuer_required: bool,
     /// Tokens are compared by their hashes, whose equality takes constant time.
     admin_token_hashes: Vec<Hash>,
@@ -224,7 +224,12 @@ impl TokenAuthority {
                 Err(create_copy_refusal(issuer))
             }
             (AnyClaims::Tenant(_), None) if self.is_issuer_required => {
-                Err(self.create_clone_refusal())
+                Err(create_refusal(format!(
+                    "release 0.1 issued the token, so it does not say whether it is for this restored backup or \
+                 for the original; create a new token, or accept those of both with \
+                 LOGKV_ACCEPTED_TOKEN_ISSUERS={}",
+                    self.issuer_ids[0]
+                )))
             }
             (AnyClaims::Tenant(claims), issuer) => Ok(Principal::Tenant(Arc::new(Claims {
                 has_issuer: issuer.is_some(),
