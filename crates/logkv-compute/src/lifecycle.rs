@@ -39,7 +39,7 @@ const DRAIN_DELAY: Duration = Duration::from_millis(300);
 
 /// A running compute node. Its tasks end when the last clone and the last [`Session`] are dropped.
 #[derive(Clone)]
-pub struct Node(Arc<RunningNode>, Arc<StoreIdentity>);
+pub struct Node(Arc<RunningNode>);
 
 impl Node {
     /// Starts a node, once a sequencer has created the store in `bucket`.
@@ -72,6 +72,7 @@ impl Node {
             cache,
             tokens,
             location,
+            identity,
             routing,
             log,
         });
@@ -86,12 +87,12 @@ impl Node {
             environment.spawn_task(run_cache_erasure(state.clone())),
             environment.with_pool(ThreadPool::Stream).spawn_task(run_lease_renewal(state.clone())),
         ];
-        Ok(Self(Arc::new(RunningNode { state, _tasks }), identity.into()))
+        Ok(Self(Arc::new(RunningNode { state, _tasks })))
     }
 
     /// Returns what tells the node's store from other stores and from its copies.
     pub fn get_store_identity(&self) -> &StoreIdentity {
-        &self.1
+        &self.get_state().identity
     }
 
     /// See [`LogClient::accept_peer`].

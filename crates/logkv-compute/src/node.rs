@@ -6,7 +6,7 @@ use logkv_index::IndexContext;
 use logkv_log::feed::{LatestTxid, LogClient};
 use logkv_log::format::StoreLocation;
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
-use logkv_protocol::{Result, TenantHash, Timestamp, Txid};
+use logkv_protocol::{Result, StoreIdentity, TenantHash, Timestamp, Txid};
 use logkv_runtime::{BacklogPacer, Environment, Task};
 use logkv_storage::ObjectCache;
 use tokio::sync::Semaphore;
@@ -27,6 +27,7 @@ pub(crate) struct NodeState {
     pub index_context: Arc<IndexContext>,
     pub tokens: TokenAuthority,
     pub location: StoreLocation,
+    pub identity: StoreIdentity,
     pub revocations: RevocationLease,
     pub routing: Routing,
     pub admission: Admission,

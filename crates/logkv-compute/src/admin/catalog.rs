@@ -153,7 +153,8 @@ impl Session {
                 _ if page.next_cursor.is_empty() => None,
                 Some(last) => {
                     let key = format!("{}/{}", last.tenant, last.token_id);
-                    Some(create_cursor_after(scan, Txid(page.read_txid), &key)?)
+                    let store = &self.get_state().identity;
+                    Some(create_cursor_after(store, scan, Txid(page.read_txid), &key)?)
                 }
                 None => {
                     scan.cursor = page.next_cursor;

@@ -2,18 +2,24 @@
 //!
 //! A cursor grants nothing. Its parameters are copied into the request, which is then validated and
 //! authorized like any other.
+//!
+//! It names its store, since a copy may have another state at the same txid. Releases 0.1 and 0.2 refuse
+//! additional bytes, so the identity is a suffix of the last snapshot's `time`. They pass that field on to
+//! their own next cursor, and read it only if the request names a time.
 
 use std::fmt::Debug;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use logkv_protocol::v1::{DiffRequest, Point, ScanRequest, point};
-use logkv_protocol::{Error, Result, Txid, contain_panic};
+use logkv_protocol::{Error, Result, StoreIdentity, Txid, contain_panic};
 use logkv_storage::envelope::{Preamble, Stored};
 use serde::{Deserialize, Serialize};
 
 /// Five keys and a tenant, in Base64, are shorter.
 const MAX_CURSOR_BYTES: usize = 8 << 10;
+/// Precedes the store's identity in [`PinnedPoint::time`]. No valid time contains it.
+const STORE_SEPARATOR: char = '\0';
 
 /// A snapshot, and the time that named it in the first request.
 #[derive(Debug, Serialize, Deserialize)]
@@ -71,6 +77,8 @@ pub(super) struct Continuation {
     pub start: Vec<u8>,
     /// The times that named the snapshots in the first request.
     times: [Option<String>; 2],
+    /// The store that returned the cursor. Earlier releases name none.
+    store: Option<StoreIdentity>,
 }
 
 fn get_time(point: Option<&Point>) -> Option<&String> {
@@ -81,12 +89,37 @@ fn get_time(point: Option<&Point>) -> Option<&String> {
 }
 
 impl Continuation {
+    /// Fails with `history_expired`, after which a program takes a new snapshot, for another store's cursor.
+    pub fn require_store(&self, identity: &StoreIdentity, floor_txid: Txid) -> Result<()> {
+        if self.store.as_ref().is_none_or(|store| store.is_same_store(identity)) {
+            return Ok(());
+        }
+        let mut error = Error::history_expired(Txid::ZERO, floor_txid);
+        error.message = "cursor is from another store, or from another copy of this one; \
+                         start again without it"
+            .into();
+        Err(error)
+    }
+
     fn pin_point(&self, index: usize, point: Option<&Point>, txid: Txid) -> PinnedPoint {
         PinnedPoint { txid, time: get_time(point).or(self.times[index].as_ref()).cloned() }
     }
 }
 
 impl PinnedPoint {
+    fn with_store(self, store: &StoreIdentity) -> Self {
+        let time = format!("{}{STORE_SEPARATOR}{}", self.time.unwrap_or_default(), store.0);
+        Self { txid: self.txid, time: Some(time) }
+    }
+
+    /// Reverts [`Self::with_store`].
+    fn take_store(&mut self) -> Option<StoreIdentity> {
+        let (time, store) = self.time.as_ref()?.split_once(STORE_SEPARATOR)?;
+        let store = StoreIdentity(store.into());
+        self.time = (!time.is_empty()).then(|| time.into());
+        Some(store)
+    }
+
     /// Replaces `point` by the txid, if it is absent or names this snapshot.
     fn apply_to(self, name: &str, point: &mut Option<Point>) -> Result<Option<String>> {
         match point.replace(self.txid.into()).and_then(|point| point.kind) {
@@ -145,9 +178,10 @@ pub(super) fn continue_scan(request: &mut ScanRequest) -> Result<Option<Continua
         return Ok(None);
     }
     let convert_cursor = |scan| RangeCursor { scan, end_before: String::new(), reverse: false };
-    let RangeCursor { scan: cursor, end_before, reverse } = decode_cursor(&request.cursor, "scan")
-        .map(convert_cursor)
-        .or_else(|_| decode_cursor(&request.cursor, "scan"))?;
+    let RangeCursor { scan: mut cursor, end_before, reverse } =
+        decode_cursor(&request.cursor, "scan")
+            .map(convert_cursor)
+            .or_else(|_| decode_cursor(&request.cursor, "scan"))?;
     apply_field("end_before", &mut request.end_before, end_before)?;
     apply_field("reverse", &mut request.reverse, reverse)?;
     apply_field("tenant", &mut request.tenant, cursor.tenant)?;
@@ -156,25 +190,28 @@ pub(super) fn continue_scan(request: &mut ScanRequest) -> Result<Option<Continua
     apply_field("delimiter", &mut request.delimiter, cursor.delimiter)?;
     apply_field("keys_only", &mut request.keys_only, cursor.keys_only)?;
     request.limit = request.limit.or(cursor.limit);
+    let store = cursor.as_of.take_store();
     let times = [cursor.as_of.apply_to("as_of", &mut request.as_of)?, None];
-    Ok(Some(Continuation { start: cursor.start, times }))
+    Ok(Some(Continuation { start: cursor.start, times, store }))
 }
 
 pub(super) fn continue_diff(request: &mut DiffRequest) -> Result<Option<Continuation>> {
     if request.cursor.is_empty() {
         return Ok(None);
     }
-    let cursor: DiffCursor = decode_cursor(&request.cursor, "diff")?;
+    let mut cursor: DiffCursor = decode_cursor(&request.cursor, "diff")?;
     apply_field("tenant", &mut request.tenant, cursor.tenant)?;
     apply_field("prefix", &mut request.prefix, cursor.prefix)?;
     request.limit = request.limit.or(cursor.limit);
+    let store = cursor.to.take_store();
     let from_time = cursor.from.apply_to("from", &mut request.from)?;
     let times = [from_time, cursor.to.apply_to("to", &mut request.to)?];
-    Ok(Some(Continuation { start: cursor.start, times }))
+    Ok(Some(Continuation { start: cursor.start, times, store }))
 }
 
 /// Returns the cursor of the page at `start` that follows the page of `request` and `previous`.
 pub(super) fn create_scan_cursor(
+    store: &StoreIdentity,
     request: &ScanRequest,
     previous: &Continuation,
     txid: Txid,
@@ -182,7 +219,7 @@ pub(super) fn create_scan_cursor(
 ) -> String {
     let ScanRequest { tenant, prefix, as_of, limit, start_after, delimiter, keys_only, .. } =
         request.clone();
-    let as_of = previous.pin_point(0, as_of.as_ref(), txid);
+    let as_of = previous.pin_point(0, as_of.as_ref(), txid).with_store(store);
     let cursor =
         ScanCursor { tenant, prefix, start_after, delimiter, keys_only, limit, as_of, start };
     BASE64_URL_SAFE_NO_PAD.encode(match (request.end_before.clone(), request.reverse) {
@@ -193,16 +230,18 @@ pub(super) fn create_scan_cursor(
 
 /// Returns a cursor that continues the forward scan of `request` at `txid` after `key`, and holds no later key.
 pub(crate) fn create_cursor_after(
+    store: &StoreIdentity,
     mut request: ScanRequest,
     txid: Txid,
     key: &str,
 ) -> Result<String> {
     let previous = continue_scan(&mut request)?.unwrap_or_default();
-    Ok(create_scan_cursor(&request, &previous, txid, [key.as_bytes(), &[0]].concat()))
+    Ok(create_scan_cursor(store, &request, &previous, txid, [key.as_bytes(), &[0]].concat()))
 }
 
 /// Like [`create_scan_cursor`].
 pub(super) fn create_diff_cursor(
+    store: &StoreIdentity,
     request: &DiffRequest,
     previous: &Continuation,
     [from_txid, to_txid]: [Txid; 2],
@@ -210,6 +249,6 @@ pub(super) fn create_diff_cursor(
 ) -> String {
     let DiffRequest { tenant, prefix, from, to, limit, .. } = request.clone();
     let from = previous.pin_point(0, from.as_ref(), from_txid);
-    let to = previous.pin_point(1, to.as_ref(), to_txid);
+    let to = previous.pin_point(1, to.as_ref(), to_txid).with_store(store);
     BASE64_URL_SAFE_NO_PAD.encode(DiffCursor { tenant, prefix, limit, from, to, start }.encode())
 }

@@ -116,6 +116,7 @@ impl Session {
             first.start = bounds::get_start(&request);
             first
         });
+        self.require_own_cursor(&continuation)?;
         self.create_read(tenant_hash, Query::Scan(Box::new((request, continuation))), context)
     }
 
@@ -126,7 +127,13 @@ impl Session {
         if get_point_kind(&request.from).is_none() {
             return Err(Error::invalid_argument("from is absent; expected a txid or a time"));
         }
+        self.require_own_cursor(&continuation)?;
         self.create_read(tenant_hash, Query::Diff(Box::new((request, continuation))), context)
+    }
+
+    fn require_own_cursor(&self, continuation: &Continuation) -> Result<()> {
+        let state = self.get_state();
+        continuation.require_store(&state.identity, state.log.get_floor_txid())
     }
 
     #[inline]
@@ -338,7 +345,8 @@ impl Read {
             let versions = items.map(|item| (&*item.key, Txid(item.txid), &mut item.ttl_ms));
             Box::pin(index.fill_ttls(query.tenant, versions.collect(), at)).await?;
         }
-        let create_cursor = |start| cursor::create_scan_cursor(request, continuation, at, start);
+        let create_cursor =
+            |start| cursor::create_scan_cursor(&state.identity, request, continuation, at, start);
         Ok(Outcome::Scan(v1::ScanResponse {
             read_txid: at.0,
             items: page.items,
@@ -360,8 +368,9 @@ impl Read {
             false => index.diff(query, from, to).await?,
         };
         state.admission.add_usage(self.tenant_hash, 2 * query.limit);
-        let create_cursor =
-            |start| cursor::create_diff_cursor(request, continuation, snapshots, start);
+        let create_cursor = |start| {
+            cursor::create_diff_cursor(&state.identity, request, continuation, snapshots, start)
+        };
         Ok(Outcome::Diff(v1::DiffResponse {
             from_txid: from.0,
             to_txid: to.0,
