@@ -566,3 +566,56 @@ async fn node_whose_clock_probe_fails_accepts_no_token_until_a_repeat_succeeds()
     assert_eq!(use_token(&node, &expired_token).await, Err(Unauthenticated));
     assert_eq!(use_token(&node, &valid_token).await, Ok(()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn node_without_a_sequencer_checks_the_expiry_of_tokens_on_a_full_bucket() {
+    let store = Store::start(None).await;
+    let (first, _) = store.start_node("first", |_| {}).await;
+    let (tenant, scope) = ("acme".into(), v1::Scope::Read.into());
+    let request =
+        v1::CreateTokenRequest { tenant, scope, ttl_ms: Some(5000), ..Default::default() };
+    let admin = first.open_session(ADMIN_TOKEN).unwrap();
+    let expired_token = admin.create_token(request).await.unwrap().token;
+    let valid_token = create_token(&first).await;
+    store.sequencer.kill_process();
+    let host = store.network.create_host("second");
+    host.set_wall_offset(-600);
+    let environment = store.network.create_host("bucket").get_environment();
+    let bucket = Arc::new(TestBucket::new(environment, store.objects.clone(), true));
+    bucket.enable_response_times();
+    bucket.set_faults(|request| request.matches("PUT", "").then_some(Fault::Full));
+    let node = store.start_node_with_bucket(&host, "second", bucket, |_| {}).await;
+    assert_ne!(use_token(&node, &expired_token).await, Ok(()));
+    sleep_s(5).await;
+    assert_eq!(use_token(&node, &valid_token).await, Ok(()));
+    assert_eq!(use_token(&node, &expired_token).await, Err(Unauthenticated));
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_refuses_the_cursors_of_its_original() {
+    let open_admin = async |store: &Store, name| {
+        store.start_node(name, |_| {}).await.0.open_session(ADMIN_TOKEN).unwrap()
+    };
+    let store = Store::start(None).await;
+    let original = open_admin(&store, "original").await;
+    let mutations = ["a", "b", "c"].map(|key| v1::Mutation::put(key, "")).into();
+    let request = v1::TransactRequest { tenant: "acme".into(), mutations, ..Default::default() };
+    original.transact(request).await.unwrap();
+    let copied_store = store.start_backup("backup").await;
+    let copy = open_admin(&copied_store, "copy").await;
+    let time = v1::Point { kind: Some(v1::point::Kind::Time("-1s".into())) };
+    for (point, reverse) in [(None, false), (None, true), (Some(time), false)] {
+        let (tenant, limit, as_of) = (String::from("acme"), Some(1), point.clone());
+        let mut scan =
+            v1::ScanRequest { tenant: tenant.clone(), limit, as_of, reverse, ..Default::default() };
+        let from = Some(Txid::ZERO.into());
+        let mut diff = v1::DiffRequest { tenant, limit, from, to: point, ..Default::default() };
+        for _ in 0..2 {
+            scan.cursor = original.scan(scan.clone()).await.unwrap().next_cursor;
+            diff.cursor = original.diff(diff.clone()).await.unwrap().next_cursor;
+            let errors = [copy.scan(scan.clone()).await.err(), copy.diff(diff.clone()).await.err()];
+            let codes = errors.map(|error| error.map(|error| error.get_code()));
+            assert_eq!(codes, [Some(ErrorCode::HistoryExpired); 2]);
+        }
+    }
+}

@@ -114,6 +114,11 @@ pub trait Bucket: Send + Sync {
         false
     }
 
+    /// Returns the latest `Date` of any response so far, if the server sends one.
+    fn get_response_time(&self) -> Option<SystemTime> {
+        None
+    }
+
     /// Stores `payload` if `name` is absent. Of concurrent calls, at most one succeeds.
     async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError>;
 

@@ -164,6 +164,10 @@ fn get_stored_name(name: &str) -> &str {
 
 #[async_trait]
 impl Bucket for StripedBucket {
+    fn get_response_time(&self) -> Option<std::time::SystemTime> {
+        self.stripes.iter().filter_map(|stripe| stripe.get_response_time()).max()
+    }
+
     fn is_versioned(&self) -> bool {
         self.stripes.iter().any(|stripe| stripe.is_versioned())
     }

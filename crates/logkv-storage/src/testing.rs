@@ -34,6 +34,8 @@ impl Request {
 /// What happens to one request.
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
+    /// The bucket has no space, even for an empty object.
+    Full,
     /// A server error, without effect.
     Fail,
     /// A 503, without effect.
@@ -55,6 +57,7 @@ pub struct TestBucket {
     environment: Environment,
     objects: Arc<MemoryBucket>,
     has_latency: bool,
+    has_response_times: Mutex<bool>,
     rule: Mutex<FaultRule>,
     requests: Mutex<Vec<Request>>,
 }
@@ -64,7 +67,12 @@ impl TestBucket {
     /// request 20 to 200 ms.
     pub fn new(environment: Environment, objects: Arc<MemoryBucket>, has_latency: bool) -> Self {
         let (rule, requests) = (Mutex::new(Box::new(|_: &_| None) as _), Mutex::default());
-        Self { environment, objects, has_latency, rule, requests }
+        Self { environment, objects, has_latency, has_response_times: false.into(), rule, requests }
+    }
+
+    /// Makes [`Bucket::get_response_time`] return the wall time of the bucket's environment.
+    pub fn enable_response_times(&self) {
+        *self.has_response_times.lock() = true;
     }
 
     /// Replaces the rule that chooses each request's fault.
@@ -104,6 +112,7 @@ impl TestBucket {
             environment.sleep(latency_before + delay).await;
             let error = BucketError::Transient("injected fault".into());
             let outcome = match fault {
+                Some(Fault::Full) => Err(BucketError::Full("injected fault".into())),
                 Some(Fault::Fail) => Err(error),
                 Some(Fault::SlowDown) => Err(BucketError::SlowDown("injected fault".into())),
                 Some(Fault::Conflict) => Err(BucketError::Conflict(name)),
@@ -121,6 +130,10 @@ impl TestBucket {
 
 #[async_trait]
 impl Bucket for TestBucket {
+    fn get_response_time(&self) -> Option<std::time::SystemTime> {
+        self.has_response_times.lock().then(|| self.environment.get_wall_time())
+    }
+
     async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError> {
         self.run_request("PUT", name, |objects, name| {
             Box::pin(async move { objects.create(&name, payload).await })

@@ -9,7 +9,7 @@ use std::time::Duration;
 use logkv_protocol::Timestamp;
 
 use super::state::LogClientState;
-use crate::format::probe_clock;
+use crate::format::{StoreDescriptor, probe_clock};
 use crate::wire::ClusterView;
 
 /// The share of one prefix's read rate that the nodes divide. The rest is for the sequencers.
@@ -65,11 +65,20 @@ impl LogClientState {
     pub(super) async fn probe_store_time(&self) {
         let send_time = self.environment.get_instant().since_origin();
         if !self.has_store_time()
-            && let Some((time, _)) = probe_clock(&self.bucket).await
+            && let Some(time) = self.read_bucket_time().await
         {
             let commit_time = self.fallback.head.lock().map(|head| head.commit_time);
             self.record_store_time(time.max(commit_time.unwrap_or_default()), send_time);
         }
+    }
+
+    /// A proxy may replace the `Date` of a response, so that serves only if the bucket accepts no new object.
+    async fn read_bucket_time(&self) -> Option<Timestamp> {
+        if let Some((time, _)) = probe_clock(&self.bucket).await {
+            return Some(time);
+        }
+        self.bucket.head(StoreDescriptor::OBJECT_NAME).await.ok()?;
+        self.bucket.get_bucket().get_response_time().map(Timestamp::from)
     }
 
     /// Raises a known time to `commit_time`, by which a view may have dropped expired revocations.

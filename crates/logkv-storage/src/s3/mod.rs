@@ -8,7 +8,7 @@ mod signing;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -25,7 +25,7 @@ use tokio::runtime::Handle;
 use self::connector::CheckedConnector;
 use self::credentials::BackgroundCredentials;
 use self::errors::{classify_error, has_status};
-use self::signing::SigningConnector;
+use self::signing::{ResponseTime, SigningConnector};
 use crate::progress::DownloadProgress;
 use crate::{Bucket, BucketError, ObjectInfo};
 
@@ -46,6 +46,7 @@ pub struct S3Bucket {
     /// Whether the bucket is in Amazon S3, whose bucket names are global.
     has_default_endpoint: bool,
     is_versioned: AtomicBool,
+    response_time: ResponseTime,
     /// Empty, or ends with `/`.
     root: String,
     runtime: Handle,
@@ -78,13 +79,16 @@ impl S3Bucket {
         };
         let source = build_store(builder.clone())?.credentials().clone();
         let credentials = BackgroundCredentials::start(source, &runtime);
-        let builder = builder.with_http_connector(SigningConnector(credentials.clone()));
+        let response_time = ResponseTime::default();
+        let builder = builder
+            .with_http_connector(SigningConnector(credentials.clone(), response_time.clone()));
         let store = build_store(builder.with_credentials(credentials))?;
         Ok(Self {
             store,
             url: format!("s3://{bucket_name}/{root}"),
             has_default_endpoint,
             is_versioned: false.into(),
+            response_time,
             root,
             runtime,
         })
@@ -145,6 +149,10 @@ impl Bucket for S3Bucket {
 
     fn is_url_unique(&self) -> bool {
         self.has_default_endpoint
+    }
+
+    fn get_response_time(&self) -> Option<SystemTime> {
+        *self.response_time.lock()
     }
 
     fn is_versioned(&self) -> bool {

@@ -4,6 +4,7 @@
 //! the wall clock. Like the AWS SDKs, this client takes the offset from the `Date` of such a refusal.
 
 use std::error::Error;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
@@ -26,13 +27,21 @@ use super::connector::CheckedConnector;
 const MIN_CLOCK_OFFSET: Duration = Duration::from_secs(4 * 60);
 const FORBIDDEN: u16 = 403;
 
+/// See [`crate::Bucket::get_response_time`].
+pub(super) type ResponseTime = Arc<Mutex<Option<SystemTime>>>;
+
 #[derive(Debug)]
-pub(super) struct SigningConnector(pub AwsCredentialProvider);
+pub(super) struct SigningConnector(pub AwsCredentialProvider, pub ResponseTime);
 
 impl HttpConnector for SigningConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let (client, credentials) = (CheckedConnector.connect(options)?, self.0.clone());
-        Ok(HttpClient::new(SigningClient { client, credentials, offset: Mutex::default() }))
+        Ok(HttpClient::new(SigningClient {
+            client,
+            credentials,
+            offset: Mutex::default(),
+            response_time: self.1.clone(),
+        }))
     }
 }
 
@@ -58,6 +67,7 @@ struct SigningClient {
     credentials: AwsCredentialProvider,
     /// Absent while the wall clock is right.
     offset: Mutex<Option<ClockOffset>>,
+    response_time: ResponseTime,
 }
 
 #[async_trait]
@@ -91,7 +101,10 @@ impl SigningClient {
                 HttpError::new(HttpErrorKind::Request, std::io::Error::other(error))
             })?;
         }
-        self.client.execute(request).await
+        let response = self.client.execute(request).await?;
+        let (time, mut latest_time) = (parse_date(&response), self.response_time.lock());
+        *latest_time = time.max(*latest_time);
+        Ok(response)
     }
 
     /// Leaves an unsigned request as it is.
@@ -133,8 +146,11 @@ impl SigningClient {
 
 /// Returns the bucket's time if `response` is a refusal. That of a HEAD has no body to name its cause.
 fn find_refusal_time(response: &HttpResponse) -> Option<SystemTime> {
-    let date = response.headers().get("date").filter(|_| response.status() == FORBIDDEN)?;
-    httpdate::parse_http_date(date.to_str().ok()?).ok()
+    (response.status() == FORBIDDEN).then(|| parse_date(response))?
+}
+
+fn parse_date(response: &HttpResponse) -> Option<SystemTime> {
+    httpdate::parse_http_date(response.headers().get("date")?.to_str().ok()?).ok()
 }
 
 fn are_far_apart(first: SystemTime, second: SystemTime) -> bool {
