@@ -20,10 +20,8 @@ Independent model tests, and the work on the fixes, left these leads. None has a
 
 ## From reading
 
-- A restore within 1 s of a skip of txids takes the fallback gap, which is 13 to 25 days ahead of the clock. Later epochs then skip nothing for that long, which would reopen [R2I7](bugs/R2I7-incremental-restore-reuses-txids.md).
 - Dead ranges measure their age in txids, so those before a gap are joined early, which may slow scans of the past ([D4R1](bugs/D4R1-export-progress-counts-skipped-txids.md)).
 - The barrier of an undo does not cover writes that wait in the sequencer without a txid. That matters only without the journal.
-- A node that starts without a sequencer on a full bucket may refuse every tenant token.
 - A starting node whose wall clock leads may defeat the deletion check of R2S1. A `create_token` that overlaps a deletion may show its label to the name's next tenant.
 - The admin's large batches take no turns, and a batch that yields keeps an earlier routing table.
 - Repeated rollbacks of a store in format 1 may add its clock steps twice, and delay erasure.

@@ -23,8 +23,12 @@ Rewriting the object `store` therefore causes one skip, which loses nothing.
 **Why a copy in format 1 or 2 cannot skip.** Until `upgrade-format`, the earlier release must be able to continue the store. Its reader requires each header's `previous` to equal the link that it computed, and computes the last txid
 as that of `previous` plus the number of directory entries. So only entries advance the txid, at 52 bytes each, and the copy has no bound on the original's txids but the clock. A checkpoint with a higher txid would pass that release's
 sequencer, but not its `verify` and `rebuild-index`, which replay from an earlier one. The copy's first write must therefore get the original's next txid, and a request that names it is the same in both stores.
-This was established by reading release 0.2. A cursor could name its store, but the earlier releases' cursors do not, and those releases refuse a longer one after a rollback; that was not built.
+This was established by reading release 0.2.
 An operator who needs no rollback runs `upgrade-format 3` before the first write ([N3O5](N3O5-upgraded-copy-reuses-txids.md)).
+
+**Cursors.** The cursor of a scan, a diff or a token listing names its store's identity, and any other store answers `history_expired`. The earlier releases refuse bytes after the envelope and after its last field. But they read a snapshot's
+`time` only if the request names a time, and copy it into their next cursor, so the identity is a suffix of that field. They refuse only a request that repeats a time beside the cursor. Their own cursors name no store, and are accepted.
+A tenant listing's cursor has no snapshot. A cursor is 47 characters longer, and a copy also refuses one whose snapshot it holds. `copy_refuses_the_cursors_of_its_original` in `crates/logkv-compute/tests/tokens.rs` shows it.
 
 **Tests.** `restored_store_assigns_no_txid_of_its_original_or_of_an_earlier_restore` in `tests/cluster/stand_in/backup.rs`, and `copy_by_another_tool_assigns_no_txid_of_its_original` in the log's tests.
 

@@ -30,8 +30,9 @@ A copy within the second of the store's creation had the original's times too. A
 Every request has the same answer in both. A must accept the earlier tokens and clients, and B must refuse them. A clone that does reach its original could notice it, but that was not built:
 a false alarm would lock every tenant out.
 
-If both buckets are full, and deleting a part of the sequencer's reserve frees nothing, neither side can create an object. The handshake then succeeds, because nodes must serve reads from a full bucket,
-and it is not repeated when space returns. Repeating it was not attempted.
+**Two full buckets.** If deleting a part of the sequencer's reserve frees nothing, neither side can create an object. The handshake used to pass then, and the clone's writes committed in the original once that had space.
+Now such a node only reads: its writes are `throttled`, and its calls with an effect wait. It repeats the test every second, and then either writes or leaves. A standby does not join until the test passes.
+Until either bucket has space, a clone's node still reads the original's log. Refusing it would also keep every new node from the latest reads of its own full bucket.
 
 **Cost.** A process's first connection takes a PUT and a HEAD longer. A node reads one claim for the first token of each earlier epoch, and answers that token `unavailable` if neither it nor the sequencer can.
 

@@ -9,5 +9,5 @@ Status: fixed
   time until it reached a sequencer.
 - **Fix.** A failed probe sets no time, and is repeated beside the readings of the log. Until one succeeds, tenant tokens are `unavailable`. Each reading also raises a known time to its commit time.
 - **Rejected.** Raising the time to the commit time alone protects later values, but an idle store would still serve the earlier ones to an expired token.
-- **Cost.** A node that starts without a sequencer, while the bucket fails PUTs, serves only the admin.
+- **Cost.** A node that started without a sequencer, while the bucket failed PUTs, served only the admin, until [D4I2](D4I2-tokens-refused-on-full-bucket.md).
 - **Test.** `node_whose_clock_probe_fails_accepts_no_token_until_a_repeat_succeeds` in `crates/logkv-compute/tests/tokens.rs`.
