@@ -15,7 +15,7 @@ txids were reused. `verify` and `backup` exited with 0.
 them, and the sequencer exits with the name of the first lost segment. Its first version checked only 10,000 objects,
 for 10 s, and started if the bucket failed. It now repeats a check that fails. One that takes over 10 s continues
 beside the running sequencer, because waiting for it kept versioned stores down ([R2I2](R2I2-delete-markers-stop-sequencer-start.md)).
-A store without a checkpoint waits for it ([N3O10](N3O10-late-check-makes-loss-permanent.md)). Until it ends, the sequencer of any other hides the loss. It repeats a late check that fails, and in format 3 it reuses no txid ([R2I7](R2I7-incremental-restore-reuses-txids.md)).
+A store without a checkpoint waits for it ([N3O10](N3O10-late-check-makes-loss-permanent.md)). Until it ends, the sequencer of any other hides a loss that the hint under `watermarks/` does not lead to. It repeats a late check that fails, and in format 3 it reuses no txid ([R2I7](R2I7-incremental-restore-reuses-txids.md)).
 Its first write then passes the manifest's txid, so a manifest in one of the last 8 gaps proves a loss too, once a checkpoint has that gap.
 
 **Survivors.** A standby that has seen a lost segment claims no further epoch, and a node that has seen one stops serving
@@ -26,12 +26,12 @@ a loss from a deliberate restore, which one forgotten node must not undo.
 must fail in A and be "not found" in B. A second object for each commit would detect the loss of only one of the two. It must follow the segment, or a crash would look like a loss, so it doubles the commit latency; it was not built.
 
 With a slow listing, A has a manifest beyond the log and B is intact. Every request that has been answered is the same in both, so the sequencer either waits in both or serves in both.
-Waiting was the first fix, and kept intact stores down without end. A marker that needs no listing would be one more checkpoint, which such a deletion removes too.
+Waiting was the first fix, and kept intact stores down without end. The hint tells A from B, unless it was deleted too or had not been written yet.
 
 **Cost.** A sequencer's start lists all of `index/`, in up to 10 parallel sequences of one request per 1,000 objects, and
 reads each manifest. A takeover by a running standby takes nothing more.
 
-**Test.** `index_proves_the_loss_of_the_last_segments` in the cluster tests, and `manifest_among_skipped_txids_proves_a_loss` in the index's. No test covers the repetition of a late check.
+**Test.** `index_proves_the_loss_of_the_last_segments` in the cluster tests, and `manifest_among_skipped_txids_proves_a_loss` in the index's. `late_check_is_repeated_until_it_succeeds` is in `src/roles/sequencer.rs`.
 
 `test_loss_of_newest_segment_is_reported` and `test_loss_of_indexed_segments_is_reported_while_listings_are_slow` in `tests/known_issues`
 show what is still open, as expected failures.

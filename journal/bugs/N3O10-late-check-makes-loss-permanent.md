@@ -8,7 +8,12 @@ The reported case is fixed. What remains is the case that L19 gives up.
 - **Symptom.** The checkpoints and the last segments were deleted from outside, and the listing of `index/` took 15 s. The sequencer started an epoch after 10 s, and only then exited with the loss. The restored segments counted as late uploads.
 - **Cause.** The start waited 10 s for the check, whether or not anything else vouched for the log's end.
 - **Fix.** That limit applies only to a new store, and to one that has a checkpoint. A sequencer never deletes the last checkpoint, so a store without one waits for the check and claims no epoch meanwhile.
-- **What remains.** If a checkpoint survives that the log reaches, and the listing takes over 10 s, an epoch still starts before the loss is found. That takes the loss of only the segments of the last 3 s after a flush of them, or the return of an older checkpoint.
-  It is the open case of [L19](L19-lost-last-segments.md). Waiting in that case too is R2I2 again. An object for each flush that one listing finds would close it; that was not attempted.
+- **Second fix.** If a checkpoint survived that the log reaches, an epoch still started before the loss was found. The sequencer now keeps the name of the manifest with the highest watermark under `watermarks/`, where one listing finds it, and the check reads that manifest beside its listing of `index/`.
+  Only the manifest proves a loss, so the hint refuses no store that the complete check accepts, and nothing waits for it. With the log and the checkpoints of an earlier time, the sequencer exited with the loss and claimed no epoch.
+  Releases 0.1 and 0.2 started, verified and rebuilt stores that had hints.
+- **Options that were not built.** A marker that holds a txid would refuse a restored store from which nobody has deleted it. A marker from each indexer costs two PUTs for each flush of each shard. A flush that waits for a checkpoint does not help against the return of an older one.
+- **What remains.** The same case, if the hint is deleted too or is outdated: it follows a flush by up to 2 s and an upload, and neither an earlier release nor a sequencer with a full bucket writes it.
+  It is the open case of [L19](L19-lost-last-segments.md). Waiting in that case too is R2I2 again.
 - **Cost.** A store that has lost all of its checkpoints, and whose index cannot be listed within 60 s a page, starts only after a checkpoint is restored or the delete markers expire. The sequencer logs that every 10 s.
-- **Test.** `start_waits_for_the_index_only_if_the_store_has_lost_its_checkpoints` in `src/roles/sequencer.rs`. `test_loss_of_indexed_segments_is_reported_while_listings_are_slow` in `tests/known_issues` shows what remains.
+  The hint takes at most two PUTs and a DELETE every 2 s, and none in an idle store. A crash before that DELETE leaves two small objects.
+- **Test.** `start_waits_for_the_index_only_if_the_store_has_lost_its_checkpoints` in `src/roles/sequencer.rs`, and `tests/format/watermark_hints.rs`. `test_loss_of_indexed_segments_is_reported_while_listings_are_slow` in `tests/known_issues` shows what remains.

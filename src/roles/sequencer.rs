@@ -280,6 +280,8 @@ fn create_config(arguments: &SequencerArguments, address: String) -> SequencerCo
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+    use std::path::{Path, PathBuf};
     use std::sync::Arc;
 
     use logkv_runtime::testing::TestNetwork;
@@ -308,5 +310,37 @@ mod tests {
         let name = Epoch(1).get_position(1).get_descending_name(CHECKPOINT_PREFIX);
         objects.create(&name, "checkpoint".into()).await.unwrap();
         assert!(has_started(2 * INDEX_CHECK_TIMEOUT).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn late_check_is_repeated_until_it_succeeds() {
+        let environment = TestNetwork::new(1).create_host("host").get_environment();
+        let objects = Arc::new(MemoryBucket::new(environment.clone()));
+        // The store has lost everything but its descriptor and one shard's index.
+        let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-2/bucket");
+        let list_paths =
+            |path| fs::read_dir::<PathBuf>(path).unwrap().map(|entry| entry.unwrap().path());
+        let directories = ["index/1", "snapshots/1"].map(|name| root.join(name));
+        for path in directories.into_iter().flat_map(list_paths).chain([root.join("store")]) {
+            let name = path.strip_prefix(&root).unwrap().to_str().unwrap();
+            objects.create(name, fs::read(&path).unwrap().into()).await.unwrap();
+        }
+        let bucket = Arc::new(TestBucket::new(environment.clone(), objects, true));
+        let fault = Fault::Delay(Duration::from_secs(600));
+        bucket.set_faults(move |request| request.matches("LIST", "index/").then_some(fault));
+        let client = BucketClient::new(environment.clone(), bucket.clone());
+        let mut late_check = require_indexed_segments(&client).await.unwrap();
+        let repeat_failing_check = async {
+            for _ in 0..3 {
+                find_lost_segment(&client).await.unwrap_err();
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = &mut late_check => panic!("the check has ended with {outcome:?}"),
+            () = repeat_failing_check => bucket.set_faults(|_| None),
+        }
+        let loss = late_check.await.unwrap();
+        assert!(loss.to_string().contains("has indexed txid"), "{loss}");
     }
 }

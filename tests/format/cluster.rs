@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_compute::{Node, NodeConfig, Session};
-use logkv_index::{IndexConfig, IndexContext, verify_store};
+use logkv_index::{IndexConfig, IndexContext, find_lost_segment, verify_store};
 use logkv_log::audit::RetainedLog;
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
 use logkv_protocol::Result;
 use logkv_runtime::testing::{TestHost, TestNetwork};
+use logkv_storage::testing::{Fault, TestBucket};
 use logkv_storage::{Bucket, BucketClient, BucketError, CacheConfig, MemoryBucket, ObjectCache};
 use tempfile::TempDir;
 use tokio::sync::oneshot;
@@ -105,6 +106,15 @@ impl Cluster {
         let context = IndexContext::new(bucket, cache, IndexConfig::default());
         let outcome = verify_store(&context, &|_, _, _| {}).await;
         outcome.map_or_else(|error| vec![error.to_string()], |report| report.problems)
+    }
+
+    /// Searches like a starting sequencer, while the listings under `slow_prefix` take ten minutes.
+    pub async fn find_lost_segment(&self, slow_prefix: &'static str) -> Option<BucketError> {
+        let environment = self.create_host("search").0.get_environment();
+        let bucket = TestBucket::new(environment.clone(), self.bucket.clone(), true);
+        let fault = Fault::Delay(Duration::from_secs(600));
+        bucket.set_faults(move |request| request.matches("LIST", slow_prefix).then_some(fault));
+        find_lost_segment(&BucketClient::new(environment, Arc::new(bucket))).await.unwrap()
     }
 
     /// Runs the first step of `logkv rebuild-index`.

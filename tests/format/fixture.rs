@@ -1,14 +1,17 @@
 //! A store's objects and the answers that it must give, in memory and in `tests/fixtures`.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use bytes::Bytes;
 use logkv_protocol::v1;
-use logkv_storage::envelope::FormatVersion;
 use serde::{Deserialize, Serialize};
+
+/// A second store of format 3, with the txid gaps and the kinds of object that the first lacks.
+pub const NEWEST_FIXTURE: &str = "3-gaps";
 
 /// The contents of each object, by its name.
 pub type Objects = BTreeMap<String, Vec<u8>>;
@@ -63,16 +66,16 @@ impl Commit {
 }
 
 impl Fixture {
-    pub fn read_files(version: FormatVersion) -> Self {
+    pub fn read_files(version: impl Display) -> Self {
         let (directory, mut objects) = (get_directory(version), Objects::new());
         read_objects(&directory.join("bucket"), "", &mut objects);
         let text = fs::read(directory.join("expected.json")).unwrap();
         Self { objects, expected: serde_json::from_slice(&text).unwrap() }
     }
 
-    /// Replaces the files of the newest format version.
+    /// Replaces the files of [`NEWEST_FIXTURE`].
     pub fn write_files(&self) {
-        let directory = get_directory(FormatVersion::NEWEST);
+        let directory = get_directory(NEWEST_FIXTURE);
         if directory.exists() {
             fs::remove_dir_all(&directory).unwrap();
         }
@@ -104,7 +107,7 @@ pub fn find_envelope(bytes: &[u8], magic: &str) -> Option<usize> {
     bytes.windows(magic.len()).position(|window| window == magic.as_bytes())
 }
 
-fn get_directory(version: FormatVersion) -> PathBuf {
+fn get_directory(version: impl Display) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{version}"))
 }
 

@@ -1,4 +1,4 @@
-//! Writes a store with deleted segments, five epochs, closed windows, settings and an unindexed tail.
+//! Writes a store with deleted segments, six epochs, closed windows, settings and an unindexed tail.
 
 use std::time::Duration;
 
@@ -25,6 +25,10 @@ pub async fn generate_fixture() -> Fixture {
     let (mut sequencer, _) = cluster.start_sequencer("sequencer-1");
     let (_node, admin) = cluster.start_ready_node().await;
     write_round(&admin, &mut commits).await;
+    // The first epoch expires entirely, and so does a gap in the txids.
+    sequencer.kill_process();
+    (sequencer, _) = cluster.start_sequencer("sequencer-2");
+    write_round(&admin, &mut commits).await;
     sleep(3 * INITIAL_RETENTION).await;
 
     let (retention_ms, tenant) = (RETENTION.as_millis() as u64, TENANTS[0].into());
@@ -43,7 +47,7 @@ pub async fn generate_fixture() -> Fixture {
     let (valid_token, revoked_token) = (create_token(&admin).await, create_token(&admin).await);
     admin.revoke_token(v1::RevokeTokenRequest { token: revoked_token.clone() }).await.unwrap();
 
-    for name in ["sequencer-2", "sequencer-3", "sequencer-4", "sequencer-5"] {
+    for name in ["sequencer-3", "sequencer-4", "sequencer-5", "sequencer-6"] {
         sequencer.kill_process();
         (sequencer, _) = cluster.start_sequencer(name);
         write_round(&admin, &mut commits).await;
@@ -59,7 +63,7 @@ pub async fn generate_fixture() -> Fixture {
 
     let status = admin.get_status(v1::GetStatusRequest {}).await.unwrap();
     let v1::Status { epoch, retention_floor_txid: floor_txid, tail_record_count, .. } = status;
-    assert!(epoch == 5 && floor_txid > 0 && tail_record_count > 0, "{status:?}");
+    assert!(epoch == 6 && floor_txid > 0 && tail_record_count > 0, "{status:?}");
     commits.sort_by_key(|commit| commit.txid);
     let expected =
         Expected { epoch, retention_ms, floor_txid, limits, valid_token, revoked_token, commits };

@@ -5,6 +5,7 @@
 mod cluster;
 mod fixture;
 mod generator;
+mod watermark_hints;
 
 use std::collections::BTreeMap;
 
@@ -15,7 +16,7 @@ use logkv_protocol::{ErrorCode, Result, Timestamp, Txid, v1};
 use logkv_storage::envelope::{FormatVersion, Stored};
 
 use self::cluster::Cluster;
-use self::fixture::{Commit, Expected, Fixture, find_envelope};
+use self::fixture::{Commit, Expected, Fixture, NEWEST_FIXTURE, find_envelope};
 use self::generator::{IDLE_DURATION, TENANTS, create_token, generate_fixture, write_round};
 
 /// Later than the fixture's last write, and within its retention.
@@ -34,6 +35,14 @@ async fn stored_fixture_of_every_version_opens_whole() {
     for version in (1..=FormatVersion::NEWEST.0).map(FormatVersion) {
         check_fixture(&Fixture::read_files(version)).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stored_fixture_with_txid_gaps_opens_whole() {
+    let fixture = Fixture::read_files(NEWEST_FIXTURE);
+    assert!(fixture.objects.keys().any(|name| name.starts_with("snapshots/ends/")));
+    assert!(fixture.expected.commits.iter().any(|commit| commit.txid > 1 << 40));
+    check_fixture(&fixture).await;
 }
 
 #[test]

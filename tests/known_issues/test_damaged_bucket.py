@@ -32,7 +32,10 @@ def test_loss_of_newest_segment_is_reported():
 
 @mark_known_issue("L19")
 def test_loss_of_indexed_segments_is_reported_while_listings_are_slow():
-    """The delay stands for the delete markers of a versioned bucket, which keeps a checkpoint."""
+    """The delay stands for the delete markers of a versioned bucket, which keeps a checkpoint.
+
+    The hint that names the newest manifest is lost as well, or was not written yet.
+    """
     store, node = start_store("--shards=1", profile="instant")
     node.write_values("acme", {"earlier": "value"})
     has_checkpoint = wait_until(
@@ -51,6 +54,7 @@ def test_loss_of_indexed_segments_is_reported_while_listings_are_slow():
     for name in ("log", "checkpoints/state"):
         shutil.rmtree(store.objects_directory / name)
         shutil.move(name, store.objects_directory / name)
+    shutil.rmtree(store.objects_directory / "watermarks", ignore_errors=True)
     store.bucket.start_process()
     store.set_bucket_faults(
         [{"method": "LIST", "prefix": "index/", "action": "delay", "delay_ms": 50_000}]

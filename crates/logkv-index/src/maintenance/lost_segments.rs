@@ -7,6 +7,8 @@
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::audit::RetainedLog;
+use logkv_log::format::WatermarkHint;
+use logkv_log::state::TxidGap;
 use logkv_protocol::Txid;
 use logkv_storage::{BucketClient, BucketError};
 
@@ -20,7 +22,12 @@ const CONCURRENT_READS: usize = 16;
 pub async fn find_lost_segment(bucket: &BucketClient) -> Result<Option<BucketError>, BucketError> {
     // Each shard's directory starts with a digit, so these listings cover the index in parallel.
     let searches = (0..10).map(|digit| search_prefix(bucket, format!("{MANIFEST_PREFIX}{digit}")));
-    Ok(try_join_all(searches).await?.into_iter().flatten().next())
+    tokio::select! {
+        biased;
+        // The listings may take minutes. Only a loss ends the search early, and they never wait for the hint.
+        Ok(Some(loss)) = check_hinted_manifest(bucket) => Ok(Some(loss)),
+        losses = try_join_all(searches) => Ok(losses?.into_iter().flatten().next()),
+    }
 }
 
 /// Like [`find_lost_segment`], but only warns if its requests keep failing. Millions of delete markers
@@ -37,22 +44,51 @@ pub async fn find_lost_segment_if_listable(
     }
 }
 
+async fn check_hinted_manifest(bucket: &BucketClient) -> Result<Option<BucketError>, BucketError> {
+    let Some(hint) = WatermarkHint::read_newest(bucket).await? else { return Ok(None) };
+    KnownLog::default().check_manifests(bucket, vec![hint.manifest_name]).await
+}
+
 async fn search_prefix(
     bucket: &BucketClient,
     prefix: String,
 ) -> Result<Option<BucketError>, BucketError> {
-    let (mut start_after, mut log_txid, mut gaps) = (Some(String::new()), Txid::ZERO, Vec::new());
+    let (mut start_after, mut known_log) = (Some(String::new()), KnownLog::default());
     while let Some(previous) = start_after {
         let mut ranks = 0..OBJECTS_PER_LISTING;
         let objects = bucket.list_while(&prefix, &previous, |_| ranks.next().is_some()).await?;
         start_after = objects.get(OBJECTS_PER_LISTING - 1).map(|object| object.name.clone());
         let mut names: Vec<_> = objects.into_iter().map(|object| object.name).collect();
         names.retain(|name| is_manifest_name(name));
+        if let Some(loss) = known_log.check_manifests(bucket, names).await? {
+            return Ok(Some(loss));
+        }
+    }
+    Ok(None)
+}
+
+/// What the last read of the log has found.
+#[derive(Default)]
+struct KnownLog {
+    last_txid: Txid,
+    gaps: Vec<TxidGap>,
+}
+
+impl KnownLog {
+    /// Returns the loss that one of the manifests `names` proves.
+    async fn check_manifests(
+        &mut self,
+        bucket: &BucketClient,
+        names: Vec<String>,
+    ) -> Result<Option<BucketError>, BucketError> {
         let reads = stream::iter(names).map(|name| read_watermark(bucket, name));
         let watermarks: Vec<_> = reads.buffered(CONCURRENT_READS).try_collect().await?;
-        if let Some((txid, name)) = watermarks.iter().max().filter(|(txid, _)| *txid > log_txid) {
+        if let Some((txid, name)) =
+            watermarks.iter().max().filter(|(txid, _)| *txid > self.last_txid)
+        {
             let head;
-            (head, gaps) = RetainedLog::open(bucket.clone()).await?.read_head_and_gaps().await?;
+            (head, self.gaps) =
+                RetainedLog::open(bucket.clone()).await?.read_head_and_gaps().await?;
             if head.last_txid < *txid {
                 let cause = format!(
                     "the log ends before it at txid {}, but {name} has indexed txid {txid}; restore \
@@ -61,10 +97,10 @@ async fn search_prefix(
                 );
                 return Ok(Some(BucketError::corrupt(&head.end.get_object_name(), cause)));
             }
-            log_txid = head.last_txid;
+            self.last_txid = head.last_txid;
         }
         for (txid, name) in &watermarks {
-            if let Some(gap) = gaps.iter().find(|gap| gap.contains_txid(*txid)) {
+            if let Some(gap) = self.gaps.iter().find(|gap| gap.contains_txid(*txid)) {
                 let cause = format!(
                     "it has indexed txid {txid}, but the log has lost its segments after txid {} and \
                      continued; restore a backup, or delete this manifest to accept their loss",
@@ -73,8 +109,8 @@ async fn search_prefix(
                 return Ok(Some(BucketError::corrupt(name, cause)));
             }
         }
+        Ok(None)
     }
-    Ok(None)
 }
 
 /// A manifest that was replaced meanwhile, or that is damaged, proves nothing.

@@ -12,6 +12,7 @@ mod position;
 mod probe;
 mod segment;
 mod store;
+mod watermark;
 
 pub use builder::PendingTransaction;
 pub(crate) use builder::{SegmentPlan, SummarizedTransaction, WriteSource};
@@ -27,6 +28,7 @@ pub use position::{Epoch, Position};
 pub use probe::{IGNORED_CONDITION_MESSAGE, has_atomic_create};
 pub use segment::{DirectoryEntry, RequestIdentity, SEAL, Segment, SegmentHeader, SegmentLink};
 pub use store::{CopyIdentity, StoreDescriptor};
+pub use watermark::WatermarkHint;
 
 /// Precedes the index in the name of a backup's marker. The marker 0 is the first object of a copy.
 pub const BACKUP_MARKER_PREFIX: &str = "backup-run-";
@@ -43,3 +45,5 @@ pub const TIME_INDEX_PREFIX: &str = "checkpoints/times/";
 /// The prefix of the checkpoints that were current when segments were deleted. Unlike those under
 /// [`CHECKPOINT_PREFIX`], they cannot be derived from the log that remains.
 pub const BOUNDARY_PREFIX: &str = "snapshots/log/";
+/// The prefix of each [`WatermarkHint`]. The names sort newest first.
+pub const WATERMARK_PREFIX: &str = "watermarks/";

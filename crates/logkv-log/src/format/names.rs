@@ -4,7 +4,10 @@
 use futures::future::try_join_all;
 use logkv_storage::{BucketClient, BucketError};
 
-use super::{BOUNDARY_PREFIX, CHECKPOINT_PREFIX, CLAIM_PREFIX, LOG_PREFIX, TIME_INDEX_PREFIX};
+use super::{
+    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, CLAIM_PREFIX, LOG_PREFIX, TIME_INDEX_PREFIX,
+    WATERMARK_PREFIX,
+};
 
 const CHECKPOINT_PATTERN: &str = "ffffffffffffffff-ffffffffffffffff";
 /// `9` matches a decimal digit, and `f` a lowercase hexadecimal one.
@@ -16,14 +19,15 @@ const PATTERNS: [(&str, &str); 5] = [
     (BOUNDARY_PREFIX, CHECKPOINT_PATTERN),
 ];
 
-/// Returns whether `name` is that of a segment, a seal, a claim, a checkpoint or a time chunk.
+/// Returns whether `name` is that of a segment, a seal, a claim, a checkpoint, a time chunk or a watermark hint.
 pub fn is_log_object(name: &str) -> bool {
     let matches_byte = |(byte, expected): (u8, u8)| match expected {
         b'9' => byte.is_ascii_digit(),
         b'f' => matches!(byte, b'0'..=b'9' | b'a'..=b'f'),
         _ => byte == expected,
     };
-    PATTERNS.iter().any(|(prefix, pattern)| {
+    // A hint alone is no sign of a store, so it is not among the patterns that `find_log_object` lists.
+    PATTERNS.iter().chain(&[(WATERMARK_PREFIX, CHECKPOINT_PATTERN)]).any(|(prefix, pattern)| {
         name.strip_prefix(prefix).is_some_and(|suffix| {
             suffix.len() == pattern.len() && suffix.bytes().zip(pattern.bytes()).all(matches_byte)
         })

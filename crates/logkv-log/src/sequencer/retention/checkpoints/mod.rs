@@ -4,6 +4,7 @@ mod deletion;
 mod expired_names;
 mod late_uploads;
 mod series;
+mod watermarks;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,6 +53,7 @@ pub async fn run_checkpoints(log: &Arc<ActiveLog>) {
     };
     let (term_log, deleted_end) = (log.clone(), writer.deleter.deleted_end.subscribe());
     log.term.spawn(async move { late_uploads::delete_late_uploads(&term_log, deleted_end).await });
+    log.term.spawn(watermarks::write_watermark_hints(log.clone()));
     let problem = environment.create_problem("checkpoint");
     loop {
         problem.record_outcome("cannot write a checkpoint", &writer.run_pass().await);

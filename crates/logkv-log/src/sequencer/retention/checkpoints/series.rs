@@ -4,14 +4,16 @@
 //! would cross every delete marker of a versioned bucket (journal/delete-markers.md).
 
 use std::collections::BTreeSet;
+use std::marker::PhantomData;
 
 use bytes::Bytes;
+use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError};
 
 use crate::format::{Position, get_terminator_name, is_log_object};
 use crate::state::Checkpoint;
 
-pub struct CheckpointSeries {
+pub struct CheckpointSeries<T = Checkpoint> {
     bucket: BucketClient,
     prefix: &'static str,
     /// The checkpoints that may exist.
@@ -19,9 +21,10 @@ pub struct CheckpointSeries {
     is_listed: bool,
     /// The objects whose deletion failed.
     replaced_names: Vec<String>,
+    object_type: PhantomData<T>,
 }
 
-impl CheckpointSeries {
+impl<T: Stored> CheckpointSeries<T> {
     pub fn new(bucket: &BucketClient, prefix: &'static str) -> Self {
         Self {
             bucket: bucket.clone(),
@@ -29,12 +32,13 @@ impl CheckpointSeries {
             names: BTreeSet::new(),
             is_listed: false,
             replaced_names: Vec::new(),
+            object_type: PhantomData,
         }
     }
 
     /// Lists the predecessors' checkpoints once, from the newest to the first that has a terminator,
     /// and returns that one. It must succeed before [`Self::register_checkpoint`] is called.
-    pub async fn list_earlier_checkpoints(&mut self) -> Result<Option<Checkpoint>, BucketError> {
+    pub async fn list_earlier_checkpoints(&mut self) -> Result<Option<T>, BucketError> {
         let (mut start_after, mut terminated) = (String::new(), None);
         while !self.is_listed
             && let Some(object) =
