@@ -8,7 +8,7 @@ use logkv_runtime::Environment;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
-use crate::format::SegmentLink;
+use crate::format::{Position, SegmentLink};
 use crate::segment_cache::SegmentCache;
 use crate::state::{ControlState, ShardTail};
 
@@ -28,7 +28,7 @@ pub(super) struct DurableLog {
 pub(super) struct Fallback {
     /// Absent while a sequencer is connected.
     pub log: watch::Sender<Option<Arc<DurableLog>>>,
-    /// The end of the last `log`, until a sequencer has been found to continue it.
+    /// The end of the last reading that has updated the view, until a sequencer has been found to continue it.
     pub head: Mutex<Option<SegmentLink>>,
     /// Requests one more reading of the log's end.
     pub demand: Notify,
@@ -39,6 +39,11 @@ pub(super) struct Fallback {
 impl Fallback {
     pub fn has_contact(&self) -> bool {
         Arc::strong_count(&self.contact) > 1
+    }
+
+    /// Returns the end of `head`, or the start of the log.
+    pub fn get_view_end(&self) -> Position {
+        self.head.lock().map(|head| head.end).unwrap_or_default()
     }
 
     /// Waits until the bucket has been found to hold `txid`.

@@ -17,8 +17,8 @@ use super::LogClient;
 use super::durable_log::{DurableLog, REFRESH_INTERVAL};
 use super::lineage::{KnownLog, LostLog};
 use super::state::LogClientState;
-use super::unchanged_view::renew_unchanged_view;
 use super::view::lease::WallOffset;
+use super::view_renewal::renew_view;
 use crate::format::{Epoch, EpochClaim};
 use crate::reader::LogReader;
 use crate::segment_cache::SegmentCache;
@@ -87,13 +87,19 @@ async fn follow_log(
         let outcome = tokio::select! {
             biased;
             outcome = read_durable_state(shared, &reader, known_state.take(), known_log) => outcome,
-            never = renew_unchanged_view(shared, known_log), if is_first => match never {},
+            never = renew_view(shared, known_log), if is_first => match never {},
         };
         match outcome {
             Ok(Err(LostLog(cause))) => {
                 shared.channel.lock().log_damage.get_or_insert(cause);
                 // Later segments would assign the lost txids to other transactions.
                 return std::future::pending().await;
+            }
+            // `renew_view` has applied a later change, which this state would undo.
+            Ok(Ok(state)) if state.committed.head.end < fallback.get_view_end() => {
+                known_state = Some(state);
+                fallback.demand.notify_one();
+                continue;
             }
             Ok(Ok(state)) => {
                 if is_first {

@@ -20,8 +20,8 @@ mod shared_writes;
 mod state;
 mod subscription;
 mod tenant_filter;
-mod unchanged_view;
 mod view;
+mod view_renewal;
 mod write_shares;
 mod writes;
 

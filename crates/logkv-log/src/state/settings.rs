@@ -8,7 +8,7 @@ use std::time::Duration;
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use logkv_protocol::v1::TenantLimits;
-use logkv_protocol::{TenantHash, Timestamp, Txid};
+use logkv_protocol::{Tenant, TenantHash, Timestamp, Txid};
 use logkv_storage::envelope::FormatVersion;
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +61,23 @@ impl StoreSettings {
             ));
         }
         Ok(())
+    }
+
+    /// Returns the settings after `changes`, an unknown prefix of which these already have.
+    ///
+    /// A deletion and a gap are not idempotent, but show whether they were applied, and so all before them.
+    /// Replaying two retentions of one tenant can raise its floor to the present floor of the first.
+    pub(crate) fn replay_changes(&self, changes: &[(SettingsChange, Timestamp)]) -> Self {
+        let applied_index = changes.iter().rposition(|(change, _)| match change {
+            SettingsChange::ChangeTenant(name, TenantChange::Delete(txid)) => {
+                self.get_tenant_state(Tenant::from_stored_name(name)).deletion_txid >= *txid
+            }
+            SettingsChange::SkipTxids(gap) => self.txid_gaps.contains(gap),
+            _ => false,
+        });
+        let remaining = changes[applied_index.map_or(0, |index| index + 1)..].iter();
+        remaining
+            .fold(self.clone(), |settings, (change, time)| settings.apply_change(change, *time))
     }
 
     /// Returns the settings after `change`.
@@ -203,6 +220,30 @@ mod tests {
 
     fn create_name(serial: u64) -> String {
         format!("{:016x}", xxh3_64(&serial.to_le_bytes()))
+    }
+
+    #[test]
+    fn replay_has_the_same_result_after_every_prefix() {
+        let change_tenant = |change| SettingsChange::ChangeTenant("acme".into(), change);
+        let limits = TenantLimits { writes_per_s: Some(1), ..TenantLimits::default() };
+        let changes = [
+            SettingsChange::SetTenantLimits { tenant: "acme".into(), limits },
+            change_tenant(TenantChange::Delete(Txid(3))),
+            change_tenant(TenantChange::RevokeTokens(100)),
+            change_tenant(TenantChange::SetRetention(Some(Duration::from_secs(5)))),
+            change_tenant(TenantChange::Delete(Txid(5))),
+            SettingsChange::SkipTxids(TxidGap {
+                copy_id: 0,
+                start_txid: Txid(5),
+                end_txid: Txid(9),
+            }),
+            SettingsChange::RevokeToken { token_id: "token".into(), expiry_time: Timestamp(9) },
+        ]
+        .map(|change| (change, Timestamp(1)));
+        let apply_prefix = |length| StoreSettings::default().replay_changes(&changes[..length]);
+        for length in 0..=changes.len() {
+            assert_eq!(apply_prefix(length).replay_changes(&changes), apply_prefix(changes.len()));
+        }
     }
 
     #[test]

@@ -67,6 +67,7 @@ pub fn get_error_code(outcome: &WriteOutcome) -> Option<ErrorCode> {
 pub struct Node {
     pub host: TestHost,
     pub bucket: Arc<TestBucket>,
+    pub bucket_client: BucketClient,
     pub client: Arc<LogClient>,
 }
 
@@ -78,7 +79,8 @@ impl Node {
         client: BucketClient,
         descriptor: &StoreDescriptor,
     ) -> Self {
-        Self { host, bucket, client: Arc::new(LogClient::start(client, descriptor, name.into())) }
+        let log_client = Arc::new(LogClient::start(client.clone(), descriptor, name.into()));
+        Self { host, bucket, bucket_client: client, client: log_client }
     }
 
     pub fn get_time(&self) -> Timestamp {
