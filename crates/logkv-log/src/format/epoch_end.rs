@@ -1,8 +1,9 @@
 //! Where an epoch has ended, for the time after the segment that follows it has expired.
 //!
 //! Seals cannot tell: one that takes effect late enough fills the slot of an expired segment.
+//! Earlier releases ignore the object, so every format has it.
 
-use logkv_storage::envelope::{FormatVersion, Stored};
+use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
 
@@ -14,10 +15,6 @@ pub(crate) struct EpochEnd(pub Position);
 
 impl Stored for EpochEnd {
     const MAGIC: [u8; 4] = *b"LKEE";
-
-    fn get_format_version(&self) -> FormatVersion {
-        FormatVersion::V3
-    }
 
     fn matches_name(&self, name: &str) -> bool {
         name == get_object_name(self.0.epoch)

@@ -8,7 +8,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use logkv_protocol::Timestamp;
-use logkv_storage::envelope::{FormatVersion, Stored};
 use logkv_storage::{BucketClient, BucketError, Priority};
 use tokio::sync::watch;
 
@@ -40,6 +39,8 @@ pub struct SegmentDeleter {
     deleted_time: Timestamp,
     deletion: Option<Deletion>,
     queue: DeletionQueue,
+    /// The ends of the expired epochs that have no [`EpochEnd`] yet.
+    unrecorded_ends: Vec<Position>,
 }
 
 impl SegmentDeleter {
@@ -52,6 +53,7 @@ impl SegmentDeleter {
             deleted_time: Timestamp::default(),
             deletion: None,
             queue: DeletionQueue::default(),
+            unrecorded_ends: Vec::new(),
         }
     }
 
@@ -106,21 +108,22 @@ impl SegmentDeleter {
             ExpiredNames::find(&self.bucket, reader, start, end),
             self.list_time_chunks(floor_time)
         )?;
-        if checkpoint.get_format_version() >= FormatVersion::V3 {
-            self.record_epoch_ends(&segment_names.epoch_ends).await;
-        }
+        self.unrecorded_ends.extend(&segment_names.epoch_ends);
+        self.record_epoch_ends().await;
         self.queue.add_names(chunk_names.into_iter().filter(|name| is_log_object(name)));
         Ok(Deletion { boundary_name, boundary_bytes, end, floor_time, segment_names })
     }
 
     /// Without these objects a node relies on the seals. So they neither hold up a deletion nor take the
-    /// reserve of a full bucket.
-    async fn record_epoch_ends(&self, ends: &[Position]) {
+    /// reserve of a full bucket. The next deletion repeats those that were omitted.
+    async fn record_epoch_ends(&mut self) {
+        if self.bucket.get_bucket().is_full() {
+            return;
+        }
         let create_object = async |end: &Position| EpochEnd(*end).create_object(&self.bucket).await;
-        if !self.bucket.get_bucket().is_full()
-            && let Err(error) = try_join_all(ends.iter().map(create_object)).await
-        {
-            tracing::warn!(%error, "cannot record the end of an expired epoch");
+        match try_join_all(self.unrecorded_ends.iter().map(create_object)).await {
+            Ok(_) => self.unrecorded_ends.clear(),
+            Err(error) => tracing::warn!(%error, "cannot record the end of an expired epoch"),
         }
     }
 
