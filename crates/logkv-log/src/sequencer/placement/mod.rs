@@ -8,6 +8,7 @@ mod extra_replicas;
 mod indexers;
 mod node_loss;
 mod roster_updates;
+mod stored_roster;
 
 pub use self::cluster::Cluster;
 pub use self::coordinator::run_coordinator;
