@@ -9,6 +9,7 @@ mod control;
 mod embedded_records;
 mod format_1;
 mod format_2;
+mod leading_requests;
 mod requests;
 mod settings;
 mod tail;
@@ -32,6 +33,7 @@ pub use self::clock::{ClockRecord, UnreadArchive};
 pub use self::control::{ControlRecord, ControlState};
 use self::format_1::Format1Checkpoint;
 use self::format_2::Format2Checkpoint;
+use self::leading_requests::LeadingRequests;
 pub use self::requests::{RequestMatch, RequestTable};
 pub(crate) use self::settings::SettingsDiff;
 pub use self::settings::{SettingsChange, StoreSettings};
@@ -60,7 +62,7 @@ pub struct Checkpoint {
     /// in a segment that [`LogState::list_unloaded_segments`] returns.
     /// It never decreases, so a longer retention cannot revive an ID that was forgotten.
     pub request_horizon: Timestamp,
-    /// The segments that hold a slice above its shard's watermark, when the checkpoint was taken.
+    /// The segments that hold a slice above its shard's watermark, or an unexpired leading request ID.
     tail_positions: BTreeSet<Position>,
 }
 
@@ -146,6 +148,8 @@ pub struct LogState {
     /// Invariant: `requests` lacks no valid ID that was created from this time on. The absence of an
     /// older one proves nothing.
     pub loaded_request_time: Timestamp,
+    /// On the active sequencer it includes uncommitted segments.
+    pub(crate) leading_requests: LeadingRequests,
     /// The commit times of the settings' changes.
     pub(crate) change_times: ChangeTimes,
 }
@@ -161,6 +165,7 @@ impl LogState {
             tails,
             requests: RequestTable::default(),
             loaded_request_time,
+            leading_requests: LeadingRequests::default(),
             change_times,
         }
     }
@@ -168,7 +173,8 @@ impl LogState {
     /// Returns the committed state.
     pub fn create_checkpoint(&self) -> Checkpoint {
         let headers = self.tails.iter().flat_map(|tail| tail.iterate_headers(Txid::ZERO));
-        let positions = headers.map(|header| header.position);
+        let positions =
+            headers.map(|header| header.position).chain(self.leading_requests.iterate_positions());
         let tail_positions =
             positions.filter(|position| *position < self.committed.head.end).collect();
         Checkpoint { tail_positions, ..self.committed.clone() }
@@ -250,8 +256,9 @@ impl LogState {
         self.commit_segment(header).map_err(|cause| BucketError::corrupt(&name(), cause))
     }
 
-    /// Adds a segment's slices to the tails.
+    /// Adds a segment's slices to the tails, and records its leading request IDs.
     pub fn append_segment(&mut self, header: &Arc<SegmentHeader>) {
+        self.leading_requests.append_segment(header);
         let last_txid = header.get_link().last_txid;
         for (shard, tail) in self.committed.control.shards.iter().zip(&mut self.tails) {
             if last_txid > shard.watermark {
@@ -284,6 +291,7 @@ impl LogState {
         header.control_records.iter().try_for_each(|record| self.apply_record(record))?;
         self.committed.request_horizon = self.get_request_horizon(commit_time);
         self.requests.expire_requests(self.committed.request_horizon);
+        self.leading_requests.expire_segments(self.committed.request_horizon);
         let floor_time = self.committed.control.get_floor().commit_time;
         self.committed
             .times

@@ -5,13 +5,13 @@ use std::time::Duration;
 use logkv_log::feed::{Commit, WriteOutcome};
 use logkv_log::format::{Epoch, Segment, SegmentHeader, StoreDescriptor};
 use logkv_log::state::{ControlRecord, SettingsChange, TenantChange};
-use logkv_protocol::{ErrorCode, RequestId, Timestamp, Txid};
+use logkv_protocol::{RequestId, Timestamp, Txid};
 use logkv_storage::envelope::FormatVersion;
 use logkv_storage::testing::Fault;
 use tokio::time::Instant;
 
 use crate::settings::set_retention;
-use crate::support::{Node, Sequencer, Store, get_error_code, get_txid, sleep_ms, wait_until};
+use crate::support::{Node, Sequencer, Store, get_error_code, sleep_ms, wait_until};
 
 /// Writes with a request ID on the store's clock, as the clients do.
 async fn commit_write(store: &Store, node: &Node) -> Commit {
@@ -335,18 +335,6 @@ async fn reply_that_waits_in_a_paused_node_does_not_set_its_store_time_back() {
         assert!(error_us < 10_000, "the store time is wrong by {error_us} µs");
         node.host.kill_process();
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn request_id_beyond_a_step_that_is_held_back_can_be_repeated() {
-    let store = Store::new(1);
-    let (active, standby, node) = store.start_cluster().await;
-    step_wall_clocks(&store, [&active, &standby], &node, 600);
-    sleep_ms(4000).await;
-    let write = node.create_write("acme", "k");
-    assert_eq!(get_error_code(&node.submit_write(&write).await), Some(ErrorCode::Unavailable));
-    sleep_ms(50_000).await;
-    get_txid(node.submit_write(&write).await);
 }
 
 #[tokio::test(start_paused = true)]

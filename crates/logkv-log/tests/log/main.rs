@@ -18,6 +18,7 @@ mod foreign_objects;
 mod formats;
 mod full_bucket;
 mod latency;
+mod leading_request_ids;
 mod node_losses;
 mod placement;
 mod quotas;

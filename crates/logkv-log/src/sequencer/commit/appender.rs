@@ -27,8 +27,7 @@ use super::settings::SettingsHistory;
 use super::waiting_writes::WaitingWrites;
 use super::window::CommitWindow;
 use crate::format::{
-    CopyIdentity, Epoch, Position, RequestIdentity, SegmentHeader, SegmentLink, SegmentPlan,
-    SummarizedTransaction,
+    CopyIdentity, Epoch, Position, SegmentHeader, SegmentLink, SegmentPlan, SummarizedTransaction,
 };
 use crate::sequencer::config::SequencerConfig;
 use crate::state::{ControlRecord, ControlState, LogState, RequestMatch, SettingsChange, TailSize};
@@ -267,10 +266,10 @@ impl<R> Appender<R> {
     /// Looks for an earlier attempt. Returns an error if the ID is from the future.
     fn find_request(
         &mut self,
-        request: &RequestIdentity,
+        transaction: &SummarizedTransaction,
         now: Now,
     ) -> Result<RequestLookup, Error> {
-        let commit_time = self.advance_time(now.time);
+        let (request, commit_time) = (&transaction.request, self.advance_time(now.time));
         let (horizon, creation_time) =
             (self.state.committed.request_horizon, request.creation_time);
         if creation_time < horizon {
@@ -294,6 +293,13 @@ impl<R> Appender<R> {
             RequestMatch::Absent if creation_time > commit_time + MAX_REQUEST_ID_LEAD => {
                 if creation_time <= now.bucket_time + MAX_REQUEST_ID_LEAD {
                     self.clock_check.demand.notify_one();
+                    // An earlier release would forget the ID, and a deletion is ordered by its ID's time.
+                    if self.state.committed.control.settings.format_version >= FormatVersion::V3
+                        && !transaction.is_tenant_deletion
+                        && self.state.leading_requests.has_capacity(creation_time - commit_time)
+                    {
+                        return Ok(RequestLookup::Absent);
+                    }
                     return Err(Error::unavailable(format!(
                         "request_id was created at {creation_time}, after the commit time \
                          {commit_time}, which has not followed a clock step"
@@ -314,11 +320,9 @@ impl<R> Appender<R> {
 
     /// Returns the acknowledgement of a recent `txid`, if it is committed.
     fn find_commit(&self, txid: Txid) -> Option<Commit> {
-        self.state
-            .committed
-            .times
-            .find_by_txid(txid)
-            .map(|entry| Commit { txid, time: entry.commit_time })
+        let entry = self.state.committed.times.find_by_txid(txid)?;
+        let entry = self.state.leading_requests.find_by_txid(txid).unwrap_or(entry);
+        Some(Commit { txid, time: entry.commit_time })
     }
 
     /// Gives `write` a txid, delays it, or replies to it.
@@ -344,7 +348,7 @@ impl<R> Appender<R> {
 
     fn admit_write(&mut self, write: Write<R>, now: Now, stage: Stage, wait: WindowWait) {
         let SummarizedTransaction { tenant_hash, request, .. } = write.transaction;
-        match self.find_request(&request, now) {
+        match self.find_request(&write.transaction, now) {
             Ok(RequestLookup::Absent) => {}
             Ok(RequestLookup::Found(txid)) => return self.wait_for_commit(txid, write.waiter),
             Ok(RequestLookup::Refused(error)) => {
