@@ -22,4 +22,3 @@ All of them share one format and one protocol, by the rules of [format-evolution
 - The public keys of a backup's ancestors in `store`, so that the backup can have its own secret ([S4](bugs/S4-backup-holds-the-secret.md)).
 - The settings change `SkipTxids` and the settings' list of gaps, so that a restored backup reuses no txid ([L12](bugs/L12-restore-reuses-txids.md)).
   An original records its location in an empty gap, so that another tool's copy skips too. [store-identity.md](store-identity.md) has the design of both.
-- The objects `snapshots/ends/EPOCH`, so that a node finds the end of an expired epoch without its seals ([N3C7](bugs/N3C7-late-seals-stop-paused-node.md)).

@@ -23,5 +23,5 @@ The node waits 8 s for a barrier, so that a takeover has the bucket's request ra
 These are estimates. 500 idle nodes add 250 barriers a second. A check adds one clock reading for each request or pipelined batch.
 
 The first reading takes one GET for each segment in the tails, about 1,000 at peak traffic. Each of 500 nodes may send 8 requests a second, so in an outage of all
-sequencers such a cluster would refuse tenant tokens from 20 s until about 2 minutes. A node therefore renews its lease from the newest segments meanwhile, unless they change
-the settings or the floor ([H22](bugs/H22-limits-of-large-clusters.md)).
+sequencers such a cluster would refuse tenant tokens from 20 s until about 2 minutes. A node therefore renews its lease from the newest segments meanwhile, and applies their changes of
+the settings and the floor ([H22](bugs/H22-limits-of-large-clusters.md)).

@@ -1,6 +1,6 @@
 # H19: current request IDs and times are refused after a large forward step
 
-Status: given up
+Status: partly fixed
 
 **Found by** independent testing of release 0.2. After every clock steps forward by 10 minutes, writes with a current request ID and reads at a current time fail for about 30 s. A resumed virtual machine looks the same.
 
@@ -10,17 +10,24 @@ Status: given up
 |---|---|
 | Follow at once if the hosts' clocks agree with the bucket's | They often share a source. A wrong step then refuses right request IDs for ten times its size, instead of a twentieth |
 | Answer a read at the new time | A time must resolve to one txid forever, so the commit clock must pass it first |
-| Accept a request ID from the new time | A successor finds IDs by the commit times of their segments. It would miss this one, and apply its repeat again |
 
 **Why no fix is possible for reads.** While a step is held back, a wrong and a right one look alike to every process. A read at the new time must resolve to the same txid forever, so answering it
 moves every later commit time past it, which is following the step. The promise that commit times hold a large step back therefore implies this refusal, and `--max-clock-step` selects between the two.
 
-**Why writes stay refused.** The same two histories decide it. After a wrong step the ID is 10 minutes in the future, and the API promises to refuse one that is over 5 s ahead. After a right step it is current.
-No process can tell them apart, so accepting it needs a weaker promise. That is possible, but was not attempted: the checkpoint would have to name the segments that hold such IDs until the commit clock has passed them,
-for 100 days after a wrong step of 100 days, or a repeat would be applied twice. The refusal is `unavailable`, so it loses nothing and is no wrong answer.
+**Fix for writes.** The sequencer accepts an ID that the bucket's clock confirms, without moving the commit clock, so nothing expires earlier. A successor finds IDs by the commit times of their segments,
+and would miss these. So each checkpoint names their segments beside those of the tails, until the request horizon has passed the IDs (`state/leading_requests.rs`). The checkpoint's layout is unchanged.
 
-**Changed.** Once the sequencer has read the bucket's new time, which takes up to 2 s, such a request ID gets `unavailable` instead of `invalid_argument`, so callers repeat it. The clients create IDs on the store's clock, and are not affected.
+**Cost.** If the step was wrong, those segments and all later ones stay in the bucket for as long as the step was large, and each recovery reads their headers.
 
-**Test.** `request_id_beyond_a_step_that_is_held_back_can_be_repeated` in `crates/logkv-log/tests/log/clock_takeovers.rs`.
+**What is still refused.** A write gets `unavailable`, which loses nothing. The clients create IDs on the store's clock, and are not affected.
 
-`test_writes_succeed_after_bucket_and_client_clocks_step_10_minutes` in `tests/known_issues` shows what is still open, as an expected failure.
+| Case | Why |
+|---|---|
+| A step above 2 hours | After a wrong step of 100 days, one write would stop the deletion of the log for 100 days |
+| Over 4,096 segments or 4 million writes with such IDs | None can be forgotten while the step may be wrong, so bounded memory needs a limit |
+| Formats 1 and 2 | After a rollback, an earlier release's checkpoint would omit the segments, and a repeat would be applied twice |
+| A tenant's deletion or a change of a setting | They are ordered by comparing the ID's time with commit times, so a delayed one would override a later one |
+
+**Tests.** `crates/logkv-log/tests/log/leading_request_ids.rs`.
+
+`test_writes_succeed_after_bucket_and_client_clocks_step_3_hours` in `tests/known_issues` shows what is still open, as an expected failure.

@@ -1,6 +1,6 @@
 # H22: limits of large or cold clusters
 
-Status: partly fixed
+Status: fixed
 
 - **Found by** the project's own fault and load runs.
 - **Symptom.** Each watch that catches up through a node that is no replica takes 4.25 MiB, without a bound ([memory-bound.md](../memory-bound.md)). Without sequencers, a large cluster refuses every tenant token for up to 2 minutes ([revocation-lease.md](../revocation-lease.md)). `tenant list` hangs for minutes on a partly cold cluster ([two-billion-keys.md](../two-billion-keys.md)). A successor lists across the delete markers of an interrupted deletion ([delete-markers.md](../delete-markers.md)).
@@ -19,13 +19,16 @@ which slows a mass resume through a distant node. `unread_forwarded_catch_ups_re
 
 ## Tenant tokens without sequencers
 
-This part is partly fixed. The lease was renewed only by a reading of every segment in the tails. During the first such reading, a node now also reads the few segments after the last head that
-followed its view. If none changes the settings or the floor, that renews the lease (`feed/unchanged_view.rs`), for about eight requests every 5 s. If one does, or a checkpoint is newer
-than those segments, the node waits for the whole reading as before. `newest_segments_renew_the_lease_unless_they_change_the_settings` in `crates/logkv-log/tests/log` shows it.
-It has not been run with 500 nodes.
+This part is fixed. The lease was renewed only by a reading of every segment in the tails. During the first such reading, a node now also reads the few segments after the last head that
+followed its view, applies their changes of the settings and the floor, and then renews the lease (`feed/view_renewal.rs`). That takes about eight requests every 5 s.
 
-`test_tenant_token_works_without_sequencer_after_change_of_settings` in `tests/known_issues` shows what remains on one node, as an expected failure. A delay of the tail's older
-segments stands for the request budget. The token is refused after 19 s. With a put in place of the change of limits, it was accepted throughout the test's 35 s.
+- The view may already have some of those changes. A deletion or a gap that it has shows where to start, and the other changes can be repeated. If a tenant's retention was set twice in those segments,
+  the node can refuse history below the first retention until the whole reading ends.
+- The whole reading may end before a change that the node has applied meanwhile. It is then continued instead of published, or it would undo a revocation.
+- Starting from the newest checkpoint was rejected: at peak traffic about 300 segments follow it, which take a node of 500 longer than its lease.
+- A node that is cut off from a running sequencer still loses its lease if segments are written faster than it may read them.
+
+The tests in `crates/logkv-log/tests/log/view_leases.rs` show it. It has not been run with 500 nodes.
 
 ## The tenant list
 

@@ -2,7 +2,6 @@
 
 import os
 import subprocess
-import time
 
 from outcomes import check_promise, mark_known_issue
 from store import (
@@ -11,7 +10,6 @@ from store import (
     get_binary,
     run_cli,
     start_store,
-    wait_until,
 )
 
 
@@ -44,19 +42,3 @@ def test_restored_store_in_format_2_reuses_no_txid():
     results = [run_cli(node.url, "put", "key", "after") for node in nodes]
     txids = [int(result.stdout.removeprefix("txid ")) for result in results]
     check_promise(txids[0] != txids[1], f"both stores assigned txid {txids[0]}")
-
-
-@mark_known_issue("P6")
-def test_status_names_lost_node_after_restart_of_every_sequencer():
-    store, node, lost_node = start_store(node_count=2, profile="instant")
-
-    def names_node():
-        return any(lost_node.url in text for text in node.get_status().get("problems", []))
-
-    time.sleep(2)
-    lost_node.stop_process()
-    assert wait_until(names_node, 20), node.get_status()
-    store.sequencers[0].stop_process()
-    store.sequencers[0].start_process()
-    assert node.wait_for_write(30), "no write succeeded after the restart"
-    check_promise(wait_until(names_node, 15), "status has forgotten the lost node")

@@ -8,12 +8,12 @@ from store import start_store
 
 
 @mark_known_issue("H19")
-def test_writes_succeed_after_bucket_and_client_clocks_step_10_minutes():
-    """The commit clock follows a step above a minute only after a twentieth of it."""
+def test_writes_succeed_after_bucket_and_client_clocks_step_3_hours():
+    """The commit clock holds the step back, and a request ID may lead it by only 2 hours."""
     clock = FakeClock()
     _, node = start_store("--shards=2", bucket_variables=clock.variables)
     assert clock.send_put(node)[0] == 200, "a put failed before the step"
-    clock.set_offset(600)
+    clock.set_offset(3 * 3600)
     time.sleep(15)
     status, body = clock.send_put(node)
     check_promise(status == 200, f"15 s after the step, a put returned {status} {body}")
