@@ -16,6 +16,7 @@ moves every later commit time past it, which is following the step. The promise 
 
 **Fix for writes.** The sequencer accepts an ID that the bucket's clock confirms, without moving the commit clock, so nothing expires earlier. A successor finds IDs by the commit times of their segments,
 and would miss these. So each checkpoint names their segments beside those of the tails, until the request horizon has passed the IDs (`state/leading_requests.rs`). The checkpoint's layout is unchanged.
+The first version judged an ID's time before it looked for a recorded refusal. Once a wrong step was undone, the repeat of a failed condition got `invalid_argument` instead of `condition_failed`, which its test showed.
 
 **Cost.** If the step was wrong, those segments and all later ones stay in the bucket for as long as the step was large, and each recovery reads their headers.
 

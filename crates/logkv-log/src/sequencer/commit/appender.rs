@@ -363,6 +363,8 @@ impl<R> Appender<R> {
                     Error::outcome_unknown("the request ID cannot be looked up yet", request_id);
                 return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
             }
+            // The ID was admitted during a clock step, and its recorded refusal is still the answer.
+            Err(_) if self.find_refusal(&write).is_some() => {}
             Err(error) => return self.refuse_future_write(write, error, now.instant, stage),
         }
         if let Some(outcome) = self.find_refusal(&write) {
