@@ -24,7 +24,7 @@ Rewriting the object `store` therefore causes one skip, which loses nothing.
 as that of `previous` plus the number of directory entries. So only entries advance the txid, at 52 bytes each, and the copy has no bound on the original's txids but the clock. A checkpoint with a higher txid would pass that release's
 sequencer, but not its `verify` and `rebuild-index`, which replay from an earlier one. The copy's first write must therefore get the original's next txid, and a request that names it is the same in both stores.
 This was established by reading release 0.2.
-An operator who needs no rollback runs `upgrade-format 3` before the first write ([N3O5](N3O5-upgraded-copy-reuses-txids.md)).
+An operator who needs no rollback starts the copy with `--upgrade-format 3` ([N3O5](N3O5-upgraded-copy-reuses-txids.md), [N4O1](N4O1-expiry-precedes-upgrade-of-restored-backup.md)).
 
 **Cursors.** The cursor of a scan, a diff or a token listing names its store's identity, and any other store answers `history_expired`. The earlier releases refuse bytes after the envelope and after its last field. But they read a snapshot's
 `time` only if the request names a time, and copy it into their next cursor, so the identity is a suffix of that field. They refuse only a request that repeats a time beside the cursor. Their own cursors name no store, and are accepted.

@@ -9,6 +9,7 @@ use logkv_log::audit::RetainedLog;
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
 use logkv_protocol::Result;
 use logkv_runtime::testing::{TestHost, TestNetwork};
+use logkv_storage::envelope::FormatVersion;
 use logkv_storage::testing::{Fault, TestBucket};
 use logkv_storage::{Bucket, BucketClient, BucketError, CacheConfig, MemoryBucket, ObjectCache};
 use tempfile::TempDir;
@@ -26,6 +27,8 @@ pub struct Cluster {
     cache_directory: TempDir,
     /// The bucket is a copy, whose nodes accept the tokens of the original only with this.
     pub accepted_token_issuers: Vec<String>,
+    /// See [`SequencerConfig::min_format_version`].
+    pub min_format_version: FormatVersion,
 }
 
 impl Cluster {
@@ -45,6 +48,7 @@ impl Cluster {
             wall_offset_s,
             cache_directory: TempDir::new().unwrap(),
             accepted_token_issuers: Vec::new(),
+            min_format_version: FormatVersion::V1,
         }
     }
 
@@ -65,6 +69,7 @@ impl Cluster {
         let config = SequencerConfig {
             retention: INITIAL_RETENTION,
             shard_count: 2,
+            min_format_version: self.min_format_version,
             time_chunk_entry_count: 8,
             ..SequencerConfig::new(name.into())
         };

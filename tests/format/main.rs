@@ -208,6 +208,50 @@ async fn backup_in_format_2_refuses_the_later_txids_of_its_original_once_it_is_u
 }
 
 #[tokio::test(start_paused = true)]
+async fn backup_that_its_sequencer_upgrades_gives_an_expiry_no_txid_of_its_original() {
+    let objects = read_fixture_as_backup(FormatVersion::V2).objects;
+    let original = Cluster::create(&objects, WALL_OFFSET_S).await;
+    let _sequencer = original.start_sequencer("sequencer");
+    let (_node, admin) = original.start_ready_node().await;
+    let mutations = vec![v1::Mutation { ttl_ms: Some(1000), ..v1::Mutation::put("session", "") }];
+    let request = v1::TransactRequest { tenant: "other".into(), mutations, ..<_>::default() };
+    let copied_txid = admin.transact(request).await.unwrap().txid;
+
+    let mut copy = Cluster::create(&original.read_objects().await, WALL_OFFSET_S + 60).await;
+    copy.min_format_version = FormatVersion::V3;
+    let _sequencer = copy.start_sequencer("sequencer");
+    let (_node, admin) = copy.start_ready_node().await;
+    let scan_keys = |txid: Option<u64>| {
+        let as_of = txid.map(|txid| Txid(txid).into());
+        admin.scan(v1::ScanRequest { tenant: "other".into(), as_of, ..<_>::default() })
+    };
+    assert_eq!(scan_keys(Some(copied_txid)).await.unwrap().items.len(), 1);
+    assert_eq!(scan_keys(None).await.unwrap().items.len(), 0);
+    let error = scan_keys(Some(copied_txid + 1)).await.unwrap_err();
+    assert_eq!(error.get_code(), ErrorCode::HistoryExpired, "{error}");
+    assert_eq!(copy.list_problems().await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_of_every_version_opens_whole_after_its_sequencer_upgrades_it() {
+    for version in (1..=FormatVersion::NEWEST.0).map(FormatVersion) {
+        let Fixture { objects, expected } = read_fixture_as_backup(version);
+        let mut cluster = Cluster::create(&objects, WALL_OFFSET_S).await;
+        cluster.min_format_version = FormatVersion::NEWEST;
+        let (sequencer, _) = cluster.start_sequencer("sequencer");
+        let (_node, admin) = cluster.start_ready_node().await;
+        sequencer.kill_process();
+        let _successor = cluster.start_sequencer("successor");
+        let status = admin.get_status(v1::GetStatusRequest {}).await.unwrap();
+        assert_eq!(status.format_version, FormatVersion::NEWEST.0);
+        for tenant in TENANTS {
+            check_tenant(&admin, tenant, &expected).await;
+        }
+        assert_eq!(cluster.list_problems().await, [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn new_store_has_every_kind_of_object_and_opens_whole() {
     let fixture = generate_fixture().await;
     check_fixture(&fixture).await;

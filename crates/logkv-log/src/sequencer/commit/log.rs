@@ -22,7 +22,7 @@ use crate::segment_cache::SegmentCache;
 use crate::sequencer::clock::CommitClock;
 use crate::sequencer::leadership::term::Term;
 use crate::sequencer::process::Process;
-use crate::state::{ControlRecord, ControlState, LogState, TimeEntry};
+use crate::state::{ControlRecord, ControlState, LogState, SettingsChange, TimeEntry};
 use crate::wire::Head;
 
 const MAX_QUEUED_STANDBY_HEADERS: usize = 1024;
@@ -67,7 +67,7 @@ impl ActiveLog {
             Appender::new(config.clone(), process.store_id, term.epoch, state, secret);
         appender.unrecorded_copy = Some(process.get_copy_identity());
         propose_clock_record(&mut appender, &mut clock);
-        Self {
+        let log = Self {
             process: process.clone(),
             term: term.clone(),
             writes: WriteServer::new(&process.environment, term.clone(), queue),
@@ -79,7 +79,14 @@ impl ActiveLog {
             segments: SegmentCache::new(process.reader.clone(), config.cache_size_bytes),
             signal: Notify::new(),
             appender: Mutex::new(appender),
+        };
+        // No node is connected yet, so the upgrade precedes every write, expiries included.
+        let version = config.min_format_version;
+        if log.read_state(|view| view.proposed_control.settings.format_version) < version {
+            let record = ControlRecord::ChangeSettings(SettingsChange::UpgradeFormat(version));
+            log.propose_record(record).expect("min_format_version must not exceed the newest");
         }
+        log
     }
 
     /// Calls `read`, during which no write is accepted and no segment commits.

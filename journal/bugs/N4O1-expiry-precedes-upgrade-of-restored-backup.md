@@ -1,0 +1,25 @@
+# N4O1: an expiry takes a lost txid before a restored backup can be upgraded
+
+Status: given up
+
+The operator's remedy works now. A copy that starts in format 2 still has the bug, as a case of [L12](L12-restore-reuses-txids.md).
+
+- **Found by** an independent model test of the operator's tools.
+- **Symptom.** A restored backup in format 2 logged the expiry of a key under its original's next txid, before the operator could send `upgrade-format 3`. A saved txid named another state, and a resumed watch skipped the expiry.
+- **Cause.** The manual's remedy for L12 was to upgrade before the first write. That command needs a node, and a running node expires keys.
+- **Partial fix.** A sequencer with `--upgrade-format 3` logs the upgrade in its epoch's first segment, before any node can submit a write. The manual now gives that remedy.
+  It cannot be the default, because it ends the rollback to release 0.2.
+- **Test.** `backup_that_its_sequencer_upgrades_gives_an_expiry_no_txid_of_its_original` in `tests/format`.
+
+## Why the default stays
+
+These designs were rejected from reading the code. None was built.
+
+| Design | Why not |
+|---|---|
+| Skip txids in format 2 | Release 0.2 cannot read the gap (L12) |
+| Upgrade every restored backup, or one whose first write is an expiry | It ends the rollback without the operator's consent |
+| Hold expiries until the upgrade or a client's first write | A copy that is only read never expires a key. A time limit still breaks the promise of 2 s, and keeps the race |
+| At the upgrade, extend the gap back over the expiries | The store would refuse its own committed txids, and the times that resolve to them. A manifest that ends at one would count as proof of lost segments, and no sequencer would start |
+
+`test_restored_store_that_starts_in_format_2_gives_expiry_no_lost_txid` in `tests/known_issues` shows what is open, as an expected failure.
