@@ -3,6 +3,7 @@
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
 
+use logkv_protocol::v1;
 use rustix::process::{Resource, Rlimit, prlimit};
 use serde_json::{Value, json};
 
@@ -168,12 +169,20 @@ async fn interrupted_export_is_not_continued_from_another_store() {
 async fn interrupted_export_is_not_continued_from_another_store_with_the_same_last_row() {
     let (cli, other) = (Cli::start().await, Cli::start().await);
     for (cli, value) in [(&cli, "staging"), (&other, "production")] {
+        let client = cli.cluster.create_client();
         // Each is one transaction, so both stores assign the same txids.
         for first_index in (0..8000).step_by(500) {
-            cli.import_rows(create_rows(first_index..first_index + 500, &"v".repeat(300)));
+            let create_put = |index| v1::Mutation::put(format!("row/{index:07}"), "v".repeat(300));
+            let mutations = (first_index..first_index + 500).map(create_put).collect();
+            let request =
+                v1::TransactRequest { tenant: "default".into(), mutations, ..Default::default() };
+            client.transact(request).await.unwrap();
         }
-        cli.commit_write(&format!("put config {value}"));
+        // This key sorts last, so it is never the saved row, whatever the size of the first page.
+        cli.commit_write(&format!("put setting {value}"));
     }
+    let [rows, other_rows] = [&cli, &other].map(|cli| cli.read_text("scan --prefix row/ --json"));
+    assert_eq!(rows.lines().zip(other_rows.lines()).find(|(row, other)| row != other), None);
     interrupt_export(&cli, "export -o out.jsonl");
     let command = format!("export -o {:?}", cli.get_path("out.jsonl"));
     other.run(&command).expect_failure(1, "it was of another store");

@@ -389,3 +389,26 @@ async fn sequencer_whose_clocks_stood_still_refuses_no_current_time_as_future() 
         [active.host, node.host].iter().for_each(|host| host.kill_process());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn small_step_that_the_commit_clock_follows_adds_no_age() {
+    let store = Store::new(1);
+    let (active, standby, node) = store.start_cluster().await;
+    let write = AgedWrite::commit(&store, &node).await;
+    step_wall_clocks(&store, [&active, &standby], &node, 4);
+    sleep_ms(60_000).await;
+    assert_true_commit_time(&store, &node).await;
+    write.assert_age(&store, &node, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn crash_and_move_of_an_idle_store_extend_a_long_time_to_live_by_seconds() {
+    let store = Store::new(1);
+    let (first, node) = (store.start_sequencer("a"), store.start_node("node").await);
+    node.client.change_settings(SettingsChange::RecordFirstTimer).await.unwrap();
+    let write = AgedWrite::commit(&store, &node).await;
+    sleep_ms(300_000).await;
+    first.host.kill_process();
+    let _second = store.start_sequencer("b");
+    write.assert_age(&store, &node, 20).await;
+}

@@ -1,10 +1,12 @@
 //! A client stays on the store that has answered it first.
 
-use futures::StreamExt;
+use futures::{StreamExt, stream};
 use logkv_client::{Client, ClientConfig};
 use logkv_protocol::{ErrorCode, v1};
 use logkv_runtime::Environment;
 use logkv_server::ServerConfig;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::support::{ADMIN_TOKEN, Cluster, expect_error, limit_time, select_prefix, wait_for};
 
@@ -55,4 +57,41 @@ async fn refusal_of_the_token_by_an_advertised_node_of_the_same_store_is_reporte
     let (tenant, selector) = ("acme".into(), select_prefix(""));
     let mut watch = client.watch(v1::WatchRequest { tenant, selector, after: None });
     expect_error(limit_time(watch.next()).await.unwrap(), ErrorCode::Unauthenticated, "watch");
+}
+
+/// Forwards the connections of `listener` to `cluster` until `call` completes, and then closes them.
+async fn forward_call<F: Future>(listener: &TcpListener, cluster: &Cluster, call: F) -> F::Output {
+    let url = cluster.get_url(0);
+    let connections = stream::repeat(()).then(|()| listener.accept());
+    let relay = connections.for_each_concurrent(None, async |connection| {
+        let mut node = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
+        drop(copy_bidirectional(&mut connection.unwrap().0, &mut node).await);
+    });
+    tokio::select! {
+        biased;
+        output = call => output,
+        () = relay => unreachable!("the stream of connections is infinite"),
+    }
+}
+
+/// A unary call sends its request before any response, so only the node can keep it from being applied.
+#[tokio::test]
+async fn node_of_another_store_refuses_a_unary_call_to_the_configured_address() {
+    let start_cluster = || Cluster::start_single_node(ServerConfig::default());
+    let (own, other) = tokio::join!(start_cluster(), start_cluster());
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let config =
+        ClientConfig { is_direct: true, ..ClientConfig::new(vec![url], ADMIN_TOKEN.into()) };
+    let client = Client::connect(Environment::from_system(), config).unwrap();
+    forward_call(&listener, &own, client.get_status()).await.unwrap();
+    other.admin.put("acme", "key", "value").await.unwrap();
+    let deletion = v1::DeleteTenantRequest {
+        tenant: "acme".into(),
+        destroy_history: true,
+        request_id: other.admin.create_request_id().to_bytes(),
+    };
+    forward_call(&listener, &other, client.delete_tenant(deletion)).await.unwrap_err();
+    let request = v1::GetRequest { tenant: "acme".into(), key: "key".into(), ..Default::default() };
+    assert_eq!(other.admin.get(request).await.unwrap().value, Some("value".into()));
 }

@@ -38,8 +38,7 @@ async fn run_server(listener: TcpListener, state: Arc<Mutex<ServerState>>) {
     }
 }
 
-#[tokio::test]
-async fn requests_succeed_whatever_the_offset_of_the_bucket_clock() {
+async fn start_server() -> (S3Bucket, Arc<Mutex<ServerState>>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let builder = AmazonS3Builder::new()
         .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
@@ -51,6 +50,25 @@ async fn requests_succeed_whatever_the_offset_of_the_bucket_clock() {
     let bucket = S3Bucket::new("s3://bucket/root", builder, Handle::current()).unwrap();
     let state = Arc::new(Mutex::new(ServerState::default()));
     tokio::spawn(run_server(listener, state.clone()));
+    (bucket, state)
+}
+
+#[tokio::test]
+async fn response_time_is_the_date_of_the_bucket() {
+    let (bucket, state) = start_server().await;
+    state.lock().clock_offset_s = 600;
+    assert_eq!(bucket.get_response_time(), None);
+    // The header has whole seconds.
+    let min_time = SystemTime::now() + Duration::from_secs(599);
+    bucket.create("name", Default::default()).await.unwrap();
+    let expected = min_time..=SystemTime::now() + Duration::from_secs(600);
+    let time = bucket.get_response_time().unwrap();
+    assert!(expected.contains(&time), "the time is {time:?}; expected {expected:?}");
+}
+
+#[tokio::test]
+async fn requests_succeed_whatever_the_offset_of_the_bucket_clock() {
+    let (bucket, state) = start_server().await;
     // Each change of the offset costs one refusal.
     for (clock_offset_s, expected_count) in [(0, 2), (3600, 3), (-8_640_000, 3), (0, 3), (0, 2)] {
         *state.lock() = ServerState { clock_offset_s, request_heads: Vec::new() };
