@@ -7,3 +7,4 @@ Status: fixed
 - **Cause.** `asyncio.gather` in `execute_requests` does not cancel the other tasks, and the failed group never returned its bytes to the window.
 - **Fix.** The call cancels its tasks, and waits for them before it raises.
 - **Test.** `test_put_many_leaves_no_task_after_one_group_has_raised` in `tests/python`.
+  Without the fix, it finds `execute_groups` tasks after the call.

@@ -13,3 +13,4 @@ This file covers only the backup in row G13.
 **Fix.** The copy becomes complete only after it. A repeated command copies the source's newest state, and verifies that. A copy that fails its verification therefore does not open either.
 
 **Test.** The phase `GET log/` of `backup_that_fails_in_any_phase_does_not_open_until_it_is_continued` in `crates/logkv-index/tests/index/backups.rs`.
+If the copy is completed before its verification, the test fails because the repeated backup is refused.

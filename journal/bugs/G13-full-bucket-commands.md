@@ -14,3 +14,4 @@ repeated without end.
 or as forbidden.
 
 **Test.** `full_bucket_is_verified_and_ends_a_rebuild` in the index tests.
+Without the fixes, its verification fails with `Full`, and its rebuild times out.

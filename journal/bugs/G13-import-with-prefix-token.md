@@ -12,3 +12,4 @@ Status: fixed
 **Fix.** A history that the token may not read counts as one that has expired: the import starts from the first line.
 
 **Test.** `import_with_a_prefix_token_runs_again_after_a_key_is_corrected` in the command line's tests.
+Without the fix, its second run gets `permission_denied`.

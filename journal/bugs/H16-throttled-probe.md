@@ -12,3 +12,4 @@ Status: fixed
 **Fix.** It repeats after both.
 
 **Test.** `throttled_round_is_repeated` beside the code.
+Without the fix, it gets `SlowDown`.

@@ -29,6 +29,7 @@ followed its view, applies their changes of the settings and the floor, and then
 - A node that is cut off from a running sequencer still loses its lease if segments are written faster than it may read them.
 
 The tests in `crates/logkv-log/tests/log/view_leases.rs` show it. It has not been run with 500 nodes.
+If a change ends the renewal, two lose the lease after 19 s, and if the older reading is published, a third sees a revocation undone.
 
 ## The tenant list
 

@@ -27,6 +27,7 @@ Status: given up (only for the calls under "What remains")
 - **Fix.** These calls all have the rule of writes: only a direct call to a node on loopback may omit the ID. Revoking one token and upgrading the format commute with all other calls, and need none.
 - **Cost.** The clients of release 0.2 cannot make these changes beyond loopback, and `curl` needs `Idempotency-Key`, which the error supplies.
 - **Test.** `change_that_could_undo_a_later_one_needs_an_id_beyond_loopback` in `crates/logkv-server/tests/isolation`.
+  With an ID required only for `destroy_history`, it fails because a change without one is acknowledged.
 
 ## What remains
 

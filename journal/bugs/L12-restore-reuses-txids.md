@@ -31,5 +31,6 @@ An operator who needs no rollback starts the copy with `--upgrade-format 3` ([N3
 A tenant listing's cursor has no snapshot. A cursor is 47 characters longer, and a copy also refuses one whose snapshot it holds. `copy_refuses_the_cursors_of_its_original` in `crates/logkv-compute/tests/tokens.rs` shows it.
 
 **Tests.** `restored_store_assigns_no_txid_of_its_original_or_of_an_earlier_restore` in `tests/cluster/stand_in/backup.rs`, and `copy_by_another_tool_assigns_no_txid_of_its_original` in the log's tests.
+Without the gaps both fail on a reused txid, and without the comparison of the identities the test of the cursors gets pages instead of `history_expired`.
 
 `test_restored_store_in_format_2_reuses_no_txid` in `tests/known_issues` shows what is still open, as an expected failure.

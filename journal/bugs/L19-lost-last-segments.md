@@ -32,6 +32,7 @@ Waiting was the first fix, and kept intact stores down without end. The hint tel
 reads each manifest. A takeover by a running standby takes nothing more.
 
 **Test.** `index_proves_the_loss_of_the_last_segments` in the cluster tests, and `manifest_among_skipped_txids_proves_a_loss` in the index's. `late_check_is_repeated_until_it_succeeds` is in `src/roles/sequencer.rs`.
+It reports no loss if a failed check is not repeated, and `loss_of_indexed_segments_is_found_without_a_listing_of_the_index` in `tests/format` times out without the hint.
 
 `test_loss_of_newest_segment_is_reported` and `test_loss_of_indexed_segments_is_reported_while_listings_are_slow` in `tests/known_issues`
 show what is still open, as expected failures.

@@ -14,3 +14,4 @@ it would guess a host name and send the credentials there. The servers are uncha
 **Cost.** With such a service, a copy to another bucket goes through a directory.
 
 **Test.** `backup_refuses_a_virtual_hosted_endpoint_of_another_bucket` in `tests/cluster/stand_in/backup.rs`.
+Without the fix, its `backup` exits with 0.

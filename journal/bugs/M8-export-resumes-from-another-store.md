@@ -13,3 +13,4 @@ Status: fixed
 **Cost.** A checkpoint of release 0.2 is refused, and needs `--restart`.
 
 **Test.** `interrupted_export_is_not_continued_from_another_store_with_the_same_last_row` in `tests/cli/export.rs`.
+It had passed without the fix, because the saved row was the one that differed. That key now sorts last, and without the fix the export resumes and exits with 0.

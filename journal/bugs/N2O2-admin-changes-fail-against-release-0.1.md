@@ -7,3 +7,4 @@ Status: fixed
 - **Cause.** The client called `GetTenantRetention`, which release 0.1 lacks, only to learn the cluster's time.
 - **Fix.** It calls `GetTenantLimits`, which reads the same settings.
 - **Test.** `rollback_to_release_0_1_keeps_the_history_and_the_tokens`.
+  With a call of `GetTenantRetention`, its `tenant limits` fails with "there is no method".

@@ -7,3 +7,4 @@ Status: fixed
 - **Cause.** `backup` recognized a complete copy only by its last marker, and every other process by `backup-complete`.
 - **Fix.** A run refuses a root with `backup-complete`, before it creates a marker and whenever it confirms its ownership.
 - **Test.** `backup_changes_nothing_in_a_copy_that_an_operator_has_completed` in the index tests.
+  Without the fix, it fails because the repeated backup succeeds.

@@ -7,3 +7,4 @@ Status: fixed
 - **Cause.** The fix of [D2R7](D2R7-gap-error-names-expired-floor.md) is in `resolve_tenant_point`, and `through` was the one point that bypassed it.
 - **Fix.** `through` uses it too, and `resolve_point` is private.
 - **Test.** `error_for_a_txid_that_a_backup_has_skipped_names_a_readable_floor` in `crates/logkv-compute/tests/tokens.rs`.
+  Without the fix, it gets a `retention_floor_txid` below the floor.

@@ -10,3 +10,4 @@ Status: fixed
 - **Rejected on paper.** Keeping the term for 30 s, as R2L1 did, would fail after a longer outage, and delay the failover from a sequencer that alone is cut off.
 - **Cost.** During such a fault, the standbys repeat their claims.
 - **Tests.** `full_bucket_serves_latest_reads_after_outages` and `sequencer_that_is_cut_off_from_a_full_bucket_is_replaced_if_a_claim_fits` in `crates/logkv-log/tests/log/full_bucket.rs`.
+  Without the fix, the first test's latest read times out after an outage of 3 s.

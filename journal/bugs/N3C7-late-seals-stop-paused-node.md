@@ -10,3 +10,4 @@ Status: fixed
 - **Limit.** If the bucket is full or fails that PUT, the object is left to the same sequencer's next deletion, because a deletion must not wait for it. Without it the node still relies on the seals, and refuses rather than serve a log that may be lost.
 - **Cost.** One small permanent object for each expired epoch.
 - **Test.** `late_seal_in_an_expired_slot_stops_no_node`, the same `_in_format_1`, and `loss_is_detected_after_the_later_epochs_have_expired` in the log's tests.
+  Without the object the first two fail with "the bucket no longer holds", and so does the second if only format 3 has it.

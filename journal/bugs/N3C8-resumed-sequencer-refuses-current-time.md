@@ -9,3 +9,4 @@ Status: fixed
 - **Rejected.** Answering `unavailable` until a probe has ended would make a caller whose clock is wrong repeat the request instead of correcting it.
 - **Cost.** Such a refusal takes a probe and up to 0.6 s longer. Callers with wrong clocks cause at most two probes a second. If the probe fails, the refusal is as before.
 - **Test.** `sequencer_whose_clocks_stood_still_refuses_no_current_time_as_future` in the log's tests.
+  Without the wait for a probe, its write, its read and its change each get `invalid_argument`.

@@ -7,3 +7,4 @@ Status: fixed
 - **Cause.** The sequencer compared the attempt's arrival with the table that orders IDs, which dates a change up to 1 s before its record. A node's wall clock that led by under 1 s had the same effect, since the node dated arrivals by it.
 - **Fix.** An arrival is compared with the time of the record, and dated by the node's measurement of the sequencer's clock.
 - **Test.** `change_at_a_paused_node_replaces_none_from_the_first_second_of_the_pause` in `crates/logkv-server/tests/isolation`.
+  Without either part of the fix, it fails because the held change is acknowledged.

@@ -9,3 +9,4 @@ Status: fixed
 - **Rejected.** A condition on `commit` alone: the parts of a large commit do not change it, so those of two runs could mix.
 - **Cost.** If the late transaction commits first, the second run fails, and a third continues. A transaction holds 996 files instead of 999.
 - **Test.** `transaction_is_refused_after_one_of_another_run` in `tests/cli/git_history.rs`.
+  Without the conditions, it fails because the overtaken run succeeds.

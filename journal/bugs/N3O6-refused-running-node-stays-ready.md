@@ -8,3 +8,4 @@ Status: fixed
 - **Fix.** A node without a sequencer is unready while a process of another release refuses it.
 - **Cost.** A load balancer no longer sends it reads at a txid either, which it could serve.
 - **Test.** `node_is_unready_while_a_sequencer_of_another_release_refuses_it` in `crates/logkv-compute/tests/tokens.rs`.
+  Without the fix, it fails because the running node is ready.

@@ -8,3 +8,4 @@ Status: fixed
 - **Fix.** An import does not resume another store's journal. It leaves a copy, from which the next command on that store fences, and starts from the first line.
 - **Cost.** The import into the first store also starts from the first line.
 - **Test.** `import_with_the_journal_of_another_store_is_fenced_on_both_stores` in `tests/cli/undo.rs`.
+  Without the fix, its late transaction commits.

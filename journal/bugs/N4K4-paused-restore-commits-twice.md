@@ -8,3 +8,4 @@ Status: fixed
 - **Fix.** Every batch whose request ID has expired is searched for.
 - **Cost.** If a response was lost and that history has expired, these commands exit with 8, as `import` does.
 - **Test.** `restore_that_is_paused_until_its_request_id_expires_commits_once` in `tests/cli/import.rs`.
+  Without the fix, its `restore` exits with 4 instead of 0.

@@ -13,3 +13,4 @@ Status: fixed
 too.
 
 **Test.** `failed_read_after_a_write_does_not_mean_not_applied` tests only the conversion, beside the code.
+Without the conversion, it gets `unavailable`.

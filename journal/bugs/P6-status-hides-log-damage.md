@@ -21,3 +21,4 @@ no loss, or every planned shutdown of a cluster could report some. Nothing is st
 
 **Tests.** `status_names_the_segment_whose_loss_stops_recovery` in the cluster tests, and `status_names_a_missing_manifest`
 and `loss_and_recovery_of_a_node_outlast_restarts_of_every_sequencer` in the log's.
+If the stored list is not read, the last fails because `status` no longer names the lost node.

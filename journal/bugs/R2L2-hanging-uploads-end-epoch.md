@@ -12,3 +12,4 @@ Status: fixed
 - **Rejected on paper.** Exempting only the oldest segment keeps the epoch. The 80 others would then start from a limit of one that doubles in each round of 0.9 s, and reach the nodes' timeout.
 - **Cost.** A slow link costs each sequencer process one epoch before the limit applies.
 - **Test.** `uploads_that_hang_for_seconds_fail_no_write_and_keep_the_epoch` in `crates/logkv-log/tests/log/slow_uploads.rs`.
+  Without the fix, it ends in epoch 2.

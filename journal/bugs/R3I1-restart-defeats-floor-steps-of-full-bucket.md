@@ -8,3 +8,4 @@ Status: fixed
 - **Fix.** The steps double a count of the segments that hold writes. [D4R1](D4R1-export-progress-counts-skipped-txids.md) is the search for the same mistake elsewhere.
 - **Cost.** None.
 - **Test.** `floor_steps_do_not_depend_on_a_txid_gap` in `crates/logkv-log/tests/log/full_bucket.rs`, with a gap before the tail and one inside it. The reported case then accepted writes again, in a run of 160 s.
+  With steps in txids, the test sees 2 floors instead of at least 5.

@@ -10,3 +10,4 @@ Status: fixed
 - **Cost.** One more read for each window after the first. A key whose versions are all that far apart takes two requests for each.
 - **Elsewhere.** The chart of commits already omits an epoch's first increase. A search found no other arithmetic on txids in the console, the Python client or the examples that a gap affects.
 - **Test.** `test_first_page_reads_part_of_the_history_before_a_txid_gap` in `tests/python/test_console_versions.py`.
+  Without the fix, its two cases download 6,002 and 6,003 transactions.

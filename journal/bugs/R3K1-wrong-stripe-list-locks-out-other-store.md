@@ -9,3 +9,4 @@ Status: fixed
   Creating them whenever the first stripe is new would still have changed B2 in the list of an empty bucket and B2.
 - **Cost.** Stores of release 0.2 never get an ID, which reopens a part of [N3O2](N3O2-stripe-of-another-store.md). If a creation is killed between two IDs and release 0.2 completes it, this release refuses the store until `stripe-list-id`, which the error names, is deleted.
 - **Test.** `wrong_list_changes_no_stripe_of_release_0_2` in `crates/logkv-storage/tests/storage/stripes.rs`.
+  Without the fix, it fails because a correct list is refused with "belong to different stores".

@@ -8,3 +8,4 @@ Status: fixed
 - **Fix.** The window is 8 MiB again. Any window that holds few enough small frames for P10 is too small for a distant link, and hyper sets one window for all streams.
 - **Cost.** [P10](P10-resume-txid-split-and-small-messages.md) again occurs with one stalled pipeline, instead of three.
 - **Test.** `node_advertises_a_stream_window_of_at_least_8_mib` in `crates/logkv-server/tests/isolation`.
+  With the window of 1 MiB, it fails on the advertised size; it does not measure an upload.

@@ -9,3 +9,4 @@ Status: fixed
   Only that refusal becomes `history_expired`, so an unreachable sequencer causes no definite answer.
 - **Cost.** The refusal takes a round trip to the sequencer.
 - **Test.** `transaction_with_read_txid_of_a_deleted_tenant_is_refused_unless_it_has_committed` in `crates/logkv-server/tests/isolation`.
+  Without the fix, its repeat gets `history_expired`.

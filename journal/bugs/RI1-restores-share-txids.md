@@ -11,3 +11,4 @@ Status: fixed
 **Fix.** The clock applies whenever it is a second ahead of the copied txids. Otherwise the length is random.
 
 **Test.** `restores_of_a_restored_store_share_no_txid` in `crates/logkv-log/src/state/txid_gaps.rs`.
+With a gap of at least 2^32, both of its restores end their gaps at the same txid.

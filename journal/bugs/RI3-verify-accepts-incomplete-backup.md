@@ -11,3 +11,4 @@ Status: fixed
 **Fix.** Every maintenance command checks it when it opens the store. The manual says how to complete such a copy if its source is gone.
 
 **Test.** `maintenance_commands_refuse_a_backup_whose_verification_has_not_ended` in `tests/cluster/stand_in/backup.rs`.
+Without the fix, its `verify` prints "no problems".

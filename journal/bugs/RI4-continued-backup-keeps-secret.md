@@ -11,3 +11,4 @@ Status: fixed
 **Fix.** The first run always proposes a new secret, and the format of the copied state decides. A destination that already has the old object is refused.
 
 **Test.** `backup_that_is_continued_after_an_upgrade_does_not_keep_the_secret` in `crates/logkv-index/tests/index/backups.rs`.
+If the first run chooses the secret, it fails because a destination with the old object is accepted.

@@ -11,3 +11,4 @@ Status: fixed
 **Fix.** The maintenance commands hold a shared lock, which also keeps `logkv up` from starting. The bucket's directory has its own lock, which excludes a second such command.
 
 **Test.** `cluster_counts_as_stopped_while_a_command_reads_its_directory` in `tests/cluster/stand_in/backup.rs`.
+With an exclusive lock, it fails because the command tries to connect to the port.

@@ -15,3 +15,4 @@ and as final from a configured one. A field in `Topology` would not have suffice
 **Cost.** A client must be created again after a restore. Clients of release 0.2 and plain HTTP send no identity.
 
 **Tests.** `crates/logkv-server/tests/api/store_identity.rs` and `tests/python/test_client_store_identity.py`.
+Without the Rust client's header and its check of responses, a put reaches the other store. Without only the header, a tenant's deletion does.
