@@ -1,6 +1,6 @@
 # L10: behind nginx, an applied write was answered `unavailable`
 
-Status: given up (only for the cases under "What remains")
+Status: the rest is a stated limit
 
 - **Found by** an independent model test of the clients.
 - **Symptom.** A node and the sequencer died during a PUT. nginx repeated it on another node, whose 503 made the caller write again under a new ID.
@@ -19,3 +19,11 @@ Status: given up (only for the cases under "What remains")
 - **Tests.** `proxied_write_without_a_sequencer_is_undecided_and_a_direct_one_is_unavailable` and `refusal_of_a_proxied_write_is_definite_only_if_no_other_attempt_can_commit`.
 
 `test_throttled_write_does_not_commit_after_immediate_repeat_by_proxy` in `tests/known_issues` shows what is still open, as an expected failure.
+
+## Review by a model that did not write the argument
+
+- **The 429: holds.** A refusal binds a delayed attempt only if it is logged and forbids the ID. That costs a record for each refused write, when the log is overloaded, and ends the retry with the same ID that makes a write safe.
+- **The 401: holds, for another reason.** If the earlier attempt has already committed, the log does tell the repeat from a first attempt. But a node would have to send the requests of ended tokens to the sequencer, and answer them from the log.
+- **Deleting the rule of 1 s was rejected.** The limit would cover that too, but the rule catches the usual repeat, which follows a proxy's timeout.
+
+The guarantees said that a refused *write* is not in the log. They now say so of an attempt.

@@ -1,6 +1,6 @@
 # L18: processes that survive a restore in place
 
-Status: given up
+Status: the rest is a stated limit
 
 All that was found is fixed. The attempt to close the last 300 ms under load failed.
 
@@ -51,3 +51,12 @@ and the latencies are unchanged. A write that starts within that time after a re
 **Cost.** Under load, a check takes four HEADs instead of one or two.
 
 **Tests.** `copy_that_lacks_only_an_earlier_segment_is_not_extended` in the same file. `test_no_write_is_acknowledged_just_after_removal_of_recent_segment` in `tests/known_issues` shows what remains, as an expected failure.
+
+## Review by a model that did not write the argument
+
+The argument is one of cost, and holds. It concerns objects that something else removes, which the assumptions exclude.
+
+It missed one option. A single listing from the oldest unconfirmed segment covers all 25, so it is exact without waiting for the slowest of 25 HEADs. On S3 a LIST has the price of a PUT, so that
+equals a second upload for each commit. It was not built. No check saves a write in flight, and those of the 300 ms are lost in the same way as all others since the copy.
+
+The guarantees promised "no later write", and now name the 300 ms.

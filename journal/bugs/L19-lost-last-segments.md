@@ -1,6 +1,6 @@
 # L19: the loss of the last segments went unnoticed although the index proved it
 
-Status: given up
+Status: the rest is a stated limit
 
 A loss that the index proves is reported. The rest cannot be.
 
@@ -36,3 +36,11 @@ It reports no loss if a failed check is not repeated, and `loss_of_indexed_segme
 
 `test_loss_of_newest_segment_is_reported` and `test_loss_of_indexed_segments_is_reported_while_listings_are_slow` in `tests/known_issues`
 show what is still open, as expected failures.
+
+## Review by a model that did not write the argument
+
+- **Equal buckets: holds.** I looked for objects that survive such a loss and that recovery ignores. A later segment records the committed end, and `find_verified_end` uses it. A seal beyond the missing slot proves nothing,
+  because a successor seals several slots at once and may crash between them.
+- **The slow listing: holds.** It needs the segments, the newest checkpoint and the hint to be deleted, an older checkpoint to be put back, and about a million delete markers.
+
+Both break the assumption that only logkv deletes objects. Only a witness outside the bucket can do more: a client that has seen a lost txid, or a second bucket.

@@ -1,6 +1,6 @@
 # N3C6: a node whose monotonic clock had stood still served a deleted tenant
 
-Status: given up
+Status: the rest is a stated limit
 
 - **Found by** an independent model test of the core.
 - **Symptom.** A node's clocks stood still for 25 s, as in a paused virtual machine, and its wall clock was right afterward. Until it reached a sequencer, for at most 19 s, it served a tenant that had been deleted meanwhile to that tenant's old token.
@@ -11,3 +11,9 @@ Status: given up
 - **Test.** `lease_ends_during_a_suspension_that_only_the_wall_clock_counts` in the log's tests.
 
 `test_node_whose_clocks_stood_still_serves_no_deleted_tenant` in `tests/known_issues` shows what is still open, as an expected failure.
+
+## Review by a model that did not write the argument
+
+The argument holds. The read is itself a message, and the Rust client's carries the sequencer's clock, but the holder of a revoked token can omit that.
+
+Its conclusion was not within the assumptions, though: they restricted stopped clocks only for latest reads. The guarantees now assume that one of a node's two clocks counts a pause.

@@ -1,6 +1,6 @@
 # N3O10: a late check of the index made a repairable loss permanent
 
-Status: partly fixed
+Status: the rest is a stated limit
 
 The reported case is fixed. What remains is the case that L19 gives up.
 
@@ -17,3 +17,8 @@ The reported case is fixed. What remains is the case that L19 gives up.
 - **Cost.** A store that has lost all of its checkpoints, and whose index cannot be listed within 60 s a page, starts only after a checkpoint is restored or the delete markers expire. The sequencer logs that every 10 s.
   The hint takes at most two PUTs and a DELETE every 2 s, and none in an idle store. A crash before that DELETE leaves two small objects.
 - **Test.** `start_waits_for_the_index_only_if_the_store_has_lost_its_checkpoints` in `src/roles/sequencer.rs`, and `tests/format/watermark_hints.rs`. `test_loss_of_indexed_segments_is_reported_while_listings_are_slow` in `tests/known_issues` shows what remains.
+
+## Review by a model that did not write the argument
+
+The argument holds, as that of [L19](L19-lost-last-segments.md) does. Once a new epoch has answered a read without the lost segments, taking them back would change a snapshot. So their return must not repair the log.
+The remedy is to restore the whole bucket as it was before that epoch.
