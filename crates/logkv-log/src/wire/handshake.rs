@@ -2,7 +2,7 @@
 //!
 //! A copy of the bucket has the same secret, and claims that name the original's sequencers. The key
 //! therefore also depends on the store's location, so that the two clusters refuse each other. A clone
-//! has that location too, and fails a [test of the bucket](super::bucket_test).
+//! has that location too, and fails a [test of the bucket](super::bucket_proof).
 //!
 //! ```text
 //! client: nonce, version ──▶   ◀── server: nonce, proof, version   client: proof, purpose, test ──▶
@@ -23,7 +23,7 @@ use logkv_storage::BucketClient;
 use serde::{Deserialize, Deserializer};
 use tokio::io::AsyncWriteExt;
 
-use super::bucket_test::{BucketTests, TEST_TIMEOUT};
+use super::bucket_proof::{BucketTests, TEST_TIMEOUT};
 use super::channel::create_channel;
 use super::location_key::LocationKey;
 use super::version::{ProtocolVersion, VersionRefusals};

@@ -3,7 +3,7 @@
 //! Each connection has one purpose, which its handshake names. Barriers therefore never queue behind
 //! bulk data, each shard's slices are applied on their own task, and TCP does the flow control.
 
-mod bucket_test;
+mod bucket_proof;
 mod channel;
 mod handshake;
 mod location_key;
