@@ -32,7 +32,8 @@ done
 
 unset "${!AWS_@}" {HTTP,HTTPS,ALL}_PROXY {http,https,all}_proxy
 LOGKV_ADMIN_TOKEN=$(od -An -N24 -tx1 /dev/urandom | tr -d ' \n')
-export LOGKV_ADMIN_TOKEN LOGKV_ALLOW_PLAINTEXT=true LOGKV_BUCKET_URL=s3://logkv LOGKV_LOG=error
+LOGKV_CLUSTER_SECRETS=$(od -An -N24 -tx1 /dev/urandom | tr -d ' \n')
+export LOGKV_ADMIN_TOKEN LOGKV_CLUSTER_SECRETS LOGKV_ALLOW_PLAINTEXT=true LOGKV_BUCKET_URL=s3://logkv LOGKV_LOG=error
 export AWS_ENDPOINT_URL=http://$HOST:7460 AWS_ALLOW_HTTP=true AWS_REGION=us-east-1
 export AWS_ACCESS_KEY_ID=logkv AWS_SECRET_ACCESS_KEY=$LOGKV_ADMIN_TOKEN
 

@@ -54,6 +54,8 @@ spec:
               value: 0.0.0.0:7480
             - name: LOGKV_ADVERTISE
               value: $(POD_NAME).nodes.$(POD_NAMESPACE).svc:7480
+            - name: LOGKV_CLUSTER_SECRETS
+              valueFrom: { secretKeyRef: { name: logkv-cluster, key: secrets } }
             - name: LOGKV_ADMIN_TOKEN
               valueFrom: { secretKeyRef: { name: logkv-admin, key: token } }
             - name: LOGKV_SECONDARY_ADMIN_TOKEN

@@ -43,6 +43,8 @@ spec:
               value: 0.0.0.0:7470
             - name: LOGKV_ADVERTISE
               value: $(POD_NAME).nodes.$(POD_NAMESPACE).svc:7470
+            - name: LOGKV_CLUSTER_SECRETS
+              valueFrom: { secretKeyRef: { name: logkv-cluster, key: secrets } }
             - name: LOGKV_METRICS_LISTEN
               value: 0.0.0.0:7471
             - name: LOGKV_THREADS

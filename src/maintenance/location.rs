@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use logkv_bucket::{BucketConfig, BucketServer, Profile};
+use logkv_log::ClusterSecrets;
 use logkv_protocol::cluster_file::{CLUSTER_FILE_NAME, ClusterFile};
 use logkv_storage::{Bucket, S3Bucket};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
@@ -14,6 +15,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
+use crate::roles::secrets::read_cluster_secrets;
 use crate::roles::storage::StripeArguments;
 use crate::up::{DEFAULT_CLUSTER_PATH, is_cluster_stopped};
 
@@ -53,10 +55,7 @@ impl LocationArguments {
             require_endpoint_of_bucket(url)?;
             return Ok((self.stripes.open_bucket(url, &Handle::current())?, None));
         }
-        let path = self
-            .data_dir
-            .as_ref()
-            .map_or(self.cluster.clone(), |directory| directory.join(CLUSTER_FILE_NAME));
+        let path = self.get_cluster_path();
         if let Some(bucket) = connect_to_cluster(&path, &self.stripes)? {
             return Ok((bucket, None));
         }
@@ -70,6 +69,24 @@ impl LocationArguments {
         refuse_stripes(&self.stripes)?;
         let lock = logkv_bucket::lock_directory_shared(directory)?;
         Ok((start_stand_in(&directory.join("bucket")).await?, Some(lock)))
+    }
+
+    /// Returns the secrets with which to join the store's sequencer.
+    pub fn load_cluster_secrets(&self) -> Result<ClusterSecrets> {
+        if self.bucket_url.is_some() && self.data_dir.is_none() {
+            return Ok(read_cluster_secrets()?);
+        }
+        let path = self.get_cluster_path();
+        Ok(match read_cluster_file(&path)?.and_then(|file| file.cluster_secrets) {
+            Some(text) => ClusterSecrets::parse(&path.display().to_string(), &text)?,
+            // No cluster runs in this directory, so the command starts a sequencer of its own.
+            None => ClusterSecrets::from_seed(rand::random()),
+        })
+    }
+
+    fn get_cluster_path(&self) -> PathBuf {
+        let directory = self.data_dir.as_ref();
+        directory.map_or(self.cluster.clone(), |directory| directory.join(CLUSTER_FILE_NAME))
     }
 }
 
@@ -112,12 +129,16 @@ fn require_endpoint_of_bucket(url: &str) -> Result<()> {
     Ok(())
 }
 
+fn read_cluster_file(path: &Path) -> Result<Option<ClusterFile>> {
+    match ClusterFile::read(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some).with_context(|| format!("cannot read {}", path.display())),
+    }
+}
+
 /// Returns the bucket that the file at `path` names, unless there is no file or its stand-in is stopped.
 fn connect_to_cluster(path: &Path, stripes: &StripeArguments) -> Result<Option<Arc<dyn Bucket>>> {
-    let file = match ClusterFile::read(path) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
-        outcome => outcome.with_context(|| format!("cannot read {}", path.display()))?,
-    };
+    let Some(file) = read_cluster_file(path)? else { return Ok(None) };
     let bucket = file.bucket.with_context(|| format!("{} has no bucket", path.display()))?;
     let url = &bucket.process.url;
     if url.is_empty() {

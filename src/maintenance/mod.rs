@@ -161,9 +161,10 @@ fn format_verify_report(report: &logkv_index::VerifyReport) -> String {
 /// Rebuilds the index, through the running sequencer if there is one.
 pub fn run_rebuild_index(arguments: &MaintenanceArguments) -> ExitCode {
     let outcome = arguments.run_command(async |store, progress| {
+        let secrets = arguments.location.load_cluster_secrets()?;
         RetainedLog::open(store.bucket.clone()).await?.delete_corrupt_checkpoints().await?;
         find_lost_segment_if_listable(&store.bucket).await?.map_or(Ok(()), Err)?;
-        let sequencer = SequencerLink::open(&store.bucket, &store.descriptor).await?;
+        let sequencer = SequencerLink::open(&store.bucket, &store.descriptor, &secrets).await?;
         let report = rebuild_index(&store.context, &sequencer.log, progress).await?;
         if report.shard_count > 0 {
             sequencer.wait_for_checkpoint().await?;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use logkv_log::ClusterSecrets;
 use logkv_log::audit::is_foreign_sequencer;
 use logkv_log::feed::LogClient;
 use logkv_log::format::{CHECKPOINT_PREFIX, Epoch, EpochClaim, StoreDescriptor, is_log_object};
@@ -25,11 +26,15 @@ pub struct SequencerLink {
 }
 
 impl SequencerLink {
-    pub async fn open(bucket: &BucketClient, store: &StoreDescriptor) -> Result<Self> {
+    pub async fn open(
+        bucket: &BucketClient,
+        store: &StoreDescriptor,
+        secrets: &ClusterSecrets,
+    ) -> Result<Self> {
         // A log client lowers its bucket's request rate to a node's share, so it gets a limit of its own.
         let log_bucket = bucket.clone().with_connection_limit(usize::MAX);
         let (environment, log) =
-            (bucket.get_environment(), LogClient::start(log_bucket, store, String::new()));
+            (bucket.get_environment(), LogClient::start(log_bucket, store, secrets, String::new()));
         let link = Self { log, bucket: bucket.clone(), _own_sequencer: None };
         if environment.timeout(TAKEOVER_TIMEOUT, link.wait_until_connected()).await.is_ok() {
             return Ok(link);
@@ -43,7 +48,7 @@ impl SequencerLink {
             {
                 Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => {}
                 // The last claim of a copy names the sequencer of its original.
-                Ok(Ok(_)) if is_foreign_sequencer(bucket, store, &address).await => {}
+                Ok(Ok(_)) if is_foreign_sequencer(bucket, store, secrets, &address).await => {}
                 // It is still recovering the log. Each call has its own timeout.
                 Ok(Ok(_)) => return Ok(link),
                 _ => bail!(
@@ -52,19 +57,24 @@ impl SequencerLink {
                 ),
             }
         }
-        Self::start_own_sequencer(bucket, store).await
+        Self::start_own_sequencer(bucket, store, secrets).await
     }
 
     /// It has no TLS, because it listens on loopback, which the host's certificate need not name.
-    async fn start_own_sequencer(bucket: &BucketClient, store: &StoreDescriptor) -> Result<Self> {
+    async fn start_own_sequencer(
+        bucket: &BucketClient,
+        store: &StoreDescriptor,
+        secrets: &ClusterSecrets,
+    ) -> Result<Self> {
         let environment = bucket.get_environment().with_network(Arc::new(TcpNetwork));
         let bucket = BucketClient::new(environment.clone(), bucket.get_bucket().clone());
         let listener = environment.get_network().listen("127.0.0.1:0").await?;
         let config = SequencerConfig::new(listener.get_address());
-        let sequencer = run_sequencer(bucket.clone(), listener, config, Default::default());
+        let sequencer =
+            run_sequencer(bucket.clone(), listener, config, secrets.clone(), Default::default());
         let _own_sequencer = Some(environment.spawn_task(sequencer));
         Ok(Self {
-            log: LogClient::start(bucket.clone(), store, String::new()),
+            log: LogClient::start(bucket.clone(), store, secrets, String::new()),
             bucket,
             _own_sequencer,
         })
@@ -113,11 +123,13 @@ mod tests {
             sequencer_bucket,
             listener,
             config,
+            ClusterSecrets::from_seed(1),
             Default::default(),
         ));
         environment.sleep(Duration::from_secs(5)).await;
         bucket.set_request_budget(1500.0);
-        let _link = SequencerLink::open(&bucket, &store).await.unwrap();
+        let _link =
+            SequencerLink::open(&bucket, &store, &ClusterSecrets::from_seed(1)).await.unwrap();
         let (reader, start) = (bucket.with_priority(Priority::CatchUp), environment.get_instant());
         join_all((0..15_000).map(|_| reader.head(StoreDescriptor::OBJECT_NAME))).await;
         let duration = environment.get_instant() - start;

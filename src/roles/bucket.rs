@@ -61,7 +61,7 @@ pub fn run_bucket(arguments: BucketArguments) -> Result<ExitCode> {
         secret_access_key: read_required_variable("AWS_SECRET_ACCESS_KEY")?,
         admin_token: read_required_variable("LOGKV_ADMIN_TOKEN")?,
     };
-    logkv_compute::validate_secret("LOGKV_ADMIN_TOKEN", &config.admin_token)?;
+    logkv_log::validate_secret("LOGKV_ADMIN_TOKEN", &config.admin_token)?;
     arguments.process.run_role(ThreadPool::Stream, async |shutdown| {
         let server = BucketServer::open(config)
             .with_context(|| format!("cannot open --data-dir {}", arguments.data_dir.display()))?;

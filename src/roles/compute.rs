@@ -17,6 +17,7 @@ use super::machine;
 use super::memory::start_memory_monitor;
 use super::network::{Endpoint, NetworkArguments};
 use super::process::{ProcessArguments, announce_readiness};
+use super::secrets::{read_admin_token, read_cluster_secrets};
 use super::storage::StorageArguments;
 
 /// Holds a typical value or block of keys, and a scan's next few.
@@ -34,7 +35,7 @@ const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 Environment variables without a flag:
   LOGKV_ADMIN_TOKEN            the token that may do everything, of at least 16 bytes; without it, only tenant tokens are accepted
   LOGKV_SECONDARY_ADMIN_TOKEN  a second admin token, for a rotation
-  LOGKV_TOKEN_SECRETS          secrets that keep a reader of the bucket or of a backup from forging tokens, separated by commas; the first signs")]
+  LOGKV_CLUSTER_SECRETS        required: the secrets that authenticate the store's processes and sign its tokens, separated by commas; the first signs")]
 pub struct ComputeArguments {
     #[command(flatten)]
     storage: StorageArguments,
@@ -54,10 +55,6 @@ pub struct ComputeArguments {
     /// Web origins that may call the HTTP interface, such as https://app.example.com, or * for all
     #[arg(long, env = "LOGKV_CORS_ORIGINS", value_name = "ORIGIN", value_delimiter = ',')]
     cors_origins: Vec<AllowedOrigin>,
-
-    /// Accept the tenant tokens of the store that this copy replaces, whose ID their error names
-    #[arg(long, env = "LOGKV_ACCEPTED_TOKEN_ISSUERS", value_name = "ID", value_delimiter = ',', value_parser = parse_issuer_id)]
-    accepted_token_issuers: Vec<String>,
 
     /// Connections beyond which requests are refused, at most half of the open-file limit [default: 10000]
     #[arg(long, env = "LOGKV_MAX_CONNECTIONS", value_name = "N")]
@@ -144,41 +141,11 @@ fn create_config(arguments: &ComputeArguments, url: String) -> Result<NodeConfig
         memory_capacity_bytes: memory_size_bytes - index_size_bytes,
         chunk_size_bytes: CACHE_CHUNK_SIZE_BYTES,
     };
-    let mut config = NodeConfig::new(url, cache);
+    let mut config = NodeConfig::new(url, cache, read_cluster_secrets()?);
     config.index.memory_size_bytes = index_size_bytes;
     config.admin_token = read_admin_token("LOGKV_ADMIN_TOKEN")?;
     config.secondary_admin_token = read_admin_token("LOGKV_SECONDARY_ADMIN_TOKEN")?;
-    config.token_secrets = read_token_secrets()?;
-    config.accepted_token_issuers.clone_from(&arguments.accepted_token_issuers);
     Ok(config)
-}
-
-fn read_admin_token(variable_name: &str) -> Result<Option<String>> {
-    let text = std::env::var_os(variable_name).unwrap_or_default().to_string_lossy().into_owned();
-    let Some(token) = Some(text.trim()).filter(|token| !token.is_empty()) else { return Ok(None) };
-    logkv_compute::validate_secret(variable_name, token)?;
-    Ok(Some(token.to_owned()))
-}
-
-/// An empty variable is refused, because it would silently accept forged tokens.
-fn read_token_secrets() -> Result<Vec<String>> {
-    let Some(text) = std::env::var_os("LOGKV_TOKEN_SECRETS") else { return Ok(Vec::new()) };
-    let secrets =
-        Vec::from_iter(text.to_string_lossy().split(',').map(|part| part.trim().to_owned()));
-    for secret in secrets.iter().filter(|secret| *secret != logkv_compute::NO_TOKEN_SECRET) {
-        logkv_compute::validate_secret("a secret in LOGKV_TOKEN_SECRETS", secret)?;
-    }
-    Ok(secrets)
-}
-
-fn parse_issuer_id(text: &str) -> Result<String> {
-    let id = text.trim().to_ascii_lowercase();
-    let is_valid = matches!(id.len(), 16 | 32) && id.bytes().all(|byte| byte.is_ascii_hexdigit());
-    anyhow::ensure!(
-        is_valid,
-        "expected the 16 or 32 hexadecimal digits in the error of a refused token"
-    );
-    Ok(id)
 }
 
 async fn announce_when_ready(node: Node, url: String) {

@@ -6,6 +6,7 @@ pub mod machine;
 mod memory;
 pub mod network;
 pub mod process;
+pub mod secrets;
 pub mod sequencer;
 pub mod storage;
 pub mod tls;

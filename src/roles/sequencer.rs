@@ -21,6 +21,7 @@ use logkv_storage::{BucketClient, BucketError};
 use super::machine;
 use super::network::{Endpoint, NetworkArguments};
 use super::process::{ProcessArguments, announce_readiness, parse_socket_address};
+use super::secrets::read_cluster_secrets;
 use super::storage::StorageArguments;
 
 /// A listing crosses the index's delete markers, which grow without limit, and the time to start must not.
@@ -31,6 +32,9 @@ const MIN_SPLIT_SIZE: ByteSize = ByteSize::mib(64);
 /// The arguments of `logkv sequencer`.
 #[derive(Args)]
 #[command(mut_arg("listen", |argument| argument.default_value("127.0.0.1:7470")))]
+#[command(after_help = "\
+Environment variables without a flag:
+  LOGKV_CLUSTER_SECRETS  required: the secrets that authenticate the store's processes and sign its tokens, separated by commas; the first signs")]
 pub struct SequencerArguments {
     #[command(flatten)]
     storage: StorageArguments,
@@ -180,7 +184,7 @@ pub fn run_sequencer(arguments: SequencerArguments) -> Result<ExitCode> {
                 shutdown.clone(),
             ));
         }
-        let config = create_config(&arguments, address);
+        let (config, secrets) = (create_config(&arguments, address), read_cluster_secrets()?);
         let bucket =
             arguments.storage.open_bucket(environment, arguments.process.get_thread_count())?;
         let bucket = bucket.with_probe_bucket(arguments.storage.open_on_threads(
@@ -194,7 +198,8 @@ pub fn run_sequencer(arguments: SequencerArguments) -> Result<ExitCode> {
         let pending_check = outcome.context("cannot open the store")?;
         let (bucket, _reserve) = logkv_log::reserve::start_reserve(&bucket);
         announce_readiness("sequencer", &config.address);
-        let sequencer = logkv_log::sequencer::run_sequencer(bucket, listener, config, shutdown);
+        let sequencer =
+            logkv_log::sequencer::run_sequencer(bucket, listener, config, secrets, shutdown);
         tokio::select! {
             biased;
             outcome = tokio::spawn(sequencer) => outcome?.context("cannot open the store"),

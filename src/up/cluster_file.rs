@@ -1,29 +1,46 @@
-//! The two files with secrets in the data directory: `cluster.json` and `admin-token`.
+//! The files with secrets in the data directory: `cluster.json`, `admin-token` and `cluster-secret`.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use logkv_log::{ClusterSecrets, validate_secret};
 use logkv_protocol::cluster_file::CLUSTER_FILE_NAME;
 use serde_json::{Value, json};
 
 use super::plan::{ClusterPlan, Role};
+use crate::roles::secrets::find_cluster_secrets;
 
 pub const ADMIN_TOKEN_FILE_NAME: &str = "admin-token";
+const CLUSTER_SECRET_FILE_NAME: &str = "cluster-secret";
 
-/// Returns the directory's admin token, which is generated on first use.
+/// Returns the directory's admin token.
 pub fn load_admin_token(directory: &Path) -> Result<String> {
-    let path = directory.join(ADMIN_TOKEN_FILE_NAME);
+    load_secret(directory, ADMIN_TOKEN_FILE_NAME)
+}
+
+/// Returns the secrets in `LOGKV_CLUSTER_SECRETS`, or else the directory's.
+pub fn load_cluster_secrets(directory: &Path) -> Result<ClusterSecrets> {
+    if let Some(secrets) = find_cluster_secrets()? {
+        return Ok(secrets);
+    }
+    let text = load_secret(directory, CLUSTER_SECRET_FILE_NAME)?;
+    Ok(ClusterSecrets::parse(CLUSTER_SECRET_FILE_NAME, &text)?)
+}
+
+/// Returns the secret in the file `name`, which is generated on first use.
+fn load_secret(directory: &Path, name: &str) -> Result<String> {
+    let path = directory.join(name);
     match std::fs::read_to_string(&path) {
         Ok(text) if !text.trim().is_empty() => {
-            logkv_compute::validate_secret(&path.display().to_string(), text.trim())?;
+            validate_secret(&path.display().to_string(), text.trim())?;
             Ok(text.trim().to_owned())
         }
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
         _ => {
-            let token = format!("{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>());
-            replace_private_file(directory, ADMIN_TOKEN_FILE_NAME, &token).map(|()| token)
+            let secret = format!("{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>());
+            replace_private_file(directory, name, &secret).map(|()| secret)
         }
     }
     .with_context(|| format!("cannot use {}", path.display()))
@@ -61,6 +78,7 @@ pub fn write_cluster_file(plan: &ClusterPlan, process_ids: &BTreeMap<String, u32
     });
     let cluster = json!({
         "admin_token": plan.admin_token,
+        "cluster_secrets": plan.cluster_secrets,
         "bucket": {
             "pid": bucket.map(|process| process_ids[&process.name]),
             "url": bucket.map(|process| process.get_url()),

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use logkv_client::{Client, ClientConfig, Environment};
 use logkv_compute::MAX_SMALL_CLUSTER_NODES;
+use logkv_log::ClusterSecrets;
 use logkv_runtime::{ClusterCores, bind_socket};
 use tokio::net::TcpSocket;
 
@@ -73,6 +74,8 @@ pub struct ClusterPlan {
     pub directory: PathBuf,
     pub cache_directory: PathBuf,
     pub admin_token: String,
+    /// The value of `LOGKV_CLUSTER_SECRETS`.
+    pub cluster_secrets: String,
     pub bucket_url: String,
     /// The `AWS_*` variables that reach the stand-in; empty with `--bucket-url`.
     pub bucket_variables: Vec<(&'static str, String)>,
@@ -87,6 +90,9 @@ impl ClusterPlan {
         let cache_directory = arguments.cache_dir.clone().unwrap_or(directory.join("cache"));
         let mut plan = Self {
             admin_token: cluster_file::load_admin_token(&directory)?,
+            cluster_secrets: cluster_file::load_cluster_secrets(&directory)?
+                .get_secrets()
+                .join(","),
             cache_directory: std::path::absolute(cache_directory).context("invalid --cache-dir")?,
             directory,
             bucket_url: arguments.bucket_url.clone().unwrap_or(STAND_IN_BUCKET_URL.into()),
@@ -244,11 +250,10 @@ impl ClusterPlan {
                 PER_PROCESS_VARIABLES.iter().any(|prefix| name.starts_with(prefix));
             !(uses_stand_in && redirects_bucket || is_per_process)
         });
-        let own = self
-            .bucket_variables
-            .iter()
-            .cloned()
-            .chain([("LOGKV_ADMIN_TOKEN", self.admin_token.clone())]);
+        let own = self.bucket_variables.iter().cloned().chain([
+            ("LOGKV_ADMIN_TOKEN", self.admin_token.clone()),
+            (ClusterSecrets::VARIABLE_NAME, self.cluster_secrets.clone()),
+        ]);
         inherited.chain(own.map(|(name, value)| (name.into(), value.into()))).collect()
     }
 }

@@ -1,8 +1,9 @@
-//! The rotations of the admin token and of the token secret that `docs/security.md` describes.
+//! The rotations of the admin token and of the cluster secret that `docs/security.md` describes.
 
 use reqwest::Method;
+use rustix::process::Signal;
 
-use crate::support::{Cluster, Process};
+use crate::support::{CLUSTER_SECRET, Cluster, Process, send_signal};
 
 #[tokio::test]
 async fn admin_token_that_is_not_utf_8_ends_the_node() {
@@ -35,26 +36,41 @@ async fn node_accepts_both_admin_tokens_until_the_old_one_is_removed() {
 }
 
 #[tokio::test]
-async fn token_secret_ends_the_tokens_that_the_bucket_alone_can_sign() {
-    const SECRET: &str = "token-secret-outside-the-bucket";
+async fn process_without_a_valid_cluster_secret_does_not_start() {
     let cluster = Cluster::start(&["--compute-nodes=0"]).await;
-    let create_node_command = |secrets: &str| {
-        let mut command =
-            cluster.create_command(&["compute", "--listen=127.0.0.1:0", "--threads=2"]);
-        command.env("LOGKV_TOKEN_SECRETS", secrets);
-        command
-    };
-    for secrets in ["", "short", "none,"] {
-        cluster.assert_failure(&mut create_node_command(secrets), "LOGKV_TOKEN_SECRETS has").await;
+    let listen = "--listen=127.0.0.1:0";
+    for arguments in [&["compute", listen][..], &["sequencer", listen], &["rebuild-index"]] {
+        let mut command = cluster.create_command(arguments);
+        command.env_remove("LOGKV_CLUSTER_SECRETS");
+        cluster.assert_failure(&mut command, "LOGKV_CLUSTER_SECRETS is not set").await;
+        for secrets in ["", "short", "none", "cluster-secret-of-the-tests,"] {
+            let mut command = cluster.create_command(arguments);
+            command.env("LOGKV_CLUSTER_SECRETS", secrets);
+            cluster.assert_failure(&mut command, "LOGKV_CLUSTER_SECRETS has").await;
+        }
     }
-    let mut tokens = Vec::new();
+}
+
+#[tokio::test]
+async fn cluster_secret_rotates_one_process_at_a_time() {
+    const NEW_SECRET: &str = "new-cluster-secret-of-the-rotation";
+    let cluster = Cluster::start(&["--compute-nodes=0", "--sequencers=1"]).await;
+    let start_process = |role: &str, secrets: &str, step_index: usize| {
+        let mut command = cluster.create_command(&[role, "--listen=127.0.0.1:0", "--threads=2"]);
+        let log_path = cluster.get_path(&format!("logs/{role}-of-step-{step_index}"));
+        Process::start(command.env("LOGKV_CLUSTER_SECRETS", secrets), &log_path)
+    };
+    // A paused supervisor restarts no sequencer.
+    send_signal(cluster.supervisor.get_id(), Signal::STOP);
+    let mut sequencer_id = cluster.read_description().sequencers[0].pid;
+    let (mut sequencers, mut tokens) = (Vec::new(), Vec::new());
     for (secrets, expected) in [
-        (format!("none,{SECRET}"), &[true][..]),
-        (format!("{SECRET}, none"), &[true, true]),
-        (format!("{SECRET}\n"), &[false, true, true]),
+        (format!("none,{CLUSTER_SECRET},{NEW_SECRET}"), &[true][..]),
+        (format!("{NEW_SECRET}, {CLUSTER_SECRET}"), &[true, true]),
+        (format!("{NEW_SECRET}\n"), &[false, true, true]),
     ] {
-        let log_path = cluster.get_path(&format!("logs/node-{}", tokens.len()));
-        let mut node = Process::start(&mut create_node_command(&secrets), &log_path);
+        // The sequencer still has the secrets of the previous step.
+        let mut node = start_process("compute", &secrets, tokens.len() + 1);
         let endpoint = format!("--endpoint={}", node.wait_for_address().await);
         let admin = format!("--token={}", cluster.read_description().admin_token);
         let arguments = ["token", "create", "--tenant=acme", "--scope=read", &endpoint, &admin];
@@ -65,5 +81,8 @@ async fn token_secret_ends_the_tokens_that_the_bucket_alone_can_sign() {
             let is_refused = String::from_utf8_lossy(&output.stderr).contains("unauthenticated");
             assert_eq!([output.status.success(), !is_refused], [*is_valid; 2], "{output:?}");
         }
+        send_signal(sequencer_id, Signal::KILL);
+        sequencer_id =
+            sequencers.push_mut(start_process("sequencer", &secrets, tokens.len())).get_id();
     }
 }

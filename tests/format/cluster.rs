@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use logkv_compute::{Node, NodeConfig, Session};
 use logkv_index::{IndexConfig, IndexContext, find_lost_segment, verify_store};
+use logkv_log::ClusterSecrets;
 use logkv_log::audit::RetainedLog;
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
 use logkv_protocol::Result;
@@ -25,8 +26,6 @@ pub struct Cluster {
     bucket: Arc<MemoryBucket>,
     wall_offset_s: i64,
     cache_directory: TempDir,
-    /// The bucket is a copy, whose nodes accept the tokens of the original only with this.
-    pub accepted_token_issuers: Vec<String>,
     /// See [`SequencerConfig::min_format_version`].
     pub min_format_version: FormatVersion,
 }
@@ -47,7 +46,6 @@ impl Cluster {
             bucket,
             wall_offset_s,
             cache_directory: TempDir::new().unwrap(),
-            accepted_token_issuers: Vec::new(),
             min_format_version: FormatVersion::V1,
         }
     }
@@ -77,15 +75,29 @@ impl Cluster {
         let environment = host.get_environment();
         host.get_environment().spawn(async move {
             let listener = environment.get_network().listen(&config.address).await.unwrap();
-            drop(sender.send(run_sequencer(bucket, listener, config, <_>::default()).await));
+            drop(
+                sender.send(
+                    run_sequencer(
+                        bucket,
+                        listener,
+                        config,
+                        ClusterSecrets::from_seed(1),
+                        <_>::default(),
+                    )
+                    .await,
+                ),
+            );
         });
         (host, result)
     }
 
     pub async fn start_node(&self) -> Result<Node> {
-        let mut config = NodeConfig::new("http://node:7480".into(), self.create_cache_config());
+        let mut config = NodeConfig::new(
+            "http://node:7480".into(),
+            self.create_cache_config(),
+            ClusterSecrets::from_seed(1),
+        );
         config.admin_token = Some(ADMIN_TOKEN.into());
-        config.accepted_token_issuers.clone_from(&self.accepted_token_issuers);
         config.index = IndexConfig {
             block_size_bytes: 256,
             max_inline_file_count: 1,

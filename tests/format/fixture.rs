@@ -5,7 +5,6 @@ use std::fmt::Display;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use bytes::Bytes;
 use logkv_protocol::v1;
 use serde::{Deserialize, Serialize};
@@ -37,15 +36,6 @@ pub struct Expected {
     pub revoked_token: String,
     /// In txid order.
     pub commits: Vec<Commit>,
-}
-
-impl Expected {
-    /// Returns the issuer IDs in the tokens.
-    pub fn list_token_issuers(&self) -> Vec<String> {
-        let payload = BASE64_URL_SAFE_NO_PAD.decode(self.valid_token.split('.').nth(1).unwrap());
-        let claims: serde_json::Value = serde_json::from_slice(&payload.unwrap()).unwrap();
-        serde_json::from_value(claims["issuers"].clone()).unwrap_or_default()
-    }
 }
 
 pub struct Fixture {

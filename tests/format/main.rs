@@ -176,20 +176,6 @@ fn read_fixture_as_backup(version: FormatVersion) -> Fixture {
 }
 
 #[tokio::test(start_paused = true)]
-async fn backup_accepts_tokens_of_release_0_1_only_if_it_replaces_its_original() {
-    let Fixture { objects, expected } = read_fixture_as_backup(FormatVersion::V1);
-    let mut cluster = Cluster::create(&objects, WALL_OFFSET_S).await;
-    let _sequencer = cluster.start_sequencer("sequencer");
-    let (node, _) = cluster.start_ready_node().await;
-    let error = node.open_session(&expected.valid_token).err().unwrap();
-    let (_, issuer) = error.message.split_once("LOGKV_ACCEPTED_TOKEN_ISSUERS=").unwrap();
-    cluster.accepted_token_issuers = vec![issuer.into()];
-    let node = cluster.start_node().await.unwrap();
-    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
-    node.open_session(&expected.valid_token).map(drop).unwrap();
-}
-
-#[tokio::test(start_paused = true)]
 async fn backup_in_format_2_refuses_the_later_txids_of_its_original_once_it_is_upgraded() {
     let Fixture { objects, expected } = read_fixture_as_backup(FormatVersion::V2);
     let cluster = Cluster::create(&objects, WALL_OFFSET_S).await;
@@ -305,9 +291,8 @@ async fn check_fixture(fixture: &Fixture) {
     for part in NAME_PARTS {
         assert!(fixture.objects.keys().any(|name| name.contains(part)), "no name has {part}");
     }
-    let (mut cluster, expected) =
+    let (cluster, expected) =
         (Cluster::create(&fixture.objects, WALL_OFFSET_S).await, &fixture.expected);
-    cluster.accepted_token_issuers = expected.list_token_issuers();
     assert_eq!(cluster.list_problems().await, [""; 0]);
     let _sequencer = cluster.start_sequencer("sequencer");
     let (node, admin) = cluster.start_ready_node().await;

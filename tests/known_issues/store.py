@@ -196,6 +196,7 @@ class Store:
             "AWS_ENDPOINT_URL": bucket_url,
             "LOGKV_BUCKET_URL": f"s3://logkv/{root}".rstrip("/"),
             "LOGKV_ADMIN_TOKEN": ADMIN_TOKEN,
+            "LOGKV_CLUSTER_SECRETS": "cluster-secret-of-the-known-issues",
         }
 
     def add_host(self):

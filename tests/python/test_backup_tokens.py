@@ -1,5 +1,6 @@
 """The original's tokens on a copy by `logkv backup`."""
 
+import shutil
 import subprocess
 
 import pytest
@@ -8,7 +9,7 @@ import logkv
 from cluster import BINARY, TIMEOUT_S, start_cluster
 
 
-def test_backup_accepts_the_issuer_that_its_refusal_names(tmp_path, tenant, monkeypatch):
+def test_backup_accepts_tokens_of_its_original_only_with_its_cluster_secret(tmp_path, tenant):
     with start_cluster(tmp_path / "original") as cluster:
         token = cluster.create_token(tenant, "write")
         with cluster.create_client(tenant, token=token) as client:
@@ -18,11 +19,11 @@ def test_backup_accepts_the_issuer_that_its_refusal_names(tmp_path, tenant, monk
     with (
         start_cluster(tmp_path / "copy") as cluster,
         cluster.create_client(tenant, token=token) as client,
-        pytest.raises(logkv.UnauthenticatedError, match="another copy") as refusal,
+        pytest.raises(logkv.UnauthenticatedError, match="not valid for this store"),
     ):
         client.get("key")
     (tmp_path / "copy/cluster.json").unlink()  # `start_cluster` waits until it exists.
-    monkeypatch.setenv("LOGKV_ACCEPTED_TOKEN_ISSUERS", str(refusal.value).rpartition("=")[2])
+    shutil.copy(tmp_path / "original/cluster-secret", tmp_path / "copy")
     with (
         start_cluster(tmp_path / "copy") as cluster,
         cluster.create_client(tenant, token=token) as client,

@@ -35,11 +35,13 @@ def load_yaml(name):
 
 
 def load_container(role):
-    """Returns the container of `role`, and its variables that have literal values."""
+    """Returns the container of `role`, its literal variables and its cluster secret."""
     [container] = load_yaml(f"kubernetes/{role}.yaml")["spec"]["template"]["spec"]["containers"]
     [config_map] = load_yaml("kubernetes/kustomization.yaml")["configMapGenerator"]
     variables = dict(literal.split("=") for literal in config_map["literals"])
     variables |= {each["name"]: each["value"] for each in container["env"] if "value" in each}
+    secret_names = {each["name"] for each in container["env"]} & {"LOGKV_CLUSTER_SECRETS"}
+    variables |= dict.fromkeys(secret_names, "cluster-secret-of-the-deployment-test")
     return container, variables
 
 

@@ -4,13 +4,10 @@ import contextlib
 import os
 import shutil
 
-import pytest
-
-import logkv
 from cluster import start_cluster, wait_until
 
 
-def test_copy_of_a_stopped_store_keeps_history_txids_and_tokens(tmp_path, tenant, monkeypatch):
+def test_copy_of_a_stopped_store_keeps_history_txids_and_tokens(tmp_path, tenant):
     with start_cluster(tmp_path / "original") as cluster:
         token = cluster.create_token(tenant, "write")
         with cluster.create_client(tenant, token=token) as client:
@@ -18,14 +15,7 @@ def test_copy_of_a_stopped_store_keeps_history_txids_and_tokens(tmp_path, tenant
             client.delete("0")
             expected = list(client.history())
     shutil.copytree(tmp_path / "original/bucket", tmp_path / "copy/bucket")
-    with (
-        start_cluster(tmp_path / "copy") as cluster,
-        cluster.create_client(tenant, token=token) as client,
-        pytest.raises(logkv.UnauthenticatedError, match="another copy") as refusal,
-    ):
-        client.get("1")
-    (tmp_path / "copy/cluster.json").unlink()  # `start_cluster` waits until it exists.
-    monkeypatch.setenv("LOGKV_ACCEPTED_TOKEN_ISSUERS", str(refusal.value).rpartition("=")[2])
+    shutil.copy(tmp_path / "original/cluster-secret", tmp_path / "copy")
     with (
         start_cluster(tmp_path / "copy") as cluster,
         cluster.create_client(tenant, token=token) as client,

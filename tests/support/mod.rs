@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 pub use self::bucket::create_bucket_variables;
 pub use self::cluster::{Cluster, Description};
-pub use self::process::{Process, create_command, is_running, send_signal};
+pub use self::process::{CLUSTER_SECRET, Process, create_command, is_running, send_signal};
 pub use self::proxy::Proxy;
 pub use self::workload::{
     Ledger, Workload, create_get_request, read_history, read_snapshot, require_retryable,

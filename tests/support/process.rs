@@ -8,6 +8,9 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::wait_for_value;
 
+/// The value of `LOGKV_CLUSTER_SECRETS` in every command.
+pub const CLUSTER_SECRET: &str = "cluster-secret-of-the-tests";
+
 /// Returns a command for the binary under test, without the developer's own settings.
 pub fn create_command(arguments: &[&str]) -> Command {
     create_program_command(Path::new(env!("CARGO_BIN_EXE_logkv")), arguments)
@@ -17,6 +20,7 @@ pub fn create_command(arguments: &[&str]) -> Command {
 pub fn create_program_command(program: &Path, arguments: &[&str]) -> Command {
     let mut command = Command::new(program);
     command.args(arguments).env_clear().stdin(Stdio::null());
+    command.env("LOGKV_CLUSTER_SECRETS", CLUSTER_SECRET);
     command
 }
 

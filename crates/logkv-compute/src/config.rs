@@ -1,6 +1,7 @@
 //! The settings of a compute node.
 
 use logkv_index::IndexConfig;
+use logkv_log::ClusterSecrets;
 use logkv_storage::CacheConfig;
 
 /// The default of [`NodeConfig::max_small_cluster_nodes`].
@@ -19,11 +20,8 @@ pub struct NodeConfig {
     pub admin_token: Option<String>,
     /// A second admin token, which is accepted during a rotation.
     pub secondary_admin_token: Option<String>,
-    /// Secrets outside the bucket, without which a reader of the bucket or of a copy can forge tokens.
-    /// The first signs, and each verifies. All nodes must accept each other's first.
-    pub token_secrets: Vec<String>,
-    /// The issuer IDs of other copies of the store, whose tenant tokens are accepted.
-    pub accepted_token_issuers: Vec<String>,
+    /// What authenticates the store's processes and signs its tokens.
+    pub cluster_secrets: ClusterSecrets,
     /// A live watch whose undelivered transactions exceed this size is cut off.
     pub watch_buffer_bytes: usize,
     /// The pipelined requests that may have a task of their own, to wait for the bucket or the sequencer.
@@ -35,15 +33,14 @@ pub struct NodeConfig {
 
 impl NodeConfig {
     /// Returns the defaults.
-    pub fn new(url: String, cache: CacheConfig) -> Self {
+    pub fn new(url: String, cache: CacheConfig, cluster_secrets: ClusterSecrets) -> Self {
         Self {
             url,
             cache,
             index: IndexConfig::default(),
             admin_token: None,
             secondary_admin_token: None,
-            token_secrets: Vec::new(),
-            accepted_token_issuers: Vec::new(),
+            cluster_secrets,
             watch_buffer_bytes: 16 << 20,
             max_waiting_requests: 64 << 10,
             max_small_cluster_nodes: MAX_SMALL_CLUSTER_NODES,

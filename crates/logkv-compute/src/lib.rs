@@ -28,7 +28,6 @@ mod statistics;
 mod tenants;
 mod write;
 
-pub use access::{NO_TOKEN_SECRET, validate_secret};
 pub use admin::{create_tenant_cursor, parse_tenant_cursor_hash};
 pub use changes::EncodedBatch;
 pub use config::{MAX_SMALL_CLUSTER_NODES, NodeConfig};

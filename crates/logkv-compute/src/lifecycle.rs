@@ -8,6 +8,7 @@ use futures::TryFutureExt;
 use logkv_index::IndexContext;
 use logkv_log::feed::LogClient;
 use logkv_log::format::{StoreDescriptor, StoreLocation};
+use logkv_log::validate_secret;
 use logkv_protocol::pipeline::compute_clock_id;
 use logkv_protocol::{Error, Result, StoreIdentity, Timestamp};
 use logkv_runtime::{BacklogPacer, Backoff, Connection, Environment, Task, ThreadPool};
@@ -16,9 +17,10 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::Session;
+use crate::access::tokens::create_copy_refusal;
 use crate::access::{
     Admission, Principal, RevocationLease, TokenAuthority, run_admission_controller,
-    run_lease_renewal, validate_secret,
+    run_lease_renewal,
 };
 use crate::changes::ChangeResources;
 use crate::config::NodeConfig;
@@ -52,9 +54,10 @@ impl Node {
         let (store, location) = wait_for_store(&bucket).await?;
         config.cache.directory.push(format!("{:032x}", store.store_id));
         let cache = ObjectCache::open(bucket.clone(), config.cache.clone());
-        let tokens = TokenAuthority::new(&store, location.list_issuer_ids(), &config);
+        let tokens = TokenAuthority::new(&store, &config);
         let routing = Routing::new(&environment, &config, &tokens)?;
-        let log = Arc::new(LogClient::start(bucket.clone(), &store, config.url));
+        let log =
+            Arc::new(LogClient::start(bucket.clone(), &store, &config.cluster_secrets, config.url));
         log.record_start_delay(environment.get_instant() - start);
         let identity = location.compute_identity(&store);
         let state = Arc::new(NodeState {
@@ -71,7 +74,6 @@ impl Node {
             environment: environment.clone(),
             cache,
             tokens,
-            location,
             identity,
             routing,
             log,
@@ -115,7 +117,7 @@ impl Node {
                 Error::unavailable(format!("cannot confirm the token's issuer: {cause}"))
             });
             if !Box::pin(state.limit_wait(read)).await? {
-                return Err(state.tokens.create_clone_refusal());
+                return Err(create_copy_refusal());
             }
         }
         self.admit_principal(principal)
@@ -133,7 +135,7 @@ impl Node {
             .map_or(Some(true), |claim| state.log.has_known_claim(claim))
         {
             Some(true) => Session::open(self.0.clone(), principal),
-            Some(false) => Err(state.tokens.create_clone_refusal()),
+            Some(false) => Err(create_copy_refusal()),
             None => Err(Error::unavailable("the node has not confirmed the token's issuer")),
         }
     }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use logkv_index::IndexContext;
 use logkv_log::feed::{LatestTxid, LogClient};
-use logkv_log::format::StoreLocation;
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::{Result, StoreIdentity, TenantHash, Timestamp, Txid};
 use logkv_runtime::{BacklogPacer, Environment, Task};
@@ -26,7 +25,6 @@ pub(crate) struct NodeState {
     pub cache: Arc<ObjectCache>,
     pub index_context: Arc<IndexContext>,
     pub tokens: TokenAuthority,
-    pub location: StoreLocation,
     pub identity: StoreIdentity,
     pub revocations: RevocationLease,
     pub routing: Routing,

@@ -10,7 +10,7 @@ use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::{Error, ErrorCode, Result, Tenant, TenantHash};
 use logkv_runtime::Instant;
 
-use crate::access::tokens::{ALL_TENANTS, Claims, Principal, RELEASE_0_1_TOKENS_ID};
+use crate::access::tokens::{ALL_TENANTS, Claims, Principal};
 use crate::memory::{MemoryAccount, MemoryPurpose, Reservation};
 use crate::node::{NodeState, RunningNode};
 use crate::routing::{Location, ShardEntry};
@@ -101,8 +101,8 @@ impl Session {
             return Err(Error::new(ErrorCode::Unauthenticated, message));
         }
         let now = state.environment.get_instant();
-        if !claims.has_issuer {
-            state.revocations.check_token(RELEASE_0_1_TOKENS_ID, &state.log, now)?;
+        for group_id in &claims.group_ids {
+            state.revocations.check_token(group_id, &state.log, now)?;
         }
         state.revocations.check_token(id, &state.log, now)?;
         if !has_time {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::channel::mpsc;
 use logkv_compute::{MemoryLimits, Node, NodeConfig, Session};
+use logkv_log::ClusterSecrets;
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
@@ -31,14 +32,20 @@ async fn start_node(environment: &Environment, cache_directory: &TempDir) -> (No
     let bucket = BucketClient::new(environment.clone(), bucket);
     let listener = environment.get_network().listen("host").await.unwrap();
     let config = SequencerConfig { is_single_host: true, ..SequencerConfig::new("host".into()) };
-    tokio::spawn(run_sequencer(bucket.clone(), listener, config, Default::default()));
+    tokio::spawn(run_sequencer(
+        bucket.clone(),
+        listener,
+        config,
+        ClusterSecrets::from_seed(1),
+        Default::default(),
+    ));
     let cache = CacheConfig {
         directory: cache_directory.path().into(),
         capacity_bytes: 1 << 30,
         memory_capacity_bytes: 64 << 20,
         chunk_size_bytes: 64 << 10,
     };
-    let mut config = NodeConfig::new("http://node:1".into(), cache);
+    let mut config = NodeConfig::new("http://node:1".into(), cache, ClusterSecrets::from_seed(1));
     config.admin_token = Some(ADMIN_TOKEN.into());
     config.watch_buffer_bytes = 64 << 10;
     let node = Node::start(bucket, config).await.unwrap();

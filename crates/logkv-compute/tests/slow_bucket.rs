@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::future::join_all;
 use logkv_compute::{Node, NodeConfig, Session};
+use logkv_log::ClusterSecrets;
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
 use logkv_protocol::{ErrorCode, Result, Txid, v1};
 use logkv_runtime::Environment;
@@ -36,7 +37,13 @@ impl Fixture {
         let config =
             SequencerConfig { is_single_host: true, ..SequencerConfig::new("host".into()) };
         let client = BucketClient::new(environment.clone(), objects.clone());
-        tokio::spawn(run_sequencer(client, listener, config, Default::default()));
+        tokio::spawn(run_sequencer(
+            client,
+            listener,
+            config,
+            ClusterSecrets::from_seed(1),
+            Default::default(),
+        ));
         let directory = TempDir::new().unwrap();
         let cache = CacheConfig {
             directory: directory.path().into(),
@@ -44,7 +51,8 @@ impl Fixture {
             memory_capacity_bytes: 0,
             chunk_size_bytes: 64 << 10,
         };
-        let mut config = NodeConfig::new("http://node:1".into(), cache);
+        let mut config =
+            NodeConfig::new("http://node:1".into(), cache, ClusterSecrets::from_seed(1));
         config.admin_token = Some(ADMIN_TOKEN.into());
         let bucket = Arc::new(TestBucket::new(environment.clone(), objects, false));
         let link = SlowLinkBucket::new(&environment, bucket.clone(), 1 << 30);

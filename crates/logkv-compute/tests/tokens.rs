@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use logkv_compute::{Node, NodeConfig, Session};
 use logkv_index::{IndexContext, back_up_store};
-use logkv_log::format::StoreDescriptor;
+use logkv_log::ClusterSecrets;
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
 use logkv_protocol::ErrorCode::{self, Unauthenticated, Unavailable};
 use logkv_protocol::{Txid, v1};
@@ -75,25 +75,21 @@ impl Store {
         }
     }
 
-    /// Starts a node that accepts the issuer of `token`, and no other.
-    async fn start_replacement(&self, name: &str, token: &str, secrets: &[String]) -> Node {
-        let configure = |config: &mut NodeConfig| config.token_secrets = secrets.into();
-        let (node, _) = self.start_node(&format!("{name}-before"), configure).await;
-        let error = node.authenticate_token(token).await.err().unwrap();
-        let (_, issuer) = error.message.split_once("LOGKV_ACCEPTED_TOKEN_ISSUERS=").unwrap();
-        let configure = |config: &mut NodeConfig| {
-            (config.accepted_token_issuers, config.token_secrets) =
-                (vec![issuer.into()], secrets.into())
-        };
-        self.start_node(name, configure).await.0
-    }
-
     async fn start_sequencer(&self, host: &TestHost, name: &str) {
         let (environment, config) = (host.get_environment(), SequencerConfig::new(name.into()));
         let listener = environment.get_network().listen(name).await.unwrap();
         let bucket = BucketClient::new(environment.clone(), self.objects.clone());
         environment.spawn(async {
-            drop(run_sequencer(bucket, listener, config, Default::default()).await)
+            drop(
+                run_sequencer(
+                    bucket,
+                    listener,
+                    config,
+                    ClusterSecrets::from_seed(1),
+                    Default::default(),
+                )
+                .await,
+            )
         });
     }
 
@@ -132,7 +128,8 @@ impl Store {
         configure: impl FnOnce(&mut NodeConfig),
     ) -> Node {
         let cache = self.create_cache_config(name);
-        let mut config = NodeConfig::new(format!("http://{name}:1"), cache);
+        let mut config =
+            NodeConfig::new(format!("http://{name}:1"), cache, ClusterSecrets::from_seed(1));
         config.admin_token = Some(ADMIN_TOKEN.into());
         configure(&mut config);
         let node = Node::start(BucketClient::new(host.get_environment(), bucket), config).await;
@@ -216,7 +213,7 @@ async fn node_that_never_reaches_a_sequencer_reads_the_revocations_from_the_buck
 }
 
 #[tokio::test(start_paused = true)]
-async fn token_is_valid_on_another_copy_only_if_its_issuer_is_accepted() {
+async fn copy_with_the_same_secret_accepts_only_the_tokens_of_the_epochs_that_it_has() {
     let original_store = Store::start(None).await;
     let (original, _) = original_store.start_node("original", |_| {}).await;
     let original_token = create_token(&original).await;
@@ -225,16 +222,13 @@ async fn token_is_valid_on_another_copy_only_if_its_issuer_is_accepted() {
     let copy_token = create_token(&copy).await;
     assert_eq!(use_token(&copy, &copy_token).await, Ok(()));
     assert_eq!(use_token(&original, &copy_token).await, Err(Unauthenticated));
+    assert_eq!(use_token(&copy, &original_token).await, Ok(()));
+    revoke_token(&copy, &original_token).await;
+    assert_eq!(use_token(&copy, &original_token).await, Err(Unauthenticated));
+    assert_eq!(use_token(&original, &original_token).await, Ok(()));
 
-    let error = copy.open_session(&original_token).err().unwrap();
-    assert_eq!(error.get_code(), Unauthenticated);
-    let (_, issuer) = error.message.split_once("LOGKV_ACCEPTED_TOKEN_ISSUERS=").unwrap();
-    let configure = |config: &mut NodeConfig| config.accepted_token_issuers = vec![issuer.into()];
-    let (replacement, _) = copied_store.start_node("replacement", configure).await;
-    assert_eq!(use_token(&replacement, &original_token).await, Ok(()));
-    assert_eq!(use_token(&original, &create_token(&replacement).await).await, Err(Unauthenticated));
-    revoke_token(&replacement, &original_token).await;
-    assert_eq!(use_token(&replacement, &original_token).await, Err(Unauthenticated));
+    let (_, successor_node, _) = start_node_after_takeover(&original_store).await;
+    assert_eq!(use_token(&copy, &create_token(&successor_node).await).await, Err(Unauthenticated));
 }
 
 #[tokio::test(start_paused = true)]
@@ -277,44 +271,6 @@ async fn node_that_has_missed_a_deletion_refuses_a_later_token() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn backup_lacks_the_secret_of_its_original_and_still_verifies_its_tokens() {
-    for secrets in [vec![], vec!["token-secret-of-the-operator".to_owned()]] {
-        let original_store = Store::start(None).await;
-        let configure = |config: &mut NodeConfig| config.token_secrets = secrets.clone();
-        let (original, _) = original_store.start_node("original", configure).await;
-        let token = create_token(&original).await;
-        let backup_store = original_store.start_backup("backup").await;
-        let restored_store = backup_store.start_backup("restored").await;
-        let mut keys = std::collections::BTreeSet::new();
-        for store in [&original_store, &backup_store, &restored_store] {
-            assert!(keys.insert(
-                StoreDescriptor::read(&store.get_client()).await.unwrap().derive_key("any")
-            ));
-        }
-        let restored = restored_store.start_replacement("replacement", &token, &secrets).await;
-        assert_eq!(use_token(&restored, &token).await, Ok(()));
-
-        let (backup, _) = backup_store.start_node("reader", configure).await;
-        let backup_token = create_token(&backup).await;
-        let (parts, other_parts): (Vec<_>, Vec<_>) =
-            (token.split('.').collect(), backup_token.split('.').collect());
-        let changed_token = [parts[0], other_parts[1], parts[2]].join(".");
-        for (node, token) in
-            [(&original, &backup_token), (&restored, &backup_token), (&restored, &changed_token)]
-        {
-            assert_eq!(use_token(node, token).await, Err(Unauthenticated));
-        }
-        let rotate =
-            |config: &mut NodeConfig| config.token_secrets = vec!["the-next-token-secret".into()];
-        let (rotated, _) = restored_store.start_node("rotated", rotate).await;
-        assert_eq!(
-            rotated.open_session(&token).err().unwrap().message,
-            "the token is not valid for this store"
-        );
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn revocation_on_a_copy_ends_a_token_of_a_generation_that_the_copy_has_missed() {
     for is_deletion in [false, true] {
         let end_generation = async |node: &Node| {
@@ -333,7 +289,8 @@ async fn revocation_on_a_copy_ends_a_token_of_a_generation_that_the_copy_has_mis
         let copied_store = original_store.start_backup("copy").await;
         end_generation(&original).await;
         let token = create_token(&original).await;
-        let copy = copied_store.start_replacement("replacement", &token, &[]).await;
+        let (copy, _) = copied_store.start_node("replacement", |_| {}).await;
+        assert_eq!(use_token(&copy, &token).await, Err(Unavailable));
         end_generation(&copy).await;
         assert_eq!(use_token(&copy, &token).await, Err(Unauthenticated));
     }
@@ -399,8 +356,6 @@ async fn token_of_a_clone_is_refused_by_its_original() {
     let (new_node, _) = original.start_node("new", |_| {}).await;
     assert_eq!(use_token(&new_node, &clone_token).await, Err(Unauthenticated));
     assert_eq!(use_token(&new_node, &old_token).await, Ok(()));
-    let replacement = original.start_replacement("replacement", &clone_token, &[]).await;
-    assert_eq!(use_token(&replacement, &clone_token).await, Ok(()));
 }
 
 #[tokio::test(start_paused = true)]

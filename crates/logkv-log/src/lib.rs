@@ -18,6 +18,7 @@ pub mod format;
 pub mod reader;
 pub mod record;
 pub mod reserve;
+mod secrets;
 mod segment_cache;
 pub mod sequencer;
 pub mod shard;
@@ -25,4 +26,5 @@ pub mod state;
 pub mod timer;
 mod wire;
 
+pub use secrets::{ClusterSecrets, validate_secret};
 pub use wire::ProtocolVersion;

@@ -16,6 +16,8 @@ pub const DEFAULT_NODE_COUNT: u16 = 3;
 pub struct ClusterFile {
     /// The token that may do everything.
     pub admin_token: String,
+    /// The value of `LOGKV_CLUSTER_SECRETS` in its processes.
+    pub cluster_secrets: Option<String>,
     /// The store's bucket.
     pub bucket: Option<BucketEntry>,
     /// The active sequencer and its standbys, in no order.

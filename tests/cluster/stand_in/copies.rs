@@ -5,7 +5,7 @@ use std::process::Command;
 use logkv_client::v1;
 use rustix::process::Signal;
 
-use crate::support::{Cluster, create_get_request, send_signal, sleep_ms};
+use crate::support::{Cluster, create_get_request, send_signal};
 
 #[tokio::test]
 async fn cluster_on_a_copy_does_not_join_the_running_original() {
@@ -13,8 +13,6 @@ async fn cluster_on_a_copy_does_not_join_the_running_original() {
     original.create_client().put("acme", "key", "original").await.unwrap();
     copy.stop_processes().await;
     std::fs::remove_dir_all(copy.get_path("bucket")).unwrap();
-    // An object's modification time has a resolution of 1 s.
-    sleep_ms(1000).await;
     let bucket_id = original.read_description().bucket.pid.unwrap();
     send_signal(bucket_id, Signal::STOP);
     let mut command = Command::new("cp");
@@ -33,14 +31,12 @@ async fn cluster_on_a_copy_does_not_join_the_running_original() {
     assert_eq!(read_value(&original).await, "original");
     assert_eq!(read_value(&copy).await, "copy");
 
-    for (issuer, other) in [(&original, &copy), (&copy, &original)] {
-        let (tenant, scope) = ("acme".into(), v1::Scope::Read.into());
-        let request = v1::CreateTokenRequest { tenant, scope, ..<_>::default() };
-        let token = issuer.create_client().create_token(request).await.unwrap().token;
-        let arguments = ["get", "key", "--tenant=acme", "--token", &token];
-        issuer.check_command(&arguments).await;
-        other.assert_failure(&mut other.create_command(&arguments), "another copy").await;
-    }
+    let (tenant, scope) = ("acme".into(), v1::Scope::Read.into());
+    let request = v1::CreateTokenRequest { tenant, scope, ..<_>::default() };
+    let token = copy.create_client().create_token(request).await.unwrap().token;
+    let arguments = ["get", "key", "--tenant=acme", "--token", &token];
+    copy.check_command(&arguments).await;
+    original.assert_failure(&mut original.create_command(&arguments), "another copy").await;
 }
 
 #[tokio::test]

@@ -1,7 +1,7 @@
 //! Who may do what, and how much of it.
 
 mod admission;
-mod copy_signatures;
+pub(crate) mod earlier_tokens;
 mod lease_renewal;
 mod overload;
 mod revocations;
@@ -13,6 +13,5 @@ pub(crate) use self::admission::{Admission, WatchPermit, run_admission_controlle
 pub(crate) use self::lease_renewal::run_lease_renewal;
 pub(crate) use self::overload::OverloadDetector;
 pub(crate) use self::revocations::RevocationLease;
-pub use self::tokens::{NO_TOKEN_SECRET, validate_secret};
 pub(crate) use self::tokens::{Principal, TokenAuthority};
 pub(crate) use self::usage::UsageLimit;

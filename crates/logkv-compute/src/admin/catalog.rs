@@ -10,11 +10,12 @@ use logkv_log::feed::SettingsRequest;
 use logkv_log::state::SettingsChange;
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::validate_key_part;
-use logkv_protocol::{Error, ErrorCode, Result, Tenant, Txid};
+use logkv_protocol::{Error, ErrorCode, Result, Tenant, Timestamp, Txid};
 use logkv_storage::envelope::FormatVersion;
 use prost::Message;
 
-use crate::access::tokens::{ALL_TENANTS, Claims, MAX_TOKEN_TTL, Principal, RELEASE_0_1_TOKENS_ID};
+use crate::access::earlier_tokens::{EARLIER_RELEASES_ID, RELEASE_0_1_ID};
+use crate::access::tokens::{ALL_TENANTS, Claims, MAX_TOKEN_TTL, Principal};
 use crate::read::create_cursor_after;
 use crate::session::{CATALOG_TENANT, Session};
 
@@ -29,6 +30,9 @@ struct CatalogEntry {
     summary: v1::TokenSummary,
     #[prost(uint64, tag = "2")]
     generation: u64,
+    /// False in the entries of releases 0.2 and 0.3.
+    #[prost(bool, tag = "3")]
+    has_cluster_secret: bool,
 }
 
 /// Returns the lifetime of the token.
@@ -64,13 +68,7 @@ impl Session {
     ) -> Result<v1::CreateTokenResponse> {
         self.authorize_admin()?;
         let (ttl, state) = (validate_token_request(&request)?, self.get_state());
-        let mut settings = self.read_latest_settings().await?;
-        // A copy that is made after this token's creation must get other issuer IDs.
-        let delay = state.location.get_ambiguous_duration(state.get_time());
-        if !delay.is_zero() {
-            state.environment.sleep(delay).await;
-            settings = self.read_latest_settings().await?;
-        }
+        let settings = self.read_latest_settings().await?;
         let tenant = if request.all_tenants { ALL_TENANTS } else { &request.tenant };
         let claims = Claims {
             token_id: format!("{:0TOKEN_ID_DIGITS$x}", state.environment.get_random_u64()),
@@ -79,7 +77,7 @@ impl Session {
                 .get_tenant_state(Tenant::from_stored_name(tenant))
                 .token_generation,
             may_write: request.scope() == Scope::Write,
-            has_issuer: true,
+            group_ids: Vec::new(),
             issuing_claim: state.log.get_connected_claim(),
             tenant: tenant.into(),
             prefix: request.prefix().into(),
@@ -113,7 +111,9 @@ impl Session {
             expiry_time_us: claims.get_expiry_time().0,
             is_revoked: false,
         };
-        let value = CatalogEntry { summary, generation: claims.generation }.encode_to_vec();
+        let value =
+            CatalogEntry { summary, generation: claims.generation, has_cluster_secret: true }
+                .encode_to_vec();
         let put = v1::Mutation::put(format!("{}/{}", claims.tenant, claims.token_id), value);
         let request = v1::TransactRequest {
             tenant: CATALOG_TENANT.into(),
@@ -175,8 +175,8 @@ impl Session {
         // The node may only now have seen the deletion of the caller's tenant.
         self.check_token()?;
         for item in items {
-            let CatalogEntry { mut summary, generation } = CatalogEntry::decode(item.value)
-                .map_err(|error| {
+            let CatalogEntry { mut summary, generation, has_cluster_secret } =
+                CatalogEntry::decode(item.value).map_err(|error| {
                     Error::new(ErrorCode::DataCorrupt, format!("token {}: {error}", item.key))
                 })?;
             let state = settings.get_tenant_state(Tenant::from_stored_name(&summary.tenant));
@@ -185,7 +185,8 @@ impl Session {
                 continue;
             }
             summary.is_revoked = generation < state.token_generation
-                || settings.revoked_tokens.contains_key(&summary.token_id);
+                || settings.revoked_tokens.contains_key(&summary.token_id)
+                || !has_cluster_secret && settings.revoked_tokens.contains_key(EARLIER_RELEASES_ID);
             if token_id.is_none_or(|id| id == summary.token_id) {
                 tokens.push(summary);
             }
@@ -200,7 +201,9 @@ impl Session {
     ) -> Result<v1::Acknowledgement> {
         self.authorize_admin()?;
         let (state, token) = (self.get_state(), request.token.trim());
-        let is_id = token == RELEASE_0_1_TOKENS_ID
+        let is_id = [EARLIER_RELEASES_ID, RELEASE_0_1_ID]
+            .iter()
+            .any(|id| id.eq_ignore_ascii_case(token))
             || token.len() == TOKEN_ID_DIGITS && token.bytes().all(|byte| byte.is_ascii_hexdigit());
         let (token_id, expiry_time) = match state.tokens.verify_token(token) {
             Ok(Principal::Tenant(claims)) => (claims.token_id.clone(), claims.get_expiry_time()),
@@ -211,6 +214,9 @@ impl Session {
                 ));
             }
         };
+        // A reader of the bucket can sign such a token with any expiry, so this revocation never ends.
+        let expiry_time =
+            if token_id == EARLIER_RELEASES_ID { Timestamp(u64::MAX) } else { expiry_time };
         self.change_settings(SettingsChange::RevokeToken { token_id, expiry_time }).await
     }
 

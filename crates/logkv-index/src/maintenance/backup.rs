@@ -22,7 +22,7 @@ use logkv_log::format::{
 use logkv_log::reader::SEGMENT_SIZE_HINT_BYTES;
 use logkv_log::shard::{ShardId, ShardState};
 use logkv_log::state::{Checkpoint, TimeChunk};
-use logkv_storage::envelope::{FormatVersion, Stored};
+use logkv_storage::envelope::Stored;
 use logkv_storage::{
     BucketClient, BucketError, CreateOutcome, ObjectInfo, Priority, TransferWindow,
 };
@@ -87,9 +87,7 @@ pub async fn back_up_store(
         StoreDescriptor::require_complete(source),
     )?;
     let (destination, log) = (&copy.bucket, RetainedLog::new(source.clone(), store.store_id));
-    let new_descriptor = store.create_copy(source.get_environment()).encode().into();
-    let mut run =
-        BackupRun::start(destination, location.compute_identity(&store), new_descriptor).await?;
+    let mut run = BackupRun::start(destination, location.compute_identity(&store)).await?;
     let (copied_names, manifests, missing_names, report) = Default::default();
     let backup = Backup {
         source,
@@ -117,10 +115,7 @@ pub async fn back_up_store(
             continue;
         }
         replace_checkpoints(destination, &state).await?;
-        // An earlier release cannot read the new descriptor, and its tokens need the source's secret.
-        let has_own_secret = state.get_format_version() >= FormatVersion::V3;
-        let descriptor = if has_own_secret { run.get_descriptor() } else { descriptor.clone() };
-        create_object(destination, StoreDescriptor::OBJECT_NAME, descriptor).await?;
+        create_object(destination, StoreDescriptor::OBJECT_NAME, descriptor.clone()).await?;
         let verification = verify_copy(copy, &state, progress).await;
         // The objects of a later run fail the verification.
         if run.confirm_ownership().await? {
@@ -166,7 +161,7 @@ async fn create_object(bucket: &BucketClient, name: &str, bytes: Bytes) -> Resul
     match bucket.create(name, bytes).await? {
         CreateOutcome::Created => Ok(()),
         CreateOutcome::Occupied(_) => Err(BucketError::Refused(format!(
-            "the destination holds {name} of another store, or from before an upgrade; expected an empty root"
+            "the destination holds {name} of another store; expected an empty root"
         ))),
     }
 }

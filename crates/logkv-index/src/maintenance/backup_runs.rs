@@ -6,7 +6,6 @@
 //! that every later run copies. A run completes the copy by creating the next marker too, so either it
 //! completes the copy or its successor starts. Markers are never deleted, since a late PUT would recreate one.
 
-use bytes::Bytes;
 use logkv_log::format::{BACKUP_COMPLETION_NAME, BACKUP_MARKER_PREFIX};
 use logkv_protocol::StoreIdentity;
 use logkv_storage::envelope::Stored;
@@ -16,8 +15,6 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Serialize, Deserialize)]
 struct Marker {
     source: StoreIdentity,
-    /// The copy's object `store`, which is equal in all markers.
-    descriptor: Bytes,
     /// Random, so that no two runs write the same bytes.
     run_id: u128,
     /// The index of the run's first marker. Of two live runs, the earlier completes the copy.
@@ -47,14 +44,13 @@ pub(super) struct BackupRun<'a> {
 }
 
 impl<'a> BackupRun<'a> {
-    /// Starts a copy with the object `descriptor`, or continues an incomplete copy of `source`.
+    /// Starts a copy, or continues an incomplete copy of `source`.
     pub async fn start(
         destination: &'a BucketClient,
         source: StoreIdentity,
-        descriptor: Bytes,
     ) -> Result<Self, BucketError> {
         let run_id = destination.get_environment().get_random_u128();
-        let marker = Marker { source, descriptor, run_id, first_index: 0, verified_txid: None };
+        let marker = Marker { source, run_id, first_index: 0, verified_txid: None };
         let mut run = Self { destination, marker, index: 0 };
         if !run.has_marker(0).await? {
             run.require_empty_root().await?;
@@ -67,7 +63,7 @@ impl<'a> BackupRun<'a> {
                 ));
             }
             run.index += 1;
-            (run.marker.descriptor, run.marker.first_index) = (earlier.descriptor, run.index);
+            run.marker.first_index = run.index;
         }
         // A sequencer may have created a store since the first listing, and the marker would keep it closed.
         if run.index == 0
@@ -83,11 +79,6 @@ impl<'a> BackupRun<'a> {
     /// Returns whether another run may have left objects in the destination.
     pub fn is_resumed(&self) -> bool {
         self.index > 0
-    }
-
-    /// Returns the copy's object `store`.
-    pub fn get_descriptor(&self) -> Bytes {
-        self.marker.descriptor.clone()
     }
 
     /// Returns whether no other run has followed this one. If one has, this run follows it in turn, and must

@@ -224,31 +224,6 @@ fn overlapping_backups_leave_exactly_the_txid_that_one_of_them_reports() {
 }
 
 #[test]
-fn backup_that_is_continued_after_an_upgrade_does_not_keep_the_secret() {
-    run_on_virtual_time(1, async |environment| {
-        let fixture = Fixture::start(&environment, create_small_config()).await;
-        let (txid, source) = (write_keys(&fixture, 5).await, &fixture.store.objects);
-        let [copying, verifying] = [(); 2].map(|()| Destination::new(&environment));
-        for (copy, method) in [(&copying, "PUT"), (&verifying, "GET")] {
-            copy.run_backup(source.clone(), Some((method, "log/", Fault::Fail))).await.unwrap_err();
-        }
-        let upgrade = SettingsChange::UpgradeFormat(FormatVersion::V3);
-        fixture.store.commit_record(ControlRecord::ChangeSettings(upgrade)).unwrap();
-        assert_eq!(copying.run_backup(source.clone(), None).await, Ok(txid));
-        assert!(
-            StoreDescriptor::read(&copying.get_client())
-                .await
-                .unwrap()
-                .get_copy_identity()
-                .is_backup
-        );
-        // It has the source's secret already.
-        let error = verifying.run_backup(source.clone(), None).await.unwrap_err();
-        assert!(error.to_string().contains("from before an upgrade"), "{error}");
-    });
-}
-
-#[test]
 fn backup_changes_nothing_in_a_copy_that_an_operator_has_completed() {
     run_on_virtual_time(1, async |environment| {
         let fixture = Fixture::start(&environment, create_small_config()).await;

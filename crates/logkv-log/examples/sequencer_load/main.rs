@@ -17,6 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
+use logkv_log::ClusterSecrets;
 use logkv_log::feed::LogClient;
 use logkv_log::format::StoreDescriptor;
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
@@ -66,7 +67,13 @@ async fn start_sequencer() -> Arc<MemoryBucket> {
     let listener = environment.get_network().listen("127.0.0.1:0").await.expect("a free port");
     let config = SequencerConfig::new(listener.get_address());
     let bucket = BucketClient::new(environment, bucket);
-    tokio::spawn(run_sequencer(bucket, listener, config, Default::default()));
+    tokio::spawn(run_sequencer(
+        bucket,
+        listener,
+        config,
+        ClusterSecrets::from_seed(1),
+        Default::default(),
+    ));
     tokio::time::sleep(Duration::from_millis(500)).await;
     objects
 }
@@ -74,7 +81,12 @@ async fn start_sequencer() -> Arc<MemoryBucket> {
 async fn start_client(objects: &Arc<MemoryBucket>) -> Arc<LogClient> {
     let bucket = BucketClient::new(create_environment(), objects.clone());
     let store = StoreDescriptor::read(&bucket).await.expect("the sequencer must create the store");
-    Arc::new(LogClient::start(bucket, &store, "http://node.example:7400".into()))
+    Arc::new(LogClient::start(
+        bucket,
+        &store,
+        &ClusterSecrets::from_seed(1),
+        "http://node.example:7400".into(),
+    ))
 }
 
 async fn measure_load(arguments: Arguments, objects: Arc<MemoryBucket>, relays: Vec<String>) {

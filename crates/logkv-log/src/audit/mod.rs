@@ -11,6 +11,7 @@ use futures::{StreamExt, TryStreamExt};
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError, TransferWindow};
 
+use crate::ClusterSecrets;
 use crate::format::{
     BOUNDARY_PREFIX, CHECKPOINT_PREFIX, CLAIM_PREFIX, Epoch, EpochClaim, LOG_PREFIX, Position,
     Segment, SegmentLink, StoreDescriptor, is_log_object,
@@ -258,10 +259,12 @@ impl RetainedLog {
 pub async fn is_foreign_sequencer(
     bucket: &BucketClient,
     store: &StoreDescriptor,
+    secrets: &ClusterSecrets,
     address: &str,
 ) -> bool {
     // No sequencer holds epoch 0, so this store's own closes the connection after the handshake.
-    let (credentials, purpose) = (Credentials::new(bucket, store), Purpose::Heartbeats(Epoch(0)));
+    let (credentials, purpose) =
+        (Credentials::new(bucket, store, secrets), Purpose::Heartbeats(Epoch(0)));
     let connection =
         open_connection::<()>(bucket.get_environment(), &credentials, address, purpose);
     connection.await.is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)

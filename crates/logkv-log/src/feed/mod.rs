@@ -42,6 +42,7 @@ use self::state::LogClientState;
 pub use self::tenant_filter::TenantFilter;
 use self::writes::{WRITE_CONNECTION_COUNT, WriteLane};
 pub use self::writes::{WriteBatch, WriteSink};
+use crate::ClusterSecrets;
 use crate::activity::ActivitySampler;
 use crate::format::{Epoch, StoreDescriptor};
 use crate::shard::{Generation, ManifestCommit, NodeId, ShardId, ShardSink};
@@ -67,10 +68,15 @@ pub struct LogClient {
 impl LogClient {
     /// Starts looking for the sequencer. `url` is where clients reach this node. With an empty `url`
     /// the client is an observer, which is not listed in the view and gets no shard.
-    pub fn start(bucket: BucketClient, store: &StoreDescriptor, url: String) -> Self {
+    pub fn start(
+        bucket: BucketClient,
+        store: &StoreDescriptor,
+        secrets: &ClusterSecrets,
+        url: String,
+    ) -> Self {
         let environment = bucket.get_environment().clone();
         bucket.set_request_budget(view::INITIAL_BUCKET_REQUESTS_PER_S);
-        let shared = Arc::new(LogClientState::new(bucket, store, url));
+        let shared = Arc::new(LogClientState::new(bucket, store, secrets, url));
         let write_lanes: [Arc<WriteLane>; _] = Default::default();
         let lanes = write_lanes
             .iter()

@@ -20,6 +20,7 @@ use super::peer_routes::Peers;
 use super::received::ReceivedSlices;
 use super::tenant_filter::TenantFilter;
 use super::view::lease::WallOffset;
+use crate::ClusterSecrets;
 use crate::activity::ActivitySampler;
 use crate::format::{Epoch, Position, StoreDescriptor};
 use crate::shard::NodeId;
@@ -102,13 +103,18 @@ pub(super) struct LogClientState {
 }
 
 impl LogClientState {
-    pub fn new(bucket: BucketClient, store: &StoreDescriptor, url: String) -> Self {
+    pub fn new(
+        bucket: BucketClient,
+        store: &StoreDescriptor,
+        secrets: &ClusterSecrets,
+        url: String,
+    ) -> Self {
         let environment = bucket.get_environment();
         Self {
             environment: environment.clone(),
             bucket: bucket.clone(),
             store_id: store.store_id,
-            credentials: Credentials::new(&bucket, store),
+            credentials: Credentials::new(&bucket, store, secrets),
             node_id: NodeId(environment.get_random_u64()),
             url,
             channel: Mutex::default(),

@@ -5,7 +5,6 @@ mod challenge;
 mod claim;
 mod clock_probe;
 mod epoch_end;
-mod issuer_key;
 mod location;
 mod names;
 mod position;
@@ -20,14 +19,13 @@ pub(crate) use challenge::Challenge;
 pub use claim::{ClaimReference, EpochClaim};
 pub(crate) use clock_probe::{ClockReading, create_timed_object, probe_clock};
 pub(crate) use epoch_end::EpochEnd;
-pub use issuer_key::{IssuerKey, PublicIssuerKey};
 pub use location::StoreLocation;
 pub use names::is_log_object;
 pub(crate) use names::{find_log_object, get_terminator_name};
 pub use position::{Epoch, Position};
 pub use probe::{IGNORED_CONDITION_MESSAGE, has_atomic_create};
 pub use segment::{DirectoryEntry, RequestIdentity, SEAL, Segment, SegmentHeader, SegmentLink};
-pub use store::{CopyIdentity, StoreDescriptor};
+pub use store::{CopyIdentity, EarlierTokenKeys, StoreDescriptor};
 pub use watermark::WatermarkHint;
 
 /// Precedes the index in the name of a backup's marker. The marker 0 is the first object of a copy.

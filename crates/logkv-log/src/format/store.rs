@@ -1,15 +1,14 @@
 //! The object that identifies a store.
 
 use logkv_protocol::Timestamp;
-use logkv_runtime::Environment;
 use logkv_storage::envelope::{FormatVersion, Stored, decode_postcard};
 use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    BACKUP_COMPLETION_NAME, BACKUP_MARKER_PREFIX, IGNORED_CONDITION_MESSAGE, IssuerKey,
-    PublicIssuerKey, find_log_object, has_atomic_create,
+    BACKUP_COMPLETION_NAME, BACKUP_MARKER_PREFIX, IGNORED_CONDITION_MESSAGE, find_log_object,
+    has_atomic_create,
 };
 
 /// The object `store`, which the first sequencer creates. It has no `Debug`, to keep it out of logs.
@@ -20,13 +19,22 @@ pub struct StoreDescriptor {
     /// Random. Whoever can read the bucket can already read every tenant's data.
     secret: [u128; 2],
     /// Of the stores that this one is a backup of, from the first original on. Since format 3.
-    pub ancestor_keys: Vec<PublicIssuerKey>,
+    ancestor_keys: Vec<[u8; 32]>,
     /// Where this object was read, and when it was stored there. It tells a store from its copies.
     #[serde(skip)]
     location: String,
     /// Whether that root has the marker with which `logkv backup` starts a copy.
     #[serde(skip)]
     has_backup_marker: bool,
+}
+
+/// What verifies the tokens that releases 0.1 to 0.3 have issued. Nothing signs with it any more.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct EarlierTokenKeys {
+    /// Random.
+    pub secret: [u128; 2],
+    /// The Ed25519 public keys of the stores that this one is a backup of. Only format 3 has any.
+    pub ancestor_keys: Vec<[u8; 32]>,
 }
 
 /// One copy of a store.
@@ -59,7 +67,7 @@ impl StoreDescriptor {
     /// The name of the object.
     pub const OBJECT_NAME: &str = "store";
 
-    fn new(store_id: u128, secret: [u128; 2], ancestor_keys: Vec<PublicIssuerKey>) -> Self {
+    fn new(store_id: u128, secret: [u128; 2], ancestor_keys: Vec<[u8; 32]>) -> Self {
         Self { store_id, secret, ancestor_keys, location: String::new(), has_backup_marker: false }
     }
 
@@ -130,12 +138,9 @@ impl StoreDescriptor {
         }
     }
 
-    /// Returns the descriptor of a backup, from which nothing of this store's secret can be derived.
-    pub fn create_copy(&self, environment: &Environment) -> Self {
-        let mut ancestor_keys = self.ancestor_keys.clone();
-        ancestor_keys.push(self.derive_issuer_key().get_public_key());
-        let secret = [(); 2].map(|()| environment.get_random_u128());
-        Self::new(self.store_id, secret, ancestor_keys)
+    /// Returns the keys of the tokens of earlier releases.
+    pub fn get_earlier_token_keys(&self) -> Option<EarlierTokenKeys> {
+        Some(EarlierTokenKeys { secret: self.secret, ancestor_keys: self.ancestor_keys.clone() })
     }
 
     /// Returns what tells this copy of the store from all others, except disk-level clones.
@@ -147,11 +152,6 @@ impl StoreDescriptor {
     /// Returns whether `other` has the same secret, which a backup of format 3 has not.
     pub(crate) fn has_same_secret(&self, other: &Self) -> bool {
         self.secret == other.secret
-    }
-
-    /// Returns the key with which the store signs tokens for its backups.
-    pub fn derive_issuer_key(&self) -> IssuerKey {
-        IssuerKey::from_seed(self.derive_key("logkv issuer key"))
     }
 
     /// Returns the key for one `purpose`, such as signing tokens.

@@ -38,6 +38,7 @@ mod retention;
 mod roster;
 mod side;
 
+use crate::ClusterSecrets;
 use std::sync::Arc;
 
 use logkv_runtime::Listener;
@@ -54,9 +55,10 @@ pub async fn run_sequencer(
     bucket: BucketClient,
     listener: Box<dyn Listener>,
     config: SequencerConfig,
+    secrets: ClusterSecrets,
     shutdown: CancellationToken,
 ) -> Result<(), BucketError> {
-    let process = Arc::new(Process::open_store(bucket, config, shutdown).await?);
+    let process = Arc::new(Process::open_store(bucket, config, secrets, shutdown).await?);
     let (term_sender, terms) = watch::channel(None);
     let _server = process.request_environment.spawn_task(connections::accept_connections(
         process.clone(),

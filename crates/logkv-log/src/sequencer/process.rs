@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 use super::config::SequencerConfig;
 use super::roster::Roster;
 use super::side::{ClientContacts, Side};
+use crate::ClusterSecrets;
 use crate::format::{CopyIdentity, Epoch, SegmentLink, StoreDescriptor};
 use crate::reader::LogReader;
 use crate::wire::Credentials;
@@ -61,6 +62,7 @@ impl Process {
     pub async fn open_store(
         bucket: BucketClient,
         config: SequencerConfig,
+        secrets: ClusterSecrets,
         shutdown: CancellationToken,
     ) -> Result<Self, BucketError> {
         let environment = bucket.get_environment().with_pool(ThreadPool::Stream);
@@ -84,7 +86,7 @@ impl Process {
             bucket: bucket.clone(),
             store_id: store.store_id,
             store: store.clone().into(),
-            credentials: Credentials::new(&bucket, &store),
+            credentials: Credentials::new(&bucket, &store, &secrets),
             known_head: Mutex::default(),
             log_damage: watch::Sender::new(None),
             log_damage_problem: environment.create_problem("log_damage"),

@@ -1,8 +1,7 @@
-//! Mutual authentication: each side proves that it has read the store's secret from the bucket.
+//! Mutual authentication: each side proves that it has one of the other's cluster secrets.
 //!
-//! A copy of the bucket has the same secret, and claims that name the original's sequencers. The key
-//! therefore also depends on the store's location, so that the two clusters refuse each other. A clone
-//! has that location too, and fails a [test of the bucket](super::bucket_proof).
+//! A copy of the bucket has claims that name the original's sequencers, and its processes may have the same
+//! secrets. They fail a [test of the bucket](super::bucket_proof).
 //!
 //! ```text
 //! client: nonce, version ──▶   ◀── server: nonce, proof, version   client: proof, purpose, test ──▶
@@ -14,20 +13,22 @@
 //! A peer of another version blocks `upgrade-format`, so it must be authenticated too. It sends its proof only
 //! to a server of its own version, so now and then the server answers in that version, and then sends nothing.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_runtime::{Connection, Environment};
 use logkv_storage::BucketClient;
+use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer};
 use tokio::io::AsyncWriteExt;
 
 use super::bucket_proof::{BucketTests, TEST_TIMEOUT};
 use super::channel::create_channel;
-use super::location_key::LocationKey;
 use super::version::{ProtocolVersion, VersionRefusals};
 use super::{Purpose, Receiver, Sender};
+use crate::ClusterSecrets;
 use crate::format::StoreDescriptor;
 
 /// The first byte that a node sends to the port of another node. No HTTP request starts with it.
@@ -51,15 +52,19 @@ impl<'de> Deserialize<'de> for PeerVersion {
 /// What the handshakes of one process share.
 #[derive(Clone)]
 pub struct Credentials {
-    key: Arc<LocationKey>,
+    /// The first signs, and each verifies. Invariant: not empty.
+    keys: Arc<[[u8; 32]]>,
+    /// The addresses whose last proof was wrong. Each is logged once.
+    refused_addresses: Arc<Mutex<BTreeSet<String>>>,
     refusals: Arc<VersionRefusals>,
     bucket_tests: Arc<BucketTests>,
 }
 
 impl Credentials {
-    pub fn new(bucket: &BucketClient, store: &StoreDescriptor) -> Self {
+    pub fn new(bucket: &BucketClient, store: &StoreDescriptor, secrets: &ClusterSecrets) -> Self {
         Self {
-            key: LocationKey::new(bucket, store),
+            keys: secrets.derive_keys("logkv cluster handshake", store.store_id).into(),
+            refused_addresses: Arc::default(),
             refusals: Arc::default(),
             bucket_tests: BucketTests::new(bucket).into(),
         }
@@ -91,11 +96,7 @@ impl Credentials {
         side: &str,
         nonce: u128,
     ) -> blake3::Hash {
-        let text = match version {
-            ProtocolVersion::UNNAMED => format!("{side} {nonce}"),
-            ProtocolVersion(number) => format!("{side} {nonce} {number}"),
-        };
-        blake3::keyed_hash(&self.key.get_key(version), text.as_bytes())
+        compute_proof(&self.keys[0], version, side, nonce)
     }
 
     fn check_proof(
@@ -106,13 +107,42 @@ impl Credentials {
         proof: [u8; 32],
     ) -> io::Result<()> {
         // `Hash` compares in constant time.
-        if self.create_proof(version, side, nonce) != proof {
-            self.key.start_refresh();
-            let message = format!("the {side} belongs to another store, or to a copy of this one");
+        if !self.keys.iter().any(|key| compute_proof(key, version, side, nonce) == proof) {
+            let message = format!(
+                "the {side} belongs to another store, or LOGKV_CLUSTER_SECRETS lacks its first secret"
+            );
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
         }
         Ok(())
     }
+
+    fn check_server_proof(
+        &self,
+        address: &str,
+        version: ProtocolVersion,
+        nonce: u128,
+        proof: [u8; 32],
+    ) -> io::Result<()> {
+        let outcome = self.check_proof(version, "server", nonce, proof);
+        let mut refused_addresses = self.refused_addresses.lock();
+        match &outcome {
+            Ok(()) => drop(refused_addresses.remove(address)),
+            Err(error) if refused_addresses.insert(address.into()) => {
+                tracing::warn!(%error, address, "cannot authenticate a process")
+            }
+            Err(_) => {}
+        }
+        outcome
+    }
+}
+
+fn compute_proof(
+    key: &[u8; 32],
+    version: ProtocolVersion,
+    side: &str,
+    nonce: u128,
+) -> blake3::Hash {
+    blake3::keyed_hash(key, format!("{side} {nonce} {}", version.0).as_bytes())
 }
 
 /// Returns the host and the port of a node's `url`.
@@ -143,7 +173,7 @@ pub async fn open_connection<T>(
         let (peer_nonce, proof, PeerVersion(version)) = receiver.receive_handshake().await?;
         let peer = format!("the {} at {address}", if is_peer { "node" } else { "sequencer" });
         credentials.refusals.check_version(environment, &peer, version)?;
-        credentials.check_proof(version, "server", nonce, proof)?;
+        credentials.check_server_proof(address, version, nonce, proof)?;
         let proof = *credentials.create_proof(version, "client", peer_nonce).as_bytes();
         sender.cast_message_type().send(&(proof, &purpose, test_state.is_some()));
         io::Result::Ok((sender, receiver))
@@ -193,8 +223,7 @@ pub async fn accept_connection(
             return Err(error);
         }
         // A client that has another key closes the connection here.
-        let (proof, purpose, has_test): (_, Purpose, bool) =
-            receiver.receive_handshake().await.inspect_err(|_| credentials.key.start_refresh())?;
+        let (proof, purpose, has_test): (_, Purpose, bool) = receiver.receive_handshake().await?;
         credentials.check_proof(version, "client", nonce, proof)?;
         Ok((purpose, has_test, sender, receiver))
     };
@@ -262,7 +291,7 @@ mod tests {
         let objects = Arc::new(MemoryBucket::new(environment.clone()));
         let bucket = BucketClient::new(environment.clone(), objects);
         let store = StoreDescriptor::read_or_create(&bucket).await.unwrap();
-        let credentials = Credentials::new(&bucket, &store);
+        let credentials = Credentials::new(&bucket, &store, &ClusterSecrets::from_seed(1));
         let mut listener = environment.get_network().listen("host").await.unwrap();
         let accept = async {
             let mut connection = listener.accept().await?;

@@ -6,7 +6,6 @@
 mod bucket_proof;
 mod channel;
 mod handshake;
-mod location_key;
 mod messages;
 mod order;
 mod read_set;

@@ -13,6 +13,7 @@ use tokio::io::AsyncWriteExt;
 
 use super::channel::create_channel;
 use super::*;
+use crate::ClusterSecrets;
 use crate::format::{Epoch, StoreDescriptor};
 
 fn run_test<T>(test: impl AsyncFnOnce(Environment) -> T) -> T {
@@ -100,16 +101,31 @@ fn oversized_frame_and_silence_are_errors() {
 }
 
 #[test]
-fn only_a_peer_of_the_same_store_is_accepted() {
+fn only_a_peer_of_the_same_store_with_an_accepted_secret_is_accepted() {
     run_test(async |environment| {
-        let create_credentials = async || {
-            let bucket = std::sync::Arc::new(MemoryBucket::new(environment.clone()));
-            let bucket = BucketClient::new(environment.clone(), bucket);
-            Credentials::new(&bucket, &StoreDescriptor::read_or_create(&bucket).await.unwrap())
+        let [bucket, other_bucket] = [(); 2].map(|()| {
+            let objects = std::sync::Arc::new(MemoryBucket::new(environment.clone()));
+            BucketClient::new(environment.clone(), objects)
+        });
+        let create_credentials = async |bucket, names: &str| {
+            let text = names
+                .replace("old", "the-old-cluster-secret")
+                .replace("new", "the-new-cluster-secret");
+            let store = StoreDescriptor::read_or_create(bucket).await.unwrap();
+            Credentials::new(bucket, &store, &ClusterSecrets::parse("secrets", &text).unwrap())
         };
-        let (own, foreign) = (create_credentials().await, create_credentials().await);
         let mut listener = environment.get_network().listen("").await.unwrap();
-        for (credentials, is_accepted) in [(&own, true), (&foreign, false)] {
+        for (client_bucket, client_secrets, server_secrets, is_accepted) in [
+            (&bucket, "old", "old,new", true),
+            (&bucket, "new,old", "old,new", true),
+            (&bucket, "new", "new,old", true),
+            (&bucket, "new", "old", false),
+            (&bucket, "new,old", "old", false),
+            (&bucket, "old", "new,old", false),
+            (&other_bucket, "old", "old", false),
+        ] {
+            let credentials = &create_credentials(client_bucket, client_secrets).await;
+            let own = create_credentials(&bucket, server_secrets).await;
             let (client, server) = futures::join!(
                 open_connection::<()>(
                     &environment,
@@ -133,8 +149,11 @@ fn peer_of_another_protocol_version_is_refused_with_the_upgrade_order() {
         run_test(async |environment| {
             let bucket = std::sync::Arc::new(MemoryBucket::new(environment.clone()));
             let bucket = BucketClient::new(environment.clone(), bucket);
-            let own =
-                Credentials::new(&bucket, &StoreDescriptor::read_or_create(&bucket).await.unwrap());
+            let own = Credentials::new(
+                &bucket,
+                &StoreDescriptor::read_or_create(&bucket).await.unwrap(),
+                &ClusterSecrets::from_seed(1),
+            );
             // A nonce of one byte, which in a reply is followed by a proof.
             let [request, reply] = [1, 1 + 32].map(|length| {
                 let message = [&vec![1; length], suffix].concat();

@@ -8,6 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
+use logkv_log::ClusterSecrets;
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
 use logkv_log::state::SettingsChange;
 use logkv_runtime::testing::TestHost;
@@ -86,7 +87,9 @@ fn start_sequencer(store: &Store, bucket: &Arc<LimitedBucket>) -> TestHost {
     let config = SequencerConfig { address: "a".into(), ..store.config.clone() };
     host.get_environment().spawn(async move {
         let listener = client.get_environment().get_network().listen("").await.unwrap();
-        run_sequencer(client, listener, config, Default::default()).await.unwrap();
+        run_sequencer(client, listener, config, ClusterSecrets::from_seed(1), Default::default())
+            .await
+            .unwrap();
     });
     host
 }

@@ -1,5 +1,6 @@
 //! Disk-level clones of a bucket, which have the same bytes and modification times.
 
+use logkv_log::ClusterSecrets;
 use logkv_log::audit::is_foreign_sequencer;
 use logkv_log::feed::WriteOutcome;
 use logkv_log::format::StoreDescriptor;
@@ -46,8 +47,24 @@ async fn handshake_tells_a_clone_from_its_original_while_one_is_full() {
         let clone = clone_store(&original);
         if is_clone_full { &clone } else { &original }.objects.limit_to_current_size();
         let descriptor = StoreDescriptor::read(&clone.get_client()).await.unwrap();
-        assert!(is_foreign_sequencer(&clone.get_client(), &descriptor, "a").await);
-        assert!(!is_foreign_sequencer(&original.get_client(), &descriptor, "a").await);
+        assert!(
+            is_foreign_sequencer(
+                &clone.get_client(),
+                &descriptor,
+                &ClusterSecrets::from_seed(1),
+                "a"
+            )
+            .await
+        );
+        assert!(
+            !is_foreign_sequencer(
+                &original.get_client(),
+                &descriptor,
+                &ClusterSecrets::from_seed(1),
+                "a"
+            )
+            .await
+        );
     }
 }
 

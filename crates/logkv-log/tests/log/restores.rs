@@ -75,12 +75,12 @@ async fn settings_do_not_grow_with_the_epochs() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn standby_that_survives_the_restore_of_a_backup_commits_nothing() {
+async fn standby_whose_bucket_now_names_another_store_commits_nothing() {
     let store = Store::new(3);
     let (active, _standby, node) = store.start_cluster().await;
     node.put_key("copied").await;
     let bucket = store.get_client();
-    let descriptor = StoreDescriptor::read(&bucket).await.unwrap().create_copy(&store.environment);
+    let descriptor = StoreDescriptor::read_or_create(&Store::new(30).get_client()).await.unwrap();
     active.host.kill_process();
     bucket.delete(&[StoreDescriptor::OBJECT_NAME.into()]).await.unwrap();
     bucket.create(StoreDescriptor::OBJECT_NAME, descriptor.encode().into()).await.unwrap();

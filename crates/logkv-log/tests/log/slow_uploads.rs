@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use logkv_log::ClusterSecrets;
 use logkv_log::feed::WriteOutcome;
 use logkv_log::format::Epoch;
 use logkv_log::sequencer::run_sequencer;
@@ -37,7 +38,9 @@ fn start_sequencer_on_link(store: &Store, mbit_per_s: u64) -> TestHost {
     config.address = "a".into();
     environment.spawn(async move {
         let listener = client.get_environment().get_network().listen("").await.unwrap();
-        run_sequencer(client, listener, config, Default::default()).await.unwrap();
+        run_sequencer(client, listener, config, ClusterSecrets::from_seed(1), Default::default())
+            .await
+            .unwrap();
     });
     host
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use logkv_compute::{Node, NodeConfig, Session};
+use logkv_log::ClusterSecrets;
 use logkv_protocol::ErrorCode::{self, InvalidArgument, OutcomeUnknown, Throttled, Unavailable};
 use logkv_protocol::{RequestId, Timestamp, v1};
 use logkv_storage::testing::Fault;
@@ -110,7 +111,8 @@ async fn check_change_at_starting_node(wall_offset_s: i64) {
         memory_capacity_bytes: 1 << 20,
         chunk_size_bytes: 4 << 10,
     };
-    let mut config = NodeConfig::new("http://starting:1".into(), cache);
+    let mut config =
+        NodeConfig::new("http://starting:1".into(), cache, ClusterSecrets::from_seed(1));
     config.admin_token = Some(ADMIN_TOKEN.into());
     let host = cluster.network.create_host("starting:1");
     host.set_wall_offset(wall_offset_s);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use logkv_log::ClusterSecrets;
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
 use logkv_protocol::v1;
 use logkv_storage::{Bucket, BucketClient};
@@ -28,7 +29,16 @@ async fn crash_and_move_extend_a_short_time_to_live_only_by_the_downtime() {
         let bucket = BucketClient::new(environment.clone(), cluster.buckets[0].clone());
         let config = SequencerConfig::new("successor".into());
         environment.spawn(async {
-            drop(run_sequencer(bucket, listener, config, Default::default()).await)
+            drop(
+                run_sequencer(
+                    bucket,
+                    listener,
+                    config,
+                    ClusterSecrets::from_seed(1),
+                    Default::default(),
+                )
+                .await,
+            )
         });
         cluster.put_value("acme", "other", 1).await;
         let expected = ttl..ttl + crash_instant.elapsed() + Duration::from_secs(2);

@@ -13,6 +13,7 @@ use hyper::body::Incoming;
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use logkv_compute::{MemoryLimits, MemoryPurpose, Node, NodeConfig, Session};
+use logkv_log::ClusterSecrets;
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
 use logkv_protocol::fields::GRPC_HEADER_BYTES;
 use logkv_protocol::v1::request::Operation;
@@ -76,7 +77,16 @@ impl Cluster {
         let listener = environment.get_network().listen(SEQUENCER_HOST).await.unwrap();
         let bucket = BucketClient::new(environment.clone(), objects.clone());
         environment.spawn(async {
-            drop(run_sequencer(bucket, listener, config, Default::default()).await)
+            drop(
+                run_sequencer(
+                    bucket,
+                    listener,
+                    config,
+                    ClusterSecrets::from_seed(1),
+                    Default::default(),
+                )
+                .await,
+            )
         });
         let (mut nodes, mut node_hosts, mut buckets) = (Vec::new(), Vec::new(), Vec::new());
         for name in (0..node_count).map(get_host_name) {
@@ -89,7 +99,8 @@ impl Cluster {
                 memory_capacity_bytes: 64 << 20,
                 chunk_size_bytes: 4 << 10,
             };
-            let mut config = NodeConfig::new(format!("http://{name}"), cache);
+            let mut config =
+                NodeConfig::new(format!("http://{name}"), cache, ClusterSecrets::from_seed(1));
             config.admin_token = Some(ADMIN_TOKEN.into());
             configure_node(&mut config);
             let listener = environment.get_network().listen(&name).await.unwrap();

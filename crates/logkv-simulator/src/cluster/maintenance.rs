@@ -7,6 +7,7 @@ use anyhow::Result;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, pending, poll_fn};
 use logkv_index::{IndexContext, back_up_store, rebuild_index};
+use logkv_log::ClusterSecrets;
 use logkv_log::feed::LogClient;
 use logkv_log::format::StoreDescriptor;
 use logkv_runtime::Task;
@@ -43,7 +44,8 @@ impl Cluster {
         let context = self.create_index_context(bucket.clone(), &format!("{process:?}"));
         let task = bucket.get_environment().clone().spawn_task(async move {
             let store = StoreDescriptor::read(&bucket).await?;
-            let log = LogClient::start(bucket, &store, String::new());
+            let log =
+                LogClient::start(bucket, &store, &ClusterSecrets::from_seed(1), String::new());
             rebuild_index(&context, &log, &|_, _, _| {}).await?;
             Ok(())
         });

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use logkv_compute::{Node, NodeConfig};
+use logkv_log::ClusterSecrets;
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
 use logkv_server::ServerConfig;
 use logkv_storage::{BucketClient, CacheConfig};
@@ -22,7 +23,9 @@ pub(super) async fn run_program(
     if server.role == Role::Sequencer {
         let config =
             SequencerConfig { address: server.address.clone(), ..settings.sequencer.clone() };
-        return Ok(run_sequencer(bucket, listener, config, shutdown).await?);
+        return Ok(
+            run_sequencer(bucket, listener, config, ClusterSecrets::from_seed(1), shutdown).await?
+        );
     }
     let cache = CacheConfig {
         directory: server.disk.lock().directory.clone(),
@@ -30,7 +33,7 @@ pub(super) async fn run_program(
         memory_capacity_bytes: settings.cache_memory_capacity_bytes,
         chunk_size_bytes: settings.cache_chunk_size_bytes,
     };
-    let mut config = NodeConfig::new(server.get_url(), cache);
+    let mut config = NodeConfig::new(server.get_url(), cache, ClusterSecrets::from_seed(1));
     config.index = settings.index.clone();
     config.watch_buffer_bytes = settings.watch_buffer_bytes;
     config.max_small_cluster_nodes = settings.max_small_cluster_nodes;

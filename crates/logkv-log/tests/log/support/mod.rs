@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use logkv_log::ClusterSecrets;
 use logkv_log::format::{Epoch, EpochClaim, Position, StoreDescriptor};
 use logkv_log::reader::LogReader;
 use logkv_log::record::iterate_transactions;
@@ -95,7 +96,9 @@ impl Store {
         host.get_environment().spawn(async move {
             let listener = client.get_environment().get_network().listen("").await.unwrap();
             let client = reserve.as_ref().map_or(client, |(client, _)| client.clone());
-            run_sequencer(client, listener, config, token).await.unwrap();
+            run_sequencer(client, listener, config, ClusterSecrets::from_seed(1), token)
+                .await
+                .unwrap();
             process.kill_process();
         });
         Sequencer { host, bucket, shutdown, environment }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
+use logkv_log::ClusterSecrets;
 use logkv_log::feed::{
     KeyRead, KeyRule, KeyState, LogClient, ReadSet, WriteBatch, WriteOutcome, WriteSink,
 };
@@ -79,7 +80,12 @@ impl Node {
         client: BucketClient,
         descriptor: &StoreDescriptor,
     ) -> Self {
-        let log_client = Arc::new(LogClient::start(client.clone(), descriptor, name.into()));
+        let log_client = Arc::new(LogClient::start(
+            client.clone(),
+            descriptor,
+            &ClusterSecrets::from_seed(1),
+            name.into(),
+        ));
         Self { host, bucket, bucket_client: client, client: log_client }
     }
 

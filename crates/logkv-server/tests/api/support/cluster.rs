@@ -6,6 +6,7 @@ use std::sync::{Arc, mpsc};
 use futures::future::join_all;
 use logkv_client::{Client, ClientConfig};
 use logkv_compute::{MemoryLimits, Node, NodeConfig};
+use logkv_log::ClusterSecrets;
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
 use logkv_protocol::{TenantHash, v1};
 use logkv_runtime::{Environment, Listener, Network, TcpNetwork};
@@ -144,7 +145,9 @@ impl Cluster {
                 let platform = Arc::new(logkv_runtime::SystemPlatform::without_pools());
                 let environment = Environment::new(platform, environment.get_network().clone());
                 let bucket = BucketClient::new(environment, bucket);
-                run_sequencer(bucket, listener, settings, shutdown).await.unwrap()
+                run_sequencer(bucket, listener, settings, ClusterSecrets::from_seed(1), shutdown)
+                    .await
+                    .unwrap()
             }
         })
         .await
@@ -164,7 +167,11 @@ impl Cluster {
                 memory_capacity_bytes: 64 << 20,
                 chunk_size_bytes: 64 << 10,
             };
-            let mut settings = NodeConfig::new(format_url(&environment, &address), cache);
+            let mut settings = NodeConfig::new(
+                format_url(&environment, &address),
+                cache,
+                ClusterSecrets::from_seed(1),
+            );
             settings.admin_token = Some(ADMIN_TOKEN.into());
             (config.configure_node)(&mut settings);
             let memory_limits = config.memory_limits;

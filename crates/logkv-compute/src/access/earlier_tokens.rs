@@ -1,0 +1,74 @@
+//! Verifies the tenant tokens of releases 0.1 to 0.3, whose keys derive from a secret in the bucket.
+//!
+//! A reader of any copy of that bucket may be able to sign them, so each belongs to *groups* that one
+//! revocation ends. The tokens of those releases' nodes are never accepted (journal/cluster-secret.md).
+
+use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use jsonwebtoken::dangerous::insecure_decode;
+use logkv_log::ClusterSecrets;
+use logkv_log::format::EarlierTokenKeys;
+use serde::Deserialize;
+
+use super::tokens::{Claims, decode_signed_token};
+
+/// The group of all of these tokens.
+pub(crate) const EARLIER_RELEASES_ID: &str = "earlier-releases";
+/// The group of the tokens of release 0.1.
+pub(crate) const RELEASE_0_1_ID: &str = "release-0.1";
+/// The group of the tokens that were signed without a secret of the operator's. It has the form of a
+/// token ID, so that an earlier release can revoke it before the upgrade.
+const NO_OPERATOR_SECRET_ID: &str = "0000000000000000";
+
+#[derive(Deserialize)]
+struct Payload {
+    #[serde(flatten)]
+    claims: Claims,
+    /// Release 0.1 named none.
+    #[serde(default)]
+    issuers: Vec<String>,
+}
+
+pub(super) struct EarlierTokens {
+    pub keys: EarlierTokenKeys,
+    /// They include the former `LOGKV_TOKEN_SECRETS`.
+    pub secrets: ClusterSecrets,
+}
+
+impl EarlierTokens {
+    /// Returns the claims of `token`, if an earlier release has signed it for this store or an ancestor.
+    pub fn verify_token(&self, token: &str) -> Option<Claims> {
+        let secrets = self.secrets.get_secrets().iter().map(|secret| Some(secret.as_str()));
+        secrets.chain([None]).find_map(|secret| {
+            let Payload { mut claims, issuers } = (self.decode_own_token(token, secret))
+                .or_else(|| self.decode_ancestor_token(token, secret))?;
+            claims.group_ids.push(EARLIER_RELEASES_ID);
+            claims.group_ids.extend(issuers.is_empty().then_some(RELEASE_0_1_ID));
+            claims.group_ids.extend(secret.is_none().then_some(NO_OPERATOR_SECRET_ID));
+            Some(claims)
+        })
+    }
+
+    fn decode_own_token(&self, token: &str, secret: Option<&str>) -> Option<Payload> {
+        let bucket_secret = self.keys.secret.map(u128::to_le_bytes);
+        let key = blake3::derive_key("logkv tenant token", bucket_secret.as_flattened());
+        let key = secret.map_or(key, |secret| blake3::keyed_hash(&key, secret.as_bytes()).into());
+        decode_signed_token(token, &key)
+    }
+
+    /// Release 0.3 gave a backup a secret of its own, and signed each token for it in the header's `kid`.
+    fn decode_ancestor_token(&self, token: &str, secret: Option<&str>) -> Option<Payload> {
+        let signature =
+            BASE64_URL_SAFE_NO_PAD.decode(jsonwebtoken::decode_header(token).ok()?.kid?).ok()?;
+        let key = blake3::derive_key("logkv copy signature", secret.unwrap_or("none").as_bytes());
+        let digest = blake3::keyed_hash(&key, token.split('.').nth(1)?.as_bytes());
+        self.keys.ancestor_keys.iter().find(|key| {
+            UnparsedPublicKey::new(&ED25519, key).verify(digest.as_bytes(), &signature).is_ok()
+        })?;
+        let mut payload: Payload = insecure_decode(token).ok()?.claims;
+        // The ancestor may have issued it in an epoch after the backup.
+        payload.claims.issuing_claim = None;
+        Some(payload)
+    }
+}
