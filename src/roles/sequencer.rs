@@ -15,7 +15,6 @@ use logkv_log::format::{CHECKPOINT_PREFIX, Epoch, EpochClaim, is_log_object};
 use logkv_log::sequencer::SequencerConfig;
 use logkv_protocol::limits::MIN_RETENTION;
 use logkv_runtime::{Backoff, ThreadPool};
-use logkv_storage::envelope::FormatVersion;
 use logkv_storage::{BucketClient, BucketError};
 
 use super::machine;
@@ -103,11 +102,6 @@ pub struct StoreArguments {
     /// makes each read ask [default: 3ms on one host, else 20ms, or 0.1ms for each node if that is more]
     #[arg(long, env = "LOGKV_READ_HORIZON", value_name = "DURATION", value_parser = parse_read_horizon)]
     read_horizon: Option<Duration>,
-
-    /// For the first start of a restored copy: upgrade its format before any key expires, so that it reuses
-    /// no txid. Earlier releases cannot open it afterwards [default: keep the format]
-    #[arg(long, env = "LOGKV_UPGRADE_FORMAT", value_name = "VERSION", value_parser = parse_format_version)]
-    upgrade_format: Option<FormatVersion>,
 }
 
 impl StoreArguments {
@@ -121,7 +115,6 @@ impl StoreArguments {
             self.max_tail_records.map(|count| format!("--max-tail-records={count}")),
             self.max_clock_step.map(|step| format!("--max-clock-step={}ms", step.as_millis())),
             self.read_horizon.map(|length| format!("--read-horizon={}us", length.as_micros())),
-            self.upgrade_format.map(|version| format!("--upgrade-format={version}")),
             self.eager_hedging.then(|| "--eager-hedging".to_owned()),
         ];
         arguments.into_iter().flatten().collect()
@@ -135,7 +128,6 @@ impl StoreArguments {
         config.split_size_bytes = self.split_size.map_or(config.split_size_bytes, |size| size.0);
         config.max_clock_step = self.max_clock_step.unwrap_or(config.max_clock_step);
         config.read_horizon = self.read_horizon;
-        config.min_format_version = self.upgrade_format.unwrap_or(config.min_format_version);
         config.is_hedging_eager = self.eager_hedging;
         let record_count = &mut config.max_tail_size.record_count;
         *record_count = self.max_tail_records.map_or(*record_count, u64::from);
@@ -153,12 +145,6 @@ fn parse_read_horizon(text: &str) -> Result<Duration> {
     let max_length = SequencerConfig::new(String::new()).get_max_read_horizon();
     ensure!(length <= max_length, "expected at most {max_length:?}");
     Ok(length)
-}
-
-fn parse_format_version(text: &str) -> Result<FormatVersion> {
-    let (version, newest) = (FormatVersion(text.parse()?), FormatVersion::NEWEST);
-    ensure!((FormatVersion::V2..=newest).contains(&version), "expected 2 to {newest}");
-    Ok(version)
 }
 
 fn parse_split_size(text: &str) -> Result<ByteSize> {

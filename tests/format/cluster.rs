@@ -10,7 +10,6 @@ use logkv_log::audit::RetainedLog;
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
 use logkv_protocol::Result;
 use logkv_runtime::testing::{TestHost, TestNetwork};
-use logkv_storage::envelope::FormatVersion;
 use logkv_storage::testing::{Fault, TestBucket};
 use logkv_storage::{Bucket, BucketClient, BucketError, CacheConfig, MemoryBucket, ObjectCache};
 use tempfile::TempDir;
@@ -26,8 +25,6 @@ pub struct Cluster {
     bucket: Arc<MemoryBucket>,
     wall_offset_s: i64,
     cache_directory: TempDir,
-    /// See [`SequencerConfig::min_format_version`].
-    pub min_format_version: FormatVersion,
 }
 
 impl Cluster {
@@ -41,13 +38,7 @@ impl Cluster {
         for (name, bytes) in objects {
             bucket.create(name, bytes.clone().into()).await.unwrap();
         }
-        Self {
-            network,
-            bucket,
-            wall_offset_s,
-            cache_directory: TempDir::new().unwrap(),
-            min_format_version: FormatVersion::V1,
-        }
+        Self { network, bucket, wall_offset_s, cache_directory: TempDir::new().unwrap() }
     }
 
     pub async fn read_objects(&self) -> Objects {
@@ -67,7 +58,6 @@ impl Cluster {
         let config = SequencerConfig {
             retention: INITIAL_RETENTION,
             shard_count: 2,
-            min_format_version: self.min_format_version,
             time_chunk_entry_count: 8,
             ..SequencerConfig::new(name.into())
         };

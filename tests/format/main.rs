@@ -11,13 +11,12 @@ use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
 use logkv_compute::Session;
-use logkv_log::state::Checkpoint;
 use logkv_protocol::{ErrorCode, Result, Timestamp, Txid, v1};
-use logkv_storage::envelope::{FormatVersion, Stored};
+use logkv_storage::envelope::FormatVersion;
 
 use self::cluster::Cluster;
 use self::fixture::{Commit, Expected, Fixture, NEWEST_FIXTURE, find_envelope};
-use self::generator::{IDLE_DURATION, TENANTS, create_token, generate_fixture, write_round};
+use self::generator::{IDLE_DURATION, TENANTS, create_token, generate_fixture};
 
 /// Later than the fixture's last write, and within its retention.
 const WALL_OFFSET_S: i64 = 1200;
@@ -32,7 +31,7 @@ type Snapshot = BTreeMap<String, (String, u64)>;
 
 #[tokio::test(start_paused = true)]
 async fn stored_fixture_of_every_version_opens_whole() {
-    for version in (1..=FormatVersion::NEWEST.0).map(FormatVersion) {
+    for version in (1..FormatVersion::NEWEST.0).map(FormatVersion) {
         check_fixture(&Fixture::read_files(version)).await;
     }
 }
@@ -43,49 +42,6 @@ async fn stored_fixture_with_txid_gaps_opens_whole() {
     assert!(fixture.objects.keys().any(|name| name.starts_with("snapshots/ends/")));
     assert!(fixture.expected.commits.iter().any(|commit| commit.txid > 1 << 40));
     check_fixture(&fixture).await;
-}
-
-#[test]
-fn checkpoint_of_every_version_keeps_its_bytes() {
-    for version in (1..=FormatVersion::NEWEST.0).map(FormatVersion) {
-        let objects = Fixture::read_files(version).objects;
-        let (name, bytes) = objects.iter().find(|(_, bytes)| bytes.starts_with(b"LKCP")).unwrap();
-        assert_eq!(&Checkpoint::decode(name, bytes).unwrap().encode(), bytes, "format {version}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn store_of_every_earlier_version_keeps_it_and_opens_whole_after_its_upgrade() {
-    let newest = FormatVersion::NEWEST.0;
-    for version in 1..newest {
-        let Fixture { objects, expected } = Fixture::read_files(FormatVersion(version));
-        let cluster = Cluster::create(&objects, WALL_OFFSET_S).await;
-        let (sequencer, _) = cluster.start_sequencer("sequencer");
-        let (_node, admin) = cluster.start_ready_node().await;
-        let write_and_get_newest_version = async || {
-            let (tenant, mutations) = ("other".into(), vec![v1::Mutation::put("key", "")]);
-            let request = v1::TransactRequest { tenant, mutations, ..<_>::default() };
-            admin.transact(request).await.unwrap();
-            tokio::time::sleep(IDLE_DURATION).await;
-            let objects = cluster.read_objects().await;
-            let versions = objects.values().flat_map(|bytes| {
-                MAGICS.map(|magic| Some(bytes[find_envelope(bytes, magic)? + magic.len()]))
-            });
-            versions.flatten().max().map(u32::from)
-        };
-        assert_eq!(write_and_get_newest_version().await, Some(version));
-        let request = v1::UpgradeFormatRequest { format_version: newest };
-        admin.upgrade_format(request).await.unwrap();
-        assert_eq!(write_and_get_newest_version().await, Some(newest));
-        sequencer.kill_process();
-        let _successor = cluster.start_sequencer("successor");
-        let status = admin.get_status(v1::GetStatusRequest {}).await.unwrap();
-        assert_eq!(status.format_version, newest);
-        for tenant in TENANTS {
-            check_tenant(&admin, tenant, &expected).await;
-        }
-        assert_eq!(cluster.list_problems().await, [""; 0]);
-    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -105,54 +61,6 @@ async fn takeover_during_a_long_clock_step_expires_no_history_of_format_1() {
     tokio::time::sleep(IDLE_DURATION).await;
     let status = admin.get_status(v1::GetStatusRequest {}).await.unwrap();
     assert_eq!(status.retention_floor_txid, fixture.expected.floor_txid);
-}
-
-#[tokio::test(start_paused = true)]
-async fn existing_store_writes_format_1_until_it_is_upgraded() {
-    let fixture = Fixture::read_files(FormatVersion::V1);
-    let cluster = Cluster::create(&fixture.objects, WALL_OFFSET_S).await;
-    let (sequencer, _) = cluster.start_sequencer("sequencer");
-    let (_node, admin) = cluster.start_ready_node().await;
-    let write_and_list_newer_magics = async || {
-        write_round(&admin, &mut Vec::new()).await;
-        tokio::time::sleep(IDLE_DURATION).await;
-        let objects = cluster.read_objects().await;
-        let is_newer = |bytes: &[u8], magic| {
-            find_envelope(bytes, magic).is_some_and(|offset| bytes[offset + magic.len()] != 1)
-        };
-        let has_newer_object =
-            |magic: &&'static str| objects.values().any(|bytes| is_newer(bytes, magic));
-        MAGICS.into_iter().filter(has_newer_object).collect::<Vec<_>>()
-    };
-    let upgrade_format =
-        |format_version| admin.upgrade_format(v1::UpgradeFormatRequest { format_version });
-    for version in [0, 1, FormatVersion::NEWEST.0 + 1] {
-        assert_eq!(
-            upgrade_format(version).await.unwrap_err().get_code(),
-            ErrorCode::InvalidArgument
-        );
-    }
-    let apply_mutation = |mutation| {
-        let (tenant, mutations) = ("acme".into(), vec![mutation]);
-        admin.transact(v1::TransactRequest { tenant, mutations, ..Default::default() })
-    };
-    let put = v1::Mutation { ttl_ms: Some(1000), ..v1::Mutation::put("session", "") };
-    let error = apply_mutation(put.clone()).await.unwrap_err();
-    assert!(error.message.contains("ttl_ms needs format version 2"), "{error}");
-    apply_mutation(v1::Mutation::add("counter", 1)).await.unwrap();
-    assert_eq!(write_and_list_newer_magics().await, [""; 0]);
-
-    // The call may be repeated, but not undone.
-    upgrade_format(2).await.unwrap();
-    upgrade_format(2).await.unwrap();
-    upgrade_format(1).await.unwrap_err();
-    apply_mutation(put).await.unwrap();
-    let magics = write_and_list_newer_magics().await;
-    assert!(magics.contains(&"LKSG") && magics.contains(&"LKCP"), "{magics:?}");
-    sequencer.kill_process();
-    let _successor = cluster.start_sequencer("successor");
-    assert_eq!(admin.get_status(v1::GetStatusRequest {}).await.unwrap().format_version, 2);
-    assert_eq!(cluster.list_problems().await, [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -183,7 +91,6 @@ async fn backup_in_format_2_refuses_the_later_txids_of_its_original_once_it_is_u
     let (_node, admin) = cluster.start_ready_node().await;
     let copied_txid = admin.get_status(v1::GetStatusRequest {}).await.unwrap().committed_txid;
     assert!(expected.commits.iter().all(|commit| commit.txid <= copied_txid));
-    admin.upgrade_format(v1::UpgradeFormatRequest { format_version: 3 }).await.unwrap();
     let (tenant, mutations) = (TENANTS[0].to_owned(), vec![v1::Mutation::put("new", "")]);
     let request = v1::TransactRequest { tenant: tenant.clone(), mutations, ..<_>::default() };
     let txid = admin.transact(request).await.unwrap().txid;
@@ -203,8 +110,7 @@ async fn backup_that_its_sequencer_upgrades_gives_an_expiry_no_txid_of_its_origi
     let request = v1::TransactRequest { tenant: "other".into(), mutations, ..<_>::default() };
     let copied_txid = admin.transact(request).await.unwrap().txid;
 
-    let mut copy = Cluster::create(&original.read_objects().await, WALL_OFFSET_S + 60).await;
-    copy.min_format_version = FormatVersion::V3;
+    let copy = Cluster::create(&original.read_objects().await, WALL_OFFSET_S + 60).await;
     let _sequencer = copy.start_sequencer("sequencer");
     let (_node, admin) = copy.start_ready_node().await;
     let scan_keys = |txid: Option<u64>| {
@@ -220,10 +126,9 @@ async fn backup_that_its_sequencer_upgrades_gives_an_expiry_no_txid_of_its_origi
 
 #[tokio::test(start_paused = true)]
 async fn store_of_every_version_opens_whole_after_its_sequencer_upgrades_it() {
-    for version in (1..=FormatVersion::NEWEST.0).map(FormatVersion) {
+    for version in (1..FormatVersion::NEWEST.0).map(FormatVersion) {
         let Fixture { objects, expected } = read_fixture_as_backup(version);
-        let mut cluster = Cluster::create(&objects, WALL_OFFSET_S).await;
-        cluster.min_format_version = FormatVersion::NEWEST;
+        let cluster = Cluster::create(&objects, WALL_OFFSET_S).await;
         let (sequencer, _) = cluster.start_sequencer("sequencer");
         let (_node, admin) = cluster.start_ready_node().await;
         sequencer.kill_process();

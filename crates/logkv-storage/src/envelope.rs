@@ -1,8 +1,14 @@
 //! The encoding of stored metadata: `magic [4] | format_version u32 | length u32 | checksum u64 |
-//! postcard body`, with little-endian integers and an XXH3 checksum of the body.
+//! body`, with little-endian integers and an XXH3 checksum of the body.
 //!
 //! An envelope names the oldest format version whose readers may use it. So a kind of object that a new
 //! version does not change keeps its bytes.
+//!
+//! Up to version 3 the body is in postcard, whose structs cannot change. From version 4 on it is in MessagePack:
+//!
+//! - A struct is an array. It gains a field at its end, with `#[serde(default)]`.
+//! - A variant is stored by its name. An enum gains one anywhere, and none is ever renamed.
+//! - A reader refuses a field or a variant that it does not know.
 
 use std::fmt;
 
@@ -30,11 +36,13 @@ impl FormatVersion {
     pub const V2: Self = Self(2);
     /// The format of release 0.3.
     pub const V3: Self = Self(3);
+    /// The format of release 0.4.
+    pub const V4: Self = Self(4);
     /// The format of a new store.
-    pub const NEWEST: Self = Self::V3;
+    pub const NEWEST: Self = Self::V4;
 
-    /// The seed makes the checksum cover the version.
-    fn compute_checksum(self, body: &[u8]) -> u64 {
+    /// Returns the checksum of `body`. Its seed makes it cover the version.
+    pub fn compute_checksum(self, body: &[u8]) -> u64 {
         xxh3_64_with_seed(body, u64::from(self.0 - Self::V1.0))
     }
 }
@@ -51,9 +59,18 @@ impl fmt::Display for FormatVersion {
     }
 }
 
-/// Returns the postcard encoding of `value`.
-pub fn encode_postcard(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("stored types must have a postcard encoding")
+/// Returns the MessagePack encoding of `value`.
+pub fn encode_message_pack(value: &impl Serialize) -> Vec<u8> {
+    rmp_serde::to_vec(value).expect("stored types must have a MessagePack encoding")
+}
+
+/// Decodes all of `body`, or returns the cause of the failure.
+pub fn decode_message_pack<T: DeserializeOwned>(mut body: &[u8]) -> Result<T, String> {
+    match rmp_serde::from_read(&mut body) {
+        Ok(value) if body.is_empty() => Ok(value),
+        Ok(_) => Err(format!("{} bytes are unused", body.len())),
+        Err(error) => Err(error.to_string()),
+    }
 }
 
 /// Decodes all of `body`, or returns the cause of the failure.
@@ -69,20 +86,27 @@ pub fn decode_postcard<T: DeserializeOwned>(body: &[u8]) -> Result<T, String> {
 pub trait Stored: Serialize + DeserializeOwned {
     /// Tells this type's objects from all others.
     const MAGIC: [u8; 4];
+    /// The version that last changed this type's layout, in which it is written.
+    const FORMAT_VERSION: FormatVersion = FormatVersion::V1;
 
-    /// Returns the oldest format version whose readers may use this value.
-    fn get_format_version(&self) -> FormatVersion {
-        FormatVersion::V1
-    }
-
-    /// Returns the body, in the layout of [`Self::get_format_version`].
-    fn encode_body(&self) -> Vec<u8> {
-        encode_postcard(self)
-    }
-
-    /// Decodes a body in the layout of the given version.
-    fn decode_body(_: FormatVersion, body: &[u8]) -> Result<Self, String> {
+    /// Decodes a body of formats 1 to 3. A type that has changed since must override this.
+    fn decode_postcard_body(_: FormatVersion, body: &[u8]) -> Result<Self, String> {
         decode_postcard(body)
+    }
+
+    /// Checks the invariants of a decoded value.
+    fn check_invariants(&self) -> Result<(), String> {
+        Ok(())
+    }
+
+    /// Decodes a body in the layout of `version`.
+    fn decode_body(version: FormatVersion, body: &[u8]) -> Result<Self, String> {
+        let value = if version < FormatVersion::V4 {
+            Self::decode_postcard_body(version, body)?
+        } else {
+            decode_message_pack(body)?
+        };
+        value.check_invariants().map(|()| value)
     }
 
     /// Returns whether this value may be stored as `name`. It tells another object's bytes from its own.
@@ -92,7 +116,12 @@ pub trait Stored: Serialize + DeserializeOwned {
 
     /// Returns the envelope.
     fn encode(&self) -> Vec<u8> {
-        let (version, body) = (self.get_format_version(), self.encode_body());
+        let version = Self::FORMAT_VERSION;
+        let body = if version < FormatVersion::V4 {
+            postcard::to_stdvec(self).expect("stored types must have a postcard encoding")
+        } else {
+            encode_message_pack(self)
+        };
         let mut bytes = Vec::with_capacity(PREAMBLE_BYTES + body.len());
         bytes.put_slice(&Self::MAGIC);
         bytes.put_u32_le(version.0);

@@ -11,7 +11,6 @@ use logkv_log::state::SettingsChange;
 use logkv_protocol::v1::{self, Scope};
 use logkv_protocol::validation::validate_key_part;
 use logkv_protocol::{Error, ErrorCode, Result, Tenant, Timestamp, Txid};
-use logkv_storage::envelope::FormatVersion;
 use prost::Message;
 
 use crate::access::earlier_tokens::{EARLIER_RELEASES_ID, RELEASE_0_1_ID};
@@ -82,14 +81,8 @@ impl Session {
             tenant: tenant.into(),
             prefix: request.prefix().into(),
         };
-        match settings.require_format(FormatVersion::V2, "label") {
-            Ok(()) => {
-                let entry_ttl = ttl + settings.retention.min(MAX_TOKEN_TTL);
-                self.write_catalog_entry(&claims, request, entry_ttl).await?
-            }
-            Err(_) if request.label.is_empty() => {}
-            Err(message) => return Err(Error::invalid_argument(message)),
-        }
+        let entry_ttl = ttl + settings.retention.min(MAX_TOKEN_TTL);
+        self.write_catalog_entry(&claims, request, entry_ttl).await?;
         let (token, expiry_time_us) =
             (state.tokens.sign_claims(&claims), claims.get_expiry_time().0);
         Ok(v1::CreateTokenResponse { token, token_id: claims.token_id, expiry_time_us })

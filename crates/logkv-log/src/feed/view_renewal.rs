@@ -93,7 +93,7 @@ async fn read_view_update(
         update.head = header.get_link();
         for record in header.control_records.iter().filter(|_| header.position >= start) {
             use ControlRecord::*;
-            match &*record.extract_record() {
+            match record {
                 AdvanceFloor(floor) => update.floor_txid = floor.last_txid,
                 ChangeSettings(change) => update.changes.push((change.clone(), header.commit_time)),
                 CreateStore { .. } => return Ok(None),

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use logkv_storage::envelope::Stored;
+use logkv_storage::envelope::{FormatVersion, Stored};
 use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
 
-use super::{CLAIM_PREFIX, Epoch, is_log_object};
+use super::{CLAIM_PREFIX, Epoch, is_log_object, legacy};
 
 /// The object `epochs/<epoch>`. Claims are dense and are never deleted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +38,11 @@ impl ClaimReference {
 
 impl Stored for EpochClaim {
     const MAGIC: [u8; 4] = *b"LKEP";
+    const FORMAT_VERSION: FormatVersion = FormatVersion::V4;
+
+    fn decode_postcard_body(_: FormatVersion, body: &[u8]) -> Result<Self, String> {
+        legacy::decode_claim(body)
+    }
 
     fn matches_name(&self, name: &str) -> bool {
         name == Self::get_object_name(self.epoch)

@@ -5,6 +5,7 @@ mod challenge;
 mod claim;
 mod clock_probe;
 mod epoch_end;
+pub(crate) mod legacy;
 mod location;
 mod names;
 mod position;

@@ -15,7 +15,7 @@ use logkv_storage::envelope::{FormatVersion, Preamble, Stored};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Position;
+use super::{Position, legacy};
 use crate::record;
 use crate::state::ControlRecord;
 
@@ -118,9 +118,6 @@ pub struct SegmentHeader {
     pub control_records: Vec<ControlRecord>,
     /// Encoded [`DirectoryEntry`] values.
     directory: Bytes,
-    /// The store's format version after this segment's control records. The envelope holds it.
-    #[serde(skip)]
-    pub format_version: FormatVersion,
     #[serde(skip)]
     checksum: u64,
     #[serde(skip)]
@@ -129,9 +126,10 @@ pub struct SegmentHeader {
 
 impl Stored for SegmentHeader {
     const MAGIC: [u8; 4] = *b"LKSG";
+    const FORMAT_VERSION: FormatVersion = FormatVersion::V4;
 
-    fn get_format_version(&self) -> FormatVersion {
-        self.format_version
+    fn decode_postcard_body(_: FormatVersion, body: &[u8]) -> Result<Self, String> {
+        legacy::decode_header(body)
     }
 }
 
@@ -148,7 +146,6 @@ impl SegmentHeader {
             commit_time,
             control_records,
             directory,
-            format_version: FormatVersion::V1,
             checksum,
             size_bytes,
         }
@@ -156,9 +153,8 @@ impl SegmentHeader {
 
     /// Decodes the header at the start of `bytes`, which came from the object `name`.
     pub fn parse(name: &str, bytes: &[u8]) -> Result<Self, BucketError> {
-        let Preamble { format_version, size_bytes, checksum } =
-            Preamble::parse::<Self>(name, bytes)?;
-        let header = Self { format_version, checksum, size_bytes, ..Self::decode(name, bytes)? };
+        let Preamble { size_bytes, checksum, .. } = Preamble::parse::<Self>(name, bytes)?;
+        let header = Self { checksum, size_bytes, ..Self::decode(name, bytes)? };
         if !header.is_well_formed() {
             return Err(BucketError::corrupt(name, "its header is inconsistent"));
         }

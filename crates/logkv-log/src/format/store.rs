@@ -48,15 +48,12 @@ pub struct CopyIdentity {
 
 impl Stored for StoreDescriptor {
     const MAGIC: [u8; 4] = *b"LKST";
+    const FORMAT_VERSION: FormatVersion = FormatVersion::V4;
 
-    /// It is written only for a new store or a new secret, which an older release then refuses at its start.
-    fn get_format_version(&self) -> FormatVersion {
-        FormatVersion::NEWEST
-    }
-
-    fn decode_body(version: FormatVersion, body: &[u8]) -> Result<Self, String> {
+    fn decode_postcard_body(version: FormatVersion, body: &[u8]) -> Result<Self, String> {
         if version >= FormatVersion::V3 {
-            return decode_postcard(body);
+            let (store_id, secret, ancestor_keys) = decode_postcard(body)?;
+            return Ok(Self::new(store_id, secret, ancestor_keys));
         }
         let (store_id, secret) = decode_postcard(body)?;
         Ok(Self::new(store_id, secret, Vec::new()))

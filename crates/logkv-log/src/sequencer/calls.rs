@@ -11,22 +11,17 @@ use super::commit::LogView;
 use crate::activity::merge_reports;
 use crate::format::{Epoch, EpochClaim};
 use crate::shard::{ManifestCommit, NodeId};
-use crate::state::{ControlRecord, SettingsChange};
+use crate::state::ControlRecord;
 use crate::wire::{Call, Reply};
 
 const STANDBY_RETURN_TIMEOUT: Duration = Duration::from_secs(1);
 const STANDBY_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// A process of another release needs this long to find a new sequencer.
-const DISCOVERY_DELAY: Duration = Duration::from_secs(3);
 const LAGGING_TAIL_AGE: Duration = Duration::from_secs(30);
 
 pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Result<Reply> {
     match call {
         Call::CommitManifest(commit) => commit_manifest(&active, commit).await?,
         Call::ChangeSettings(change) => {
-            if let SettingsChange::UpgradeFormat(_) = change {
-                require_one_release(&active).await?;
-            }
             active
                 .log
                 .propose_record(ControlRecord::ChangeSettings(change))
@@ -85,23 +80,6 @@ pub(super) async fn answer_call(active: Arc<ActiveSequencer>, call: Call) -> Res
         }
     }
     Ok(Reply::Done)
-}
-
-/// Fails while a process of another release connects to this sequencer or to a standby.
-async fn require_one_release(active: &ActiveSequencer) -> Result<()> {
-    let (process, term) = (&active.log.process, &active.log.term);
-    process.environment.sleep_until(term.claim_instant + DISCOVERY_DELAY).await;
-    let addresses = active.cluster.lock().get_view().sequencer_addresses.clone();
-    let reports = term.handoff.standby_reports.list_reports(&addresses);
-    if process.credentials.has_met_other_release()
-        || reports.iter().any(|report| report.has_met_other_release)
-    {
-        return Err(Error::invalid_argument(
-            "a process of another release is still connecting to a sequencer; upgrade or stop it, and \
-             repeat the call once `logkv status` no longer names it",
-        ));
-    }
-    Ok(())
 }
 
 /// Fails if this sequencer held `epoch` too, unless a standby has been active since and one is connected.

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use logkv_protocol::limits::{DEFAULT_RETENTION, MAX_REQUEST_ID_AGE};
 use logkv_runtime::is_loopback_address;
-use logkv_storage::envelope::FormatVersion;
 
 use crate::state::TailSize;
 
@@ -23,9 +22,6 @@ pub struct SequencerConfig {
     pub retention: Duration,
     /// The shards of a new store.
     pub shard_count: u64,
-    /// The first segment of each epoch upgrades a store with an earlier format to this one. Expected at most
-    /// [`FormatVersion::NEWEST`].
-    pub min_format_version: FormatVersion,
     /// The nodes that hold each shard, unless it is hot or nodes would be idle.
     pub replica_count: usize,
     /// A shard gains a replica for each multiple of this read rate.
@@ -93,7 +89,6 @@ impl SequencerConfig {
             address,
             retention: DEFAULT_RETENTION,
             shard_count: 16,
-            min_format_version: FormatVersion::V1,
             replica_count: 2,
             replica_requests_per_s: 250_000,
             message_interval_per_node: Duration::from_micros(100),

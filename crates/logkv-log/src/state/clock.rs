@@ -9,7 +9,7 @@ use std::time::Duration;
 use logkv_protocol::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{Checkpoint, SettingsChange, StoreSettings, TimeChunk};
+use super::{Checkpoint, StoreSettings, TimeChunk};
 
 /// Each segment expires in turn, so an idle store writes them only this often.
 pub(crate) const IDLE_SEGMENT_INTERVAL: Duration = Duration::from_secs(15);
@@ -20,8 +20,7 @@ const MIN_SUSPECT_INTERVAL: Duration = Duration::from_secs(1);
 /// These bound the size of a record.
 const MAX_STEP_COUNT: usize = 64;
 const MAX_ORIGIN_COUNT: usize = 8;
-/// In format 1, the revocation of this ID expires at [`STEP_SUM_ORIGIN`] plus the sum of the unexpired steps.
-/// Unlike the embedded record, it survives in the checkpoints that an earlier release writes.
+/// In format 1, release 0.3 revoked this ID until [`STEP_SUM_ORIGIN`] plus the sum of the unexpired steps.
 const STEP_SUM_TOKEN_ID: &str = "clock-steps";
 /// 2200-01-01, so that no release removes that revocation.
 const STEP_SUM_ORIGIN: Timestamp = Timestamp(7_258_118_400_000_000);
@@ -52,7 +51,7 @@ fn sum_suspect_intervals(chunk: &TimeChunk, retention: Duration) -> Duration {
     intervals.filter(|interval| suspect_range.contains(interval)).sum()
 }
 
-/// Returns the sum that [`ClockRecord::create_step_sum_change`] has stored last.
+/// Returns the sum that release 0.3 has stored last in format 1.
 fn get_stored_step_sum(settings: &StoreSettings) -> Duration {
     let expiry_time = settings.revoked_tokens.get(STEP_SUM_TOKEN_ID);
     expiry_time.map_or(Duration::ZERO, |time| *time - STEP_SUM_ORIGIN)
@@ -106,21 +105,6 @@ impl ClockRecord {
         record.add_step(commit_time, get_stored_step_sum(&committed.control.settings));
         record.steps.splice(..0, archive_step);
         (record, archive_step.map(|step| UnreadArchive { step, max_margin: max_margin - margin }))
-    }
-
-    /// Returns the change that stores the sum of the unexpired steps for [`Self::infer_from_log`], unless
-    /// `settings` have it to the nearest second.
-    pub(crate) fn create_step_sum_change(
-        &self,
-        settings: &StoreSettings,
-    ) -> Option<SettingsChange> {
-        let unexpired_sum: Duration = self.steps.iter().map(|step| step.duration).sum();
-        let sum_s = unexpired_sum.min(self.get_step_sum()).as_secs_f64().round();
-        let sum = Duration::from_secs_f64(sum_s);
-        (sum != get_stored_step_sum(settings)).then(|| SettingsChange::RevokeToken {
-            token_id: STEP_SUM_TOKEN_ID.into(),
-            expiry_time: STEP_SUM_ORIGIN + sum,
-        })
     }
 
     /// Returns the longest interval between two commits that is not inferred to be a step.

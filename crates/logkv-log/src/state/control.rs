@@ -14,8 +14,7 @@ use crate::shard::{
 };
 use crate::wire::FailedRead;
 
-/// A change of the [`ControlState`], ordered by the log. A variant is stored as its index, so a new one
-/// goes at the end, here and in [`SettingsChange`].
+/// A change of the [`ControlState`], ordered by the log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ControlRecord {
     /// The first record of a store.
@@ -50,33 +49,6 @@ impl ControlRecord {
             Some(Self::ChangeSettings(SettingsChange::SkipTxids(gap))) => gap.end_txid,
             _ => previous_txid,
         }
-    }
-
-    /// Returns the format version that the store must have before this record.
-    pub(super) fn get_required_format(&self) -> FormatVersion {
-        use SettingsChange::{RevokeToken, SetRetention, SetTenantLimits, UpgradeFormat};
-        if matches!(
-            self,
-            Self::RefuseRequest(..) | Self::ChangeSettings(SettingsChange::SkipTxids(_))
-        ) {
-            return FormatVersion::V3;
-        }
-        let is_allowed_in_format_1 = matches!(
-            self,
-            Self::CreateStore { .. }
-                | Self::AssignIndexer(..)
-                | Self::CommitManifest(_)
-                | Self::SplitShard(..)
-                | Self::AdvanceFloor(_)
-                | Self::ArchiveTimes(_)
-                | Self::ChangeSettings(
-                    SetRetention(_)
-                        | SetTenantLimits { .. }
-                        | RevokeToken { .. }
-                        | UpgradeFormat(_),
-                )
-        );
-        if is_allowed_in_format_1 { FormatVersion::V1 } else { FormatVersion::V2 }
     }
 }
 
@@ -160,8 +132,7 @@ impl ControlState {
         commit_time: Timestamp,
         last_write_txid: Txid,
     ) -> Result<(), String> {
-        self.settings.require_format(record.get_required_format(), "the change")?;
-        match &*record.extract_record() {
+        match record {
             ControlRecord::CreateStore { shard_count, retention } => {
                 self.create_store(*shard_count, *retention)?;
             }
@@ -188,17 +159,12 @@ impl ControlState {
                 return Err("retention is 0; expected a positive duration".into());
             }
             ControlRecord::ChangeSettings(SettingsChange::UpgradeFormat(version))
-                if !(self.settings.format_version..=FormatVersion::NEWEST).contains(version) =>
+                if *version > FormatVersion::NEWEST =>
             {
-                let (current, newest) = (self.settings.format_version, FormatVersion::NEWEST);
+                let newest = FormatVersion::NEWEST;
                 return Err(format!(
-                    "format_version is {version}; expected at least the store's, {current}, and at \
-                     most this release's, {newest}"
+                    "format_version is {version}; expected at most this release's, {newest}"
                 ));
-            }
-            // A reader of format 1 could not decode this record.
-            ControlRecord::ChangeSettings(SettingsChange::UpgradeFormat(FormatVersion::V1)) => {
-                return Err("format_version is 1; expected at least 2".into());
             }
             ControlRecord::ChangeSettings(change) => {
                 self.settings = Arc::new(self.settings.apply_change(change, commit_time))

@@ -56,11 +56,10 @@ impl LeadingRequests {
     /// Adds `header` if one of its writes or refusals has a leading ID.
     pub(super) fn append_segment(&mut self, header: &SegmentHeader) {
         let writes = header.iterate_entries(HashRange::ALL).map(|entry| entry.request);
-        let refusals =
-            header.control_records.iter().filter_map(|record| match *record.extract_record() {
-                ControlRecord::RefuseRequest(request, _) => Some(request),
-                _ => None,
-            });
+        let refusals = header.control_records.iter().filter_map(|record| match *record {
+            ControlRecord::RefuseRequest(request, _) => Some(request),
+            _ => None,
+        });
         let SegmentHeader { position, commit_time, .. } = *header;
         let max_time = commit_time + MAX_REQUEST_ID_LEAD;
         let (request_count, max_creation_time) = (writes.chain(refusals))

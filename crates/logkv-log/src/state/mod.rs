@@ -6,9 +6,6 @@
 mod change_times;
 mod clock;
 mod control;
-mod embedded_records;
-mod format_1;
-mod format_2;
 mod leading_requests;
 mod requests;
 mod settings;
@@ -24,15 +21,13 @@ use std::time::Duration;
 use logkv_protocol::limits::{MAX_REQUEST_ID_AGE, MAX_REQUEST_ID_LEAD};
 use logkv_protocol::{HashRange, Timestamp, Txid};
 use logkv_storage::BucketError;
-use logkv_storage::envelope::{FormatVersion, Stored, decode_postcard, encode_postcard};
+use logkv_storage::envelope::{FormatVersion, Stored};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::change_times::{ChangeTimes, Setting};
 pub(crate) use self::clock::IDLE_SEGMENT_INTERVAL;
 pub use self::clock::{ClockRecord, UnreadArchive};
 pub use self::control::{ControlRecord, ControlState};
-use self::format_1::Format1Checkpoint;
-use self::format_2::Format2Checkpoint;
 use self::leading_requests::LeadingRequests;
 pub use self::requests::{RequestMatch, RequestTable};
 pub(crate) use self::settings::SettingsDiff;
@@ -41,7 +36,7 @@ pub use self::tail::{ShardTail, TailSize};
 pub use self::tenants::{RetentionClass, TenantChange, TenantState};
 pub use self::times::{TimeChunk, TimeEntry};
 pub use self::txid_gaps::TxidGap;
-use crate::format::{Position, SegmentHeader, SegmentLink};
+use crate::format::{Position, SegmentHeader, SegmentLink, legacy};
 use crate::shard::{ShardId, ShardState};
 use crate::wire::Head;
 
@@ -68,9 +63,10 @@ pub struct Checkpoint {
 
 impl Stored for Checkpoint {
     const MAGIC: [u8; 4] = *b"LKCP";
+    const FORMAT_VERSION: FormatVersion = FormatVersion::V4;
 
-    fn get_format_version(&self) -> FormatVersion {
-        self.control.settings.format_version
+    fn decode_postcard_body(version: FormatVersion, body: &[u8]) -> Result<Self, String> {
+        legacy::decode_checkpoint(version, body)
     }
 
     /// Its terminator has the same bytes.
@@ -78,22 +74,8 @@ impl Stored for Checkpoint {
         name.contains(&self.head.end.get_descending_name("/"))
     }
 
-    fn encode_body(&self) -> Vec<u8> {
-        match self.get_format_version() {
-            FormatVersion::V1 => encode_postcard(&Format1Checkpoint::from(self.clone())),
-            FormatVersion::V2 => encode_postcard(&Format2Checkpoint::from(self.clone())),
-            _ => encode_postcard(self),
-        }
-    }
-
-    fn decode_body(version: FormatVersion, body: &[u8]) -> Result<Self, String> {
-        let checkpoint: Self = match version {
-            FormatVersion::V1 => decode_postcard::<Format1Checkpoint>(body)?.into(),
-            FormatVersion::V2 => decode_postcard::<Format2Checkpoint>(body)?.into(),
-            _ => decode_postcard(body)?,
-        };
-        checkpoint.control.validate_shards()?;
-        Ok(checkpoint)
+    fn check_invariants(&self) -> Result<(), String> {
+        self.control.validate_shards()
     }
 }
 
@@ -232,7 +214,7 @@ impl LogState {
             }
         }
         for record in &header.control_records {
-            if let ControlRecord::RefuseRequest(request, read) = &*record.extract_record() {
+            if let ControlRecord::RefuseRequest(request, read) = record {
                 self.requests.insert_refusal(request, *read);
             }
         }
@@ -283,7 +265,7 @@ impl LogState {
         let SegmentLink { commit_time, last_txid, .. } = head;
         let entry = TimeEntry { position: header.position, commit_time, last_txid };
         self.committed.times.entries.push_back(entry);
-        // An earlier release records no clock in format 1. This one does in each epoch's first segment.
+        // In format 1, only release 0.3 recorded the clock, so a record does not outlast its epoch.
         let control = &mut self.committed.control;
         if header.position.slot == 0 && control.settings.format_version == FormatVersion::V1 {
             control.set_clock(None);

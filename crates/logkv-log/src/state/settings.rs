@@ -3,6 +3,7 @@
 //! The maps are persistent, so a copy, a change and the difference between two versions take time that
 //! hardly depends on the number of tenants.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use imbl::OrdMap;
@@ -51,18 +52,6 @@ pub struct StoreSettings {
 }
 
 impl StoreSettings {
-    /// Fails unless the store may hold `feature`, which the format `required` introduced.
-    pub fn require_format(&self, required: FormatVersion, feature: &str) -> Result<(), String> {
-        let actual = self.format_version;
-        if actual < required {
-            return Err(format!(
-                "{feature} needs format version {required}, and the store has {actual}; \
-                 `logkv upgrade-format {required}` upgrades it"
-            ));
-        }
-        Ok(())
-    }
-
     /// Returns the settings after `changes`, an unknown prefix of which these already have.
     ///
     /// A deletion and a gap are not idempotent, but show whether they were applied, and so all before them.
@@ -85,7 +74,9 @@ impl StoreSettings {
         let mut settings = self.clone();
         match change.clone() {
             SettingsChange::SetRetention(retention) => settings.retention = retention,
-            SettingsChange::UpgradeFormat(version) => settings.format_version = version,
+            SettingsChange::UpgradeFormat(version) => {
+                settings.format_version = version.max(self.format_version)
+            }
             SettingsChange::SkipTxids(gap) => settings.add_txid_gap(gap),
             SettingsChange::RecordFirstTimer => settings.has_timers = true,
             SettingsChange::ChangeTenant(name, change) => {
@@ -132,7 +123,7 @@ where
     K: Clone + Ord + Deserialize<'de>,
     V: Clone + Deserialize<'de>,
 {
-    Ok(Vec::<(K, V)>::deserialize(deserializer)?.into_iter().collect())
+    Ok(BTreeMap::<K, V>::deserialize(deserializer)?.into_iter().collect())
 }
 
 /// The difference between two versions of the [`StoreSettings`].

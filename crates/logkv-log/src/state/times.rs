@@ -8,11 +8,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use logkv_protocol::{Timestamp, Txid};
-use logkv_storage::envelope::Stored;
+use logkv_storage::envelope::{FormatVersion, Stored};
 use logkv_storage::{BucketClient, BucketError};
 use serde::{Deserialize, Serialize};
 
-use crate::format::{Position, SegmentLink, TIME_INDEX_PREFIX, is_log_object};
+use crate::format::{Position, SegmentLink, TIME_INDEX_PREFIX, is_log_object, legacy};
 
 /// One segment in the time index. The default stands for the empty log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +41,11 @@ pub struct TimeChunk {
 
 impl Stored for TimeChunk {
     const MAGIC: [u8; 4] = *b"LKTI";
+    const FORMAT_VERSION: FormatVersion = FormatVersion::V4;
+
+    fn decode_postcard_body(_: FormatVersion, body: &[u8]) -> Result<Self, String> {
+        legacy::decode_time_chunk(body)
+    }
 
     fn matches_name(&self, name: &str) -> bool {
         name == Self::get_object_name(self.get_last_time())

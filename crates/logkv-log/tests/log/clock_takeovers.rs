@@ -69,7 +69,6 @@ pub async fn create_format_1_store(retention_s: u64) -> Store {
     let store_id = StoreDescriptor::read(&bucket).await.unwrap().store_id;
     let time = store.environment.get_wall_time().into();
     let mut header = SegmentHeader::new(store_id, position, <_>::default(), time);
-    header.format_version = FormatVersion::V1;
     header.control_records.push(ControlRecord::CreateStore { shard_count: 1, retention });
     bucket.create(&position.get_object_name(), Segment::build(header, &[]).bytes).await.unwrap();
     store

@@ -12,7 +12,7 @@ use logkv_log::record::{encode_transaction, iterate_transactions};
 use logkv_log::state::{ControlRecord, LogState};
 use logkv_protocol::v1::Mutation;
 use logkv_protocol::{HashRange, RequestId, Tenant, TenantHash, Timestamp};
-use logkv_storage::envelope::{PREAMBLE_BYTES, Preamble};
+use logkv_storage::envelope::{PREAMBLE_BYTES, Preamble, Stored};
 use logkv_storage::{Bucket, BucketClient, BucketError, MemoryBucket, ObjectInfo};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -81,7 +81,7 @@ proptest! {
         let mut bytes = original.bytes.to_vec();
         let body = PREAMBLE_BYTES..Preamble::parse::<SegmentHeader>("name", &bytes).unwrap().size_bytes;
         edits.iter().for_each(|(index, byte)| bytes[body.start + index.index(body.len())] = *byte);
-        let checksum = xxhash_rust::xxh3::xxh3_64(&bytes[body]);
+        let checksum = SegmentHeader::FORMAT_VERSION.compute_checksum(&bytes[body]);
         bytes[PREAMBLE_BYTES - 8..PREAMBLE_BYTES].copy_from_slice(&checksum.to_le_bytes());
         if let Ok(header) = SegmentHeader::parse("name", &bytes) {
             drop(LogState::default().apply_segment(&header.into()));
@@ -99,7 +99,7 @@ proptest! {
 #[test]
 fn encoding_is_stable() {
     let segment = build_segment(&[(2, "b".into(), Some(vec![1, 2])), (1, "a".into(), None)]);
-    assert_eq!(xxhash_rust::xxh3::xxh3_64(&segment.bytes), 3_984_741_782_491_662_020);
+    assert_eq!(xxhash_rust::xxh3::xxh3_64(&segment.bytes), 1_868_842_421_811_815_477);
 }
 
 /// A bucket that ignores `If-None-Match`.

@@ -6,7 +6,7 @@ use logkv_log::feed::{Commit, WriteOutcome};
 use logkv_log::record::TENANT_DELETION_KEY;
 use logkv_protocol::{ErrorCode, Txid};
 
-use crate::clock_takeovers::{create_format_1_store, step_wall_clocks};
+use crate::clock_takeovers::step_wall_clocks;
 use crate::refusals::send_late_attempt;
 use crate::support::{Node, Store, Write, get_error_code, get_txid, sleep_ms, start_indexer};
 
@@ -63,17 +63,14 @@ async fn leading_request_id_is_applied_once_across_restarts_until_it_expires() {
 
 #[tokio::test(start_paused = true)]
 async fn leading_request_id_that_is_not_admitted_can_be_repeated_after_the_step() {
-    let mut format_1_store = create_format_1_store(3600).await;
-    format_1_store.config.max_clock_step = Duration::from_secs(60);
-    for (store, key) in [(format_1_store, "k"), (Store::new(1), TENANT_DELETION_KEY)] {
-        let (active, standby, node) = store.start_cluster().await;
-        step_wall_clocks(&store, [&active, &standby], &node, 600);
-        sleep_ms(4000).await;
-        let write = node.create_write("acme", key);
-        assert_eq!(get_error_code(&node.submit_write(&write).await), Some(ErrorCode::Unavailable));
-        sleep_ms(50_000).await;
-        get_txid(node.submit_write(&write).await);
-    }
+    let store = Store::new(1);
+    let (active, standby, node) = store.start_cluster().await;
+    step_wall_clocks(&store, [&active, &standby], &node, 600);
+    sleep_ms(4000).await;
+    let write = node.create_write("acme", TENANT_DELETION_KEY);
+    assert_eq!(get_error_code(&node.submit_write(&write).await), Some(ErrorCode::Unavailable));
+    sleep_ms(50_000).await;
+    get_txid(node.submit_write(&write).await);
 }
 
 #[tokio::test(start_paused = true)]

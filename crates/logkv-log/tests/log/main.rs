@@ -9,7 +9,6 @@ mod challenges;
 mod clock_steps;
 mod clock_takeovers;
 mod clones;
-mod earlier_formats;
 mod expired_epochs;
 mod failover;
 mod fairness;

@@ -221,10 +221,12 @@ impl<R> Appender<R> {
             .update_limits(&Default::default(), &appender.state.committed.control.settings);
         let SequencerConfig { shard_count, retention, .. } = appender.config;
         // It is rejected, and the store keeps its settings, unless the log is empty.
-        if appender.propose_record(ControlRecord::CreateStore { shard_count, retention }).is_ok() {
-            let change = SettingsChange::UpgradeFormat(FormatVersion::NEWEST);
-            let outcome = appender.propose_record(ControlRecord::ChangeSettings(change));
-            outcome.expect("a new store must accept the newest format");
+        drop(appender.propose_record(ControlRecord::CreateStore { shard_count, retention }));
+        // The epoch's first segment upgrades the store, so no txid is assigned in an earlier format.
+        if appender.proposed_control.settings.format_version < FormatVersion::V4 {
+            let record =
+                ControlRecord::ChangeSettings(SettingsChange::UpgradeFormat(FormatVersion::V4));
+            appender.propose_record(record).expect("this release must support format 4");
         }
         appender.update_pressures();
         appender
@@ -293,9 +295,8 @@ impl<R> Appender<R> {
             RequestMatch::Absent if creation_time > commit_time + MAX_REQUEST_ID_LEAD => {
                 if creation_time <= now.bucket_time + MAX_REQUEST_ID_LEAD {
                     self.clock_check.demand.notify_one();
-                    // An earlier release would forget the ID, and a deletion is ordered by its ID's time.
-                    if self.state.committed.control.settings.format_version >= FormatVersion::V3
-                        && !transaction.is_tenant_deletion
+                    // A deletion is ordered by its ID's time.
+                    if !transaction.is_tenant_deletion
                         && self.state.leading_requests.has_capacity(creation_time - commit_time)
                     {
                         return Ok(RequestLookup::Absent);
@@ -382,13 +383,6 @@ impl<R> Appender<R> {
             }
             Err(error) => return self.replies.push((write.waiter, WriteOutcome::Failed(error))),
         }
-        if write.transaction.has_timers
-            && let Err(cause) =
-                self.proposed_control.settings.require_format(FormatVersion::V2, "ttl_ms")
-        {
-            let error = Error::invalid_argument(cause);
-            return self.replies.push((write.waiter, WriteOutcome::Failed(error)));
-        }
         let due_time = write.read_set.as_ref().and_then(|read_set| read_set.due_time);
         if let Some(due_time) = due_time
             && let lead =
@@ -426,9 +420,7 @@ impl<R> Appender<R> {
             WindowWait::None | WindowWait::Completed => {}
         }
         let Some((write, sums)) = self.apply_read_set(write, now, stage) else { return };
-        let may_skip_txids = self.batch.is_empty()
-            && self.state.committed.control.settings.format_version >= FormatVersion::V3;
-        if let Some(copy) = self.unrecorded_copy.take_if(|_| may_skip_txids) {
+        if let Some(copy) = self.unrecorded_copy.take() {
             self.skip_txids(copy, now.bucket_time);
         }
         let (txid, size) = (Txid(self.get_last_txid().0 + 1), write.get_size());
@@ -571,7 +563,6 @@ impl<R> Appender<R> {
             let head = self.state.committed.head;
             assert!(floor.is_within(head), "the floor {floor:?} must be within {head:?}");
         }
-        let record = record.embed_for_format(self.proposed_control.settings.format_version);
         self.proposed_control.apply_record(&record, self.min_commit_time, Txid::MAX)?;
         self.batch_records.push(record);
         Ok(())
@@ -630,7 +621,7 @@ impl<R> Appender<R> {
         }
         if has_timers && !self.proposed_control.settings.has_timers {
             let record = ControlRecord::ChangeSettings(SettingsChange::RecordFirstTimer);
-            self.propose_record(record).expect("a timer is accepted only from format 2 on");
+            self.propose_record(record).expect("RecordFirstTimer is always valid");
         }
     }
 
@@ -646,7 +637,6 @@ impl<R> Appender<R> {
             self.min_commit_time,
         );
         header.committed_end = self.state.committed.head.end;
-        header.format_version = self.proposed_control.settings.format_version;
         let last_txid = self.get_last_txid();
         header.control_records = std::mem::take(&mut self.batch_records);
         let next_batch = Vec::with_capacity(self.batch.len() + self.batch.len() / 4);

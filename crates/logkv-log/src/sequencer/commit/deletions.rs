@@ -1,7 +1,6 @@
 //! The rules that keep writes from following the deletion of their tenant.
 
 use logkv_protocol::{Error, Tenant, Txid};
-use logkv_storage::envelope::FormatVersion;
 
 use super::appender::Appender;
 use super::settings::add_new_request_id;
@@ -20,10 +19,6 @@ impl<R> Appender<R> {
     /// Fails if `transaction` must not get a txid.
     pub(super) fn check_tenant(&self, transaction: &SummarizedTransaction) -> Result<(), Error> {
         let settings = &self.proposed_control.settings;
-        if transaction.is_tenant_deletion {
-            let outcome = settings.require_format(FormatVersion::V2, "deleting a tenant");
-            outcome.map_err(Error::invalid_argument)?;
-        }
         // Reading the tenant's name from the record would miss the processor's cache.
         if !settings.has_deletion(transaction.tenant_hash) {
             return Ok(());
@@ -60,7 +55,7 @@ impl<R> Appender<R> {
         {
             let change = SettingsChange::ChangeTenant(tenant.clone(), change);
             self.propose_record(ControlRecord::ChangeSettings(change))
-                .expect("check_tenant has verified the format version");
+                .expect("ChangeTenant is always valid");
         }
     }
 }

@@ -254,9 +254,8 @@ impl AppenderDriver {
 
     fn publish_commit(&self, state: &LogState, uploads: Vec<Upload>, now: Now) {
         let (link, control) = (state.committed.head, &state.committed.control);
-        let records = uploads.iter().flat_map(|upload| &upload.header.control_records);
-        let records: Vec<_> = records.map(ControlRecord::extract_record).collect();
-        let records: Vec<&ControlRecord> = records.iter().map(AsRef::as_ref).collect();
+        let records: Vec<_> =
+            uploads.iter().flat_map(|upload| &upload.header.control_records).collect();
         let has_records = !records.is_empty();
         if has_records {
             (self.control_observer)(control, &records);

@@ -7,7 +7,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use logkv_protocol::Timestamp;
 use logkv_runtime::Instant;
-use logkv_storage::envelope::FormatVersion;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, broadcast, mpsc, watch};
 
@@ -22,7 +21,7 @@ use crate::segment_cache::SegmentCache;
 use crate::sequencer::clock::CommitClock;
 use crate::sequencer::leadership::term::Term;
 use crate::sequencer::process::Process;
-use crate::state::{ControlRecord, ControlState, LogState, SettingsChange, TimeEntry};
+use crate::state::{ControlRecord, ControlState, LogState, TimeEntry};
 use crate::wire::Head;
 
 const MAX_QUEUED_STANDBY_HEADERS: usize = 1024;
@@ -67,7 +66,7 @@ impl ActiveLog {
             Appender::new(config.clone(), process.store_id, term.epoch, state, secret);
         appender.unrecorded_copy = Some(process.get_copy_identity());
         propose_clock_record(&mut appender, &mut clock);
-        let log = Self {
+        Self {
             process: process.clone(),
             term: term.clone(),
             writes: WriteServer::new(&process.environment, term.clone(), queue),
@@ -79,14 +78,7 @@ impl ActiveLog {
             segments: SegmentCache::new(process.reader.clone(), config.cache_size_bytes),
             signal: Notify::new(),
             appender: Mutex::new(appender),
-        };
-        // No node is connected yet, so the upgrade precedes every write, expiries included.
-        let version = config.min_format_version;
-        if log.read_state(|view| view.proposed_control.settings.format_version) < version {
-            let record = ControlRecord::ChangeSettings(SettingsChange::UpgradeFormat(version));
-            log.propose_record(record).expect("min_format_version must not exceed the newest");
         }
-        log
     }
 
     /// Calls `read`, during which no write is accepted and no segment commits.
@@ -222,15 +214,7 @@ impl ActiveLog {
 
     /// Calls `update`, which may make a segment due.
     fn update_appender<T>(&self, update: impl FnOnce(&mut Appender<Waiter>) -> T) -> T {
-        let mut appender = self.appender.lock();
-        let previous_version = appender.proposed_control.settings.format_version;
-        let output = update(&mut appender);
-        // Release 0.2 ignores an embedded record, so the segment that upgrades from format 1 repeats it.
-        let version = appender.proposed_control.settings.format_version;
-        if previous_version == FormatVersion::V1 && version > previous_version {
-            propose_clock_record(&mut appender, &mut self.clock.lock());
-        }
-        drop(appender);
+        let output = update(&mut self.appender.lock());
         self.signal.notify_one();
         output
     }
@@ -238,19 +222,7 @@ impl ActiveLog {
 
 /// Adds the record of `clock` to the open segment.
 fn propose_clock_record(appender: &mut Appender<Waiter>, clock: &mut CommitClock) {
-    // A successor that finds no record infers the steps again, and reads the archive itself.
-    let format_version = appender.proposed_control.settings.format_version;
-    if format_version == FormatVersion::V1 && clock.unread_archive.is_some() {
-        return;
-    }
     clock.record.remove_steps_through(appender.proposed_control.get_floor().commit_time);
     let record = ControlRecord::RecordClock(clock.record.clone());
-    appender.propose_record(record).expect("every format must accept a record of the clock");
-    if format_version == FormatVersion::V1
-        && let Some(change) =
-            clock.record.create_step_sum_change(&appender.proposed_control.settings)
-    {
-        let outcome = appender.propose_record(ControlRecord::ChangeSettings(change));
-        outcome.expect("every format must accept a revocation");
-    }
+    appender.propose_record(record).expect("a record of the clock is always valid");
 }
