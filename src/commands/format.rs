@@ -20,6 +20,7 @@ pub async fn upgrade_format(
 ) -> Result<()> {
     let UpgradeFormatArguments { format_version } = arguments;
     connection.client.upgrade_format(UpgradeFormatRequest { format_version }).await?;
+    let format_version = connection.client.get_status().await?.format_version;
     let text = format!("the store has format version {format_version}");
     connection.print_result(&json!({"format_version": format_version}), &text)
 }

@@ -80,7 +80,7 @@ fn print_summary(status: &v1::Status) -> Result<()> {
     let (retention, floor) = (format_retention(status.retention_ms), status.retention_floor_txid);
     let rows = [
         ("store", status.store_id.clone()),
-        ("format version", status.format_version.max(1).to_string()),
+        ("format version", status.format_version.to_string()),
         ("committed txid", status.committed_txid.to_string()),
         ("retention", format!("{retention}, from txid {floor}")),
         ("sequencer", format!("{}, epoch {}", status.sequencer_address, status.epoch)),

@@ -11,4 +11,3 @@ mod damaged_objects;
 mod request_counts;
 mod stripes;
 mod supervisor;
-mod upgrade;

@@ -1,7 +1,6 @@
 //! Where an epoch has ended, for the time after the segment that follows it has expired.
 //!
 //! Seals cannot tell: one that takes effect late enough fills the slot of an expired segment.
-//! Earlier releases ignore the object, so every format has it.
 
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError};

@@ -58,8 +58,8 @@ fn get_stored_step_sum(settings: &StoreSettings) -> Duration {
 }
 
 /// The archived part of a time index, whose steps are not inferred yet.
-#[derive(Clone, Copy, Debug)]
-pub struct UnreadArchive {
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct UnreadArchive {
     /// It covers the whole archive.
     step: ClockStep,
     /// What the unarchived intervals have left of the margin for short steps.
@@ -76,6 +76,9 @@ pub struct ClockRecord {
     steps: Vec<ClockStep>,
     /// Includes the steps that were removed.
     step_sum_us: u64,
+    /// See [`Self::infer_from_log`].
+    #[serde(default)]
+    unread_archive: Option<UnreadArchive>,
 }
 
 impl ClockRecord {
@@ -88,7 +91,7 @@ impl ClockRecord {
     /// Estimates the steps of a log without a record, from the long intervals between its recent commits
     /// and from the lead of its last commit over `now`. The archived commits get no age, until
     /// [`Self::replace_archive_step`].
-    pub fn infer_from_log(committed: &Checkpoint, now: Timestamp) -> (Self, Option<UnreadArchive>) {
+    pub fn infer_from_log(committed: &Checkpoint, now: Timestamp) -> Self {
         let (commit_time, retention) =
             (committed.head.commit_time, committed.control.settings.retention);
         let end_time = committed.times.get_first_entry().commit_time;
@@ -104,7 +107,14 @@ impl ClockRecord {
         steps.into_iter().for_each(|step| record.push_step(step));
         record.add_step(commit_time, get_stored_step_sum(&committed.control.settings));
         record.steps.splice(..0, archive_step);
-        (record, archive_step.map(|step| UnreadArchive { step, max_margin: max_margin - margin }))
+        record.unread_archive =
+            archive_step.map(|step| UnreadArchive { step, max_margin: max_margin - margin });
+        record
+    }
+
+    /// Returns whether [`Self::replace_archive_step`] is still due.
+    pub fn has_unread_archive(&self) -> bool {
+        self.unread_archive.is_some()
     }
 
     /// Returns the longest interval between two commits that is not inferred to be a step.
@@ -112,14 +122,10 @@ impl ClockRecord {
         Self::get_idle_commit_interval(retention) + MAX_IDLE_COMMIT_DELAY
     }
 
-    /// Replaces the step of `archive` by those inferred from `chunks`, which are oldest first. The time
+    /// Replaces the unread archive's step by those inferred from `chunks`, which are oldest first. The time
     /// that no chunk covers may include short steps.
-    pub fn replace_archive_step(
-        &mut self,
-        archive: UnreadArchive,
-        chunks: &[TimeChunk],
-        retention: Duration,
-    ) {
+    pub fn replace_archive_step(&mut self, chunks: &[TimeChunk], retention: Duration) {
+        let Some(archive) = self.unread_archive.take() else { return };
         let ClockStep { end_time, duration } = archive.step;
         if self.steps.first().is_none_or(|step| step.end_time != end_time) {
             return;
@@ -226,7 +232,7 @@ mod tests {
         }
         // During the step, and after its correction.
         for now in [get_time(1100), get_time(1000)] {
-            let (record, _) = ClockRecord::infer_from_log(&committed, now);
+            let record = ClockRecord::infer_from_log(&committed, now);
             assert_eq!(record.get_expiry_time(get_time(1100), 90 * day), get_time(910));
         }
     }

@@ -63,7 +63,7 @@ pub struct ControlState {
     pub(super) floors: Vec<TimeEntry>,
     /// The highest shard ID or generation so far. They share one sequence.
     pub(super) last_serial: u64,
-    /// `None` until the epoch's sequencer has written one. In format 1, earlier releases write none.
+    /// `None` in an empty log, and in format 1 unless release 0.3 wrote the last epoch.
     pub clock: Option<ClockRecord>,
 }
 

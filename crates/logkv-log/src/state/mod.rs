@@ -25,8 +25,8 @@ use logkv_storage::envelope::{FormatVersion, Stored};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::change_times::{ChangeTimes, Setting};
+pub use self::clock::ClockRecord;
 pub(crate) use self::clock::IDLE_SEGMENT_INTERVAL;
-pub use self::clock::{ClockRecord, UnreadArchive};
 pub use self::control::{ControlRecord, ControlState};
 use self::leading_requests::LeadingRequests;
 pub use self::requests::{RequestMatch, RequestTable};

@@ -4,14 +4,11 @@
 //! secrets. They fail a [test of the bucket](super::bucket_proof).
 //!
 //! ```text
-//! client: nonce, version ──▶   ◀── server: nonce, proof, version   client: proof, purpose, test ──▶
+//! client: nonce, versions ──▶   ◀── server: nonce, proof, versions   client: proof, purpose, test ──▶
 //! ```
 //!
 //! The first two messages keep this layout in every release, and nothing else is decoded unless the
-//! versions are equal. A proof covers the version, so release 0.1, which reads none, refuses it.
-//!
-//! A peer of another version blocks `upgrade-format`, so it must be authenticated too. It sends its proof only
-//! to a server of its own version, so now and then the server answers in that version, and then sends nothing.
+//! two sides share a version. A proof covers that version.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -21,12 +18,11 @@ use std::time::Duration;
 use logkv_runtime::{Connection, Environment};
 use logkv_storage::BucketClient;
 use parking_lot::Mutex;
-use serde::{Deserialize, Deserializer};
 use tokio::io::AsyncWriteExt;
 
 use super::bucket_proof::{BucketTests, TEST_TIMEOUT};
 use super::channel::create_channel;
-use super::version::{ProtocolVersion, VersionRefusals};
+use super::version::{ProtocolVersion, SupportedVersions, VersionRefusals};
 use super::{Purpose, Receiver, Sender};
 use crate::ClusterSecrets;
 use crate::format::StoreDescriptor;
@@ -35,19 +31,6 @@ use crate::format::StoreDescriptor;
 pub const PEER_PREFACE: u8 = 0;
 /// For each round trip.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-/// The index of [`Purpose::Control`] in every release.
-const CONTROL_PURPOSE_INDEX: u8 = 0;
-/// A standby takes a close for a vacant epoch, so it must give up first, however slowly it runs.
-const OTHER_RELEASE_CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// The version at the end of a peer's first message, if it has one.
-struct PeerVersion(ProtocolVersion);
-
-impl<'de> Deserialize<'de> for PeerVersion {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Ok(Self(ProtocolVersion::deserialize(deserializer).unwrap_or(ProtocolVersion::UNNAMED)))
-    }
-}
 
 /// What the handshakes of one process share.
 #[derive(Clone)]
@@ -90,12 +73,7 @@ impl Credentials {
         self.bucket_tests.is_unproven(address)
     }
 
-    pub(super) fn create_proof(
-        &self,
-        version: ProtocolVersion,
-        side: &str,
-        nonce: u128,
-    ) -> blake3::Hash {
+    fn create_proof(&self, version: ProtocolVersion, side: &str, nonce: u128) -> blake3::Hash {
         compute_proof(&self.keys[0], version, side, nonce)
     }
 
@@ -169,10 +147,11 @@ pub async fn open_connection<T>(
         }
         let (sender, mut receiver) = create_channel(environment, connection);
         let nonce = environment.get_random_u128();
-        sender.cast_message_type().send(&(nonce, ProtocolVersion::CURRENT));
-        let (peer_nonce, proof, PeerVersion(version)) = receiver.receive_handshake().await?;
+        sender.cast_message_type().send(&(nonce, SupportedVersions::CURRENT));
+        let (peer_nonce, proof, versions) = receiver.receive_handshake().await?;
         let peer = format!("the {} at {address}", if is_peer { "node" } else { "sequencer" });
-        credentials.refusals.check_version(environment, &peer, version)?;
+        credentials.refusals.check_versions(environment, &peer, versions)?;
+        let version = ProtocolVersion::CURRENT;
         credentials.check_server_proof(address, version, nonce, proof)?;
         let proof = *credentials.create_proof(version, "client", peer_nonce).as_bytes();
         sender.cast_message_type().send(&(proof, &purpose, test_state.is_some()));
@@ -198,31 +177,11 @@ pub async fn accept_connection(
 ) -> io::Result<(Purpose, Sender<()>, Receiver)> {
     let handshake = async {
         let (sender, mut receiver) = create_channel(environment, connection);
-        let (nonce, (peer_nonce, PeerVersion(version))) =
-            (environment.get_random_u128(), receiver.receive_handshake().await?);
-        let authenticates_other_release = version != ProtocolVersion::CURRENT
-            && credentials.refusals.needs_authentication(environment.get_instant());
-        let reply_version =
-            if authenticates_other_release { version } else { ProtocolVersion::CURRENT };
-        let proof = credentials.create_proof(reply_version, "server", peer_nonce);
-        sender.cast_message_type().send(&(nonce, *proof.as_bytes(), reply_version));
-        let peer = "a process that connects to the sequencer";
-        if authenticates_other_release {
-            let (proof, purpose_index): (_, u8) = receiver.receive_handshake().await?;
-            credentials.check_proof(version, "client", nonce, proof)?;
-            credentials.refusals.record_authentication(environment.get_instant());
-            if purpose_index != CONTROL_PURPOSE_INDEX {
-                environment.spawn(hold_connection(environment.clone(), receiver));
-            }
-            let refusal = credentials.refusals.check_version(environment, peer, version);
-            return Err(refusal.expect_err("the versions differ"));
-        }
-        if let Err(error) = credentials.refusals.check_version(environment, peer, version) {
-            // This writes the reply, after which the peer closes the connection.
-            drop(receiver.receive_handshake::<()>().await);
-            return Err(error);
-        }
-        // A client that has another key closes the connection here.
+        let (peer_nonce, _): (_, SupportedVersions) = receiver.receive_handshake().await?;
+        let (nonce, version) = (environment.get_random_u128(), ProtocolVersion::CURRENT);
+        let proof = credentials.create_proof(version, "server", peer_nonce);
+        sender.cast_message_type().send(&(nonce, *proof.as_bytes(), SupportedVersions::CURRENT));
+        // A client that lacks the version or the key closes the connection here.
         let (proof, purpose, has_test): (_, Purpose, bool) = receiver.receive_handshake().await?;
         credentials.check_proof(version, "client", nonce, proof)?;
         Ok((purpose, has_test, sender, receiver))
@@ -235,13 +194,6 @@ pub async fn accept_connection(
         limit_duration(environment, TEST_TIMEOUT, test).await?;
     }
     Ok((purpose, sender, receiver))
-}
-
-/// Sends nothing until the peer, which runs another release, closes the connection.
-async fn hold_connection(environment: Environment, mut receiver: Receiver) {
-    receiver.set_silence_timeout(OTHER_RELEASE_CLOSE_TIMEOUT);
-    let discard_messages = async { while receiver.receive::<()>().await.is_ok() {} };
-    environment.timeout(OTHER_RELEASE_CLOSE_TIMEOUT, discard_messages).await.ok();
 }
 
 async fn limit_duration<T>(

@@ -142,10 +142,13 @@ fn only_a_peer_of_the_same_store_with_an_accepted_secret_is_accepted() {
 
 #[test]
 fn peer_of_another_protocol_version_is_refused_with_the_upgrade_order() {
-    // The bytes after the fields that every release sends.
-    for (suffix, version, expected) in
-        [(&[][..], 1, "an older release"), (&[99, 7, 7], 99, "a newer release")]
-    {
+    // The end of the reply of releases 0.1, 0.2 and 0.3, which repeats the caller's version, and of a later one.
+    for (suffix, expected) in [
+        (&[][..], "an older release"),
+        (&[2], "an older release"),
+        (&[ProtocolVersion::CURRENT.0 as u8], "an older release"),
+        (&[99, 98, 7], "a newer release"),
+    ] {
         run_test(async |environment| {
             let bucket = std::sync::Arc::new(MemoryBucket::new(environment.clone()));
             let bucket = BucketClient::new(environment.clone(), bucket);
@@ -154,34 +157,9 @@ fn peer_of_another_protocol_version_is_refused_with_the_upgrade_order() {
                 &StoreDescriptor::read_or_create(&bucket).await.unwrap(),
                 &ClusterSecrets::from_seed(1),
             );
-            // A nonce of one byte, which in a reply is followed by a proof.
-            let [request, reply] = [1, 1 + 32].map(|length| {
-                let message = [&vec![1; length], suffix].concat();
-                [&(message.len() as u64).to_le_bytes(), &message[..]].concat()
-            });
-            let connect = async |has_secret: bool| {
-                let (mut client, connection) = tokio::io::duplex(1024);
-                client.write_all(&request).await.unwrap();
-                let (sender, mut receiver) = create_channel(&environment, Box::new(client));
-                let send_proof = async {
-                    let nonce: u128 = receiver.receive_handshake().await.unwrap();
-                    let proof =
-                        *own.create_proof(ProtocolVersion(version), "client", nonce).as_bytes();
-                    sender
-                        .cast_message_type()
-                        .send(&(if has_secret { proof } else { [0; 32] }, 0u8));
-                    drop(receiver.receive_handshake::<()>().await);
-                };
-                futures::join!(
-                    accept_connection(&environment, &own, Box::new(connection)),
-                    send_proof
-                )
-                .0
-            };
-            assert!(connect(false).await.is_err());
-            assert!(!own.has_met_other_release() && environment.list_problems().is_empty());
-            let accepted = connect(true).await;
-            assert!(own.has_met_other_release());
+            // A nonce of one byte, and a proof.
+            let message = [&[1; 1 + 32], suffix].concat();
+            let reply = [&(message.len() as u64).to_le_bytes(), &message[..]].concat();
             let mut listener = environment.get_network().listen("").await.unwrap();
             let (opened, _server) = futures::join!(
                 open_connection::<()>(&environment, &own, "a", Purpose::Heartbeats(Epoch(1))),
@@ -190,9 +168,8 @@ fn peer_of_another_protocol_version_is_refused_with_the_upgrade_order() {
                     server.write_all(&reply).await.map(|()| server)
                 },
             );
-            for message in [accepted.err(), opened.err()].map(|error| error.unwrap().to_string()) {
-                assert!(message.contains(expected) && message.contains("Upgrade the"), "{message}");
-            }
+            let message = opened.err().unwrap().to_string();
+            assert!(message.contains(expected) && message.contains("Upgrade half"), "{message}");
             assert!(own.has_met_other_release() && environment.list_problems().len() == 1);
             environment.sleep(std::time::Duration::from_secs(4)).await;
             assert!(!own.has_met_other_release() && environment.list_problems().is_empty());

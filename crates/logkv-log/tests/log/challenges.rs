@@ -3,6 +3,7 @@
 use bytes::Buf;
 use logkv_log::format::{Epoch, EpochClaim, StoreDescriptor};
 use logkv_runtime::Environment;
+use logkv_runtime::testing::TestHost;
 use logkv_storage::envelope::Stored;
 use logkv_storage::testing::Fault;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -46,30 +47,11 @@ async fn holder_keeps_its_epoch_while_deletions_fail() {
     assert_eq!(store.get_newest_epoch().await, Epoch(2));
 }
 
-/// A standby of release 0.1 or 0.2 knows only the first challenge's name, and no answer.
-#[tokio::test(start_paused = true)]
-async fn holder_deletes_the_challenges_of_an_earlier_release_after_a_slow_deletion() {
-    for address in ["", "standby-of-this-release"] {
-        let store = Store::new(3);
-        let (active, node) = (store.start_sequencer("a"), store.start_node("node").await);
-        node.put_key("key").await;
-        let (bucket, name) = (store.get_client(), "checkpoints/probes/challenge-0000000001");
-        let delay = Fault::Delay(std::time::Duration::from_millis(600));
-        active.bucket.set_faults(move |request| (request.method == "DELETE").then_some(delay));
-        for address in [address, "", ""] {
-            let challenge = [&[0; 17], address.as_bytes()].concat();
-            bucket.create(name, challenge.into()).await.unwrap();
-            sleep_ms(3000).await;
-            assert!(bucket.head(name).await.is_err());
-        }
-    }
-}
-
-/// Refuses each handshake as a sequencer of release 0.2 does.
+/// Refuses each handshake as a sequencer of release 0.3 does.
 async fn refuse_handshakes(environment: Environment) {
     let mut listener = environment.get_network().listen("").await.unwrap();
-    // The frame's two lengths, and then a nonce, a proof and protocol version 2.
-    let reply = [&34_u32.to_le_bytes()[..], &[0; 4], &[0; 33], &[2]].concat();
+    // The frame's two lengths, and then a nonce, a proof and the caller's protocol version.
+    let reply = [&34_u32.to_le_bytes()[..], &[0; 4], &[0; 33], &[4]].concat();
     while let Ok(mut connection) = listener.accept().await {
         let reply = reply.clone();
         environment.spawn(async move {
@@ -79,26 +61,58 @@ async fn refuse_handshakes(environment: Environment) {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn standby_leaves_the_epoch_to_another_release_that_has_fewer_nodes() {
-    let store = Store::new(4);
-    let (bucket, name) = (store.get_client(), "checkpoints/probes/challenge-0000000001");
+/// Returns the host of a sequencer of another release, which holds epoch 1.
+async fn start_holder_of_other_release(store: &Store) -> TestHost {
+    let bucket = store.get_client();
     StoreDescriptor::read_or_create(&bucket).await.unwrap();
     let (epoch, max_lease) = (Epoch(1), store.config.lease);
     let claim = EpochClaim { epoch, claimant_id: 1, address: "old".into(), max_lease };
     bucket.create(&EpochClaim::get_object_name(epoch), claim.encode().into()).await.unwrap();
     let holder = store.network.create_host("old");
     holder.get_environment().spawn(refuse_handshakes(holder.get_environment()));
-    let _standby = store.start_sequencer("new");
+    holder
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_leaves_the_epoch_to_another_release_that_has_fewer_nodes() {
+    let store = Store::new(4);
+    let holder = start_holder_of_other_release(&store).await;
+    let (bucket, name) = (store.get_client(), "checkpoints/probes/challenge-0000000001");
+    // An earlier standby has left a challenge that counts two nodes.
+    bucket.create(name, 2_u64.to_le_bytes().to_vec().into()).await.unwrap();
+    let standby = store.start_sequencer("new");
     let nodes = [store.start_node("new-1").await, store.start_node("new-2").await];
     // The holder has one node, so it answers each challenge that counts at most one.
-    for _ in 0..150 {
+    for _ in 0..600 {
         sleep_ms(200).await;
         if bucket.get(name, 0).await.is_ok_and(|mut challenge| challenge.get_u64_le() <= 1) {
             bucket.delete(&[name.into()]).await.unwrap();
         }
     }
-    assert_eq!(store.get_newest_epoch().await, epoch);
+    assert_eq!(store.get_newest_epoch().await, Epoch(1));
+    let problems = standby.environment.list_problems().concat();
+    assert!(problems.contains("the sequencer at old runs an older release"), "{problems}");
     holder.kill_process();
     wait_until(30, || nodes.iter().all(|node| node.client.is_connected())).await;
+}
+
+/// The claims of a copy name the original's sequencer, which answers no challenge in the copy.
+#[tokio::test(start_paused = true)]
+async fn standby_replaces_a_reachable_release_only_if_that_ignores_the_bucket_while_nodes_wait() {
+    for has_node_at_start in [false, true] {
+        let store = Store::new(5);
+        let _holder = start_holder_of_other_release(&store).await;
+        let standby = store.start_sequencer("new");
+        if !has_node_at_start {
+            sleep_ms(600_000).await;
+            assert_eq!(store.get_newest_epoch().await, Epoch(1));
+        }
+        let node = store.start_node("node").await;
+        if has_node_at_start {
+            sleep_ms(25_000).await;
+            assert_eq!(store.get_newest_epoch().await, Epoch(1));
+        }
+        wait_until(15, || node.client.is_connected()).await;
+        [standby.host, node.host].iter().for_each(TestHost::kill_process);
+    }
 }

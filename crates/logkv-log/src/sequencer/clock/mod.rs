@@ -26,7 +26,7 @@ use logkv_runtime::Instant;
 pub use self::bucket::{BucketClock, CLOCK_TOLERANCE};
 pub use self::takeover::ClockSources;
 use self::wall::WallClock;
-use crate::state::{ClockRecord, UnreadArchive};
+use crate::state::ClockRecord;
 
 /// A clock that is ahead loses at most one second in this many, which outweighs the 5% by which a
 /// monotonic clock may be fast.
@@ -57,8 +57,6 @@ pub struct CommitClock {
     step_interval: Option<Range<Instant>>,
     boot_id: String,
     pub record: ClockRecord,
-    /// See [`ClockRecord::infer_from_log`].
-    pub unread_archive: Option<UnreadArchive>,
 }
 
 impl CommitClock {

@@ -29,8 +29,8 @@ impl CommitClock {
         let ClockSources { instant, wall_time, bucket, boot_id, .. } = sources;
         let (uptime, bucket_time) = (instant.since_origin(), bucket.get_time(instant));
         let commit_time = committed.head.commit_time;
-        let (mut record, unread_archive) = match &committed.control.clock {
-            Some(record) => (record.clone(), None),
+        let mut record = match &committed.control.clock {
+            Some(record) => record.clone(),
             None => {
                 ClockRecord::infer_from_log(committed, bucket_time.min(wall_time) + CLOCK_TOLERANCE)
             }
@@ -74,7 +74,6 @@ impl CommitClock {
             step_interval: None,
             boot_id,
             record,
-            unread_archive,
         }
     }
 }

@@ -98,6 +98,12 @@ async fn create_challenges(
                 continue;
             }
         };
+        // It dates from before the holder's release was known, and the holder may never answer it.
+        let stored_side = Challenge::decode(&stored);
+        if is_other_release.load(Relaxed) && (stored_side.node_count > 0 || stored_side.has_clients)
+        {
+            drop(bucket.delete(&[name]).await);
+        }
         if stored != current {
             (current, first_instant) = (stored, environment.get_instant());
         }
@@ -110,25 +116,15 @@ pub async fn answer_challenges(process: Arc<Process>, term: Arc<Term>) {
     let (epoch, bucket) = (term.epoch, create_client(&process));
     let environment = &process.request_environment;
     // The index of the next challenge, and the objects of earlier ones, except for the newest answer.
-    let (index, mut obsolete_names) = (watch::Sender::new(0), Vec::new());
+    let (mut index, mut obsolete_names) = (0, Vec::new());
     let answer_repeatedly = async {
         loop {
             environment.sleep(POLL_INTERVAL).await;
-            log_failure(
-                answer_challenge(&process, &term, &bucket, &index, &mut obsolete_names).await,
-            );
-        }
-    };
-    // A standby of an earlier release stays at index 0.
-    let delete_first_repeatedly = async {
-        drop(index.subscribe().wait_for(|index| *index > 0).await);
-        let names = [Challenge::get_object_name(epoch, 0)];
-        loop {
-            environment.sleep(POLL_INTERVAL).await;
-            log_failure(match read_weaker_challenge(&process, &term, &bucket, &names[0]).await {
-                Ok(Some(_)) => bucket.delete(&names).await,
-                outcome => outcome.map(drop),
-            });
+            match answer_challenge(&process, &term, &bucket, &mut index, &mut obsolete_names).await
+            {
+                Ok(()) | Err(BucketError::NotFound(_)) => {}
+                Err(error) => tracing::warn!(%error, "cannot answer a challenge"),
+            }
         }
     };
     // The predecessor may have left some. After an error, their few bytes remain.
@@ -139,45 +135,23 @@ pub async fn answer_challenges(process: Arc<Process>, term: Arc<Term>) {
         let names = objects.into_iter().map(|object| object.name).chain([first_name]);
         bucket.delete(&names.collect::<Vec<_>>()).await
     };
-    drop(futures::join!(delete_previous, answer_repeatedly, delete_first_repeatedly));
-}
-
-fn log_failure(outcome: Result<(), BucketError>) {
-    match outcome {
-        Ok(()) | Err(BucketError::NotFound(_)) => {}
-        Err(error) => tracing::warn!(%error, "cannot answer a challenge"),
-    }
-}
-
-/// Returns the challenge `name`, unless its side should hold the epoch.
-async fn read_weaker_challenge(
-    process: &Process,
-    term: &Term,
-    bucket: &BucketClient,
-    name: &str,
-) -> Result<Option<Challenge>, BucketError> {
-    let challenge = Challenge::decode(&bucket.get(name, 0).await?);
-    // During its recovery, the holder reads no message of its nodes.
-    let has_clients = challenge.has_clients && term.is_active();
-    let side = Side { node_count: challenge.node_count, has_clients };
-    Ok(process.should_keep_epoch(side).then_some(challenge))
+    drop(futures::join!(delete_previous, answer_repeatedly));
 }
 
 async fn answer_challenge(
     process: &Process,
     term: &Term,
     bucket: &BucketClient,
-    next_index: &watch::Sender<u64>,
+    next_index: &mut u64,
     obsolete_names: &mut Vec<String>,
 ) -> Result<(), BucketError> {
-    let index = *next_index.borrow();
+    let index = *next_index;
     let name = Challenge::get_object_name(term.epoch, index);
-    let Some(challenge) = read_weaker_challenge(process, term, bucket, &name).await? else {
+    let challenge = Challenge::decode(&bucket.get(&name, 0).await?);
+    // During its recovery, the holder reads no message of its nodes.
+    let has_clients = challenge.has_clients && term.is_active();
+    if !process.should_keep_epoch(Side { node_count: challenge.node_count, has_clients }) {
         return Ok(());
-    };
-    // An earlier release names no address, and reads no answer.
-    if challenge.address.is_empty() {
-        return bucket.delete(&[name]).await;
     }
     let kept_count = obsolete_names.len().saturating_sub(MAX_DELETION_COUNT);
     let names = [std::slice::from_ref(&name), &obsolete_names[kept_count..]].concat();
@@ -190,6 +164,6 @@ async fn answer_challenge(
     obsolete_names.push(name);
     obsolete_names
         .extend(index.checked_sub(1).map(|last| Challenge::get_answer_name(term.epoch, last)));
-    next_index.send_replace(index + 1);
+    *next_index = index + 1;
     Ok(())
 }

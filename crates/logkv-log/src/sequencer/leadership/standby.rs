@@ -30,6 +30,9 @@ const FIRST_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Several heartbeats.
 const CLOCK_ORIGIN_TIMEOUT: Duration = Duration::from_millis(300);
 const CLOCK_ORIGIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a reachable holder of another release may leave a challenge unanswered while nodes wait here. It then
+/// has no node, or it serves the original of which this bucket is a copy.
+const OTHER_RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// How long a holder that was never reached may leave a challenge unanswered.
@@ -118,9 +121,13 @@ async fn wait_for_failure(
     let (mut challenger, mut was_reached) = (Challenger::start(process, claim.epoch), false);
     loop {
         let mut unanswered_time = challenger.unanswered_time.clone();
-        let is_overdue = |time: &Duration| match process.has_waiting_nodes() {
-            true => *time >= timeouts.vacant.max(ANSWER_TIMEOUT),
-            false => *time >= timeouts.unreachable,
+        let is_overdue = |time: &Duration| match (
+            process.credentials.has_met_other_release(),
+            process.has_waiting_nodes(),
+        ) {
+            (true, has_waiting_nodes) => has_waiting_nodes && *time >= OTHER_RELEASE_TIMEOUT,
+            (false, true) => *time >= timeouts.vacant.max(ANSWER_TIMEOUT),
+            (false, false) => *time >= timeouts.unreachable,
         };
         let connection = tokio::select! {
             biased;

@@ -15,7 +15,6 @@ pub const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 pub struct StandbyHealth {
     pub address: String,
     pub problems: Vec<String>,
-    pub has_met_other_release: bool,
 }
 
 impl StandbyHealth {
@@ -23,7 +22,6 @@ impl StandbyHealth {
         Self {
             address: process.config.address.clone(),
             problems: process.environment.list_problems(),
-            has_met_other_release: process.credentials.has_met_other_release(),
         }
     }
 }

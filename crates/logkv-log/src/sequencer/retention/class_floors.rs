@@ -60,7 +60,7 @@ async fn advance_class_floors(
     }
     if !floors.is_empty() {
         let record = ControlRecord::ChangeSettings(SettingsChange::AdvanceClassFloors(floors));
-        log.propose_record(record).expect("a store with a retention class must have format 2");
+        log.propose_record(record).expect("AdvanceClassFloors is always valid");
     }
     outcome
 }

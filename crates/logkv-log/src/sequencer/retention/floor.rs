@@ -67,9 +67,11 @@ pub(super) fn get_floor_time(log: &ActiveLog, retention: Duration) -> Timestamp 
     Timestamp(get_expiry_time(log, retention).0 / step_us * step_us)
 }
 
-/// Earlier releases record no steps in format 1, and a takeover infers only those in the unarchived time index.
+/// Format 1 may have no record of the steps, and its upgrade infers only those in the unarchived time index.
 async fn infer_archived_steps(log: &ActiveLog, retention: Duration) -> Result<(), BucketError> {
-    let Some(archive) = log.read_clock(|clock| clock.unread_archive) else { return Ok(()) };
+    if !log.read_clock(|clock| clock.record.has_unread_archive()) {
+        return Ok(());
+    }
     let (bucket, min_span) = (&log.process.bucket, ClockRecord::get_max_commit_interval(retention));
     let mut chunks = Vec::new();
     // The chunk that holds the floor is read even if little of it is unexpired.
@@ -78,8 +80,8 @@ async fn infer_archived_steps(log: &ActiveLog, retention: Duration) -> Result<()
         chunks.push(bucket.get_stored(&name).await?);
     }
     log.update_clock(|clock| {
-        clock.record.replace_archive_step(archive, &chunks, retention);
-        clock.unread_archive.take().is_some()
+        clock.record.replace_archive_step(&chunks, retention);
+        true
     });
     Ok(())
 }
