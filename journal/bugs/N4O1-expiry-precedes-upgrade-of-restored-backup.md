@@ -1,8 +1,9 @@
 # N4O1: an expiry takes a lost txid before a restored backup can be upgraded
 
-Status: given up
+Status: fixed in release 0.4
 
-The operator's remedy works now. A copy that starts in format 2 still has the bug, as a case of [L12](L12-restore-reuses-txids.md).
+A sequencer now upgrades every store in its epoch's first segment, and there is no rollback to preserve ([format 4](../format-4.md)).
+The test below runs without any option. The rest describes release 0.3.
 
 - **Found by** an independent model test of the operator's tools.
 - **Symptom.** A restored backup in format 2 logged the expiry of a key under its original's next txid, before the operator could send `upgrade-format 3`. A saved txid named another state, and a resumed watch skipped the expiry.
@@ -21,5 +22,3 @@ These designs were rejected from reading the code. None was built.
 | Upgrade every restored backup, or one whose first write is an expiry | It ends the rollback without the operator's consent |
 | Hold expiries until the upgrade or a client's first write | A copy that is only read never expires a key. A time limit still breaks the promise of 2 s, and keeps the race |
 | At the upgrade, extend the gap back over the expiries | The store would refuse its own committed txids, and the times that resolve to them. A manifest that ends at one would count as proof of lost segments, and no sequencer would start |
-
-`test_restored_store_that_starts_in_format_2_gives_expiry_no_lost_txid` in `tests/known_issues` shows what is open, as an expected failure.

@@ -10,7 +10,6 @@ from store import (
     get_binary,
     run_cli,
     start_store,
-    wait_until,
 )
 
 
@@ -43,20 +42,3 @@ def test_restored_store_in_format_2_reuses_no_txid():
     results = [run_cli(node.url, "put", "key", "after") for node in nodes]
     txids = [int(result.stdout.removeprefix("txid ")) for result in results]
     check_promise(txids[0] != txids[1], f"both stores assigned txid {txids[0]}")
-
-
-@mark_known_issue("N4O1")
-def test_restored_store_that_starts_in_format_2_gives_expiry_no_lost_txid() -> None:
-    """The expiry precedes `upgrade-format`, which needs a running node."""
-    store = back_up_format_2_store("--ttl=20s")
-    lost_txid = int(run_cli(store.nodes[0].url, "put", "key", "lost").stdout.removeprefix("txid "))
-    copy = Store(store.bucket.url, root="copy")
-    copy.add_sequencer()
-    node = copy.add_node()
-    connection = node.open_connection()
-    assert wait_until(lambda: connection.get_key("acme", "key")[0] == 404, 60), "no expiry"
-    run_cli(node.url, "upgrade-format", 3).check_returncode()
-    run_cli(node.url, "put", "other", "value").check_returncode()
-    status, body = node.open_connection().get_key("acme", "key", f"?as_of={lost_txid}")
-    assert status in (404, 410), (status, body)
-    check_promise(status == 410, f"a get at the lost txid {lost_txid} returned {status}")

@@ -10,7 +10,6 @@ use serde::Deserialize;
 use tempfile::TempDir;
 
 use super::bucket::get_external_store;
-use super::process::create_program_command;
 use super::{
     Process, create_command, is_running, run_with_timeout, send_signal, wait_for_value, wait_until,
 };
@@ -64,7 +63,6 @@ pub struct Cluster {
     pub options: Vec<String>,
     /// The `AWS_*` variables of an external bucket.
     external_variables: BTreeMap<String, String>,
-    program: PathBuf,
     directory: TempDir,
 }
 
@@ -96,28 +94,11 @@ impl Cluster {
         external_variables: BTreeMap<String, String>,
         options: &[&str],
     ) -> Self {
-        let program = env!("CARGO_BIN_EXE_logkv").into();
-        Self::start_processes(program, bucket_option, external_variables, options).await
-    }
-
-    /// Starts a cluster of the binary `program`, on the stand-in's `instant` profile.
-    pub async fn start_program(program: &Path, options: &[&str]) -> Self {
-        let bucket_option = "--bucket-profile=instant".into();
-        Self::start_processes(program.into(), bucket_option, BTreeMap::new(), options).await
-    }
-
-    async fn start_processes(
-        program: PathBuf,
-        bucket_option: String,
-        external_variables: BTreeMap<String, String>,
-        options: &[&str],
-    ) -> Self {
         let directory = TempDir::with_prefix_in("cluster-", env!("CARGO_TARGET_TMPDIR")).unwrap();
         let options: Vec<_> =
             options.iter().map(ToString::to_string).chain([bucket_option]).collect();
-        let supervisor =
-            start_supervisor(&program, directory.path(), &options, &external_variables);
-        let mut cluster = Self { supervisor, options, external_variables, program, directory };
+        let supervisor = start_supervisor(directory.path(), &options, &external_variables);
+        let mut cluster = Self { supervisor, options, external_variables, directory };
         cluster.wait_until_ready().await;
         cluster
     }
@@ -131,12 +112,8 @@ impl Cluster {
     pub fn restart_without_waiting(&mut self) {
         // It is absent if the last start did not complete.
         drop(std::fs::remove_file(self.get_path("cluster.json")));
-        self.supervisor = start_supervisor(
-            &self.program,
-            self.directory.path(),
-            &self.options,
-            &self.external_variables,
-        );
+        self.supervisor =
+            start_supervisor(self.directory.path(), &self.options, &self.external_variables);
     }
 
     async fn wait_until_ready(&mut self) {
@@ -310,13 +287,11 @@ impl Cluster {
 }
 
 fn start_supervisor(
-    program: &Path,
     directory: &Path,
     options: &[String],
     variables: &BTreeMap<String, String>,
 ) -> Process {
-    let mut command =
-        create_program_command(program, &["up", "--port=0", "--threads=2", "--data-dir"]);
+    let mut command = create_command(&["up", "--port=0", "--threads=2", "--data-dir"]);
     command.arg(directory).args(options).envs(variables).env("LOGKV_LOG_FORMAT", "text");
     Process::start(&mut command, &directory.join("logs/up.log"))
 }

@@ -13,12 +13,7 @@ pub const CLUSTER_SECRET: &str = "cluster-secret-of-the-tests";
 
 /// Returns a command for the binary under test, without the developer's own settings.
 pub fn create_command(arguments: &[&str]) -> Command {
-    create_program_command(Path::new(env!("CARGO_BIN_EXE_logkv")), arguments)
-}
-
-/// Like [`create_command`], for the binary of any release.
-pub fn create_program_command(program: &Path, arguments: &[&str]) -> Command {
-    let mut command = Command::new(program);
+    let mut command = Command::new(env!("CARGO_BIN_EXE_logkv"));
     command.args(arguments).env_clear().stdin(Stdio::null());
     command.env("LOGKV_CLUSTER_SECRETS", CLUSTER_SECRET);
     command
