@@ -28,8 +28,8 @@ async fn revoke_token(node: &Node, token_id: &str) {
     node.client.change_settings(change).await.unwrap();
 }
 
-async fn assert_lease_for_40_s(node: &Node) {
-    for _ in 0..40 {
+async fn assert_lease(node: &Node, duration_s: u64) {
+    for _ in 0..duration_s {
         node.client.request_log_reading();
         sleep_ms(1000).await;
         node.client.check_view_lease(node.host.get_environment().get_instant()).unwrap();
@@ -47,8 +47,11 @@ async fn newest_segments_renew_the_lease_and_update_the_settings() {
             revoke_token(&node, "token").await;
             get_txid(node.submit_write(&node.create_write("acme", TENANT_DELETION_KEY)).await);
         }
-        assert_lease_for_40_s(&cut_off).await;
-        assert_eq!(cut_off.client.get_view().settings, node.client.get_view().settings);
+        // The changes must take effect within 20 s, and the lease must outlast them.
+        for duration_s in [19, 21] {
+            assert_lease(&cut_off, duration_s).await;
+            assert_eq!(cut_off.client.get_view().settings, node.client.get_view().settings);
+        }
     }
 }
 
@@ -59,7 +62,11 @@ async fn newest_segments_renew_the_lease_and_raise_the_floor() {
     let (_active, _standby, node) = store.start_cluster().await;
     let cut_off = start_cut_off_node(&store, &node).await;
     let txid = node.put_key("third").await;
-    assert_lease_for_40_s(&cut_off).await;
+    let assert_floor = async {
+        wait_until(20, || node.client.get_floor_txid() == txid).await;
+        wait_until(19, || cut_off.client.get_floor_txid() == txid).await;
+    };
+    tokio::join!(assert_lease(&cut_off, 40), assert_floor);
     assert_eq!(cut_off.client.get_floor_txid(), txid);
 }
 
