@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use logkv_log::format::StoreDescriptor;
+use logkv_log::format::{StoreDescriptor, decode_store_id};
 use logkv_runtime::{Environment, ThreadPool};
 use logkv_storage::{Bucket, BucketClient, BucketError, S3Bucket, StripedBucket};
 use object_store::aws::AmazonS3Builder;
@@ -57,7 +57,7 @@ impl StripeArguments {
         }
         let endpoints = self.bucket_stripes.iter();
         let stripes = endpoints.map(|url| open_endpoint(builder.clone().with_endpoint(url.trim())));
-        Ok(Arc::new(StripedBucket::new(stripes.collect::<Result<_>>()?)))
+        Ok(Arc::new(StripedBucket::new(stripes.collect::<Result<_>>()?, decode_store_id)))
     }
 }
 

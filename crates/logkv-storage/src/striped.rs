@@ -8,7 +8,7 @@
 //! index and the stripe count, under the name of the store's descriptor: opening one stripe as a
 //! whole store then fails, and so does opening a whole store as a stripe. Each also has the
 //! random ID of its list, which tells it from the same stripe of another store. The stripes that release 0.2
-//! has labelled never get one, because nothing shows that a process has their correct list.
+//! has labelled have none, and are told apart by the store's ID in their segments.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -26,19 +26,25 @@ const LABEL_NAME: &str = "store";
 const MOVED_DESCRIPTOR_NAME: &str = "store-descriptor";
 const LIST_ID_NAME: &str = "stripe-list-id";
 const UNSTRIPED_PREFIXES: [&str; 4] = ["store", "epochs/", "checkpoints/", "snapshots/log/"];
+/// Seals hold no store ID, and never expire.
+const MAX_LOG_OBJECT_COUNT: usize = 1000;
+
+type StoreIdDecoder = fn(&str, &[u8]) -> Option<u128>;
 
 /// A [`Bucket`] whose objects are spread over others by the hash of their names.
 pub struct StripedBucket {
     stripes: Vec<Arc<dyn Bucket>>,
+    decode_store_id: StoreIdDecoder,
     /// Set once every stripe's label has been checked.
     label_check: OnceCell<()>,
 }
 
 impl StripedBucket {
     /// Every process of a store must pass the same `stripes`, in the same order.
-    pub fn new(stripes: Vec<Arc<dyn Bucket>>) -> Self {
+    /// `decode_store_id` gets the name and the bytes of the descriptor or of a segment.
+    pub fn new(stripes: Vec<Arc<dyn Bucket>>, decode_store_id: StoreIdDecoder) -> Self {
         assert!(!stripes.is_empty(), "stripes must not be empty");
-        Self { stripes, label_check: OnceCell::new() }
+        Self { stripes, decode_store_id, label_check: OnceCell::new() }
     }
 
     async fn get_stripes(&self) -> Result<&[Arc<dyn Bucket>], BucketError> {
@@ -113,24 +119,35 @@ impl StripedBucket {
         try_join_all(uploads).await.map(drop)
     }
 
-    /// Requires the same ID on every stripe, or none on any.
+    /// Requires the same list ID on every stripe or, if none has one, the same store ID.
     async fn check_list_ids(&self) -> Result<(), BucketError> {
-        let ids = self.read_from_each_stripe(LIST_ID_NAME).await?;
-        let Some(index) = ids.iter().position(|id| *id != ids[0]) else { return Ok(()) };
+        let list_ids = self.read_from_each_stripe(LIST_ID_NAME).await?;
+        if list_ids.iter().any(Option::is_some) {
+            return require_equal_ids(&list_ids, &format!("objects {LIST_ID_NAME}"));
+        }
+        let reads = (0..self.stripes.len()).map(|index| self.read_store_id(index));
+        require_equal_ids(&try_join_all(reads).await?, "segments")
+    }
+
+    async fn read_store_id(&self, index: usize) -> Result<u128, BucketError> {
+        let stripe = &*self.stripes[index];
+        let objects = stripe.list("log/", "", MAX_LOG_OBJECT_COUNT).await?;
+        let names = objects.iter().rev().map(|object| object.name.as_str());
+        for name in (index == 0).then_some(MOVED_DESCRIPTOR_NAME).into_iter().chain(names) {
+            let bytes = read_object(stripe, name).await?;
+            if let Some(store_id) = bytes.and_then(|bytes| (self.decode_store_id)(name, &bytes)) {
+                return Ok(store_id);
+            }
+        }
         Err(BucketError::Refused(format!(
-            "stripes 1 and {} belong to different stores, according to their objects {LIST_ID_NAME}",
+            "stripe {} has no segment, so the stripes may belong to different stores; if the list is \
+             right, create an object {LIST_ID_NAME} with the same random text on every stripe",
             index + 1
         )))
     }
 
     async fn read_from_each_stripe(&self, name: &str) -> Result<Vec<Option<Bytes>>, BucketError> {
-        let reads = self.stripes.iter().map(|stripe| async move {
-            match stripe.get(name, None).await {
-                Err(BucketError::NotFound(_)) => Ok(None),
-                result => result.map(Some),
-            }
-        });
-        try_join_all(reads).await
+        try_join_all(self.stripes.iter().map(|stripe| read_object(&**stripe, name))).await
     }
 
     fn get_stripe_index(&self, name: &str) -> usize {
@@ -144,6 +161,22 @@ impl StripedBucket {
     async fn get_stripe(&self, name: &str) -> Result<&dyn Bucket, BucketError> {
         Ok(&*self.get_stripes().await?[self.get_stripe_index(name)])
     }
+}
+
+async fn read_object(stripe: &dyn Bucket, name: &str) -> Result<Option<Bytes>, BucketError> {
+    match stripe.get(name, None).await {
+        Err(BucketError::NotFound(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// `ids` has one ID for each stripe, and `source` says where they were read.
+fn require_equal_ids<T: PartialEq>(ids: &[T], source: &str) -> Result<(), BucketError> {
+    let Some(index) = ids.iter().position(|id| *id != ids[0]) else { return Ok(()) };
+    Err(BucketError::Refused(format!(
+        "stripes 1 and {} belong to different stores, according to their {source}",
+        index + 1
+    )))
 }
 
 /// Returns the ID that `stripe` then has, which is `id` unless another process was earlier.

@@ -26,7 +26,7 @@ pub(crate) use names::{find_log_object, get_terminator_name};
 pub use position::{Epoch, Position};
 pub use probe::{IGNORED_CONDITION_MESSAGE, has_atomic_create};
 pub use segment::{DirectoryEntry, RequestIdentity, SEAL, Segment, SegmentHeader, SegmentLink};
-pub use store::{CopyIdentity, EarlierTokenKeys, StoreDescriptor};
+pub use store::{CopyIdentity, EarlierTokenKeys, StoreDescriptor, decode_store_id};
 pub use watermark::WatermarkHint;
 
 /// Precedes the index in the name of a backup's marker. The marker 0 is the first object of a copy.

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    BACKUP_COMPLETION_NAME, BACKUP_MARKER_PREFIX, IGNORED_CONDITION_MESSAGE, find_log_object,
-    has_atomic_create,
+    BACKUP_COMPLETION_NAME, BACKUP_MARKER_PREFIX, IGNORED_CONDITION_MESSAGE, SegmentHeader,
+    find_log_object, has_atomic_create,
 };
 
 /// The object `store`, which the first sequencer creates. It has no `Debug`, to keep it out of logs.
@@ -160,6 +160,13 @@ impl StoreDescriptor {
     pub fn derive_location_key(&self, purpose: &str) -> [u8; 32] {
         blake3::keyed_hash(&self.derive_key(purpose), self.location.as_bytes()).into()
     }
+}
+
+/// Returns the store's ID, if the object `name` with `bytes` is its descriptor or a segment.
+pub fn decode_store_id(name: &str, bytes: &[u8]) -> Option<u128> {
+    (StoreDescriptor::decode(name, bytes).map(|descriptor| descriptor.store_id))
+        .or_else(|_| SegmentHeader::parse(name, bytes).map(|header| header.store_id))
+        .ok()
 }
 
 /// Returns the name of a layer or of the marker of release 0.2, with which a copy may start.
