@@ -13,8 +13,8 @@ use logkv_storage::{BucketClient, BucketError, TransferWindow};
 
 use crate::ClusterSecrets;
 use crate::format::{
-    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, CLAIM_PREFIX, Epoch, EpochClaim, LOG_PREFIX, Position,
-    Segment, SegmentLink, StoreDescriptor, is_log_object,
+    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, CLAIM_PREFIX, ClaimReference, Epoch, EpochClaim,
+    LOG_PREFIX, Position, Segment, SegmentLink, StoreDescriptor, is_log_object,
 };
 use crate::reader::{LogReader, SEGMENT_SIZE_HINT_BYTES};
 use crate::state::{Checkpoint, LogState, TxidGap};
@@ -50,6 +50,14 @@ impl RetainedLog {
     /// Returns the end of the durable log, without the segments that restore its state.
     pub async fn read_head(&self) -> Result<SegmentLink, BucketError> {
         Ok(self.read_head_and_gaps().await?.0)
+    }
+
+    /// Returns whether the log continues the prefix that ends at `head`, or that has expired.
+    pub async fn has_prefix(&self, head: SegmentLink) -> Result<bool, BucketError> {
+        match self.reader.verify_head(head).await {
+            Err(BucketError::Corrupt { .. }) => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
     }
 
     /// Like [`Self::read_head`], with the gaps in the txids that the newest checkpoint records.
@@ -262,9 +270,9 @@ pub async fn is_foreign_sequencer(
     secrets: &ClusterSecrets,
     address: &str,
 ) -> bool {
-    // No sequencer holds epoch 0, so this store's own closes the connection after the handshake.
+    // This store's own sequencer closes the connection after the handshake.
     let (credentials, purpose) =
-        (Credentials::new(bucket, store, secrets), Purpose::Heartbeats(Epoch(0)));
+        (Credentials::new(bucket, store, secrets), Purpose::Heartbeats(ClaimReference::NONE));
     let connection =
         open_connection::<()>(bucket.get_environment(), &credentials, address, purpose);
     connection.await.is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)

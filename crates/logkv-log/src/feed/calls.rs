@@ -1,7 +1,6 @@
 //! Calls to the sequencer, which each new connection repeats until they are answered or abandoned.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering;
 
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
 use logkv_protocol::{Error, ErrorCode, Result};
@@ -25,13 +24,9 @@ pub(super) struct PendingCalls {
 
 impl PendingCalls {
     /// Sends the unanswered calls for which `is_selected` holds on the new connection of `sender`.
-    pub fn resend_calls(
-        &mut self,
-        sender: &Sender<NodeMessage>,
-        is_selected: impl Fn(&Call) -> bool,
-    ) {
+    pub fn resend_calls(&mut self, sender: &Sender<NodeMessage>) {
         let unanswered = self.calls.iter_mut().filter(|(_, each)| each.reply_sender.is_some());
-        for (id, pending) in unanswered.filter(|(_, each)| is_selected(&each.call)) {
+        for (id, pending) in unanswered {
             sender.send(&NodeMessage::Call(*id, pending.call.clone()));
             pending.send_count += 1;
         }
@@ -68,8 +63,7 @@ impl LogClientState {
         let guard = {
             let mut channel = self.channel.lock();
             channel.calls.last_id += 1;
-            let is_withheld = has_effect && self.is_read_only.load(Ordering::Relaxed);
-            let sender = channel.sender.as_ref().filter(|_| !is_withheld);
+            let sender = channel.sender.as_ref();
             let (id, send_count) = (channel.calls.last_id, sender.is_some().into());
             if let Some(sender) = sender {
                 sender.send(&NodeMessage::Call(id, call.clone()));

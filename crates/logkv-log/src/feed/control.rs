@@ -13,23 +13,21 @@ use logkv_storage::BucketError;
 use super::fallback::follow_bucket;
 use super::lineage::{KnownLog, LostLog};
 use super::state::{Link, LogClientState};
-use crate::format::{Challenge, Epoch, EpochClaim};
+use crate::format::{Challenge, ClaimReference, Epoch, EpochClaim};
 use crate::wire::{
-    Call, ClusterView, EpochOrigin, NodeMessage, Purpose, Receiver, Sender, SequencerMessage,
+    ClusterView, EpochOrigin, NodeMessage, Purpose, Receiver, Sender, SequencerMessage,
     open_connection,
 };
 
 /// A lease is checked against a heartbeat, so they are several to a lease.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_HEARTBEAT_GAP: Duration = Duration::from_secs(1);
-const BUCKET_TEST_INTERVAL: Duration = Duration::from_secs(1);
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
 /// A standby that has lost the active sequencer leaves the view, but may still be the successor.
 const MAX_KNOWN_ADDRESSES: usize = 8;
 
-/// A connection and its address, or the log that this node has read and the sequencer does not continue.
-type Connection =
-    Result<(Sender<NodeMessage>, Receiver, Arc<ClusterView>, EpochOrigin, String), LostLog>;
+/// A connection, or the log that this node has read and the sequencer does not continue.
+type Connection = Result<(Sender<NodeMessage>, Receiver, Arc<ClusterView>, EpochOrigin), LostLog>;
 
 pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
     let environment = shared.environment.with_pool(ThreadPool::Control);
@@ -41,7 +39,7 @@ pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
             connection = search => connection,
             never = follow_bucket(&shared, known_log) => match never {},
         };
-        let (sender, mut receiver, mut view, origin, address) = match connection {
+        let (sender, mut receiver, mut view, origin) = match connection {
             Ok(connection) => connection,
             Err(lost_log) => return stop_serving(&shared, lost_log).await,
         };
@@ -49,17 +47,15 @@ pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
         let initial_txid = shared.get_committed_txid();
         shared.channel.lock().log_damage = None;
         shared.claimants.write().record_origin(origin);
-        let link = Link { epoch: view.epoch, address: view.sequencer_addresses[0].clone() };
-        tracing::info!(%link.epoch, link.address, "connected to the sequencer");
+        let claim = ClaimReference::new(origin.epoch, origin.claimant_id);
+        let link = Link { claim, address: view.sequencer_addresses[0].clone() };
+        tracing::info!(link.epoch = %origin.epoch, link.address, "connected to the sequencer");
         shared.fallback.log.send_replace(None);
         shared.fallback.head.lock().take();
         record_view(&shared, view.clone(), &mut addresses);
-        let is_read_only = shared.credentials.is_bucket_unproven(&address);
-        resend_state(&shared, &sender, is_read_only);
-        if !is_read_only {
-            set_write_link(&shared, &link);
-        }
-        shared.link.send_replace(Some(link.clone()));
+        resend_state(&shared, &sender);
+        set_write_link(&shared, &link);
+        shared.link.send_replace(Some(link));
         let _client_reports = start_client_reports(&shared, sender.clone());
         let _heartbeats = environment.spawn_task(send_heartbeats(shared.clone(), sender.clone()));
         let earlier_txid = known_log.map(|log| log.committed_txid);
@@ -73,16 +69,7 @@ pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
             let committed_txid = txids.into_iter().flatten().fold(origin.start.last_txid, Ord::max);
             Some(KnownLog { origin, committed_txid })
         };
-        let mut outcome = tokio::select! {
-            biased;
-            error = repeat_bucket_test(&shared, &address, &link, &sender), if is_read_only => Err(error),
-            outcome = receive_messages(&shared, &mut receiver, &mut view, &mut addresses) => outcome,
-        };
-        if shared.is_read_only.load(Ordering::Relaxed) {
-            // The standbys of an unproven sequencer are unproven too.
-            addresses.iter().for_each(|address| shared.credentials.require_bucket_test(address));
-            outcome = outcome.and(Err(io::Error::other("an unproven sequencer hands over")));
-        }
+        let mut outcome = receive_messages(&shared, &mut receiver, &mut view, &mut addresses).await;
         known_log = get_known_log();
         search = find_sequencer(&shared, addresses.clone(), known_log).boxed();
         let mut has_successor = false;
@@ -109,12 +96,9 @@ pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
                 error = outcome.err().map(tracing::field::display),
                 "lost the sequencer"
             );
-            let mut channel = shared.channel.lock();
-            channel.sender = None;
-            shared.is_read_only.store(false, Ordering::Relaxed);
-            drop(channel);
+            shared.channel.lock().sender = None;
             shared.link.send_replace(None);
-            let is_lost = |link: &mut Link| link.epoch == origin.epoch;
+            let is_lost = |link: &mut Link| link.claim == claim;
             shared.write_link.send_if_modified(|link| link.take_if(is_lost).is_some());
         }
     }
@@ -123,37 +107,8 @@ pub(super) async fn run_control_connection(shared: Arc<LogClientState>) {
 /// The lanes keep the connections that they opened before the welcome.
 fn set_write_link(shared: &LogClientState, link: &Link) {
     shared.write_link.send_if_modified(|current| {
-        current.replace(link.clone()).is_none_or(|previous| previous.epoch != link.epoch)
+        current.replace(link.clone()).is_none_or(|previous| previous.claim != link.claim)
     });
-}
-
-/// Ends the read-only state once the sequencer at `address` passes the test of its bucket. Returns only if
-/// it uses another bucket.
-async fn repeat_bucket_test(
-    shared: &LogClientState,
-    address: &str,
-    link: &Link,
-    sender: &Sender<NodeMessage>,
-) -> io::Error {
-    loop {
-        shared.environment.sleep(BUCKET_TEST_INTERVAL).await;
-        // No sequencer holds epoch 0, so the connection ends after the handshake.
-        let purpose = Purpose::Heartbeats(Epoch(0));
-        match open_connection::<()>(&shared.environment, &shared.credentials, address, purpose)
-            .await
-        {
-            Ok(_) => break,
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return error,
-            Err(_) => {}
-        }
-    }
-    {
-        let mut channel = shared.channel.lock();
-        shared.is_read_only.store(false, Ordering::Relaxed);
-        channel.calls.resend_calls(sender, Call::has_effect);
-    }
-    set_write_link(shared, link);
-    std::future::pending().await
 }
 
 /// Refuses every later request, since the txids of the lost log may now name other transactions.
@@ -170,14 +125,13 @@ async fn stop_serving(shared: &LogClientState, LostLog(cause): LostLog) {
 }
 
 /// Tells a new connection what the previous one knew or did not answer.
-fn resend_state(shared: &LogClientState, sender: &Sender<NodeMessage>, is_read_only: bool) {
+fn resend_state(shared: &LogClientState, sender: &Sender<NodeMessage>) {
     let mut channel = shared.channel.lock();
-    shared.is_read_only.store(is_read_only, Ordering::Relaxed);
     if channel.is_draining {
         sender.send(&NodeMessage::Drain);
     }
     sender.send(&NodeMessage::Report(channel.report.clone()));
-    channel.calls.resend_calls(sender, |call| !is_read_only || !call.has_effect());
+    channel.calls.resend_calls(sender);
     channel.sender = Some(sender.clone());
     shared.resend_barriers(sender);
 }
@@ -278,7 +232,7 @@ async fn wait_for_sequencer(
                 }
             };
             let (own_claim, loss) = futures::join!(
-                shared.require_own_claim(known_log, origin, &address),
+                shared.require_own_claim(known_log, origin),
                 shared.find_loss_in_epoch(known_log, origin)
             );
             own_claim?;
@@ -288,9 +242,8 @@ async fn wait_for_sequencer(
             if origin.epoch < min_epoch {
                 return Err(io::Error::other("the epoch has ended"));
             }
-            if !shared.credentials.is_bucket_unproven(&address) {
-                advance_write_link(shared, Link { epoch: origin.epoch, address: address.clone() });
-            }
+            let claim = ClaimReference::new(origin.epoch, origin.claimant_id);
+            advance_write_link(shared, Link { claim, address: address.clone() });
             let SequencerMessage::Welcome(view, time) = receiver.receive().await?.0 else {
                 return Err(io::Error::other("expected a welcome"));
             };
@@ -302,7 +255,7 @@ async fn wait_for_sequencer(
                 return Err(io::Error::other("the bucket's log may be newer than the view"));
             }
             shared.record_store_time(time, send_time);
-            Ok(Ok((sender, receiver, view, origin, address.clone())))
+            Ok(Ok((sender, receiver, view, origin)))
         };
         if let Ok(connection) = connect.await {
             return connection;
@@ -314,7 +267,9 @@ async fn wait_for_sequencer(
 /// Sends the writes to `link`, unless they go to the same or a later epoch.
 fn advance_write_link(shared: &LogClientState, link: Link) {
     shared.write_link.send_if_modified(|current| {
-        let is_later = current.as_ref().is_none_or(|current| current.epoch < link.epoch);
+        let is_later = current
+            .as_ref()
+            .is_none_or(|current| current.claim.get_epoch() < link.claim.get_epoch());
         if is_later {
             *current = Some(link);
         }

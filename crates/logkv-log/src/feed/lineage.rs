@@ -130,24 +130,23 @@ impl LogClientState {
         outcome
     }
 
-    /// Fails if the sequencer at `address`, which serves the epoch of `origin`, has claimed it in a clone of this
-    /// node's bucket. One that has met this node's previous sequencer needs no request.
+    /// Fails if the sequencer of `origin` has claimed its epoch in a copy of this node's bucket. One that has met
+    /// this node's previous sequencer needs no request.
     pub(super) async fn require_own_claim(
         &self,
         known_log: Option<KnownLog>,
         origin: EpochOrigin,
-        address: &str,
     ) -> io::Result<()> {
-        let Some(known_id) = known_log.map(|log| log.origin.claimant_id) else { return Ok(()) };
         let met_id = origin.predecessor.filter(|each| each.was_met).map(|each| each.claimant_id);
+        let is_known = known_log
+            .map(|log| log.origin.claimant_id)
+            .is_some_and(|known_id| origin.claimant_id == known_id || met_id == Some(known_id));
         let read_claim = self.claimants.read().by_epoch.get(&origin.epoch).copied();
-        let is_read = read_claim == Some(ClaimReference::new(origin.epoch, origin.claimant_id));
-        if origin.claimant_id == known_id || met_id == Some(known_id) || is_read {
+        if is_known || read_claim == Some(ClaimReference::new(origin.epoch, origin.claimant_id)) {
             return Ok(());
         }
         let stored_id = EpochClaim::read_claimant_id(&self.bucket, origin.epoch).await;
         if stored_id.map_err(io::Error::other)? != Some(origin.claimant_id) {
-            self.credentials.require_bucket_test(address);
             return Err(io::Error::other("this node's bucket lacks the sequencer's claim"));
         }
         Ok(())

@@ -245,10 +245,14 @@ impl LogClient {
     ) -> std::io::Result<Task<std::io::Result<()>>> {
         let environment = self.shared.environment.with_pool(ThreadPool::Stream);
         match accept_connection(&environment, &self.shared.credentials, connection).await? {
-            (Purpose::Peer(node_id), _, receiver) => {
-                Ok(environment.spawn_task(self.shared.clone().receive_writes(node_id, receiver)))
+            (Purpose::Peer { sender_id, recipient_id }, _, receiver)
+                if recipient_id == self.shared.node_id =>
+            {
+                Ok(environment.spawn_task(self.shared.clone().receive_writes(sender_id, receiver)))
             }
-            _ => Err(std::io::Error::other("this process is a compute node, not a sequencer")),
+            _ => {
+                Err(std::io::Error::other("the connection is for a sequencer or for another node"))
+            }
         }
     }
 

@@ -74,7 +74,7 @@ async fn connect_to_peer(shared: Arc<LogClientState>, id: NodeId, url: String) {
             &environment,
             &shared.credentials,
             address,
-            Purpose::Peer(shared.node_id),
+            Purpose::Peer { sender_id: shared.node_id, recipient_id: id },
         )
         .await
         {

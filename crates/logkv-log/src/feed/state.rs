@@ -22,14 +22,14 @@ use super::tenant_filter::TenantFilter;
 use super::view::lease::WallOffset;
 use crate::ClusterSecrets;
 use crate::activity::ActivitySampler;
-use crate::format::{Epoch, Position, StoreDescriptor};
+use crate::format::{ClaimReference, Epoch, Position, StoreDescriptor};
 use crate::shard::NodeId;
 use crate::wire::{ClusterView, Credentials, Head, NodeMessage, NodeReport, Sender};
 
 /// The active sequencer.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Link {
-    pub epoch: Epoch,
+    pub claim: ClaimReference,
     pub address: String,
 }
 
@@ -65,9 +65,6 @@ pub(super) struct LogClientState {
     /// Like `link`, but set as soon as a successor accepts writes, so that their uploads overlap its
     /// wait for the predecessor's lease.
     pub write_link: watch::Sender<Option<Link>>,
-    /// Set while the sequencer may use a clone of the bucket. It then gets no write and no call with an
-    /// effect. It changes only while `channel` is locked.
-    pub is_read_only: AtomicBool,
     pub view: ArcSwap<ClusterView>,
     pub view_changes: watch::Sender<()>,
     pub barrier_channel: Mutex<BarrierChannel>,
@@ -120,7 +117,6 @@ impl LogClientState {
             channel: Mutex::default(),
             link: watch::Sender::new(None),
             write_link: watch::Sender::new(None),
-            is_read_only: false.into(),
             view: ArcSwap::default(),
             view_changes: watch::Sender::default(),
             barrier_channel: Mutex::default(),

@@ -87,11 +87,11 @@ impl Subscription {
             Progress::Empty | Progress::Durable(_) => None,
         };
         applied_txid.inspect(|_| sink.discard_uncommitted());
-        let purpose = Purpose::Shard { epoch: link.epoch, shard_id: self.shard_id, applied_txid };
+        let purpose = Purpose::Shard { claim: link.claim, shard_id: self.shard_id, applied_txid };
         let environment = shared.environment.with_pool(ThreadPool::Stream);
         let (sender, receiver) =
             open_connection(&environment, &shared.credentials, &link.address, purpose).await?;
-        let id = shared.received_slices.lock().add_connection(link.epoch, sink.clone());
+        let id = shared.received_slices.lock().add_connection(link.claim.get_epoch(), sink.clone());
         let registration = Registration { subscription: self, id };
         // Unlike a call of `receive`, the stream's next item may be cancelled.
         let mut messages = pin!(stream::unfold(receiver, |mut receiver| async {

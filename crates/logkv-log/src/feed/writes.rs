@@ -11,7 +11,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -335,10 +334,6 @@ impl WriteLane {
             charges: Charges::new(),
             virtual_time: 0,
         };
-        if shared.is_read_only.load(Ordering::Relaxed) {
-            let error = Error::throttled("the bucket is full", Duration::from_secs(1));
-            return batch.report_failure(&error);
-        }
         let mut state = self.state.lock();
         let refused_tags = state.admit_batch(batch);
         if state.send_batches(shared) {
@@ -457,7 +452,7 @@ async fn serve_lane(
     link: Option<Link>,
 ) -> io::Result<()> {
     let Some(link) = link else { return std::future::pending().await };
-    let purpose = Purpose::Writes { epoch: link.epoch, node_id: shared.node_id };
+    let purpose = Purpose::Writes { claim: link.claim, node_id: shared.node_id };
     let (sender, mut receiver) =
         open_connection(&shared.environment, &shared.credentials, &link.address, purpose).await?;
     let _connection_guard = ConnectionGuard(lane);
@@ -482,7 +477,7 @@ async fn serve_lane(
             });
             if let Some(txid) = txids.max() {
                 let mut last = shared.last_acknowledgement.lock();
-                *last = (link.epoch, txid).max(*last);
+                *last = (link.claim.get_epoch(), txid).max(*last);
             }
             lane.handle_replies(shared, replies);
         }

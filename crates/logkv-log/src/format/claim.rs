@@ -27,6 +27,9 @@ pub struct EpochClaim {
 pub struct ClaimReference(Epoch, u64);
 
 impl ClaimReference {
+    /// No sequencer holds epoch 0.
+    pub(crate) const NONE: Self = Self(Epoch(0), 0);
+
     pub(crate) fn new(epoch: Epoch, claimant_id: u128) -> Self {
         Self(epoch, (claimant_id % (1 << 48)) as u64)
     }
@@ -50,6 +53,10 @@ impl Stored for EpochClaim {
 }
 
 impl EpochClaim {
+    pub(crate) fn get_reference(&self) -> ClaimReference {
+        ClaimReference::new(self.epoch, self.claimant_id)
+    }
+
     /// Returns the ID of the claimant of `epoch`, or `None` if the bucket has no claim for it.
     pub(crate) async fn read_claimant_id(
         bucket: &BucketClient,

@@ -17,7 +17,7 @@ use super::leadership::term::BucketFaults;
 use super::node_connection::serve_node;
 use super::process::Process;
 use super::retention::record_standby_clock;
-use crate::format::Epoch;
+use crate::format::ClaimReference;
 use crate::wire::{NodeMessage, Purpose, Receiver, Sender, SequencerMessage, accept_connection};
 
 const WAITING_NODE_INTERVAL: Duration = Duration::from_millis(250);
@@ -84,11 +84,11 @@ async fn serve_purpose(
         Purpose::Control { .. } => {
             wait_for_term(&process, terms, &sender.cast_message_type(), &mut receiver).await
         }
-        Purpose::Standby { epoch, .. }
-        | Purpose::Heartbeats(epoch)
-        | Purpose::Writes { epoch, .. }
-        | Purpose::Shard { epoch, .. } => find_term(&process, &terms, epoch).await,
-        Purpose::Peer(_) => return Err(io::Error::other("this process is not a compute node")),
+        Purpose::Standby { claim, .. }
+        | Purpose::Heartbeats(claim)
+        | Purpose::Writes { claim, .. }
+        | Purpose::Shard { claim, .. } => find_term(&process, &terms, claim).await,
+        Purpose::Peer { .. } => return Err(io::Error::other("this process is not a compute node")),
     };
     let held = held.ok_or_else(|| io::Error::other("this process does not hold the epoch"))?;
     let term = &held.term;
@@ -148,7 +148,7 @@ async fn serve_purpose(
                 let sender = sender.cast_message_type();
                 active.feed.serve_shard(shard_id, applied_txid, &sender, receiver).await
             }
-            Purpose::Heartbeats(_) | Purpose::Peer(_) => unreachable!("they are handled above"),
+            Purpose::Heartbeats(_) | Purpose::Peer { .. } => unreachable!("they are handled above"),
             Purpose::Writes { node_id, .. } => {
                 active.log.writes.serve_writes(node_id, sender.cast_message_type(), receiver).await
             }
@@ -193,11 +193,16 @@ async fn wait_for_term(
     }
 }
 
-async fn find_term(process: &Process, terms: &TermReceiver, epoch: Epoch) -> Option<HeldTerm> {
+async fn find_term(
+    process: &Process,
+    terms: &TermReceiver,
+    claim: ClaimReference,
+) -> Option<HeldTerm> {
+    let epoch = claim.get_epoch();
     // A rival can read this process's claim before this process learns that it won.
     drop(process.pending_claim.subscribe().wait_for(|pending| *pending != Some(epoch)).await);
     terms
         .borrow()
         .clone()
-        .filter(|HeldTerm { term, .. }| term.epoch == epoch && term.handoff.is_open())
+        .filter(|HeldTerm { term, .. }| term.claim == claim && term.handoff.is_open())
 }

@@ -70,7 +70,7 @@ async fn run_term(
     standby: Standby,
 ) -> TermEnd {
     tracing::info!(%claim.epoch, "claimed an epoch");
-    let term = Arc::new(Term::new(process, claim.epoch));
+    let term = Arc::new(Term::new(process, claim.get_reference()));
     let held = HeldTerm::new(term.clone());
     terms.send_replace(Some(held.clone()));
     process.pending_claim.send_replace(None);

@@ -1,12 +1,11 @@
-//! Proof that a sequencer uses this process's bucket, and not a clone of it.
+//! Proof that a sequencer uses this process's bucket, and not a copy of it.
 //!
-//! A disk-level clone has the same URL, bytes and modification times, and its newest claim names the
+//! A copy may have the same objects and the same cluster secret, and its newest claim names the
 //! original's sequencer. Only a new object tells them apart. So in its first handshake a process creates
-//! one, which the sequencer must find. If the process cannot create it, the two exchange these roles.
-//! Addresses that it learns afterwards come from that sequencer or from newer claims. They need a test only
-//! once a sequencer there serves an epoch whose claim is not in this process's bucket.
+//! one, which the sequencer must find. If the process cannot create it, the two exchange these roles. If
+//! neither can, the handshake fails.
 //!
-//! If both buckets are full, the test is inconclusive. Only a node's connections for reading are then opened.
+//! Addresses that it learns afterwards need no test, because it follows only the claims in its own bucket.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -18,7 +17,7 @@ use logkv_storage::{BucketClient, BucketError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{Purpose, Receiver, Sender};
+use super::{Receiver, Sender};
 
 /// Allows for a PUT and a HEAD on a slow bucket.
 pub(super) const TEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -26,24 +25,15 @@ const LATE_UPLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 /// Several times the interval at which a process repeats a failed handshake.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// It is locked during a test, so that concurrent handshakes share one.
-type AddressState = Arc<tokio::sync::Mutex<TestResult>>;
-
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(super) enum TestResult {
-    #[default]
-    Untested,
-    /// Both buckets were full.
-    Inconclusive,
-    Passed,
-}
+/// Whether the address has passed. It is locked during a test, so that concurrent handshakes share one.
+type AddressState = Arc<tokio::sync::Mutex<bool>>;
 
 #[derive(Serialize, Deserialize)]
 enum TestMessage {
     /// The sender has created this object.
     Object(u128),
     /// The sender's PUT has failed.
-    NoObject { is_full: bool },
+    NoObject,
     /// Ends the test, with whether the buckets are the same.
     Verdict(bool),
 }
@@ -106,15 +96,6 @@ impl BucketTests {
         }
     }
 
-    pub fn require_test(&self, address: &str) {
-        self.state.lock().untested_addresses.insert(address.into(), AddressState::default());
-    }
-
-    /// Returns whether `address`, which a handshake has registered, has yet to pass.
-    pub fn is_unproven(&self, address: &str) -> bool {
-        self.state.lock().untested_addresses.contains_key(address)
-    }
-
     pub fn record_failure(&self) {
         self.state.lock().last_failure = Some(self.bucket.get_environment().get_instant());
     }
@@ -131,36 +112,24 @@ impl BucketTests {
         &self,
         address: &str,
         address_state: AddressState,
-        purpose: &Purpose,
         sender: &Sender<()>,
         receiver: &mut Receiver,
     ) -> io::Result<()> {
-        let (sender, mut result) = (sender.cast_message_type(), address_state.lock().await);
-        let needs_proof = !matches!(purpose, Purpose::Control { .. } | Purpose::Shard { .. });
-        let follows_control = matches!(purpose, Purpose::Shard { .. });
-        if *result == TestResult::Passed || (*result == TestResult::Inconclusive && follows_control)
-        {
+        let (sender, mut has_passed) = (sender.cast_message_type(), address_state.lock().await);
+        if *has_passed {
             sender.send(&TestMessage::Verdict(true));
             return Ok(());
         }
-        let object = self.offer_object(&sender).await;
+        let _object = self.offer_object(&sender).await;
         let is_same = match receiver.receive().await?.0 {
             TestMessage::Verdict(is_same) => is_same,
             TestMessage::Object(id) => self.send_verdict(id, &sender).await?,
-            // A node must be able to start and serve reads while the bucket is full.
-            TestMessage::NoObject { is_full: true }
-                if !needs_proof && matches!(object, Err(BucketError::Full(_))) =>
-            {
-                sender.send(&TestMessage::Verdict(true));
-                *result = TestResult::Inconclusive;
-                return Ok(());
-            }
-            TestMessage::NoObject { .. } => {
+            TestMessage::NoObject => {
                 return Err(io::Error::other("neither process can create an object"));
             }
         };
-        *result = if is_same { TestResult::Passed } else { TestResult::Untested };
         require_same_bucket(is_same)?;
+        *has_passed = true;
         let mut state = self.state.lock();
         state.has_passed = true;
         state.untested_addresses.remove(address);
@@ -179,25 +148,24 @@ impl BucketTests {
                 TestMessage::Object(id) if self.send_verdict(id, &sender).await? => return Ok(()),
                 // The client closes the connection once it has the verdict.
                 TestMessage::Object(_) => {}
-                TestMessage::NoObject { .. } => _object = self.offer_object(&sender).await.ok(),
+                TestMessage::NoObject => _object = self.offer_object(&sender).await,
                 TestMessage::Verdict(is_same) => return require_same_bucket(is_same),
             }
         }
     }
 
-    async fn offer_object(&self, sender: &Sender<TestMessage>) -> Result<TestObject, BucketError> {
+    async fn offer_object(&self, sender: &Sender<TestMessage>) -> Option<TestObject> {
         let id = self.bucket.get_environment().get_random_u128();
         let object = TestObject { id, bucket: self.bucket.clone() };
         match self.bucket.create(&get_object_name(id), "1".into()).await {
             Ok(_) => sender.send(&TestMessage::Object(id)),
             Err(error) => {
                 tracing::warn!(%error, "cannot create the object of a handshake");
-                let is_full = matches!(error, BucketError::Full(_));
-                sender.send(&TestMessage::NoObject { is_full });
-                return Err(error);
+                sender.send(&TestMessage::NoObject);
+                return None;
             }
         }
-        Ok(object)
+        Some(object)
     }
 
     /// Tells the peer, and returns, whether this process's bucket has the object with `id`.

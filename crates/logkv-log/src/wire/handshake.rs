@@ -63,16 +63,6 @@ impl Credentials {
         self.has_met_other_release() || self.bucket_tests.has_recent_test()
     }
 
-    /// Makes the next handshakes with the sequencer at `address` test its bucket, until one passes.
-    pub(crate) fn require_bucket_test(&self, address: &str) {
-        self.bucket_tests.require_test(address);
-    }
-
-    /// Returns whether the sequencer at `address`, which a connection has reached, may use a clone of the bucket.
-    pub(crate) fn is_bucket_unproven(&self, address: &str) -> bool {
-        self.bucket_tests.is_unproven(address)
-    }
-
     fn create_proof(&self, version: ProtocolVersion, side: &str, nonce: u128) -> blake3::Hash {
         compute_proof(&self.keys[0], version, side, nonce)
     }
@@ -135,7 +125,7 @@ pub async fn open_connection<T>(
     address: &str,
     purpose: Purpose,
 ) -> io::Result<(Sender<T>, Receiver)> {
-    let is_peer = matches!(purpose, Purpose::Peer(_));
+    let is_peer = matches!(purpose, Purpose::Peer { .. });
     let test_state =
         if is_peer { None } else { credentials.bucket_tests.register_address(address) };
     let network = environment.get_network();
@@ -160,8 +150,7 @@ pub async fn open_connection<T>(
     let (sender, mut receiver) = limit_duration(environment, CONNECT_TIMEOUT, handshake).await?;
     receiver.start_writer(environment);
     if let Some(state) = test_state {
-        let test =
-            credentials.bucket_tests.test_server(address, state, &purpose, &sender, &mut receiver);
+        let test = credentials.bucket_tests.test_server(address, state, &sender, &mut receiver);
         limit_duration(environment, TEST_TIMEOUT, test)
             .await
             .inspect_err(|_| credentials.bucket_tests.record_failure())?;
@@ -251,8 +240,12 @@ mod tests {
             environment.sleep(ROUND_TRIP_TIME).await;
             accept_connection(&environment, &credentials, connection).await
         };
-        let open =
-            open_connection::<()>(&environment, &credentials, "host", Purpose::Peer(NodeId(1)));
+        let open = open_connection::<()>(
+            &environment,
+            &credentials,
+            "host",
+            Purpose::Peer { sender_id: NodeId(1), recipient_id: NodeId(2) },
+        );
         futures::try_join!(open, accept).unwrap();
     }
 }

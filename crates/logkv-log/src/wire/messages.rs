@@ -11,25 +11,26 @@ use serde::{Deserialize, Serialize};
 
 use super::{ReadSet, SettingsRequest, SliceOrder, ViewChange};
 use crate::activity::TenantRates;
-use crate::format::{Epoch, Position, SegmentLink};
+use crate::format::{ClaimReference, Epoch, Position, SegmentLink};
 use crate::shard::{Generation, ManifestCommit, NodeId, ShardId, ShardState};
 use crate::state::{ControlState, SettingsChange, StoreSettings};
 
-/// What a connection is for.
+/// What a connection is for. A copy of the store repeats epochs and may take over addresses, so it names its
+/// server by a claim or a node ID. Only `Control` cannot, whose node checks the [`EpochOrigin`] instead.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Purpose {
     /// [`NodeMessage`] up and [`SequencerMessage`] down. A standby holds it until it is active.
     Control { node_id: NodeId, url: String, clock_id: String, send_time: NodeTime },
     /// `Vec<WriteHeader>` with the transactions as payload up, and `Vec<WriteReply>` down.
-    Writes { epoch: Epoch, node_id: NodeId },
+    Writes { claim: ClaimReference, node_id: NodeId },
     /// [`ShardRequest`] up and [`ShardMessage`] down, for a node that has applied the shard up to `applied_txid`.
-    Shard { epoch: Epoch, shard_id: ShardId, applied_txid: Option<Txid> },
+    Shard { claim: ClaimReference, shard_id: ShardId, applied_txid: Option<Txid> },
     /// `StandbyStage` up and `StandbyMessage` down.
-    Standby { epoch: Epoch, address: String, clock_id: String },
+    Standby { claim: ClaimReference, address: String, clock_id: String },
     /// `StandbyReport` up and `Heartbeat` down.
-    Heartbeats(Epoch),
+    Heartbeats(ClaimReference),
     /// From this node to another: `Vec<u64>` of write IDs, with the transactions as payload.
-    Peer(NodeId),
+    Peer { sender_id: NodeId, recipient_id: NodeId },
 }
 
 impl Purpose {
@@ -37,7 +38,7 @@ impl Purpose {
     pub fn get_pool(&self) -> ThreadPool {
         match self {
             Self::Control { .. } | Self::Heartbeats(_) => ThreadPool::Request,
-            Self::Writes { .. } | Self::Peer(_) | Self::Shard { .. } | Self::Standby { .. } => {
+            Self::Writes { .. } | Self::Peer { .. } | Self::Shard { .. } | Self::Standby { .. } => {
                 ThreadPool::Stream
             }
         }

@@ -14,7 +14,7 @@ use tokio::io::AsyncWriteExt;
 use super::channel::create_channel;
 use super::*;
 use crate::ClusterSecrets;
-use crate::format::{Epoch, StoreDescriptor};
+use crate::format::{ClaimReference, StoreDescriptor};
 
 fn run_test<T>(test: impl AsyncFnOnce(Environment) -> T) -> T {
     let runtime =
@@ -131,7 +131,7 @@ fn only_a_peer_of_the_same_store_with_an_accepted_secret_is_accepted() {
                     &environment,
                     credentials,
                     "a",
-                    Purpose::Heartbeats(Epoch(1))
+                    Purpose::Heartbeats(ClaimReference::NONE)
                 ),
                 async { accept_connection(&environment, &own, listener.accept().await?).await },
             );
@@ -162,7 +162,12 @@ fn peer_of_another_protocol_version_is_refused_with_the_upgrade_order() {
             let reply = [&(message.len() as u64).to_le_bytes(), &message[..]].concat();
             let mut listener = environment.get_network().listen("").await.unwrap();
             let (opened, _server) = futures::join!(
-                open_connection::<()>(&environment, &own, "a", Purpose::Heartbeats(Epoch(1))),
+                open_connection::<()>(
+                    &environment,
+                    &own,
+                    "a",
+                    Purpose::Heartbeats(ClaimReference::NONE)
+                ),
                 async {
                     let mut server = listener.accept().await.unwrap();
                     server.write_all(&reply).await.map(|()| server)

@@ -1,13 +1,14 @@
-//! Disk-level clones of a bucket, which have the same bytes and modification times.
+//! Clones of a bucket, which have the same bytes and modification times, and whose processes have the same secret.
+
+use std::time::Duration;
 
 use logkv_log::ClusterSecrets;
 use logkv_log::audit::is_foreign_sequencer;
 use logkv_log::feed::WriteOutcome;
-use logkv_log::format::StoreDescriptor;
+use logkv_log::format::{Epoch, StoreDescriptor};
 use logkv_log::state::SettingsChange;
-use logkv_protocol::ErrorCode;
 
-use crate::support::{Store, get_error_code, sleep_ms, wait_until};
+use crate::support::{Store, sleep_ms, wait_until};
 
 fn clone_store(original: &Store) -> Store {
     Store {
@@ -87,7 +88,7 @@ async fn running_node_does_not_join_the_sequencer_of_a_clone_at_a_known_address(
 }
 
 #[tokio::test(start_paused = true)]
-async fn node_that_joins_while_buckets_are_full_changes_only_its_own_store() {
+async fn node_joins_no_sequencer_until_one_of_two_full_buckets_has_space() {
     for is_clone in [true, false] {
         let original = Store::new(4);
         let (_active, node) = (original.start_sequencer("a"), original.start_node("node").await);
@@ -97,13 +98,14 @@ async fn node_that_joins_while_buckets_are_full_changes_only_its_own_store() {
         let own_store = if is_clone { &clone } else { &original };
         [&original, &clone].iter().for_each(|store| store.objects.limit_to_current_size());
         let new_node = own_store.start_node("new").await;
-        wait_until(10, || new_node.client.is_connected()).await;
+        for _ in 0..100 {
+            sleep_ms(100).await;
+            assert!(!new_node.client.is_connected());
+        }
         let retention = node.client.get_view().settings.retention;
-        let write = new_node.submit_write(&new_node.create_write("acme", "refused"));
         original.objects.remove_size_limit();
         let change = new_node.client.change_settings(SettingsChange::SetRetention(retention * 2));
-        let (outcome, change) = futures::join!(write, change);
-        assert_eq!(get_error_code(&outcome), Some(ErrorCode::Throttled), "{outcome:?}");
+        let change = change.await;
         assert_eq!(change.is_err(), is_clone, "{change:?}");
         assert_eq!(new_node.client.is_connected(), !is_clone);
         original.assert_log(copied.clone()).await;
@@ -135,4 +137,26 @@ async fn sequencer_of_a_full_clone_is_no_standby_of_the_full_original() {
         sleep_ms(100).await;
         assert_eq!(node.client.get_view().sequencer_addresses, ["a"]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_processes_do_not_follow_a_clone_with_the_same_epoch_and_address() {
+    let original = Store::new(6);
+    let (first, second, node) = original.start_cluster().await;
+    let standby = original.start_sequencer("c");
+    let mut commits = node.put_keys("copied", 5).await;
+    sleep_ms(5000).await;
+    let (clone, copied) = (clone_store(&original), commits.clone());
+    standby.host.pause_process();
+    first.host.kill_process();
+    wait_until(30, || node.client.get_view().epoch == Epoch(2)).await;
+    node.host.pause_process();
+    second.host.kill_process();
+    let (_sequencer, clone_node) = (clone.start_sequencer("b"), clone.start_node("clone").await);
+    wait_until(30, || clone_node.client.get_view().epoch == Epoch(2)).await;
+    [&standby.host, &node.host].iter().for_each(|host| host.resume_process(Duration::ZERO));
+    commits.extend(node.put_keys("later", 1).await);
+    assert_eq!(clone_node.client.get_view().sequencer_addresses, ["b"]);
+    original.assert_log(commits).await;
+    clone.assert_log(copied).await;
 }

@@ -70,3 +70,20 @@ async fn slice_of_a_lone_writer_arrives_during_its_upload() {
         replica.inspect_contents(|contents| (contents.rows.len(), contents.committed_txid));
     assert_eq!(progress, (2, first_txid));
 }
+
+#[tokio::test(start_paused = true)]
+async fn node_of_a_clone_at_the_address_of_a_peer_accepts_no_shared_writes() {
+    let store = Store::new(3);
+    let _active = store.start_sequencer("a");
+    let (node, peer) = (start_peer(&store, "first").await, store.start_node("second").await);
+    peer.client.report_status(NodeReport::default());
+    wait_until(10, || node.client.is_connected()).await;
+    let clone = Store { objects: store.objects.clone_objects().into(), ..Store::new(4) };
+    let clone_node = clone.start_node("second").await;
+    let mut listener = peer.host.get_environment().get_network().listen("").await.unwrap();
+    for (recipient, is_accepted) in [(&clone_node, false), (&peer, true)] {
+        let mut connection = listener.accept().await.unwrap();
+        assert_eq!(connection.read_u8().await.unwrap(), PEER_PREFACE);
+        assert_eq!(recipient.client.accept_peer(connection).await.is_ok(), is_accepted);
+    }
+}

@@ -160,7 +160,8 @@ async fn wait_for_failure(
 /// Connects to the holder of `claim`, and receives its first heartbeat. A process that no longer holds
 /// the epoch counts as one that refuses the connection.
 async fn open_heartbeats(process: &Process, claim: &EpochClaim) -> io::Result<HeartbeatConnection> {
-    let (environment, purpose) = (&process.request_environment, Purpose::Heartbeats(claim.epoch));
+    let (environment, purpose) =
+        (&process.request_environment, Purpose::Heartbeats(claim.get_reference()));
     let (sender, mut receiver) =
         open_connection(environment, &process.credentials, &claim.address, purpose).await?;
     receiver.set_silence_timeout(FIRST_HEARTBEAT_TIMEOUT);
@@ -203,7 +204,7 @@ impl Follower {
         let environment = &process.environment;
         loop {
             let purpose = Purpose::Standby {
-                epoch: claim.epoch,
+                claim: claim.get_reference(),
                 address: process.config.address.clone(),
                 clock_id: environment.get_clock_id(),
             };

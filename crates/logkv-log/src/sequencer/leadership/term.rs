@@ -12,12 +12,13 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::continuity::ContinuityChecks;
 use super::handoff::Handoff;
 use super::lease::LeaseState;
-use crate::format::Epoch;
+use crate::format::{ClaimReference, Epoch};
 use crate::sequencer::process::Process;
 
 /// What exists from the claim on, including during recovery.
 pub struct Term {
     pub epoch: Epoch,
+    pub claim: ClaimReference,
     pub claim_instant: Instant,
     pub continuity: ContinuityChecks,
     pub handoff: Handoff,
@@ -54,9 +55,10 @@ pub struct TermEnd {
 }
 
 impl Term {
-    pub fn new(process: &Process, epoch: Epoch) -> Self {
+    pub fn new(process: &Process, claim: ClaimReference) -> Self {
         Self {
-            epoch,
+            epoch: claim.get_epoch(),
+            claim,
             claim_instant: process.environment.get_instant(),
             continuity: ContinuityChecks::default(),
             handoff: Handoff::new(process.shutdown.child_token()),
