@@ -17,7 +17,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::audit::RetainedLog;
 use logkv_log::format::{
     BOUNDARY_PREFIX, CHECKPOINT_PREFIX, CLAIM_PREFIX, EpochClaim, Position, SEAL, StoreDescriptor,
-    StoreLocation, TIME_INDEX_PREFIX, is_log_object,
+    TIME_INDEX_PREFIX, is_log_object,
 };
 use logkv_log::reader::SEGMENT_SIZE_HINT_BYTES;
 use logkv_log::shard::{ShardId, ShardState};
@@ -80,14 +80,13 @@ pub async fn back_up_store(
     copy: &Arc<IndexContext>,
     progress: Progress<'_>,
 ) -> Result<BackupReport, BucketError> {
-    let (store, location, descriptor, ()) = futures::try_join!(
+    let (store, descriptor, ()) = futures::try_join!(
         StoreDescriptor::read(source),
-        StoreLocation::read(source),
         source.get(StoreDescriptor::OBJECT_NAME, 0),
         StoreDescriptor::require_complete(source),
     )?;
     let (destination, log) = (&copy.bucket, RetainedLog::new(source.clone(), store.store_id));
-    let mut run = BackupRun::start(destination, location.compute_identity(&store)).await?;
+    let mut run = BackupRun::start(destination, &log, store.store_id).await?;
     let (copied_names, manifests, missing_names, report) = Default::default();
     let backup = Backup {
         source,

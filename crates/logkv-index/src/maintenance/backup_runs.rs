@@ -6,15 +6,17 @@
 //! that every later run copies. A run completes the copy by creating the next marker too, so either it
 //! completes the copy or its successor starts. Markers are never deleted, since a late PUT would recreate one.
 
-use logkv_log::format::{BACKUP_COMPLETION_NAME, BACKUP_MARKER_PREFIX};
-use logkv_protocol::StoreIdentity;
+use logkv_log::audit::RetainedLog;
+use logkv_log::format::{BACKUP_COMPLETION_NAME, BACKUP_MARKER_PREFIX, SegmentLink};
 use logkv_storage::envelope::Stored;
 use logkv_storage::{BucketClient, BucketError, CreateOutcome};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Marker {
-    source: StoreIdentity,
+    store_id: u128,
+    /// The end of the source's log at the run's start, which a later run's source must continue.
+    source_head: SegmentLink,
     /// Random, so that no two runs write the same bytes.
     run_id: u128,
     /// The index of the run's first marker. Of two live runs, the earlier completes the copy.
@@ -24,7 +26,7 @@ struct Marker {
 }
 
 impl Stored for Marker {
-    const MAGIC: [u8; 4] = *b"LKBM";
+    const MAGIC: [u8; 4] = *b"LKBR";
 }
 
 fn get_marker_name(index: u64) -> String {
@@ -47,16 +49,18 @@ impl<'a> BackupRun<'a> {
     /// Starts a copy, or continues an incomplete copy of `source`.
     pub async fn start(
         destination: &'a BucketClient,
-        source: StoreIdentity,
+        source: &RetainedLog,
+        store_id: u128,
     ) -> Result<Self, BucketError> {
         let run_id = destination.get_environment().get_random_u128();
-        let marker = Marker { source, run_id, first_index: 0, verified_txid: None };
+        let source_head = source.read_head().await?;
+        let marker = Marker { store_id, source_head, run_id, first_index: 0, verified_txid: None };
         let mut run = Self { destination, marker, index: 0 };
         if !run.has_marker(0).await? {
             run.require_empty_root().await?;
         }
         while let Some(earlier) = run.create_marker().await? {
-            if !earlier.source.is_same_store(&run.marker.source) {
+            if earlier.store_id != store_id || !source.has_prefix(earlier.source_head).await? {
                 return Err(create_refusal(
                     "the destination holds a backup of another store, or of another \
                      copy of this one; expected an empty root",
@@ -123,7 +127,9 @@ impl<'a> BackupRun<'a> {
         }
         let outcome = self.destination.create(&name, self.marker.encode().into()).await?;
         let CreateOutcome::Occupied(bytes) = outcome else { return Ok(None) };
-        let marker = Marker::decode(&name, &bytes)?;
+        let marker = Marker::decode(&name, &bytes).map_err(|error| create_refusal(format!(
+            "the destination holds a backup that this release cannot continue ({error}); expected an empty root"
+        )))?;
         let Some(txid) = marker.verified_txid else { return Ok(Some(marker)) };
         // The run that has completed the copy may have ended before this step.
         self.create_completion().await?;

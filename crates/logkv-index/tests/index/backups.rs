@@ -146,11 +146,13 @@ fn backup_of_a_source_that_was_rolled_back_does_not_verify_later_segments() {
         let fixture = Fixture::start(&environment, create_small_config()).await;
         write_keys(&fixture, 5).await;
         let (copy, source) = (Destination::new(&environment), &fixture.store.objects);
-        fixture.store.commit_writes(&[create_put(TENANT, "lost", "value")]);
-        let last_name = fixture.store.list_names("log/").await.pop().unwrap();
         let rule = Some(("PUT", "checkpoints/state/", Fault::Fail));
         drop(fixture.indexer);
         copy.run_backup(source.clone(), rule).await.unwrap_err();
+        // The run has also copied a segment that was committed after its start.
+        fixture.store.commit_writes(&[create_put(TENANT, "lost", "value")]);
+        let last_name = fixture.store.list_names("log/").await.pop().unwrap();
+        copy.objects.create(&last_name, source.get(&last_name, None).await.unwrap()).await.unwrap();
         source.delete(&[last_name]).await.unwrap();
         let error = copy.run_backup(source.clone(), None).await.unwrap_err();
         assert!(error.to_string().contains("its log ends at"), "{error}");
