@@ -22,7 +22,8 @@ pub const TOKEN_EXAMPLES: &str = "Examples:
   logkv token create --all-tenants --scope read --label change-capture
   logkv token list --tenant acme
   logkv token revoke < acme.token
-  logkv token revoke --tenant acme --all";
+  logkv token revoke --tenant acme --all
+  logkv token revoke earlier-releases";
 
 #[derive(Args)]
 pub struct TokenArguments {
@@ -61,7 +62,7 @@ enum TokenCommand {
     },
     /// Revoke a token, or all of a tenant's, on every node
     Revoke {
-        /// The token, or its ID, which history shows as `writer` [default: standard input]
+        /// The token, or its ID, which history shows as `writer`; or earlier-releases, for all tokens of releases 0.1 to 0.3 [default: standard input]
         #[arg(value_name = "TOKEN_OR_ID")]
         revoked_token: Option<String>,
         /// The tenant for --all

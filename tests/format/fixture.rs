@@ -101,7 +101,7 @@ fn get_directory(version: impl Display) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{version}"))
 }
 
-fn read_objects(directory: &Path, prefix: &str, objects: &mut Objects) {
+pub fn read_objects(directory: &Path, prefix: &str, objects: &mut Objects) {
     for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
         let name = format!("{prefix}{}", entry.file_name().display());
         if entry.path().is_dir() {

@@ -3,6 +3,7 @@
 //! Everything runs on a simulated clock, so the fixture's history and tokens never expire.
 
 mod cluster;
+mod earlier_tokens;
 mod fixture;
 mod generator;
 mod watermark_hints;
@@ -11,6 +12,7 @@ use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
 use logkv_compute::Session;
+use logkv_log::format::decode_store_id;
 use logkv_protocol::{ErrorCode, Result, Timestamp, Txid, v1};
 use logkv_storage::envelope::FormatVersion;
 
@@ -33,6 +35,18 @@ type Snapshot = BTreeMap<String, (String, u64)>;
 async fn stored_fixture_of_every_version_opens_whole() {
     for version in (1..FormatVersion::NEWEST.0).map(FormatVersion) {
         check_fixture(&Fixture::read_files(version)).await;
+    }
+}
+
+/// The stripes of releases 0.1 and 0.2 are told apart by this ID.
+#[test]
+fn descriptor_and_segments_have_the_same_store_id() {
+    for version in 1..=2 {
+        let objects = Fixture::read_files(version).objects;
+        let ids: Vec<_> =
+            objects.iter().filter_map(|(name, bytes)| decode_store_id(name, bytes)).collect();
+        let expected = decode_store_id("store", &objects["store"]).unwrap();
+        assert!(ids.len() > 1 && ids.iter().all(|id| *id == expected), "{ids:?}");
     }
 }
 

@@ -24,14 +24,6 @@ def back_up_format_2_store(*put_options: str):
     return store
 
 
-@mark_known_issue("S4")
-def test_backup_in_format_2_lacks_secret_of_live_store():
-    """The object `store` holds the secret from which the keys of the tokens derive."""
-    directory = back_up_format_2_store().objects_directory
-    descriptors = {(directory / root / "store.object").read_bytes() for root in ("source", "copy")}
-    check_promise(len(descriptors) == 2, "the backup's object `store` equals the live one")
-
-
 @mark_known_issue("L12")
 def test_restored_store_in_format_2_reuses_no_txid():
     """A txid that a program has saved then names another state, and its watch skips changes."""

@@ -29,3 +29,18 @@ def test_backup_accepts_tokens_of_its_original_only_with_its_cluster_secret(tmp_
         cluster.create_client(tenant, token=token) as client,
     ):
         assert client.get("key").value == b"value"
+
+
+def test_descriptor_from_backup_repairs_live_store(tmp_path, tenant):
+    with start_cluster(tmp_path / "original") as cluster:
+        token = cluster.create_token(tenant, "write")
+    command = [BINARY, "backup", tmp_path / "copy", "--data-dir", tmp_path / "original"]
+    subprocess.run(command, check=True, timeout=TIMEOUT_S)
+    shutil.copy(tmp_path / "copy/bucket/objects/store.object", tmp_path / "original/bucket/objects")
+    (tmp_path / "original/cluster.json").unlink()  # `start_cluster` waits until it exists.
+    with (
+        start_cluster(tmp_path / "original") as cluster,
+        cluster.create_client(tenant, token=token) as client,
+    ):
+        client.put("key", "value")
+        assert client.get("key").value == b"value"

@@ -129,7 +129,7 @@ impl Client {
         .await
     }
 
-    /// Revokes a token on every node.
+    /// Revokes a token on every node. The ID `earlier-releases` names all tokens of releases 0.1 to 0.3.
     pub async fn revoke_token(&self, request: v1::RevokeTokenRequest) -> Result<()> {
         self.call_admin(Effect::Idempotent, request, |mut admin, request| async move {
             admin.revoke_token(request).await

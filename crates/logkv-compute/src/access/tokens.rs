@@ -110,7 +110,8 @@ impl TokenAuthority {
         Self {
             signing_keys: secrets.derive_keys("logkv cluster token", store.store_id),
             earlier_tokens: store
-                .get_earlier_token_keys()
+                .earlier_token_keys
+                .clone()
                 .map(|keys| EarlierTokens { keys, secrets }),
             admin_token_hashes: config.iterate_admin_tokens().map(hash_token).collect(),
             verified_tokens: Cache::new(CACHED_TOKEN_COUNT),

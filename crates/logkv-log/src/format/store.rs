@@ -16,10 +16,8 @@ use super::{
 pub struct StoreDescriptor {
     /// Random. Every copy has it, since the segments do.
     pub store_id: u128,
-    /// Random. Whoever can read the bucket can already read every tenant's data.
-    secret: [u128; 2],
-    /// Of the stores that this one is a backup of, from the first original on. Since format 3.
-    ancestor_keys: Vec<[u8; 32]>,
+    /// Absent unless one of releases 0.1 to 0.3 has created this object.
+    pub earlier_token_keys: Option<EarlierTokenKeys>,
     /// Where this object was read, and when it was stored there. It tells a store from its copies.
     #[serde(skip)]
     location: String,
@@ -51,12 +49,12 @@ impl Stored for StoreDescriptor {
     const FORMAT_VERSION: FormatVersion = FormatVersion::V4;
 
     fn decode_postcard_body(version: FormatVersion, body: &[u8]) -> Result<Self, String> {
-        if version >= FormatVersion::V3 {
-            let (store_id, secret, ancestor_keys) = decode_postcard(body)?;
-            return Ok(Self::new(store_id, secret, ancestor_keys));
-        }
-        let (store_id, secret) = decode_postcard(body)?;
-        Ok(Self::new(store_id, secret, Vec::new()))
+        let (store_id, secret, ancestor_keys) = if version >= FormatVersion::V3 {
+            decode_postcard(body)?
+        } else {
+            decode_postcard(body).map(|(store_id, secret)| (store_id, secret, Vec::new()))?
+        };
+        Ok(Self::new(store_id, Some(EarlierTokenKeys { secret, ancestor_keys })))
     }
 }
 
@@ -64,8 +62,8 @@ impl StoreDescriptor {
     /// The name of the object.
     pub const OBJECT_NAME: &str = "store";
 
-    fn new(store_id: u128, secret: [u128; 2], ancestor_keys: Vec<[u8; 32]>) -> Self {
-        Self { store_id, secret, ancestor_keys, location: String::new(), has_backup_marker: false }
+    fn new(store_id: u128, earlier_token_keys: Option<EarlierTokenKeys>) -> Self {
+        Self { store_id, earlier_token_keys, location: String::new(), has_backup_marker: false }
     }
 
     /// Reads the descriptor.
@@ -105,9 +103,7 @@ impl StoreDescriptor {
             futures::try_join!(find_log_object(bucket), find_copied_object(bucket))?;
         let existing_name = existing_names.0.or(existing_names.1);
         if existing_name.is_none() {
-            let [store_id, secret @ ..] =
-                [(); 3].map(|()| bucket.get_environment().get_random_u128());
-            let descriptor = Self::new(store_id, secret, Vec::new());
+            let descriptor = Self::new(bucket.get_environment().get_random_u128(), None);
             bucket.create(Self::OBJECT_NAME, descriptor.encode().into()).await?;
         }
         // Another process may have created the store since the first read.
@@ -135,25 +131,15 @@ impl StoreDescriptor {
         }
     }
 
-    /// Returns the keys of the tokens of earlier releases.
-    pub fn get_earlier_token_keys(&self) -> Option<EarlierTokenKeys> {
-        Some(EarlierTokenKeys { secret: self.secret, ancestor_keys: self.ancestor_keys.clone() })
-    }
-
     /// Returns what tells this copy of the store from all others, except disk-level clones.
     pub fn get_copy_identity(&self) -> CopyIdentity {
         let id = xxh3_64(&self.derive_location_key("logkv copy ID"));
-        CopyIdentity { id, is_backup: self.has_backup_marker || !self.ancestor_keys.is_empty() }
+        CopyIdentity { id, is_backup: self.has_backup_marker }
     }
 
-    /// Returns whether `other` has the same secret, which a backup of format 3 has not.
-    pub(crate) fn has_same_secret(&self, other: &Self) -> bool {
-        self.secret == other.secret
-    }
-
-    /// Returns the key for one `purpose`, such as signing tokens.
+    /// Returns a hash of the store's ID for one `purpose`. It is no secret.
     pub fn derive_key(&self, purpose: &str) -> [u8; 32] {
-        blake3::derive_key(purpose, self.secret.map(u128::to_le_bytes).as_flattened())
+        blake3::derive_key(purpose, &self.store_id.to_le_bytes())
     }
 
     /// Like [`Self::derive_key`], but a copy of the bucket has another key.

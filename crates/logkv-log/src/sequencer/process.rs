@@ -106,7 +106,7 @@ impl Process {
     /// Fails if a backup or another store has replaced the bucket, whose txids this process would reuse.
     pub async fn refresh_descriptor(&self) -> Result<(), BucketError> {
         match StoreDescriptor::read(&self.bucket).await {
-            Ok(store) if store.has_same_secret(&self.store.lock()) => *self.store.lock() = store,
+            Ok(store) if store.store_id == self.store_id => *self.store.lock() = store,
             Ok(_) => {
                 let cause = "the bucket was replaced by a backup or by another store; restart this \
                              process to serve that";

@@ -1,0 +1,96 @@
+//! The tokens that the binaries of releases 0.1 to 0.3 have issued, with `scripts/generate-token-fixture`.
+
+use std::path::Path;
+
+use logkv_compute::{Node, Session};
+use logkv_log::format::StoreDescriptor;
+use logkv_protocol::{ErrorCode, v1};
+use logkv_storage::envelope::Stored;
+
+use crate::WALL_OFFSET_S;
+use crate::cluster::Cluster;
+use crate::fixture::{Fixture, Objects, read_objects};
+use crate::generator::create_token;
+
+const STORE_NAMES: [&str; 4] = ["0.1", "0.2", "0.3", "0.3-backup"];
+
+/// Returns the store, its token without `LOGKV_TOKEN_SECRETS` and, from release 0.2 on, its token with it.
+async fn open_fixture(name: &str) -> (Cluster, Vec<String>) {
+    let directory =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/earlier-tokens").join(name);
+    let mut objects = Objects::new();
+    read_objects(&directory.join("bucket"), "", &mut objects);
+    let file_names = ["bucket-secret.token", "operator-secret.token"];
+    let read_token = |name| std::fs::read_to_string(directory.join(name)).unwrap().trim().into();
+    let tokens = file_names.into_iter().take(if name == "0.1" { 1 } else { 2 }).map(read_token);
+    (Cluster::create(&objects, WALL_OFFSET_S).await, tokens.collect())
+}
+
+async fn revoke_token(admin: &Session, token: &str) {
+    admin.revoke_token(v1::RevokeTokenRequest { token: token.into() }).await.unwrap();
+}
+
+async fn is_accepted(node: &Node, token: &str) -> bool {
+    let code = node.authenticate_token(token).await.err().map(|error| error.get_code());
+    assert!(matches!(code, None | Some(ErrorCode::Unauthenticated)), "{code:?}");
+    code.is_none()
+}
+
+#[tokio::test(start_paused = true)]
+async fn tokens_of_earlier_releases_work_until_one_revocation_ends_them() {
+    for name in STORE_NAMES {
+        let (cluster, tokens) = open_fixture(name).await;
+        let _sequencer = cluster.start_sequencer("sequencer");
+        let (node, admin) = cluster.start_ready_node().await;
+        for token in &tokens {
+            assert!(is_accepted(&node, token).await, "{name}: {token}");
+        }
+        let new_token = create_token(&admin).await;
+        revoke_token(&admin, "earlier-releases").await;
+
+        let copy = Cluster::create(&cluster.read_objects().await, 2 * WALL_OFFSET_S).await;
+        let _copy_sequencer = copy.start_sequencer("sequencer");
+        for node in [node, copy.start_ready_node().await.0] {
+            for token in &tokens {
+                assert!(!is_accepted(&node, token).await, "{name}: {token}");
+            }
+            assert!(is_accepted(&node, &new_token).await, "{name}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tokens_without_a_secret_of_the_operator_can_be_revoked_alone() {
+    for name in &STORE_NAMES[1..] {
+        let (cluster, tokens) = open_fixture(name).await;
+        let _sequencer = cluster.start_sequencer("sequencer");
+        let (node, admin) = cluster.start_ready_node().await;
+        revoke_token(&admin, "0000000000000000").await;
+        assert!(!is_accepted(&node, &tokens[0]).await, "{name}");
+        assert!(is_accepted(&node, &tokens[1]).await, "{name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn listing_shows_the_tokens_of_earlier_releases_as_revoked() {
+    let cluster = Cluster::create(&Fixture::read_files(3).objects, WALL_OFFSET_S).await;
+    let _sequencer = cluster.start_sequencer("sequencer");
+    let (_node, admin) = cluster.start_ready_node().await;
+    let count_valid_tokens = async || {
+        let tokens = admin.list_tokens(v1::ListTokensRequest::default()).await.unwrap().tokens;
+        tokens.iter().filter(|token| !token.is_revoked).count()
+    };
+    assert!(count_valid_tokens().await > 0);
+    create_token(&admin).await;
+    revoke_token(&admin, "earlier-releases").await;
+    assert_eq!(count_valid_tokens().await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_store_has_no_key_in_its_bucket() {
+    let cluster = Cluster::create(&Objects::new(), WALL_OFFSET_S).await;
+    let _sequencer = cluster.start_sequencer("sequencer");
+    cluster.start_ready_node().await;
+    let descriptor = StoreDescriptor::decode("store", &cluster.read_objects().await["store"]);
+    assert!(descriptor.unwrap().earlier_token_keys.is_none());
+}
