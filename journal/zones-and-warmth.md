@@ -1,0 +1,74 @@
+# Placement when a replica takes minutes to load
+
+Status: designed. The figures are of release 0.3, with the state on disk and links on which a node loads in 3 minutes.
+
+## Problem
+
+| Event | Failed reads | Cause |
+|---|---|---|
+| Two nodes that share 5 of 16 shards are killed | 822,670, and still 8% after 150 s | Ties are broken by node ID, so nodes form mirrored pairs. Shards without a replica load no sooner than others |
+| A rolling restart with 2 s between nodes | 41,070 | A restart counts as a removal, and nobody knows what a disk holds. Readiness ignores warmth |
+| Two nodes get SIGTERM 33 s apart | 357,537 | A node exits after 3 s, and status names no missing replica |
+| Every node restarts with an empty disk, on five times faster links | 691,090 | Downloads have no order. On slow links they also delay the bucket probe, which excludes nodes and moves their shards |
+
+Placement has a rule for each earlier failure: two replacement delays, a count of absent nodes, a grace after timeouts, the detection of
+restart waves, lists of lost nodes, and exclusions. Each guesses what a disk holds and whether a node will return.
+
+## Design
+
+Replace the guesses by facts, and compute the assignment as a pure function of them.
+
+| Fact | Source |
+|---|---|
+| A node's zone, disk size and read capacity | Its report |
+| The bytes of each shard on its disk, assigned or not | Its report, from the cache's catalog, so also after a restart under another URL |
+| Whether a replica is warm: pinned files on disk, indexes and hot rows in memory, and a healthy disk | Its report |
+| A shard's pinned bytes, requests and disk reads | The replicas' reports |
+| Absent nodes, with their zones, shards and the time of their loss | The stored roster, which standbys also hold |
+| Drained nodes | A setting in the log, so that it survives failovers and restarts |
+
+The function applies these rules in order:
+
+1. Every shard has a replica on a present node, preferably the one with most of its bytes.
+2. A shard's replicas are in different zones, as far as zones exist. A node without a zone is a zone of its own, so there is one code path.
+3. An absent node keeps its replicas for about as long as loading them would take, and at least for a restart, while the shard has another warm
+   replica. That is the break-even point, and it gives a small store today's few seconds without a second rule. A later replacement must fit in its node's disk.
+4. Ties go to the rendezvous hash of shard and URL, which spreads a node's partners.
+5. A replica moves only if that lowers the highest utilization, of bytes, disk reads or requests, by a margin. Each node loads one moved replica at a time.
+6. A replica that moves or drains serves until its replacement is warm. So no planned action removes the last warm replica.
+
+SIGTERM is then a restart: the node withdraws from the topology and exits, and nothing moves. If it has a shard's last warm replica while another loads, it keeps
+serving until that one is warm or it is killed. `logkv node drain` is the removal. `/readyz?warm=true`, `under_replicated` and the rollout use the same reports.
+
+## Loading
+
+Each node has one download queue. Its order is: flushes, shards without a warm replica, the part of each shard that this replica serves, and the
+rest; within those, files by reads for each byte. The indexer stores those rates in a small object, with the hottest keys for the memory. Received bytes prove that the bucket
+is reachable, so loading excludes no node. The window of bytes in flight follows the measured rate, so nothing times out and repeats. Files in memory
+are also written to the disk in the background, so a kept disk is complete.
+
+Downloads come from the bucket, since a peer in another zone costs about 200 times as much. A plain write needs no replica, so it waits for none.
+This depends on the [state layout](state-layout.md): a replica then loads 1.3 instead of up to 4 times its live data, in files that each serve a key range alone.
+
+## Clients
+
+All clients use one rule: among the serving replicas in the client's zone, or else among all, take the one whose contiguous part of the shard has the tenant's hash. Leave
+it when it fails, refuses for its disk, or is several times slower than its peer. A watch moves back when the rule's result changes, after a random delay.
+The rule is a function without I/O, and every client is tested against one directory of scenarios. With three zones, each zone caches the hot rows of all
+tenants, so memory holds a third as many distinct rows. That cost must be measured beside the transfer that it saves.
+
+## Gray failures
+
+A node reports its disk's stalls and the delay of its own timers, and withdraws a replica that has a healthy warm peer. That serves every client, HTTP included. The sequencer
+compares its own timer delay with its standbys' reports, and hands off when it has been far worse for seconds. A comparison cannot cause repeated handoffs when every host is slow.
+
+## Rolling upgrades
+
+Each process announces a range of protocol versions, and control messages use format 4's encoding, in which they can gain fields. The feed and the barriers keep their
+compact encodings. The log holds the enabled version, and every process sends and stores only that. `logkv upgrade-format` raises it once every connected process and every node of the roster
+supports the new one. A process whose range lacks the enabled version refuses to start, and claims no epoch. Until then, a rollback is an ordinary restart.
+
+## Order of work
+
+Zones in the reports, the topology and the status come first, with the anti-affinity and the clients' preference. The pure function with warmth and drains, the download queue, gray failures, and
+version ranges are then independent. The simulator's zones and slow loads precede the function that they test.
