@@ -5,9 +5,9 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
 from h2.exceptions import ProtocolError
-from logkv.v1 import logkv_pb2 as messages
 
 from http2 import GrpcConnection
+from logkv.v1 import logkv_pb2 as messages
 from outcomes import check_promise, mark_known_issue
 from store import start_store
 

@@ -10,10 +10,10 @@ from h2.config import H2Configuration
 from h2.connection import H2Connection
 from h2.events import DataReceived, RequestReceived, StreamReset
 from h2.exceptions import StreamClosedError
-from logkv.v1 import logkv_pb2 as v1
 
 import logkv
 from cluster import TIMEOUT_S
+from logkv.v1 import logkv_pb2 as v1
 
 
 @dataclass

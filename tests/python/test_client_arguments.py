@@ -3,11 +3,11 @@
 from datetime import datetime, timedelta
 
 import pytest
-from logkv.v1 import logkv_pb2 as v1
 
 import logkv
 from logkv._config import parse_endpoint
 from logkv._routing import RoutingTable
+from logkv.v1 import logkv_pb2 as v1
 
 
 @pytest.mark.parametrize("url", ["http://[::1]:80", "HTTP://[::1]/", " [::1]:80\r\n", "[::1]"])

@@ -4,7 +4,6 @@ import asyncio
 import functools
 
 from logkv.v1 import logkv_pb2 as v1
-
 from scripted_proxy import run_with_proxy, serve_pipeline
 
 THROTTLED = {"error": {"code": v1.ERROR_CODE_THROTTLED}}

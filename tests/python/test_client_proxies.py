@@ -3,10 +3,10 @@
 import asyncio
 
 import pytest
-from logkv.v1 import admin_pb2 as admin
-from logkv.v1 import logkv_pb2 as v1
 
 import logkv
+from logkv.v1 import admin_pb2 as admin
+from logkv.v1 import logkv_pb2 as v1
 from scripted_proxy import frame_message, run_with_proxy, serve_pipeline
 
 START = v1.ChangeBatch(resume_txid=1, through_txid=2)

@@ -1,9 +1,8 @@
 """The Python client's retry budget and its choice of a node for a retry."""
 
-from logkv.v1 import logkv_pb2 as v1
-
 from logkv._retry_budget import RetryBudget
 from logkv._routing import RoutingTable
+from logkv.v1 import logkv_pb2 as v1
 
 
 def count_retries(budget, start_s, second_count, failure_count):

@@ -5,7 +5,6 @@ import contextlib
 from types import SimpleNamespace
 
 from logkv.v1 import logkv_pb2 as v1
-
 from scripted_proxy import frame_message, run_with_proxy, serve_pipeline
 
 TIMEOUT_S = 600

@@ -1,9 +1,8 @@
 """The Python client stays on the store that has answered it first."""
 
-from logkv.v1 import logkv_pb2 as v1
-
 from cluster import TIMEOUT_S, get_router, start_cluster
 from logkv._background_loop import run_coroutine
+from logkv.v1 import logkv_pb2 as v1
 
 
 def test_client_does_not_follow_an_address_into_another_store(tmp_path, tenant):

@@ -7,11 +7,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 import pytest
-from logkv.v1 import logkv_pb2 as v1
 
 import logkv
 from cluster import TIMEOUT_S, get_router, wait_until
 from logkv._background_loop import run_coroutine
+from logkv.v1 import logkv_pb2 as v1
 
 TXID = 7
 

@@ -7,9 +7,9 @@ from urllib.parse import urlsplit
 import pytest
 from grpclib.client import Channel, UnaryUnaryMethod
 from grpclib.exceptions import GRPCError
-from logkv.v1 import admin_pb2 as admin
 
 from cluster import wait_until
+from logkv.v1 import admin_pb2 as admin
 
 
 def call_method(cluster, token, method, request, response_type):
