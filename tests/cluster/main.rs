@@ -1,7 +1,7 @@
 //! Checks the promises on real processes, through the public interfaces.
 //!
 //! The modules under `stand_in` use the bucket stand-in's faults and counters. The others also run
-//! on another S3 server: see `scripts/test-minio`.
+//! on another S3 server: see `scripts/run-with-s3`.
 
 mod expiry;
 mod handoff;
