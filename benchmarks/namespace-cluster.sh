@@ -1,3 +1,4 @@
+# shellcheck shell=bash
 # Sourced by a script whose first arguments are LOGKV and NODE_COUNT. It starts a cluster in which each
 # sequencer and compute node has a network namespace of its own, inside one that reaches nothing else,
 # and writes $directory/cluster.json. It needs Linux, root and iproute2.

@@ -108,9 +108,7 @@ def pytest_pyfunc_call(pyfuncitem):
     if result.outcome is Outcome.BUG_SHOWS:
         raise BrokenPromiseError(result.format_summary())
     if result.outcome is Outcome.SETUP_FAILED:
-        if pyfuncitem.config.getoption("--require-bugs"):
-            pytest.fail(result.output, pytrace=False)
-        pytest.skip(result.format_summary())
+        pytest.fail(result.output, pytrace=False)
     return True
 
 
