@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::thread::{self, ThreadId};
 use std::time::Duration;
 
 use logkv_runtime::{Environment, Instant};
@@ -89,6 +90,8 @@ struct State {
     waiters: BTreeMap<Requester, VecDeque<Waiter>>,
     /// The keys of `waiters` in the order of their turns, each with the start of its wait for that turn.
     turns: VecDeque<(Requester, Instant)>,
+    /// The threads that are in the loop of [`FairQueue::grant_permits`].
+    granting_threads: Vec<ThreadId>,
 }
 
 impl State {
@@ -166,9 +169,10 @@ impl FairQueue {
         permit_count: usize,
         hold_time: Duration,
     ) -> Arc<Self> {
-        let (held_count, waiters, turns) = Default::default();
+        let (held_count, waiters, turns, granting_threads) = Default::default();
         let mean_hold_time_s = hold_time.as_secs_f64();
-        let state = State { permit_count, held_count, mean_hold_time_s, waiters, turns };
+        let state =
+            State { permit_count, held_count, mean_hold_time_s, waiters, turns, granting_threads };
         Arc::new(Self { environment: environment.clone(), tier, state: state.into() })
     }
 
@@ -214,7 +218,14 @@ impl FairQueue {
         Ok(Ticket::Waiting(receiver, self.tier))
     }
 
+    /// Starting a read may drop any number of permits. The loop that is already on the thread's stack then
+    /// grants those too, so the stack's depth does not depend on the number of waiters.
     fn grant_permits(self: &Arc<Self>, mut state: MutexGuard<'_, State>, start: Instant) {
+        let thread_id = thread::current().id();
+        if state.granting_threads.contains(&thread_id) {
+            return;
+        }
+        state.granting_threads.push(thread_id);
         state.refuse_overdue_reads(start);
         while state.held_count < state.permit_count
             && let Some(Some(Waiter { grantee, .. })) = state.take_turn(start, VecDeque::pop_front)
@@ -226,6 +237,7 @@ impl FairQueue {
                 MutexGuard::unlocked(&mut state, || grantee.grant_permit(permit));
             }
         }
+        state.granting_threads.retain(|other| *other != thread_id);
     }
 }
 
@@ -237,5 +249,26 @@ impl Drop for Permit {
             ((now - self.start).as_secs_f64() - state.mean_hold_time_s) * SAMPLE_WEIGHT;
         state.held_count -= 1;
         queue.grant_permits(state, now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use logkv_runtime::testing::TestNetwork;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_that_drop_their_permits_at_once_do_not_overflow_the_stack() {
+        let environment = TestNetwork::new(1).create_host("node").get_environment();
+        let queue = FairQueue::new(&environment, "disk", 1, Duration::ZERO);
+        let first_ticket = queue.take_ticket(None, false, |permit| permit).unwrap();
+        let take_ticket = |index: u64| queue.take_ticket(Some(index % 4), false, drop).unwrap();
+        let tickets: Vec<_> = (0..100_000).map(take_ticket).collect();
+        drop(first_ticket);
+        for ticket in tickets {
+            ticket.wait_for_permit().await.unwrap();
+        }
+        assert_eq!(queue.get_held_count(), 0);
     }
 }
