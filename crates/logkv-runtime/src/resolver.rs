@@ -1,7 +1,7 @@
 //! Host name lookups, which all connections of a process share.
 //!
 //! A lookup takes 5 s for each name server that is down, which exceeds every connect timeout. So a lookup
-//! outlives its callers, and while it is slow they use the previous answer.
+//! outlives its callers, and they use the previous answer while it is slow, or if no name server answers it.
 #![allow(clippy::disallowed_methods, reason = "this module is part of the production network")]
 
 use std::collections::BTreeMap;
@@ -20,6 +20,13 @@ use crate::ThreadPool;
 
 /// A lookup is slow after this time. It is a fraction of the shortest connect timeout.
 const SLOW_LOOKUP_DURATION: Duration = Duration::from_millis(100);
+/// The messages of glibc and musl for `EAI_NONAME` and `EAI_NODATA`. The standard library omits the code.
+const UNKNOWN_NAME_MESSAGES: [&str; 4] = [
+    "Name or service not known",
+    "No address associated with hostname",
+    "Name does not resolve",
+    "Name has no usable address",
+];
 
 static SYSTEM_RESOLVER: LazyLock<Arc<Resolver>> =
     LazyLock::new(|| Resolver::new(|address| Ok(address.to_socket_addrs()?.collect())));
@@ -44,7 +51,7 @@ struct Lookup {
 
 #[derive(Clone, Default)]
 struct Entry {
-    /// The answer of the last lookup that has ended, unless that failed.
+    /// The last answer of a name server, unless that was negative.
     previous_addresses: Option<Vec<SocketAddr>>,
     running_lookup: Option<Lookup>,
 }
@@ -65,8 +72,8 @@ impl Resolver {
         let (Lookup { start, outcome }, previous_addresses) = {
             let mut entries = self.entries.lock();
             let entry = entries.entry(address.into()).or_default();
-            let lookup =
-                entry.running_lookup.clone().map_or_else(|| self.start_lookup(address), Ok)?;
+            let start_lookup = || self.start_lookup(address, entry.previous_addresses.clone());
+            let lookup = entry.running_lookup.clone().map_or_else(start_lookup, Ok)?;
             entry.running_lookup = Some(lookup.clone());
             (lookup, entry.previous_addresses.clone())
         };
@@ -80,17 +87,28 @@ impl Resolver {
     }
 
     /// Uses a thread of its own, because a Tokio runtime waits for its blocking threads when it ends.
-    fn start_lookup(self: &Arc<Self>, address: &str) -> io::Result<Lookup> {
+    fn start_lookup(
+        self: &Arc<Self>,
+        address: &str,
+        previous_addresses: Option<Vec<SocketAddr>>,
+    ) -> io::Result<Lookup> {
         let (resolver, address) = (self.clone(), address.to_owned());
         let (sender, outcome) = oneshot::channel();
         ThreadPool::Request.start_thread("dns", move || {
-            let outcome = (resolver.look_up)(&address).map_err(Arc::new);
+            let outcome = match ((resolver.look_up)(&address), previous_addresses) {
+                (Err(error), Some(addresses)) if !is_unknown_name(&error) => Ok(addresses),
+                (outcome, _) => outcome.map_err(Arc::new),
+            };
             let entry = Entry { previous_addresses: outcome.clone().ok(), running_lookup: None };
             resolver.entries.lock().insert(address, entry);
             drop(sender.send(outcome));
         })?;
         Ok(Lookup { start: Instant::now(), outcome: outcome.shared() })
     }
+}
+
+fn is_unknown_name(error: &io::Error) -> bool {
+    UNKNOWN_NAME_MESSAGES.iter().any(|message| error.to_string().ends_with(message))
 }
 
 #[cfg(test)]
@@ -142,7 +160,11 @@ mod tests {
             fixture.end_lookup(Ok(expected.clone().unwrap())).await;
         }
         assert_eq!(fixture.try_resolve().await, expected);
-        fixture.end_lookup(Err(io::ErrorKind::NotFound.into())).await;
+        for message in ["Temporary failure in name resolution", "Too many open files"] {
+            fixture.end_lookup(Err(io::Error::other(message))).await;
+            assert_eq!(fixture.try_resolve().await, expected, "after {message:?}");
+        }
+        fixture.end_lookup(Err(io::Error::other("Name or service not known"))).await;
         assert_eq!(fixture.try_resolve().await, None, "a removed name must lose its addresses");
     }
 }

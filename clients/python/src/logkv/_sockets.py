@@ -18,6 +18,7 @@ _NEXT_ADDRESS_DELAY_S = 0.25
 """An address that is silent for this long does not keep the next from being tried (RFC 8305)."""
 _MAX_FAILURE_COUNT = 256
 _SLOW_LOOKUP_DURATION_S = 0.1
+_UNKNOWN_NAME_ERRORS = (socket.EAI_NONAME, getattr(socket, "EAI_NODATA", socket.EAI_NONAME))
 
 
 class AddressCache:
@@ -31,7 +32,8 @@ class AddressCache:
     async def resolve_host(self, host: str, port: int) -> Sequence[_Address]:
         """A lookup takes 5 s for each name server that is down, which exceeds the limit on silence.
 
-        So it outlives its callers, and while it is slow they use the previous answer.
+        So it outlives its callers, and they use the previous answer while it is slow, or if no name
+        server answers it.
         """
         with contextlib.suppress(ValueError):
             family = socket.AF_INET if ipaddress.ip_address(host).version == 4 else socket.AF_INET6
@@ -40,17 +42,27 @@ class AddressCache:
         lookup = self._lookups.get(key)
         if lookup is None or lookup.done():
             if lookup is not None:
-                outcome = lookup.result()
-                self._previous_addresses[key] = [] if isinstance(outcome, Exception) else outcome
+                self._record_outcome(key, lookup.result())
             lookup = self._lookups[key] = _start_lookup(host, port)
         previous_addresses = self._previous_addresses.get(key, [])
         await asyncio.wait(
             [lookup], timeout=_SLOW_LOOKUP_DURATION_S if previous_addresses else None
         )
-        outcome = lookup.result() if lookup.done() else previous_addresses
-        if isinstance(outcome, Exception):
+        if not lookup.done():
+            return previous_addresses
+        outcome = lookup.result()
+        self._record_outcome(key, outcome)
+        if isinstance(outcome, Exception) and key not in self._previous_addresses:
             raise outcome
-        return outcome
+        return self._previous_addresses[key]
+
+    def _record_outcome(
+        self, key: tuple[str, int], outcome: Sequence[_Address] | Exception
+    ) -> None:
+        if not isinstance(outcome, Exception):
+            self._previous_addresses[key] = outcome
+        elif isinstance(outcome, socket.gaierror) and outcome.errno in _UNKNOWN_NAME_ERRORS:
+            self._previous_addresses.pop(key, None)
 
     def record_failure(self, socket_address: object) -> None:
         """A paused node's kernel accepts connections, so only the caller can tell a failure."""
