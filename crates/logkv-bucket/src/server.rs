@@ -3,8 +3,9 @@
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
+use http::header::DATE;
 use http::{Request, Response};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -98,7 +99,12 @@ impl BucketServer {
             return Ok(control::handle_request(&self.operations, &self.admin_token, request).await);
         }
         match self.service.call(request.map(Body::from)).await {
-            Ok(response) if response.status() != DROPPED_RESPONSE_STATUS => Ok(response),
+            Ok(mut response) if response.status() != DROPPED_RESPONSE_STATUS => {
+                // hyper's own `Date` does not follow a backward step of the clock, and clients sign with it.
+                let date = httpdate::fmt_http_date(SystemTime::now());
+                response.headers_mut().insert(DATE, date.try_into().map_err(io::Error::other)?);
+                Ok(response)
+            }
             _ => Err(io::ErrorKind::ConnectionAborted.into()),
         }
     }

@@ -8,6 +8,14 @@ use bytes::Bytes;
 
 use crate::envelope::FormatVersion;
 
+/// The prefix of the short-lived objects with which processes test the bucket.
+pub const PROBE_PREFIX: &str = "checkpoints/probes/";
+
+tokio::task_local! {
+    /// Whether the current call of a [`Bucket`] must avoid the pooled connections.
+    pub(crate) static NEEDS_NEW_CONNECTION: bool;
+}
+
 /// The metadata of an object.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ObjectInfo {
@@ -114,7 +122,7 @@ pub trait Bucket: Send + Sync {
         false
     }
 
-    /// Returns the latest `Date` of any response so far, if the server sends one.
+    /// Returns the `Date` of the response to the latest request, if the server sends one.
     fn get_response_time(&self) -> Option<SystemTime> {
         None
     }
@@ -129,7 +137,8 @@ pub trait Bucket: Send + Sync {
     async fn head(&self, name: &str) -> Result<ObjectInfo, BucketError>;
 
     /// Returns the first `limit` objects under `prefix` above `start_after`, in name order. Fewer
-    /// than `limit` means that there are no more.
+    /// than `limit` means that there are no more. Not every server keeps the order or respects `start_after`,
+    /// so [`crate::BucketClient`] checks both.
     async fn list(
         &self,
         prefix: &str,

@@ -5,7 +5,6 @@
 //! definite outcome. A late log upload delays every later commit, so a control request repeats with two
 //! attempts at once (journal/commit-hedging.md).
 
-use std::mem::replace;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -18,6 +17,8 @@ use logkv_runtime::{Backoff, Environment, TimeoutError};
 use parking_lot::Mutex;
 use tokio::sync::{SemaphorePermit, watch};
 
+use crate::bucket::NEEDS_NEW_CONNECTION;
+use crate::download_rate::{DownloadMonitor, DownloadState, LinkRate};
 use crate::envelope::Stored;
 use crate::hedging::LatencyWindow;
 use crate::limiter::Limiter;
@@ -45,7 +46,7 @@ const MAX_CONCURRENT_LIST_ATTEMPTS: usize = 2;
 const MAX_TIMEOUT_DOUBLINGS: usize = 6;
 const MAX_FAILED_ATTEMPTS: usize = 8;
 const MAX_CONCURRENT_DELETIONS: usize = 4;
-const LIST_PAGE_OBJECTS: usize = 1000;
+const DELETION_BATCH_OBJECTS: usize = 1000;
 
 /// The definite outcome of [`BucketClient::create`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -80,6 +81,7 @@ pub struct BucketClient {
     /// By [`Priority`].
     upload_limits: Arc<[UploadLimit; Priority::Background as usize + 1]>,
     download_progress: Arc<DownloadProgress>,
+    link_rate: Arc<LinkRate>,
     /// Every request other than a PUT.
     downloads: Arc<Direction>,
     /// Why the bucket last refused an upload that [`Self::create_until_resolved`] repeats.
@@ -102,6 +104,7 @@ impl BucketClient {
             uploads: Arc::default(),
             upload_limits: Arc::default(),
             download_progress: Arc::default(),
+            link_rate: Arc::default(),
             downloads: Arc::default(),
             upload_refusal: watch::Sender::default(),
         }
@@ -303,51 +306,19 @@ impl BucketClient {
         self.run_attempts("head", 0, || self.bucket.head(name)).await
     }
 
-    /// Returns the first object under `prefix` above `start_after` whose name `is_match` accepts. It
-    /// requests one object at a time, so that the bucket scans no further than the next one.
-    pub async fn find_first(
+    /// Returns the server's response to [`Bucket::list`], without checking its order.
+    pub async fn list_page(
         &self,
         prefix: &str,
         start_after: &str,
-        is_match: fn(&str) -> bool,
-    ) -> Result<Option<ObjectInfo>, BucketError> {
-        let mut start_after = start_after.to_owned();
-        loop {
-            match self
-                .run_attempts("list", 0, || self.bucket.list(prefix, &start_after, 1))
-                .await?
-                .pop()
-            {
-                Some(object) if !is_match(&object.name) => start_after = object.name,
-                object => return Ok(object),
-            }
-        }
-    }
-
-    /// Lists the objects under `prefix` above `start_after`, up to the first for which
-    /// `is_included` is false. The result is not a snapshot.
-    pub async fn list_while(
-        &self,
-        prefix: &str,
-        start_after: &str,
-        mut is_included: impl FnMut(&ObjectInfo) -> bool,
+        limit: usize,
     ) -> Result<Vec<ObjectInfo>, BucketError> {
-        let mut objects = Vec::<ObjectInfo>::new();
-        loop {
-            let start_after = objects.last().map_or(start_after, |object| &object.name);
-            let list_page = || self.bucket.list(prefix, start_after, LIST_PAGE_OBJECTS);
-            let page = self.run_attempts("list", 0, list_page).await?;
-            let previous_count = objects.len();
-            objects.extend(page.into_iter().take_while(&mut is_included));
-            if objects.len() - previous_count < LIST_PAGE_OBJECTS {
-                return Ok(objects);
-            }
-        }
+        self.run_attempts("list", 0, || self.bucket.list(prefix, start_after, limit)).await
     }
 
     /// See [`Bucket::delete`].
     pub async fn delete(&self, names: &[String]) -> Result<(), BucketError> {
-        let batches = names.chunks(LIST_PAGE_OBJECTS);
+        let batches = names.chunks(DELETION_BATCH_OBJECTS);
         let deletions =
             batches.map(|batch| self.run_attempts("delete", 0, || self.bucket.delete(batch)));
         let deletions: Vec<_> = deletions.collect();
@@ -415,6 +386,15 @@ impl BucketClient {
         }
     }
 
+    /// Any number of reads may wait for a request, and their errors omit the cause.
+    fn log_failure(&self, method: &str, error: &BucketError) {
+        if matches!(error, BucketError::Refused(_) | BucketError::Transient(_))
+            && !matches!(self.priority, Priority::Control | Priority::Background)
+        {
+            tracing::warn!(%error, method, "a bucket request failed");
+        }
+    }
+
     async fn repeat_attempts<T, F: Future<Output = Result<T, BucketError>>>(
         &self,
         method: &'static str,
@@ -431,22 +411,19 @@ impl BucketClient {
         let (first_timeout, max_attempt_count) = self.get_attempt_limits(method, size_bytes);
         let is_limited = method == "put" && size_bytes >= MIN_LIMITED_BYTES;
         let mut upload_permit = None;
-        let (progress, mut received_bytes) = (self.download_progress.create_child(), 0);
         let mut attempts = FuturesUnordered::new();
         let mut start = environment.get_instant();
+        let mut monitor = DownloadMonitor::new(&self.download_progress, &self.link_rate, start);
         let (first_start, mut next_start) = (start, start);
-        let (mut failure_count, mut hedge_permit) = (0usize, None);
+        let (mut failure_count, mut hedge_permit, mut needs_new_connection) = (0usize, None, false);
         loop {
             let mut now = environment.get_instant();
             let has_capacity =
                 attempts.len() < max_attempt_count && failure_count < MAX_FAILED_ATTEMPTS;
             if has_capacity && now >= next_start {
                 if !attempts.is_empty() {
-                    // A duplicate takes the link from an attempt that is receiving. So such an attempt
-                    // gets only one, late, in case its own connection is slow.
-                    let previous_bytes = replace(&mut received_bytes, progress.get_received_size());
-                    let is_deferred = received_bytes > previous_bytes
-                        && (attempts.len() > 1 || now - start < ATTEMPT_TIMEOUT);
+                    let is_deferred =
+                        defers_hedge(monitor.sample_state(now), attempts.len(), now - start);
                     if is_deferred || !upload_permit.as_ref().is_none_or(UploadPermit::allows_hedge)
                     {
                         next_start = now + hedge_delay;
@@ -469,9 +446,12 @@ impl BucketClient {
                 let timeout = if is_first { first_timeout } else { ATTEMPT_TIMEOUT };
                 let timeout = timeout
                     + get_transfer_timeout(transfer_time, failure_count, upload_permit.as_ref());
+                // Every second retry uses the pool, in case only new connections fail.
+                needs_new_connection = failure_count > 0 && !needs_new_connection;
                 for _ in 0..self.plan_attempts(method, is_first) {
-                    let progress = progress.create_child();
-                    attempts.push(progress.run_attempt(environment, timeout, start_attempt()));
+                    let attempt = NEEDS_NEW_CONNECTION.scope(needs_new_connection, start_attempt());
+                    let progress = monitor.create_attempt_progress();
+                    attempts.push(progress.run_attempt(environment, timeout, attempt));
                 }
                 next_start = now + hedge_delay;
                 continue;
@@ -505,6 +485,7 @@ impl BucketClient {
                 permit.record_success(ATTEMPT_TIMEOUT + max_timeout);
             }
             if !is_failure && failure_count == 0 {
+                monitor.record_completion(environment.get_instant());
                 // The cap keeps one outage or pause from turning hedging off for the operations after it.
                 let latency = (environment.get_instant() - start).min(2 * hedge_delay);
                 latencies.lock().record_latency(latency.saturating_sub(transfer_time));
@@ -513,17 +494,21 @@ impl BucketClient {
             // The hedges of a listing time out long before its first attempt.
             let is_listing = method == "list" && !attempts.is_empty();
             if !is_failure || (failure_count >= MAX_FAILED_ATTEMPTS && !is_listing) {
-                if let Err(error @ (BucketError::Refused(_) | BucketError::Transient(_))) = &outcome
-                    && !matches!(self.priority, Priority::Control | Priority::Background)
-                {
-                    // Any number of reads may wait for it, and their errors omit the cause.
-                    tracing::warn!(%error, method, "a bucket request failed");
-                }
-                return outcome;
+                return outcome.inspect_err(|error| self.log_failure(method, error));
             }
             metrics::counter!("logkv_bucket_failures_total", "method" => method).increment(1);
             next_start = environment.get_instant() + backoff.take_delay(environment);
         }
+    }
+}
+
+/// A duplicate takes the link from an attempt that is receiving. So such an attempt gets only one, which is
+/// late unless its own connection is known to be slow.
+fn defers_hedge(state: DownloadState, attempt_count: usize, elapsed: Duration) -> bool {
+    match state {
+        DownloadState::Idle => false,
+        DownloadState::SlowConnection => attempt_count > 1,
+        DownloadState::Receiving => attempt_count > 1 || elapsed < ATTEMPT_TIMEOUT,
     }
 }
 

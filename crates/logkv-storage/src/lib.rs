@@ -6,9 +6,11 @@
 mod bucket;
 mod cache;
 mod client;
+mod download_rate;
 pub mod envelope;
 mod hedging;
 mod limiter;
+mod listing;
 mod memory;
 mod pacer;
 mod progress;
@@ -20,7 +22,7 @@ pub mod testing;
 mod transfer_window;
 mod upload_limit;
 
-pub use bucket::{Bucket, BucketError, ObjectInfo};
+pub use bucket::{Bucket, BucketError, ObjectInfo, PROBE_PREFIX};
 pub use cache::{
     CacheConfig, CacheQuota, CacheStatistics, CachedObject, MAX_QUEUE_DELAY, ObjectCache,
     READ_AHEAD_BYTES, Residency, charge_conditions, charge_tenant,

@@ -17,13 +17,16 @@ tokio::task_local! {
 #[derive(Default)]
 pub(crate) struct DownloadProgress {
     received_bytes: AtomicU64,
+    /// The children that have counted a byte and still exist.
+    receiving_child_count: AtomicU64,
     /// Counts these bytes too.
     parent: Option<Arc<Self>>,
 }
 
 impl DownloadProgress {
     pub fn create_child(self: &Arc<Self>) -> Arc<Self> {
-        Arc::new(Self { received_bytes: 0.into(), parent: Some(self.clone()) })
+        let (received_bytes, receiving_child_count) = Default::default();
+        Arc::new(Self { received_bytes, receiving_child_count, parent: Some(self.clone()) })
     }
 
     /// Returns the counter of the attempt that calls [`crate::Bucket::get`].
@@ -32,8 +35,16 @@ impl DownloadProgress {
     }
 
     pub fn record_bytes(&self, size_bytes: usize) {
-        self.received_bytes.fetch_add(size_bytes as u64, Relaxed);
-        self.parent.iter().for_each(|parent| parent.record_bytes(size_bytes));
+        let previous_bytes = self.received_bytes.fetch_add(size_bytes as u64, Relaxed);
+        let Some(parent) = &self.parent else { return };
+        if previous_bytes == 0 && size_bytes > 0 {
+            parent.receiving_child_count.fetch_add(1, Relaxed);
+        }
+        parent.record_bytes(size_bytes);
+    }
+
+    pub fn count_receiving_children(&self) -> u64 {
+        self.receiving_child_count.load(Relaxed)
     }
 
     pub fn get_received_size(&self) -> u64 {
@@ -65,5 +76,13 @@ impl DownloadProgress {
         attempt: F,
     ) -> Result<F::Output, TimeoutError> {
         self.limit_stall(environment, timeout, CURRENT_PROGRESS.scope(self.clone(), attempt)).await
+    }
+}
+
+impl Drop for DownloadProgress {
+    fn drop(&mut self) {
+        if let Some(parent) = self.parent.as_ref().filter(|_| self.get_received_size() > 0) {
+            parent.receiving_child_count.fetch_sub(1, Relaxed);
+        }
     }
 }

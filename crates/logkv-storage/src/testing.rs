@@ -50,6 +50,39 @@ pub enum Fault {
     DelayResponse(Duration),
 }
 
+/// How a server's listings differ from S3's.
+#[derive(Clone, Copy, Debug)]
+pub enum ListingDefect {
+    /// It sorts each name, and compares it with `start_after`, with a suffix, as a versioned SeaweedFS does.
+    SuffixedNames,
+    /// It includes `start_after`.
+    InclusiveStart,
+    /// It ignores `start_after`.
+    IgnoredStart,
+    /// It includes `start_after`, and is empty without one, as on SeaweedFS behind delete markers.
+    RequiredStart,
+}
+
+impl ListingDefect {
+    /// The variants that omit no object.
+    pub const LOSSLESS: [Self; 3] = [Self::SuffixedNames, Self::InclusiveStart, Self::IgnoredStart];
+
+    fn select_objects(self, objects: &mut Vec<ObjectInfo>, start_after: &str) {
+        let get_sort_key = |object: &ObjectInfo| format!("{}.versions", object.name);
+        match self {
+            Self::SuffixedNames => {
+                objects.retain(|object| *get_sort_key(object) > *start_after);
+                objects.sort_by_cached_key(get_sort_key);
+            }
+            Self::RequiredStart if start_after.is_empty() => objects.clear(),
+            Self::InclusiveStart | Self::RequiredStart => {
+                objects.retain(|object| *object.name >= *start_after)
+            }
+            Self::IgnoredStart => {}
+        }
+    }
+}
+
 type FaultRule = Box<dyn FnMut(&Request) -> Option<Fault> + Send>;
 
 /// One process's access to a [`MemoryBucket`]. A request takes effect even if its caller is gone.
@@ -58,6 +91,7 @@ pub struct TestBucket {
     objects: Arc<MemoryBucket>,
     has_latency: bool,
     has_response_times: Mutex<bool>,
+    listing_defect: Mutex<Option<ListingDefect>>,
     rule: Mutex<FaultRule>,
     requests: Mutex<Vec<Request>>,
 }
@@ -67,12 +101,25 @@ impl TestBucket {
     /// request 20 to 200 ms.
     pub fn new(environment: Environment, objects: Arc<MemoryBucket>, has_latency: bool) -> Self {
         let (rule, requests) = (Mutex::new(Box::new(|_: &_| None) as _), Mutex::default());
-        Self { environment, objects, has_latency, has_response_times: false.into(), rule, requests }
+        Self {
+            environment,
+            objects,
+            has_latency,
+            has_response_times: false.into(),
+            listing_defect: None.into(),
+            rule,
+            requests,
+        }
     }
 
     /// Makes [`Bucket::get_response_time`] return the wall time of the bucket's environment.
     pub fn enable_response_times(&self) {
         *self.has_response_times.lock() = true;
+    }
+
+    /// Applies `defect` to each later listing.
+    pub fn set_listing_defect(&self, defect: ListingDefect) {
+        *self.listing_defect.lock() = Some(defect);
     }
 
     /// Replaces the rule that chooses each request's fault.
@@ -161,9 +208,17 @@ impl Bucket for TestBucket {
         start_after: &str,
         limit: usize,
     ) -> Result<Vec<ObjectInfo>, BucketError> {
-        let start_after = start_after.to_owned();
+        let (start_after, defect) = (start_after.to_owned(), *self.listing_defect.lock());
         self.run_request("LIST", prefix, |objects, prefix| {
-            Box::pin(async move { objects.list(&prefix, &start_after, limit).await })
+            Box::pin(async move {
+                let Some(defect) = defect else {
+                    return objects.list(&prefix, &start_after, limit).await;
+                };
+                let mut listing = objects.list(&prefix, "", usize::MAX).await?;
+                defect.select_objects(&mut listing, &start_after);
+                listing.truncate(limit);
+                Ok(listing)
+            })
         })
         .await
     }
@@ -184,6 +239,8 @@ pub struct SlowLinkBucket {
     link: tokio::sync::Mutex<()>,
     /// The rate of the link.
     pub bytes_per_s: AtomicU64,
+    /// Unless 0, the rate of the next download, which then does not occupy the link.
+    pub next_download_bytes_per_s: AtomicU64,
     /// Includes those of abandoned transfers.
     pub transferred_bytes: AtomicU64,
 }
@@ -196,15 +253,21 @@ impl SlowLinkBucket {
             objects,
             link: ().into(),
             bytes_per_s: bytes_per_s.into(),
+            next_download_bytes_per_s: 0.into(),
             transferred_bytes: 0.into(),
         })
     }
 
-    /// Takes the link for 10 ms at a time.
-    async fn transfer_bytes(&self, bytes: &[u8], progress: &DownloadProgress) {
-        let bytes_per_s = self.bytes_per_s.load(Relaxed);
+    /// Takes the link for 10 ms at a time, unless the transfer has `own_bytes_per_s`.
+    async fn transfer_bytes(
+        &self,
+        bytes: &[u8],
+        progress: &DownloadProgress,
+        own_bytes_per_s: Option<u64>,
+    ) {
+        let bytes_per_s = own_bytes_per_s.unwrap_or(self.bytes_per_s.load(Relaxed));
         for chunk in bytes.chunks(bytes_per_s as usize / 100) {
-            let _turn = self.link.lock().await;
+            let _turn = if own_bytes_per_s.is_none() { Some(self.link.lock().await) } else { None };
             let duration_s = chunk.len() as f64 / bytes_per_s as f64;
             self.environment.sleep(Duration::from_secs_f64(duration_s)).await;
             self.transferred_bytes.fetch_add(chunk.len() as u64, Relaxed);
@@ -216,13 +279,15 @@ impl SlowLinkBucket {
 #[async_trait]
 impl Bucket for SlowLinkBucket {
     async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError> {
-        self.transfer_bytes(&payload, &DownloadProgress::default()).await;
+        self.transfer_bytes(&payload, &DownloadProgress::default(), None).await;
         self.objects.create(name, payload).await
     }
 
     async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
         let bytes = self.objects.get(name, range).await?;
-        self.transfer_bytes(&bytes, &DownloadProgress::get_current()).await;
+        let own_bytes_per_s =
+            Some(self.next_download_bytes_per_s.swap(0, Relaxed)).filter(|rate| *rate > 0);
+        self.transfer_bytes(&bytes, &DownloadProgress::get_current(), own_bytes_per_s).await;
         Ok(bytes)
     }
 

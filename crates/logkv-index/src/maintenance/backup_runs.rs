@@ -163,7 +163,11 @@ impl<'a> BackupRun<'a> {
 
     async fn require_empty_root(&self) -> Result<(), BucketError> {
         let is_other_object = |name: &str| {
-            !name.is_empty() && !name.ends_with('/') && !name.starts_with(BACKUP_MARKER_PREFIX)
+            !name.is_empty()
+                && !name.ends_with('/')
+                && ![BACKUP_MARKER_PREFIX, logkv_storage::PROBE_PREFIX]
+                    .iter()
+                    .any(|prefix| name.starts_with(prefix))
         };
         match self.destination.find_first("", "", is_other_object).await? {
             Some(object) => Err(create_refusal(format!(

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::audit::RetainedLog;
-use logkv_log::format::{IGNORED_CONDITION_MESSAGE, Position, Segment, has_atomic_create};
+use logkv_log::format::{Position, Segment, find_bucket_defect};
 use logkv_log::shard::{ShardId, ShardState};
 use logkv_log::state::{Checkpoint, TimeChunk};
 use logkv_protocol::{HashRange, Txid};
@@ -250,11 +250,13 @@ pub async fn verify_store(
 ) -> Result<VerifyReport, BucketError> {
     let log = RetainedLog::open(context.bucket.with_priority(Priority::CatchUp)).await?;
     let mut report = VerifyReport::default();
-    match has_atomic_create(&context.bucket).await {
-        Err(BucketError::Refused(_) | BucketError::Full(_)) => {}
+    match find_bucket_defect(&context.bucket).await {
+        Err(error @ (BucketError::Refused(_) | BucketError::Full(_))) => {
+            tracing::warn!(%error, "cannot test the bucket")
+        }
         outcome => {
             report.is_create_tested = true;
-            report.problems.extend((!outcome?).then(|| IGNORED_CONDITION_MESSAGE.into()));
+            report.problems.extend(outcome?);
         }
     }
     log.find_corrupt_metadata()

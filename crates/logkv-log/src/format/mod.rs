@@ -24,7 +24,7 @@ pub use location::StoreLocation;
 pub use names::is_log_object;
 pub(crate) use names::{find_log_object, get_terminator_name};
 pub use position::{Epoch, Position};
-pub use probe::{IGNORED_CONDITION_MESSAGE, has_atomic_create};
+pub use probe::find_bucket_defect;
 pub use segment::{DirectoryEntry, RequestIdentity, SEAL, Segment, SegmentHeader, SegmentLink};
 pub use store::{CopyIdentity, EarlierTokenKeys, StoreDescriptor, decode_store_id};
 pub use watermark::WatermarkHint;

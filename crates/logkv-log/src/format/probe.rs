@@ -1,24 +1,28 @@
-//! The test of the bucket's create-if-absent, on which fencing depends.
+//! The test of the bucket's create-if-absent, on which fencing depends, and of its listings, on which
+//! recovery depends. Its uploads also make the S3 client test the server's checksums.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
-use logkv_runtime::Backoff;
-use logkv_storage::{BucketClient, BucketError};
+use futures::future::{join_all, try_join_all};
+use logkv_runtime::{Backoff, TimeoutError};
+use logkv_storage::{BucketClient, BucketError, PROBE_PREFIX};
 
-const OBJECT_COUNT: usize = 4;
+/// In order. As with a checkpoint and its terminator, one name is a prefix of the next.
+const NAME_SUFFIXES: [&str; 4] = ["0", "0.end", "1", "1.end"];
 const CREATES_PER_OBJECT: u8 = 6;
 const MAX_ROUNDS: usize = 8;
 /// It grows by this much with each round.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Describes a bucket for which [`has_atomic_create`] is false.
-pub const IGNORED_CONDITION_MESSAGE: &str = "several PUTs with If-None-Match: * created the same \
+const IGNORED_CONDITION_MESSAGE: &str = "several PUTs with If-None-Match: * created the same \
     object; expected at most 1. On this bucket two sequencers can overwrite each other's segments";
 
-/// Returns whether at most one of several concurrent creates of one name succeeds.
-pub async fn has_atomic_create(bucket: &BucketClient) -> Result<bool, BucketError> {
+type CreateAttempt = Result<Result<(), BucketError>, TimeoutError>;
+
+/// Describes why the bucket cannot hold a store, if it cannot.
+pub async fn find_bucket_defect(bucket: &BucketClient) -> Result<Option<String>, BucketError> {
     let mut backoff = Backoff::new(Duration::from_millis(50), ROUND_TIMEOUT);
     let mut round_count = 0;
     loop {
@@ -32,18 +36,73 @@ pub async fn has_atomic_create(bucket: &BucketClient) -> Result<bool, BucketErro
     }
 }
 
-async fn run_round(bucket: &BucketClient, timeout: Duration) -> Result<bool, BucketError> {
+async fn run_round(
+    bucket: &BucketClient,
+    timeout: Duration,
+) -> Result<Option<String>, BucketError> {
     let environment = bucket.get_environment();
-    let probe_id = environment.get_random_u64();
-    let names: Vec<String> =
-        (0..OBJECT_COUNT).map(|index| format!("checkpoints/probes/{probe_id:x}-{index}")).collect();
+    let prefix = format!("{PROBE_PREFIX}{:x}-", environment.get_random_u64());
+    let names = NAME_SUFFIXES.map(|suffix| format!("{prefix}{suffix}"));
+    // Both clients upload, so that neither has to test the checksums during a failover.
+    let clients = [bucket.get_bucket(), bucket.get_probe_bucket()];
     let outcomes = join_all(names.iter().map(|name| {
-        let create = |value| bucket.get_bucket().create(name, Bytes::from(vec![value; 1024]));
+        let create =
+            |value| clients[usize::from(value % 2)].create(name, Bytes::from(vec![value; 1024]));
         join_all((0..CREATES_PER_OBJECT).map(|value| environment.timeout(timeout, create(value))))
     }))
     .await;
+    let created_names = names
+        .iter()
+        .zip(&outcomes)
+        .filter(|(_, outcomes)| outcomes.iter().flatten().any(Result::is_ok));
+    let created_names: Vec<&str> = created_names.map(|(name, _)| &**name).collect();
+    let defect = match has_atomic_create(outcomes) {
+        Ok(true) => find_listing_defect(bucket, &prefix, &created_names).await,
+        outcome => outcome.map(|_| Some(IGNORED_CONDITION_MESSAGE.into())),
+    };
+    let bucket = bucket.clone();
     // After a failure, 4 KiB remain.
-    drop(environment.timeout(timeout, bucket.delete(&names)).await);
+    let deletion =
+        async move { drop(bucket.get_environment().timeout(timeout, bucket.delete(&names)).await) };
+    match defect {
+        // The process continues, so its start need not wait.
+        Ok(None) => environment.spawn(deletion),
+        _ => deletion.await,
+    }
+    defect
+}
+
+/// Lists all of `prefix`, its first object, and the one after each of `created_names`. Other objects may
+/// appear meanwhile, from uploads that timed out.
+async fn find_listing_defect(
+    bucket: &BucketClient,
+    prefix: &str,
+    created_names: &[&str],
+) -> Result<Option<String>, BucketError> {
+    let mut requests = vec![("", NAME_SUFFIXES.len()), ("", 1)];
+    requests.extend(created_names.iter().map(|name| (*name, 1)));
+    let listings: Vec<_> = requests
+        .iter()
+        .map(|(start_after, limit)| bucket.list_page(prefix, start_after, *limit))
+        .collect();
+    for ((start_after, limit), page) in requests.iter().zip(try_join_all(listings).await?) {
+        let actual: Vec<&str> = page.iter().map(|object| &*object.name).collect();
+        let known_names: BTreeSet<&str> = actual.iter().chain(created_names).copied().collect();
+        let expected: Vec<&str> =
+            known_names.into_iter().filter(|name| name > start_after).take(*limit).collect();
+        if actual != expected {
+            return Ok(Some(format!(
+                "the listing of {prefix} with start-after={start_after:?} and max-keys={limit} is incomplete or \
+                 not sorted: it has {actual:?}; expected {expected:?}. On this bucket a sequencer cannot \
+                 reliably find the end of the log"
+            )));
+        }
+    }
+    Ok(None)
+}
+
+/// Returns whether at most one of the concurrent creates of each name has succeeded.
+fn has_atomic_create(outcomes: Vec<Vec<CreateAttempt>>) -> Result<bool, BucketError> {
     let mut verdict = Err(BucketError::Transient("no PUT with If-None-Match: * succeeded".into()));
     for outcomes in outcomes {
         let (successes, failures): (Vec<_>, Vec<_>) =
@@ -68,17 +127,31 @@ mod tests {
 
     use logkv_runtime::testing::TestNetwork;
     use logkv_storage::MemoryBucket;
-    use logkv_storage::testing::{Fault, TestBucket};
+    use logkv_storage::testing::{Fault, ListingDefect, TestBucket};
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn each_listing_defect_is_found_and_no_object_remains() {
+        for defect in ListingDefect::LOSSLESS.into_iter().chain([ListingDefect::RequiredStart]) {
+            let environment = TestNetwork::new(1).create_host("bucket").get_environment();
+            let objects = Arc::new(MemoryBucket::new(environment.clone()));
+            let bucket = Arc::new(TestBucket::new(environment.clone(), objects, true));
+            bucket.set_listing_defect(defect);
+            let client = BucketClient::new(environment, bucket);
+            let message = find_bucket_defect(&client).await.unwrap().unwrap_or_default();
+            assert!(message.contains("not sorted"), "{defect:?}: {message}");
+            assert_eq!(client.list_page("", "", 1).await, Ok(Vec::new()));
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn throttled_round_is_repeated() {
         let environment = TestNetwork::new(1).create_host("bucket").get_environment();
         let objects = Arc::new(MemoryBucket::new(environment.clone()));
         let bucket = Arc::new(TestBucket::new(environment.clone(), objects, false));
-        let mut throttled = 0..OBJECT_COUNT * usize::from(CREATES_PER_OBJECT);
+        let mut throttled = 0..NAME_SUFFIXES.len() * usize::from(CREATES_PER_OBJECT);
         bucket.set_faults(move |_| throttled.next().map(|_| Fault::SlowDown));
-        assert_eq!(has_atomic_create(&BucketClient::new(environment, bucket)).await, Ok(true));
+        assert_eq!(find_bucket_defect(&BucketClient::new(environment, bucket)).await, Ok(None));
     }
 }

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    BACKUP_COMPLETION_NAME, BACKUP_MARKER_PREFIX, IGNORED_CONDITION_MESSAGE, SegmentHeader,
-    find_log_object, has_atomic_create,
+    BACKUP_COMPLETION_NAME, BACKUP_MARKER_PREFIX, SegmentHeader, find_bucket_defect,
+    find_log_object,
 };
 
 /// The object `store`, which the first sequencer creates. It has no `Debug`, to keep it out of logs.
@@ -87,13 +87,13 @@ impl StoreDescriptor {
     /// Reads the descriptor, and creates the store if the bucket has no object of one. Refuses a bucket
     /// without an atomic create, and an incomplete backup.
     pub async fn read_or_create(bucket: &BucketClient) -> Result<Self, BucketError> {
-        let (descriptor, completeness, is_atomic) = futures::join!(
+        let (descriptor, completeness, defect) = futures::join!(
             Self::read(bucket),
             Self::require_complete(bucket),
-            has_atomic_create(bucket)
+            find_bucket_defect(bucket)
         );
-        if !is_atomic? {
-            return Err(BucketError::Refused(IGNORED_CONDITION_MESSAGE.into()));
+        if let Some(defect) = defect? {
+            return Err(BucketError::Refused(defect));
         }
         completeness?;
         if !matches!(descriptor, Err(BucketError::NotFound(_))) {

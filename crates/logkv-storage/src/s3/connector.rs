@@ -1,4 +1,4 @@
-//! An HTTP client that checks the body of each listing.
+//! An HTTP client that checks the body of each listing, and closes a connection after a server error.
 //!
 //! S3 can answer 200 with an error document, and `object_store` parses any well-formed XML as an empty
 //! listing, which would pass for the end of the log.
@@ -8,14 +8,15 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use async_trait::async_trait;
-use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     ReqwestConnector,
 };
 use object_store::path::Path;
+use object_store::{ClientOptions, HeaderValue};
 
 use super::resolver::ProcessResolver;
 
@@ -25,18 +26,28 @@ pub(super) struct CheckedConnector;
 impl HttpConnector for CheckedConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let options = options.clone().with_dns_resolver(Arc::new(ProcessResolver));
-        Ok(HttpClient::new(CheckedClient(ReqwestConnector::default().connect(&options)?)))
+        let client = ReqwestConnector::default().connect(&options)?;
+        Ok(HttpClient::new(CheckedClient { client, has_failed_connection: false.into() }))
     }
 }
 
 #[derive(Debug)]
-struct CheckedClient(HttpClient);
+struct CheckedClient {
+    client: HttpClient,
+    /// `reqwest` cannot remove a connection from its pool. But the next request takes the one that was
+    /// used last, and so can close it.
+    has_failed_connection: AtomicBool,
+}
 
 #[async_trait]
 impl HttpService for CheckedClient {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type=2"));
-        let response = self.0.execute(request).await?;
+        if self.has_failed_connection.swap(false, Relaxed) {
+            request.headers_mut().insert("connection", HeaderValue::from_static("close"));
+        }
+        let response = self.client.execute(request).await?;
+        self.has_failed_connection.fetch_or(response.status().is_server_error(), Relaxed);
         if !is_listing || !response.status().is_success() {
             return Ok(response);
         }

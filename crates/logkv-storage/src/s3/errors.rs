@@ -12,6 +12,13 @@ const REFUSAL_CODES: [&str; 3] =
     ["NoSuchBucket", "InvalidBucketName", "AuthorizationHeaderMalformed"];
 /// The codes of Ceph and MinIO. Full disks have the status 507.
 const QUOTA_CODES: [&str; 2] = ["QuotaExceeded", "XMinioAdminBucketQuotaExceeded"];
+/// The codes with which servers reject a body that does not match its checksum.
+const CHECKSUM_MISMATCH_CODES: [&str; 3] =
+    ["BadDigest", "XAmzContentChecksumMismatch", "InvalidDigest"];
+/// With SSE-KMS, S3 can pass on the key service's throttling with the status 400.
+const THROTTLING_CODES: [&str; 2] = ["ThrottlingException", "KMS.ThrottlingException"];
+/// How `object_store` reports one throttled key of `DeleteObjects`.
+const THROTTLED_KEY_MESSAGE: &str = "(code: SlowDown)";
 /// Failures that `object_store` reports without a status: one key of `DeleteObjects`, and the
 /// redirect that answers a request to the wrong region.
 const REFUSAL_MESSAGES: [&str; 2] = ["(code: AccessDenied)", "without LOCATION"];
@@ -65,6 +72,12 @@ pub(super) fn has_status(error: &object_store::Error, status: u16) -> bool {
     ErrorResponse::from_error(error).is_some_and(|response| response.status == status)
 }
 
+/// Returns whether the server has compared an upload's body with its checksum, and rejected it.
+pub(super) fn is_checksum_mismatch(error: &object_store::Error) -> bool {
+    ErrorResponse::from_error(error)
+        .is_some_and(|response| CHECKSUM_MISMATCH_CODES.contains(&response.get_element("Code")))
+}
+
 /// Converts the failure of a request for `name`. Only S3's `NoSuchKey` proves that an object is absent:
 /// a read lease depends on that, and a proxy without a backend also answers 404.
 pub(super) fn classify_error(name: &str, error: &object_store::Error) -> BucketError {
@@ -78,6 +91,8 @@ pub(super) fn classify_error(name: &str, error: &object_store::Error) -> BucketE
         }
         Some((401 | 403 | 501, _)) => BucketError::Refused(message),
         Some((429 | 503, _)) => BucketError::SlowDown(message),
+        Some((_, code)) if THROTTLING_CODES.contains(&code) => BucketError::SlowDown(message),
+        None if message.contains(THROTTLED_KEY_MESSAGE) => BucketError::SlowDown(message),
         Some((_, code)) if REFUSAL_CODES.contains(&code) => BucketError::Refused(message),
         None if message.contains("URL scheme is not allowed") => {
             BucketError::Refused("an http:// endpoint needs AWS_ALLOW_HTTP=true".into())

@@ -5,19 +5,22 @@ mod credentials;
 mod errors;
 mod resolver;
 mod signing;
+mod uploads;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
-use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
-    ClientConfigKey, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    ClientConfigKey, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
     collect_bytes,
 };
 use tokio::runtime::Handle;
@@ -25,7 +28,9 @@ use tokio::runtime::Handle;
 use self::connector::CheckedConnector;
 use self::credentials::BackgroundCredentials;
 use self::errors::{classify_error, has_status};
-use self::signing::{ResponseTime, SigningConnector};
+use self::signing::{BucketClock, SigningConnector};
+use self::uploads::Checksums;
+use crate::bucket::NEEDS_NEW_CONNECTION;
 use crate::progress::DownloadProgress;
 use crate::{Bucket, BucketError, ObjectInfo};
 
@@ -33,20 +38,21 @@ use crate::{Bucket, BucketError, ObjectInfo};
 const MAX_LIST_PAGE_KEYS: usize = 1000;
 /// Ends the name of every S3 Express One Zone bucket.
 const DIRECTORY_BUCKET_SUFFIX: &str = "--x-s3";
-/// The HTTP client sends a whole chunk even if the request is dropped, which would take a slow link from
-/// the upload's repetition.
-const UPLOAD_CHUNK_BYTES: usize = 128 << 10;
 const RANGE_NOT_SATISFIABLE: u16 = 416;
 
 /// A store's root in an S3 bucket.
 pub struct S3Bucket {
     store: AmazonS3,
+    /// Opens a connection for each request, because the pool would return the one that has just failed.
+    retry_store: AmazonS3,
+    /// Set once the server has rejected a damaged upload with them.
+    verified_checksums: OnceLock<Checksums>,
     /// Equal for all spellings of one location.
     url: String,
     /// Whether the bucket is in Amazon S3, whose bucket names are global.
     has_default_endpoint: bool,
     is_versioned: AtomicBool,
-    response_time: ResponseTime,
+    clock: Arc<BucketClock>,
     /// Empty, or ends with `/`.
     root: String,
     runtime: Handle,
@@ -77,18 +83,21 @@ impl S3Bucket {
         let build_store = |builder: AmazonS3Builder| {
             builder.build().map_err(|error| BucketError::Refused(error.to_string()))
         };
-        let source = build_store(builder.clone())?.credentials().clone();
-        let credentials = BackgroundCredentials::start(source, &runtime);
-        let response_time = ResponseTime::default();
+        let (clock, source_builder) = (Arc::<BucketClock>::default(), builder.clone());
+        let create_source = move || Ok(build_store(source_builder.clone())?.credentials().clone());
+        let credentials = BackgroundCredentials::start(create_source, clock.clone(), &runtime)?;
         let builder = builder
-            .with_http_connector(SigningConnector(credentials.clone(), response_time.clone()));
-        let store = build_store(builder.with_credentials(credentials))?;
+            .with_http_connector(SigningConnector(credentials.clone(), clock.clone()))
+            .with_credentials(credentials);
+        let pool_size_key = AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost);
         Ok(Self {
-            store,
+            store: build_store(builder.clone())?,
+            retry_store: build_store(builder.with_config(pool_size_key, "0"))?,
+            verified_checksums: OnceLock::new(),
             url: format!("s3://{bucket_name}/{root}"),
             has_default_endpoint,
             is_versioned: false.into(),
-            response_time,
+            clock,
             root,
             runtime,
         })
@@ -116,7 +125,9 @@ impl S3Bucket {
     where
         F: Future<Output = object_store::Result<T>> + Send + 'static,
     {
-        let (request, response) = futures::FutureExt::remote_handle(request(self.store.clone()));
+        let is_retry = NEEDS_NEW_CONNECTION.try_get().unwrap_or(false);
+        let store = if is_retry { &self.retry_store } else { &self.store };
+        let (request, response) = futures::FutureExt::remote_handle(request(store.clone()));
         self.runtime.spawn(request);
         response.await.map_err(|error| classify_error(name, &error))
     }
@@ -152,7 +163,7 @@ impl Bucket for S3Bucket {
     }
 
     fn get_response_time(&self) -> Option<SystemTime> {
-        *self.response_time.lock()
+        self.clock.get_response_time()
     }
 
     fn is_versioned(&self) -> bool {
@@ -160,12 +171,7 @@ impl Bucket for S3Bucket {
     }
 
     async fn create(&self, name: &str, payload: Bytes) -> Result<(), BucketError> {
-        let path = self.get_path(name);
-        let chunks = payload.chunks(UPLOAD_CHUNK_BYTES).map(|chunk| payload.slice_ref(chunk));
-        let payload = chunks.collect();
-        let upload = self.run_request(name, |store| async move {
-            store.put_opts(&path, payload, PutMode::Create.into()).await
-        });
+        let upload = self.upload_object(name, payload);
         // The version ID of an object in an unversioned bucket is absent or `null`.
         let is_versioned = upload.await?.version.is_some_and(|version| version != "null");
         self.is_versioned.fetch_or(is_versioned, Relaxed);
@@ -221,28 +227,34 @@ impl Bucket for S3Bucket {
             "" => full_prefix.ends_with('/').then(|| full_prefix.clone()),
             _ => Some(format!("{}{start_after}", self.root)),
         };
-        let objects = self.run_request(prefix, |store| async move {
-            let mut options = PaginatedListOptions { offset, ..<_>::default() };
-            let mut objects = Vec::new();
-            // S3 may return a short or empty page that is not the last.
-            loop {
-                options.max_keys = Some((limit - objects.len()).min(MAX_LIST_PAGE_KEYS));
-                let page = store.list_paginated(Some(&full_prefix), options.clone()).await?;
-                objects.extend(page.result.objects);
-                options.page_token = page.page_token;
-                if objects.len() >= limit || options.page_token.is_none() {
-                    return Ok(objects);
-                }
+        let mut options = PaginatedListOptions { offset, ..<_>::default() };
+        let (mut objects, mut page_tokens, mut last_names) =
+            (Vec::new(), BTreeSet::new(), BTreeSet::new());
+        // S3 may return a short or empty page that is not the last.
+        loop {
+            options.max_keys = Some((limit - objects.len()).min(MAX_LIST_PAGE_KEYS));
+            let (full_prefix, page_options) = (full_prefix.clone(), options.clone());
+            let page = self.run_request(prefix, |store| async move {
+                store.list_paginated(Some(&full_prefix), page_options).await
+            });
+            let PaginatedListResult { result, page_token, .. } = page.await?;
+            let last_name = result.objects.last().map(|meta| meta.location.to_string());
+            objects.extend(result.objects.into_iter().map(|meta| self.describe_object(meta)));
+            let Some(page_token) = page_token.filter(|_| objects.len() < limit) else {
+                return Ok(objects);
+            };
+            // A listing does not time out while its pages have objects.
+            DownloadProgress::get_current().record_bytes(last_name.as_ref().map_or(0, String::len));
+            if !page_tokens.insert(page_token.clone())
+                || last_name.is_some_and(|name| !last_names.insert(name))
+            {
+                let message = format!(
+                    "the listing of {prefix} repeats a page, with the continuation token {page_token:?}"
+                );
+                return Err(BucketError::Refused(message));
             }
-        });
-        let objects: Vec<_> =
-            objects.await?.into_iter().map(|meta| self.describe_object(meta)).collect();
-        let names = objects.iter().map(|object| &*object.name);
-        if !std::iter::once(start_after).chain(names).is_sorted() {
-            let message = format!("the listing of {prefix} after {start_after:?} is not sorted");
-            return Err(BucketError::Refused(message));
+            options.page_token = Some(page_token);
         }
-        Ok(objects)
     }
 
     async fn delete(&self, names: &[String]) -> Result<(), BucketError> {

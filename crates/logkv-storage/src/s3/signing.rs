@@ -5,7 +5,7 @@
 
 use std::error::Error;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use async_trait::async_trait;
 use aws_credential_types::Credentials;
@@ -22,26 +22,40 @@ use object_store::client::{
 use parking_lot::Mutex;
 
 use super::connector::CheckedConnector;
+use super::uploads::apply_upload_changes;
 
 /// A smaller difference between the clocks is not the cause of a refusal.
 const MIN_CLOCK_OFFSET: Duration = Duration::from_secs(4 * 60);
 const FORBIDDEN: u16 = 403;
 
-/// See [`crate::Bucket::get_response_time`].
-pub(super) type ResponseTime = Arc<Mutex<Option<SystemTime>>>;
+/// What the responses have shown of the bucket's clock.
+#[derive(Debug, Default)]
+pub(super) struct BucketClock {
+    /// Absent while the wall clock is right.
+    offset: Mutex<Option<ClockOffset>>,
+    /// The start of the latest request that has a response, and the `Date` of that response.
+    latest_response: Mutex<Option<(Instant, SystemTime)>>,
+}
+
+impl BucketClock {
+    /// See [`crate::Bucket::get_response_time`].
+    pub(super) fn get_response_time(&self) -> Option<SystemTime> {
+        self.latest_response.lock().map(|(_, time)| time)
+    }
+
+    /// Returns whether the latest response was dated far after the current wall time.
+    pub(super) fn is_wall_clock_behind(&self) -> bool {
+        self.get_response_time().is_some_and(|time| time > get_wall_time() + MIN_CLOCK_OFFSET)
+    }
+}
 
 #[derive(Debug)]
-pub(super) struct SigningConnector(pub AwsCredentialProvider, pub ResponseTime);
+pub(super) struct SigningConnector(pub AwsCredentialProvider, pub Arc<BucketClock>);
 
 impl HttpConnector for SigningConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let (client, credentials) = (CheckedConnector.connect(options)?, self.0.clone());
-        Ok(HttpClient::new(SigningClient {
-            client,
-            credentials,
-            offset: Mutex::default(),
-            response_time: self.1.clone(),
-        }))
+        Ok(HttpClient::new(SigningClient { client, credentials, clock: self.1.clone() }))
     }
 }
 
@@ -65,27 +79,37 @@ impl ClockOffset {
 struct SigningClient {
     client: HttpClient,
     credentials: AwsCredentialProvider,
-    /// Absent while the wall clock is right.
-    offset: Mutex<Option<ClockOffset>>,
-    response_time: ResponseTime,
+    clock: Arc<BucketClock>,
 }
 
 #[async_trait]
 impl HttpService for SigningClient {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let offset = *self.offset.lock();
-        let signing_time = offset.map(ClockOffset::get_bucket_time);
-        let start_time = signing_time.unwrap_or_else(get_wall_time);
-        let response = self.send_request(request.clone(), signing_time).await?;
-        let refusal_time = find_refusal_time(&response);
-        let Some(bucket_time) = refusal_time.filter(|time| are_far_apart(*time, start_time)) else {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let needs_signature = apply_upload_changes(&mut request);
+        let offset = *self.clock.offset.lock();
+        let signing_time = offset.map_or_else(get_wall_time, ClockOffset::get_bucket_time);
+        let new_signing_time = (needs_signature || offset.is_some()).then_some(signing_time);
+        let response = self.send_request(request.clone(), new_signing_time).await?;
+        if response.status() != FORBIDDEN {
+            return Ok(response);
+        }
+        // The refusal of a HEAD has no body to name its cause. Its `Date` may be absent, or cached from
+        // before the server's clock stepped back, so the wall clock is a candidate too.
+        let wall_time = get_wall_time();
+        let mut candidates = parse_date(&response).into_iter().chain([wall_time]);
+        let Some(bucket_time) = candidates.find(|time| are_far_apart(*time, signing_time)) else {
             return Ok(response);
         };
-        let wall_time = get_wall_time();
-        *self.offset.lock() =
-            are_far_apart(bucket_time, wall_time).then_some(ClockOffset { wall_time, bucket_time });
         // A refused request had no effect, so the caller still knows the outcome of every attempt.
-        self.send_request(request, Some(bucket_time)).await
+        let second_response = self.send_request(request, Some(bucket_time)).await?;
+        if second_response.status() != FORBIDDEN {
+            *self.clock.offset.lock() = are_far_apart(bucket_time, wall_time)
+                .then_some(ClockOffset { wall_time, bucket_time });
+        } else if bucket_time == wall_time {
+            // The first refusal names the cause, and the second only the wrong time.
+            return Ok(response);
+        }
+        Ok(second_response)
     }
 }
 
@@ -101,9 +125,11 @@ impl SigningClient {
                 HttpError::new(HttpErrorKind::Request, std::io::Error::other(error))
             })?;
         }
+        #[allow(clippy::disallowed_methods, reason = "the simulator does not run the S3 client")]
+        let start = Instant::now();
         let response = self.client.execute(request).await?;
-        let (time, mut latest_time) = (parse_date(&response), self.response_time.lock());
-        *latest_time = time.max(*latest_time);
+        let mut latest_response = self.clock.latest_response.lock();
+        *latest_response = parse_date(&response).map(|time| (start, time)).max(*latest_response);
         Ok(response)
     }
 
@@ -142,11 +168,6 @@ impl SigningClient {
         instructions.apply_to_request_http1x(request);
         Ok(())
     }
-}
-
-/// Returns the bucket's time if `response` is a refusal. That of a HEAD has no body to name its cause.
-fn find_refusal_time(response: &HttpResponse) -> Option<SystemTime> {
-    (response.status() == FORBIDDEN).then(|| parse_date(response))?
 }
 
 fn parse_date(response: &HttpResponse) -> Option<SystemTime> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use logkv_storage::testing::{Fault, TestBucket};
+use logkv_storage::testing::{Fault, ListingDefect, TestBucket};
 use logkv_storage::{BucketError, CreateOutcome, Priority};
 use tokio::time::{Instant, sleep};
 
@@ -247,4 +247,36 @@ async fn slow_flush_uploads_each_layer_once_and_few_at_a_time() {
     let (outcomes, early_count) = futures::join!(uploads, count_early_uploads);
     assert_eq!(outcomes, vec![Ok(CreateOutcome::Created); 12]);
     assert_eq!((early_count, bucket.count_requests("PUT", "")), (4, 12));
+}
+
+#[tokio::test(start_paused = true)]
+async fn listings_are_complete_and_sorted_whatever_the_defect_of_the_server() {
+    for defect in ListingDefect::LOSSLESS {
+        let (client, bucket) = create_client(true);
+        let mut names: Vec<_> = (0..2500).map(|index| format!("log/{index:04}")).collect();
+        names.extend(["state/1", "state/1.end", "state/2", "state/2.end"].map(String::from));
+        join_all(names.iter().map(|name| client.create(name, PAYLOAD))).await;
+        bucket.set_listing_defect(defect);
+        for (start_after, expected) in
+            [("", Some("state/1")), ("state/1", Some("state/2")), ("state/2", None)]
+        {
+            let search = client.find_first("state/", start_after, |name| !name.ends_with(".end"));
+            let object =
+                tokio::time::timeout(Duration::from_secs(60), search).await.unwrap().unwrap();
+            assert_eq!(object.map(|object| object.name).as_deref(), expected, "{defect:?}");
+        }
+        for (start_after, expected) in [("", &names[..]), ("log/0009", &names[10..])] {
+            let objects = client.list_while("", start_after, |_| true).await.unwrap();
+            assert!(objects.iter().map(|object| &object.name).eq(expected), "{defect:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_listing_does_not_start_among_earlier_delete_markers() {
+    let (client, bucket) = create_client(true);
+    join_all(["log/1", "log/2"].map(|name| client.create(name, PAYLOAD))).await;
+    bucket.set_listing_defect(ListingDefect::RequiredStart);
+    let objects = client.list_while("log/", "log/1", |_| true).await.unwrap();
+    assert_eq!(objects.iter().map(|object| &object.name).collect::<Vec<_>>(), ["log/2"]);
 }

@@ -30,8 +30,8 @@ async fn send_credentials(provider: &TcpListener, key_id: &str) {
     send_response(accept_request(provider).await.0, 200, &body).await;
 }
 
-#[tokio::test]
-async fn requests_keep_their_credentials_while_a_refresh_stalls_or_fails() {
+/// Returns a bucket, the listeners of its server and of its credential provider, and the latter's token file.
+async fn open_bucket() -> (S3Bucket, TcpListener, TcpListener, tempfile::NamedTempFile) {
     let bind_listener = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (server, provider) = (bind_listener().await, bind_listener().await);
     let get_url = |listener: &TcpListener| format!("http://{}", listener.local_addr().unwrap());
@@ -44,6 +44,12 @@ async fn requests_keep_their_credentials_while_a_refresh_stalls_or_fails() {
         .with_config(AmazonS3ConfigKey::ContainerCredentialsFullUri, get_url(&provider))
         .with_config(AmazonS3ConfigKey::ContainerAuthorizationTokenFile, token_path);
     let bucket = S3Bucket::new("s3://bucket", builder, Handle::current()).unwrap();
+    (bucket, server, provider, token_file)
+}
+
+#[tokio::test]
+async fn requests_keep_their_credentials_while_a_refresh_stalls_or_fails() {
+    let (bucket, server, provider, _token_file) = open_bucket().await;
     let is_signed_with = async |key_id: &str| {
         let serve = async {
             let (stream, head) = accept_request(&server).await;
@@ -65,4 +71,20 @@ async fn requests_keep_their_credentials_while_a_refresh_stalls_or_fails() {
         while !is_signed_with("second").await {}
     };
     tokio::time::timeout(Duration::from_secs(60), scenario).await.unwrap();
+}
+
+#[tokio::test]
+async fn credentials_are_refreshed_early_while_the_wall_clock_is_behind() {
+    let (bucket, server, provider, _token_file) = open_bucket().await;
+    let serve_requests = async {
+        let expiry = jiff::Timestamp::now() + Duration::from_secs(3600);
+        let fields = r#""AccessKeyId":"key","SecretAccessKey":"secret","Token":"token""#;
+        let body = format!(r#"{{{fields},"Expiration":"{expiry}"}}"#);
+        send_response(accept_request(&provider).await.0, 200, &body).await;
+        let date = httpdate::fmt_http_date(expiry.into());
+        let response = format!("HTTP/1.1 200 OK\r\ndate: {date}\r\ncontent-length: 0\r\n\r\n");
+        accept_request(&server).await.0.write_all(response.as_bytes()).await.unwrap();
+    };
+    tokio::join!(bucket.head("name"), serve_requests).0.unwrap();
+    tokio::time::timeout(Duration::from_secs(60), accept_request(&provider)).await.unwrap();
 }

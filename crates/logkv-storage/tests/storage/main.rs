@@ -3,6 +3,7 @@
 
 mod cache;
 mod client;
+mod connections;
 mod credentials;
 mod disk;
 mod misses;

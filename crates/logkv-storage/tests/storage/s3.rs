@@ -1,5 +1,6 @@
 //! What `S3Bucket` sends, and how it classifies S3's responses.
 
+use std::iter::once;
 use std::sync::Arc;
 
 use logkv_runtime::Environment;
@@ -12,12 +13,24 @@ use tokio::task::JoinHandle;
 
 use crate::credentials::send_response;
 
-fn create_builder(listener: &TcpListener) -> AmazonS3Builder {
+pub fn create_builder(listener: &TcpListener) -> AmazonS3Builder {
     AmazonS3Builder::new()
         .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
         .with_allow_http(true)
         .with_access_key_id("key")
         .with_secret_access_key("secret")
+}
+
+/// Returns the next request, with its body.
+async fn answer_request(listener: &TcpListener, (status, body): (u16, String)) -> String {
+    let (mut stream, mut head) =
+        (BufReader::new(listener.accept().await.unwrap().0), String::new());
+    while stream.read_line(&mut head).await.unwrap() > 2 {}
+    let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+    let mut request_body = vec![0; length.map_or(0, |text| text.parse().unwrap())];
+    stream.read_exact(&mut request_body).await.unwrap();
+    send_response(stream.into_inner(), status, &body).await;
+    head + &String::from_utf8_lossy(&request_body)
 }
 
 /// Answers one request with each status and body, then closes its port and returns the requests.
@@ -26,17 +39,8 @@ async fn start_server(responses: Vec<(u16, String)>) -> (S3Bucket, JoinHandle<Ve
     let builder = create_builder(&listener);
     let server = tokio::spawn(async move {
         let mut requests = Vec::new();
-        for (status, body) in responses {
-            let (mut stream, mut head) =
-                (BufReader::new(listener.accept().await.unwrap().0), String::new());
-            while stream.read_line(&mut head).await.unwrap() > 2 {}
-            let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
-            stream
-                .read_exact(&mut vec![0; length.map_or(0, |text| text.parse().unwrap())])
-                .await
-                .unwrap();
-            send_response(stream.into_inner(), status, &body).await;
-            requests.push(head);
+        for response in responses {
+            requests.push(answer_request(&listener, response).await);
         }
         requests
     });
@@ -80,8 +84,11 @@ async fn create_is_one_conditional_request_with_a_checksum_whatever_the_response
         (create_error(404, "NoSuchBucket"), "Refused"),
         (create_error(501, "NotImplemented"), "Refused"),
         (create_error(301, "PermanentRedirect"), "Refused"),
+        (create_error(400, "KMS.ThrottlingException"), "SlowDown"),
     ];
-    let (bucket, server) = start_server(cases.iter().map(|case| case.0.clone()).collect()).await;
+    let responses = cases.iter().map(|case| case.0.clone());
+    let (bucket, server) =
+        start_server(once(create_error(400, "BadDigest")).chain(responses).collect()).await;
     for (response, expected) in cases {
         assert_eq!(
             get_kind(bucket.create("log/1", "123456789".into()).await),
@@ -91,13 +98,44 @@ async fn create_is_one_conditional_request_with_a_checksum_whatever_the_response
     }
     // The published check value of CRC-64/NVME, 0xae8b14860a799888.
     let checksum = "x-amz-checksum-crc64nvme: rosUhgp5mIg=";
-    for request in server.await.unwrap() {
+    for request in &server.await.unwrap()[1..] {
         for expected in ["PUT /bucket/root/log/1 ", "if-none-match: *", checksum] {
             assert!(request.contains(expected), "{request}");
         }
     }
     let error = bucket.head("log/1").await.unwrap_err().to_string();
     assert!(error.to_lowercase().contains("connection refused"), "{error}");
+}
+
+#[tokio::test]
+async fn uploads_have_a_signed_md5_if_the_server_verifies_only_that() {
+    let [success, deletion] =
+        ["", "<DeleteResult></DeleteResult>"].map(|body| (200, body.to_owned()));
+    let responses =
+        vec![success.clone(), deletion, create_error(400, "BadDigest"), success.clone(), success];
+    let (bucket, server) = start_server(responses).await;
+    for name in ["log/1", "log/2"] {
+        bucket.create(name, "abc".into()).await.unwrap();
+    }
+    for request in &server.await.unwrap()[3..] {
+        // The digest of "abc" in RFC 1321.
+        for expected in ["content-md5: kAFQmDzST7DWlj99KOF/cg==", ";content-md5;", "\r\n\r\nabc"] {
+            assert!(request.contains(expected), "{request}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn nothing_is_uploaded_until_the_server_has_rejected_a_damaged_body() {
+    let acceptance = ["", "<DeleteResult></DeleteResult>"].map(|body| (200, body.to_owned()));
+    let failures = [create_error(400, "RequestTimeout"), create_error(400, "QuotaExceeded")];
+    let (bucket, server) = start_server([failures, acceptance.clone(), acceptance].concat()).await;
+    for expected in ["Transient", "Full", "Refused"] {
+        assert_eq!(get_kind(bucket.create("log/1", "abc".into()).await), expected);
+    }
+    for request in server.await.unwrap() {
+        assert!(request.contains("root/checkpoints/probes/checksum-"), "{request}");
+    }
 }
 
 #[tokio::test]
@@ -133,10 +171,14 @@ async fn delete_fails_if_any_key_fails() {
         (200, format!("<DeleteResult><Deleted><Key>root/a</Key></Deleted>{second}</DeleteResult>"))
     };
     let failure = "<Error><Key>root/b</Key><Code>InternalError</Code><Message>m</Message></Error>";
-    let responses =
-        vec![create_result(failure), create_error(200, "InternalError"), create_result("")];
+    let responses = vec![
+        create_result(failure),
+        create_error(200, "InternalError"),
+        create_result(&failure.replace("InternalError", "SlowDown")),
+        create_result(""),
+    ];
     let (bucket, _server) = start_server(responses).await;
-    for expected in ["Transient", "Transient", "Ok"] {
+    for expected in ["Transient", "Transient", "SlowDown", "Ok"] {
         assert_eq!(get_kind(bucket.delete(&["a".into(), "b".into()]).await), expected);
     }
 }
@@ -183,11 +225,13 @@ async fn url_is_canonical_or_refused() {
 }
 
 #[tokio::test]
-async fn listing_that_is_not_sorted_or_ignores_start_after_is_refused() {
-    let pages = vec![create_page(&["d", "c"], ""), create_page(&["a"], "")];
-    let (bucket, _server) = start_server(pages).await;
-    for _ in 0..2 {
-        assert_eq!(get_kind(bucket.list("p/", "p/b", 5).await), "Refused");
+async fn listing_whose_pages_repeat_is_refused() {
+    for pages in [
+        [create_page(&[], "one"), create_page(&[], "one")],
+        [create_page(&["a"], "one"), create_page(&["a"], "two")],
+    ] {
+        let (bucket, _server) = start_server(pages.into()).await;
+        assert_eq!(get_kind(bucket.list("p/", "", usize::MAX).await), "Refused");
     }
 }
 
@@ -217,6 +261,7 @@ async fn abandoned_upload_stops_sending_its_body() {
     let bucket =
         S3Bucket::new("s3://bucket", create_builder(&listener), Handle::current()).unwrap();
     let receive_start = async {
+        answer_request(&listener, create_error(400, "BadDigest")).await;
         let mut stream = listener.accept().await.unwrap().0;
         stream.read_exact(&mut vec![0; 100_000]).await.unwrap();
         stream

@@ -15,6 +15,8 @@ const MAX_SKEW_S: u64 = 15 * 60;
 #[derive(Default)]
 struct ServerState {
     clock_offset_s: i64,
+    /// By how much the `Date` is ahead of the clock.
+    date_error_s: i64,
     request_heads: Vec<String>,
 }
 
@@ -28,8 +30,9 @@ async fn run_server(listener: TcpListener, state: Arc<Mutex<ServerState>>) {
         let text = head.lines().find_map(|line| line.strip_prefix("x-amz-date: ")).unwrap();
         let signing_time_s = text.parse::<jiff::Timestamp>().unwrap().as_second();
         let status = if signing_time_s.abs_diff(time_s) > MAX_SKEW_S { 403 } else { 200 };
+        let date_s = time_s + state.lock().date_error_s;
         let date =
-            httpdate::fmt_http_date(SystemTime::UNIX_EPOCH + Duration::from_secs(time_s as u64));
+            httpdate::fmt_http_date(SystemTime::UNIX_EPOCH + Duration::from_secs(date_s as u64));
         state.lock().request_heads.push(head);
         let response = format!(
             "HTTP/1.1 {status} X\r\ndate: {date}\r\netag: \"1\"\r\ncontent-length: 0\r\nconnection: close\r\n\r\n"
@@ -64,6 +67,9 @@ async fn response_time_is_the_date_of_the_bucket() {
     let expected = min_time..=SystemTime::now() + Duration::from_secs(600);
     let time = bucket.get_response_time().unwrap();
     assert!(expected.contains(&time), "the time is {time:?}; expected {expected:?}");
+    state.lock().clock_offset_s = 0;
+    bucket.create("name", Default::default()).await.unwrap();
+    assert!(bucket.get_response_time().unwrap() <= SystemTime::now(), "after a backward step");
 }
 
 #[tokio::test]
@@ -71,7 +77,7 @@ async fn requests_succeed_whatever_the_offset_of_the_bucket_clock() {
     let (bucket, state) = start_server().await;
     // Each change of the offset costs one refusal.
     for (clock_offset_s, expected_count) in [(0, 2), (3600, 3), (-8_640_000, 3), (0, 3), (0, 2)] {
-        *state.lock() = ServerState { clock_offset_s, request_heads: Vec::new() };
+        *state.lock() = ServerState { clock_offset_s, ..<_>::default() };
         for name in ["first", "second"] {
             bucket.create(name, Default::default()).await.unwrap();
         }
@@ -82,5 +88,16 @@ async fn requests_succeed_whatever_the_offset_of_the_bucket_clock() {
                 assert_eq!(head.matches(part).count(), 1, "{part} in {head}");
             }
         }
+    }
+}
+
+#[tokio::test]
+async fn requests_succeed_if_the_date_does_not_follow_a_backward_step() {
+    let (bucket, state) = start_server().await;
+    for (clock_offset_s, date_error_s, expected_count) in [(3600, 0, 2), (0, 3600, 2), (0, 3600, 1)]
+    {
+        *state.lock() = ServerState { clock_offset_s, date_error_s, ..<_>::default() };
+        bucket.create("name", Default::default()).await.unwrap();
+        assert_eq!(state.lock().request_heads.len(), expected_count);
     }
 }

@@ -15,6 +15,7 @@ use tempfile::TempDir;
 use tokio::time::{Instant, timeout};
 
 const MBIT_BYTES: u64 = 125_000;
+const VALUE_BYTES: u64 = 900_000;
 
 struct Fixture {
     client: BucketClient,
@@ -38,6 +39,15 @@ impl Fixture {
         let upload =
             async |index| client.create(&format!("{prefix}{index}"), payload.clone()).await;
         try_join_all((0..file_count).map(upload)).await.unwrap();
+    }
+
+    /// Runs `download_count` concurrent downloads of [`VALUE_BYTES`], and returns the transferred bytes.
+    async fn download_values(&self, download_count: u64) -> u64 {
+        drop(self.objects.create("value", vec![1; VALUE_BYTES as usize].into()).await);
+        let (client, previous_bytes) =
+            (self.client.with_priority(Priority::Foreground), self.get_transferred_size());
+        try_join_all((0..download_count).map(|_| client.get("value", VALUE_BYTES))).await.unwrap();
+        self.get_transferred_size() - previous_bytes
     }
 
     fn get_transferred_size(&self) -> u64 {
@@ -142,4 +152,42 @@ async fn uploads_are_concurrent_again_after_a_timeout_although_each_takes_second
     fixture.upload_files("later-", 100, 2_000_000).await;
     // One at a time would take 300 s.
     assert!(start.elapsed() < Duration::from_secs(50), "{:?}", start.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn download_on_one_slow_connection_is_hedged_on_an_idle_or_busy_link() {
+    for other_download_count in [0, 20] {
+        let fixture = Fixture::new(1000);
+        fixture.download_values(20).await;
+        fixture.link.next_download_bytes_per_s.store(100_000, Relaxed);
+        let download_other_values = async {
+            loop {
+                tokio::time::sleep(Duration::from_millis(201)).await;
+                fixture.download_values(other_download_count).await;
+            }
+        };
+        tokio::select! {
+            _ = fixture.download_values(1) => {}
+            _ = timeout(Duration::from_secs(2), download_other_values) => panic!("no early hedge beside {other_download_count} downloads"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn downloads_that_share_a_slow_link_get_no_early_hedge() {
+    let fixture = Fixture::new(20);
+    for download_count in [1, 10, 1, 10] {
+        assert_eq!(fixture.download_values(download_count).await, download_count * VALUE_BYTES);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_early_hedge_shows_that_the_link_has_become_slow() {
+    let fixture = Fixture::new(10_000);
+    fixture.download_values(256).await;
+    fixture.link.bytes_per_s.store(2 * MBIT_BYTES, Relaxed);
+    assert!(fixture.download_values(1).await < 2 * VALUE_BYTES);
+    for _ in 0..3 {
+        assert_eq!(fixture.download_values(1).await, VALUE_BYTES);
+    }
 }
