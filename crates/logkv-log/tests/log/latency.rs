@@ -36,13 +36,13 @@ async fn lost_continuity_checks_delay_no_sparse_write() {
         (is_check && check_count % 3 == 0).then_some(Fault::Delay(Duration::from_secs(3)))
     });
     let mut latencies_ms = Vec::new();
-    for _ in 0..500 {
+    for _ in 0..10_000 {
         let [(start, end)] = time_writes(&node, 1).await[..] else { unreachable!() };
         latencies_ms.push((end - start).as_millis());
     }
     latencies_ms.sort();
     // A PUT alone takes 100 to 200 ms.
-    let [p10, p99] = [latencies_ms[50], latencies_ms[495]];
+    let [p10, p99] = [latencies_ms[1000], latencies_ms[9900]];
     assert!(p10 <= 120 && p99 <= 205, "{p10} and {p99} ms");
 }
 

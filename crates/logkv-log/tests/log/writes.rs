@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use logkv_log::feed::{ReadSet, WriteOutcome};
 use logkv_protocol::{ErrorCode, RequestId, Txid};
 use logkv_storage::testing::Fault;
@@ -104,11 +106,20 @@ async fn of_two_writes_with_one_condition_the_second_fails() {
     let snapshot_txid = node.put_key("k").await;
     let first = submit_conditional(snapshot_txid, "k", snapshot_txid);
     sleep_ms(20).await;
-    let second = submit_conditional(snapshot_txid, "k", snapshot_txid).await;
-    assert_eq!(get_error_code(&second), Some(ErrorCode::ConditionFailed));
-    // The failure is reported only once a new snapshot would show its cause.
-    let txid = node.client.request_barrier().await;
-    assert_eq!(get_txid(first.await), txid);
+    let second = submit_conditional(snapshot_txid, "k", snapshot_txid);
+    // The sequencer delays each at random, so either may be evaluated second.
+    let (mut outcomes, mut txids) = (FuturesUnordered::from_iter([first, second]), [None; 2]);
+    while let Some(outcome) = outcomes.next().await {
+        match get_error_code(&outcome) {
+            // The failure is reported only once a new snapshot would show its cause.
+            Some(ErrorCode::ConditionFailed) => {
+                txids[0] = Some(node.client.request_barrier().await)
+            }
+            _ => txids[1] = Some(get_txid(outcome)),
+        }
+    }
+    let [barrier_txid, txid] = txids.map(|txid| txid.expect("exactly one write must commit"));
+    assert_eq!(barrier_txid, txid);
     get_txid(submit_conditional(snapshot_txid, "unchanged", Txid::ZERO).await);
     // The successor does not know what changed before its takeover.
     active.host.kill_process();
