@@ -108,3 +108,47 @@ async fn field_that_changes_the_meaning_of_a_row_is_not_ignored() {
         cli.run_with_input(&format!("import --ignore-field {name}"), &row).expect_success();
     }
 }
+
+#[tokio::test]
+async fn response_of_the_http_api_of_consul_is_decoded() {
+    let cli = Cli::start().await;
+    let dump = r#"[
+        {"LockIndex": 0, "Key": "app/", "Flags": 0, "Value": null, "CreateIndex": 7, "ModifyIndex": 7},
+        {"LockIndex": 0, "Key": "app/name", "Flags": 0, "Value": "dGVzdA==", "CreateIndex": 8, "ModifyIndex": 9}
+    ]"#;
+    cli.run_with_input("import", dump).expect_failure(2, "--format consul");
+    let command = "import --format consul";
+    for (replacement, expected) in [("", "value"), (r#""Value": null, "Session": "1","#, "a lock")]
+    {
+        cli.run_with_input(command, dump.replace(r#""Value": null,"#, replacement))
+            .expect_failure(2, expected);
+    }
+    cli.run_with_input(command, dump).expect_success();
+    assert_eq!(cli.read_text("scan"), "app/\t\napp/name\ttest\n");
+}
+
+#[tokio::test]
+async fn redis_key_without_an_expiry_is_permanent() {
+    let cli = Cli::start().await;
+    let create_row =
+        |ttl| format!(r#"{{"db":0,"key":"k","ttl":{ttl},"type":"string","value":"v","size":1}}"#);
+    for ttl in [-2, 60] {
+        cli.run_with_input("import", create_row(ttl)).expect_failure(2, "field \"ttl\"");
+    }
+    cli.import_rows(create_row(-1));
+    let row = cli.run("export").parse_json();
+    assert_eq!((row["value"].as_str(), row.get("ttl_ms")), (Some("v"), None));
+}
+
+#[tokio::test]
+async fn time_to_live_may_be_a_string_or_have_a_decimal_point() {
+    let cli = Cli::start().await;
+    let create_row = |ttl_ms| format!(r#"{{"key": "k", "value": "v", "ttl_ms": {ttl_ms}}}"#);
+    for ttl_ms in ["0.5", "-5.0", "1e30", "\"NaN\"", "\"1h\""] {
+        cli.run_with_input("import", create_row(ttl_ms)).expect_failure(2, "field \"ttl_ms\"");
+    }
+    for (ttl_ms, expected) in [("3600000.0", 3_600_000), ("\"7200000\"", 7_200_000)] {
+        cli.import_rows(create_row(ttl_ms));
+        assert_eq!(cli.run("export").parse_json()["ttl_ms"], expected);
+    }
+}

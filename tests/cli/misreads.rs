@@ -151,3 +151,74 @@ async fn exports_of_different_tenants_are_not_merged() {
     cli.run_with_input("import --ignore-field tenant", first + &second).expect_success();
     assert_eq!(cli.read_text("get key"), "second");
 }
+
+#[tokio::test]
+async fn rows_of_one_key_that_differ_in_any_unused_field_are_not_merged() {
+    let cli = Cli::start().await;
+    for (name, fields) in [
+        ("db", [json!(0), json!(1)]),
+        ("db", [json!(0), json!(null)]),
+        ("partition", [json!(null), json!(1)]),
+        ("txid", [json!(4), json!(7)]),
+        ("origin", [json!({"region": "eu"}), json!({"region": "us"})]),
+    ] {
+        let create_input = |keys: [&str; 3]| {
+            let create_row = |index: usize| json!({"key": keys[index], "value": index.to_string(), name: fields[index % 2]});
+            json!([0, 1, 2].map(create_row)).to_string()
+        };
+        for command in ["import", "import --keep-versions", "import --dry-run"] {
+            let outcome = cli.run_with_input(command, create_input(["k", "k", "other"]));
+            outcome.expect_failure(2, &format!("row 2 of standard input: field \"{name}\""));
+        }
+        assert_eq!(cli.count_keys(), 0);
+        let command = format!("import --tenant copy --ignore-field {name}");
+        cli.run_with_input(&command, create_input(["k", "k", "other"])).expect_success();
+        assert_eq!(cli.read_text("get k --tenant copy"), "1");
+        cli.run_with_input("import --tenant copy", create_input(["k", "other", "k"]))
+            .expect_success();
+        assert_eq!(cli.read_text("get k --tenant copy"), "2");
+    }
+}
+
+#[tokio::test]
+async fn row_of_another_database_does_not_overwrite_a_key_of_an_earlier_chunk() {
+    let cli = Cli::start().await;
+    let first_row = json!({"key": "mode", "value": "production"});
+    let last_row = json!({"key": "mode", "value": "staging", "db": 1});
+    let input = format!("{first_row}\n{}{last_row}", create_rows(0..50_000, "v"));
+    cli.run_with_input("import", input).expect_failure(2, "line 50002 of standard input: field");
+    assert_eq!(cli.read_text("get mode"), "production");
+}
+
+#[tokio::test]
+async fn later_export_of_the_same_tenant_replaces_an_earlier_one() {
+    let cli = Cli::start().await;
+    let exports = ["put key old", "txn --put key new --put other 1"].map(|command| {
+        cli.commit_write(command);
+        cli.read_text("export")
+    });
+    cli.run_with_input("import --tenant copy", exports.concat()).expect_success();
+    assert_eq!(cli.read_text("get key --tenant copy"), "new");
+}
+
+#[tokio::test]
+async fn edited_export_does_not_merge_renamed_keys() {
+    let cli = Cli::start().await;
+    cli.commit_write("put eu/mode first");
+    cli.commit_write("put us/mode second");
+    let input = cli.read_text("export").replace("us/", "eu/");
+    cli.run_with_input("import --allow-edited", input).expect_failure(2, "field \"txid\"");
+}
+
+#[tokio::test]
+async fn audit_refuses_histories_that_omit_a_transaction_between_them() {
+    let cli = Cli::start().await;
+    let first_txid = cli.commit_write("put key first");
+    let first = cli.read_text("export --history");
+    let omitted_txid = cli.commit_write("put key omitted");
+    cli.commit_write("put key last");
+    let second = cli.read_text(&format!("export --after {omitted_txid}"));
+    cli.run_with_input("audit", first + &second).expect_failure(2, "follows the end of the export");
+    cli.run_with_input(&format!("audit --after {first_txid}"), second)
+        .expect_failure(1, &format!("transaction {omitted_txid} is missing"));
+}

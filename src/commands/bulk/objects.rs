@@ -38,6 +38,12 @@ pub fn parse_number(field: &Value) -> Option<f64> {
     field.as_f64().or_else(|| field.as_str()?.parse().ok())
 }
 
+/// Returns the integer in `field`, which some programs write as `"5"` or as `5.0`.
+pub fn parse_integer(field: &Value) -> Option<u64> {
+    let is_exact = |number: &f64| number.fract() == 0.0 && (0.0..2_f64.powi(53)).contains(number);
+    field.as_u64().or_else(|| parse_number(field).filter(is_exact).map(|number| number as u64))
+}
+
 pub struct ObjectReader {
     name: String,
     reader: BufReader<Box<dyn Read>>,

@@ -8,10 +8,12 @@ use base64::engine::general_purpose::STANDARD;
 use clap::{Args, ValueEnum};
 use logkv_protocol::validation::validate_transaction;
 use logkv_protocol::{Error, Result, json, v1};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 use serde_json::{Map, Value};
 
-use super::objects::parse_number;
+use super::objects::{parse_integer, parse_number};
+
+pub type Fields = Map<String, Value>;
 
 /// How rows are interpreted.
 #[derive(Args)]
@@ -32,7 +34,7 @@ enum Format {
     /// "key", and "value" or "value_base64"; with "base64": true, "value" is Base64
     #[default]
     Logkv,
-    /// `consul kv export`, whose values are Base64
+    /// `consul kv export` or Consul's /v1/kv/?recurse, whose values are Base64
     Consul,
     /// `etcdctl get -w json`, whose keys and values are Base64
     Etcd,
@@ -41,35 +43,23 @@ enum Format {
 #[derive(Deserialize)]
 #[serde(expecting = "an object with a key and a value")]
 pub struct Row {
+    #[serde(alias = "Key")]
     key: String,
-    value: Option<String>,
+    /// `Some(None)` is `null`.
+    #[serde(alias = "Value", default, deserialize_with = "deserialize_present_value")]
+    value: Option<Option<String>>,
     value_base64: Option<String>,
     /// An export's digest covers it.
     #[serde(default)]
     pub txid: Value,
     #[serde(flatten)]
-    pub other_fields: Map<String, Value>,
+    pub other_fields: Fields,
 }
 
-/// The fields that tell apart equal keys of the source.
-const KEY_SPACE_FIELDS: [&str; 3] = ["namespace", "partition", "tenant"];
-
-/// The part of the source in which a row's key is unique.
-#[derive(Clone)]
-pub struct KeySpace([Value; KEY_SPACE_FIELDS.len()]);
-
-impl KeySpace {
-    /// Fails unless this equals `first`, the key space of the input's first row.
-    pub fn require_equal(&self, first: &Self) -> Result<()> {
-        let mut fields = KEY_SPACE_FIELDS.iter().zip(self.0.iter().zip(&first.0));
-        match fields.find(|(_, (actual, expected))| actual != expected) {
-            Some((name, (actual, expected))) => Err(Error::invalid_argument(format!(
-                "field {name:?} is {actual}, but {expected} in the first row, so equal keys would \
-                 replace each other; import each {name} separately, or pass --ignore-field {name}"
-            ))),
-            None => Ok(()),
-        }
-    }
+fn deserialize_present_value<'a, D: Deserializer<'a>>(
+    deserializer: D,
+) -> Result<Option<Option<String>>, D::Error> {
+    Option::deserialize(deserializer).map(Some)
 }
 
 impl FormatArguments {
@@ -87,45 +77,40 @@ impl FormatArguments {
     /// Returns whether `row` has the fields of a line from the middle of an export, and no other.
     pub fn is_exported_row(&self, row: &Row) -> bool {
         row.txid.is_u64()
-            && !self.ignore_field.iter().any(|name| name == "txid")
+            && !self.ignores_field("txid")
             && row.other_fields.keys().all(|name| name == "ttl_ms")
     }
 
-    /// Returns whether rows may differ in `name`, one of [`KEY_SPACE_FIELDS`], which match in any case.
-    pub fn ignores_key_space(&self, name: &str) -> bool {
+    /// Returns whether `--ignore-field` has `name`, in any letter case.
+    pub fn ignores_field(&self, name: &str) -> bool {
         self.ignore_field.iter().any(|ignored| ignored.eq_ignore_ascii_case(name))
     }
 
-    /// Returns the values of [`KEY_SPACE_FIELDS`] in `row`, with `null` for the default.
-    pub fn get_key_space(&self, row: &Row) -> KeySpace {
-        KeySpace(KEY_SPACE_FIELDS.map(|name| {
-            let mut fields = row.other_fields.iter().filter(|(other, field)| {
-                other.eq_ignore_ascii_case(name)
-                    && !self.ignores_key_space(name)
-                    && **field != ""
-                    && **field != "default"
-            });
-            // Elsewhere, a partition usually follows from the key.
-            let is_relevant = name != "partition" || self.format == Format::Consul;
-            fields.next().filter(|_| is_relevant).map_or(Value::Null, |(_, field)| field.clone())
-        }))
-    }
-
-    /// Returns the put that `row` describes.
-    pub fn decode_row(&self, row: Row) -> Result<v1::Mutation> {
-        let Row { mut key, mut value, value_base64, other_fields, .. } = row;
+    /// Returns the put that `row` describes, and the fields that are neither in it nor in
+    /// `--ignore-field`.
+    pub fn decode_row(&self, row: Row) -> Result<(v1::Mutation, Fields)> {
+        let Row { mut key, value, value_base64, txid, other_fields } = row;
+        let is_consul = self.format == Format::Consul;
+        // Consul's HTTP API writes an empty value as `null`.
+        let mut value = value.and_then(|text| text.or(is_consul.then(String::new)));
         let (mut is_encoded, mut ttl_ms) = (self.format != Format::Logkv, None);
-        for (name, field) in
-            other_fields.iter().filter(|(name, _)| !self.ignore_field.contains(name))
-        {
-            if name == "base64" && *field == true {
-                is_encoded = true;
-            } else if name == "ttl_ms" && field.as_u64().is_some_and(|number| number > 0) {
-                ttl_ms = field.as_u64();
-            } else if let Some(cause) = describe_unsupported_field(self.format, name, field) {
+        let mut unused_fields = Fields::new();
+        let fields =
+            other_fields.into_iter().chain((!txid.is_null()).then(|| ("txid".into(), txid)));
+        for (name, field) in fields.filter(|(name, _)| !self.ignores_field(name)) {
+            let is_default = field.is_null() || is_consul && (field == "" || field == "default");
+            if name == "base64" && field.is_boolean() {
+                is_encoded |= field == true;
+            } else if name == "ttl_ms"
+                && let Some(number @ 1..) = parse_integer(&field)
+            {
+                ttl_ms = Some(number);
+            } else if let Some(cause) = describe_unsupported_field(self.format, &name, &field) {
                 return Err(Error::invalid_argument(format!(
                     "field {name:?} {cause}, or pass --ignore-field {name}"
                 )));
+            } else if !is_default {
+                unused_fields.insert(name, field);
             }
         }
         if self.format == Format::Etcd {
@@ -146,7 +131,7 @@ impl FormatArguments {
         };
         let put = v1::Mutation { ttl_ms, ..put };
         validate_transaction(&[], std::slice::from_ref(&put))?;
-        Ok(put)
+        Ok((put, unused_fields))
     }
 }
 
@@ -204,6 +189,11 @@ fn describe_unsupported_field(format: Format, name: &str, field: &Value) -> Opti
             Some("is 0, which may mean expired or permanent; remove it or the row")
         }
         _ if is_unset => None,
+        // Redis's TTL and PTTL return -1 for a key without an expiry.
+        "ttl" | "pttl" if number == Some(-1.0) => None,
+        "session" if format == Format::Consul => {
+            Some("marks a lock, which cannot be stored; remove the row")
+        }
         "flags" if format == Format::Consul => Some("is not 0, and cannot be stored; remove it"),
         "op" | "delete" | "deleted" | "isdelete" | "isdeleted" | "remove" | "removed"
         | "tombstone"

@@ -1,6 +1,6 @@
 //! Reads the rows that `import` takes, and checks that each export among them is complete.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use logkv_protocol::json::{self, AppendJson};
 use logkv_protocol::limits::MAX_VALUE_BYTES;
 use logkv_protocol::{Error, v1};
@@ -10,8 +10,9 @@ use serde_json::Value;
 
 use super::batch::get_size_bytes;
 use super::manifest::{END_FIELD, ExportEnd, ExportStart, RowDigest, START_FIELD};
-use super::objects::ObjectReader;
-use super::row_format::{FormatArguments, KeySpace, Row};
+use super::objects::{ObjectReader, parse_integer};
+use super::repeated_keys::FieldsByKey;
+use super::row_format::{Fields, FormatArguments, Row};
 use crate::commands::input::Input;
 
 /// The rows that are read, checked and divided into transactions together.
@@ -25,7 +26,7 @@ pub struct RowReader<'a> {
     /// Set from an export's first row until its last.
     export_digest: Option<RowDigest>,
     has_read_export: bool,
-    first_key_space: Option<KeySpace>,
+    fields_by_key: FieldsByKey,
     first_export_tenant: Option<String>,
     /// The latest row as an export encodes it.
     encoded_row: Vec<u8>,
@@ -41,7 +42,7 @@ impl<'a> RowReader<'a> {
             verifies_exports,
             export_digest: None,
             has_read_export: false,
-            first_key_space: None,
+            fields_by_key: FieldsByKey::new(),
             first_export_tenant: None,
             encoded_row,
             row_count: 0,
@@ -77,27 +78,31 @@ impl<'a> RowReader<'a> {
     }
 
     fn read_put(&mut self) -> Result<Option<v1::Mutation>> {
-        let result = match self.objects.read_object()? {
-            Some(row) => self.decode_row(row).map(Some),
-            None => self.require_export_end().map(|()| None),
+        let Some(row) = self.objects.read_object()? else {
+            self.require_export_end().map_err(|error| self.objects.locate_error(error))?;
+            return Ok(None);
         };
-        Ok(result.map_err(|error| self.objects.locate_error(error))?)
+        let (put, fields) =
+            self.decode_row(row).map_err(|error| self.objects.locate_error(error))?;
+        let conflict = self.fields_by_key.add_row(&put.key, fields);
+        match conflict.context("cannot record the keys in a temporary file; set TMPDIR")? {
+            Some(error) => Err(self.objects.locate_error(error).into()),
+            None => Ok(Some(put)),
+        }
     }
 
-    fn decode_row(&mut self, row: Row) -> Result<v1::Mutation, Error> {
+    fn decode_row(&mut self, mut row: Row) -> Result<(v1::Mutation, Fields), Error> {
         if self.parse_field::<ExportStart>(&row, START_FIELD).is_some() {
             self.require_export_end()?;
             (self.export_digest, self.has_read_export) = (Some(RowDigest::default()), true);
         } else if self.verifies_exports && self.export_digest.is_none() {
             self.check_row_outside_export(&row).map_err(add_remedy)?;
         }
-        self.check_export_tenant(&row)?;
         let (end, txid) = (self.parse_field::<ExportEnd>(&row, END_FIELD), row.txid.as_u64());
         // The digest covers the time to live even if the import ignores it.
-        let ttl_ms = row.other_fields.get("ttl_ms").and_then(Value::as_u64);
-        let key_space = self.format.get_key_space(&row);
-        key_space.require_equal(self.first_key_space.get_or_insert_with(|| key_space.clone()))?;
-        let put = self.format.decode_row(row)?;
+        let ttl_ms = row.other_fields.get("ttl_ms").and_then(parse_integer);
+        self.remove_export_fields(&mut row)?;
+        let (put, fields) = self.format.decode_row(row)?;
         self.row_count += 1;
         self.update_digest(&put, txid.unwrap_or(0), ttl_ms.unwrap_or(0));
         if let Some(end) = end {
@@ -105,18 +110,29 @@ impl<'a> RowReader<'a> {
             let digest = self.export_digest.take().ok_or(Error::invalid_argument(message));
             digest.and_then(|digest| digest.verify_end(&end)).map_err(add_remedy)?;
         }
-        Ok(put)
+        Ok((put, fields))
     }
 
-    /// Refuses the first line of an export of another tenant than the first export's, even if it is edited.
-    fn check_export_tenant(&mut self, row: &Row) -> Result<(), Error> {
-        let Some(Ok(ExportStart { tenant, .. })) =
-            row.other_fields.get(START_FIELD).map(ExportStart::deserialize)
-        else {
-            return Ok(());
-        };
+    /// Removes an export's own fields, in which the rows of one key may differ.
+    fn remove_export_fields(&mut self, row: &mut Row) -> Result<(), Error> {
+        if let Some(Ok(start)) = row.other_fields.get(START_FIELD).map(ExportStart::deserialize) {
+            self.check_export_tenant(start.tenant)?;
+            row.other_fields.remove(START_FIELD);
+        }
+        // Verified exports of one tenant have versions of the same keys. An edit may have renamed keys.
+        if self.export_digest.is_some() {
+            row.txid = Value::Null;
+        }
+        if let Some(Ok(_)) = row.other_fields.get(END_FIELD).map(ExportEnd::deserialize) {
+            row.other_fields.remove(END_FIELD);
+        }
+        Ok(())
+    }
+
+    /// Refuses an export of another tenant than the first export's.
+    fn check_export_tenant(&mut self, tenant: String) -> Result<(), Error> {
         let first_tenant = self.first_export_tenant.get_or_insert_with(|| tenant.clone());
-        if tenant == *first_tenant || self.format.ignores_key_space("tenant") {
+        if tenant == *first_tenant || self.format.ignores_field("tenant") {
             return Ok(());
         }
         Err(Error::invalid_argument(format!(
