@@ -68,6 +68,33 @@ def test_audit_accepts_an_export_and_detects_an_edited_one(cluster, client, tmp_
     assert (result.returncode, result.stdout) == (1, "")
 
 
+def test_audit_compares_every_transaction_between_its_files(cluster, client, tmp_path):
+    txids = [str(client.put("key", value).txid) for value in ("first", "second", "third")]
+    for name, options in {
+        "snapshot-0": ["--as-of", txids[0]],
+        "through-0": ["--history", "--through", txids[0]],
+        "through-1": ["--history", "--through", txids[1]],
+        "after-0": ["--after", txids[0]],
+        "after-1": ["--after", txids[1]],
+        "prefixed": ["--after", txids[0], "--prefix", "k"],
+    }.items():
+        cluster.run_command(client.tenant, "export", *options, "--output", tmp_path / name)
+    (tmp_path / "edited").write_text((tmp_path / "snapshot-0").read_text().replace("first", "x"))
+    for names, expected_code, expected_text in (
+        (["through-0", "after-1"], 1, ", 1 mismatches"),
+        (["snapshot-0", "after-1"], 1, ", 1 mismatches"),
+        (["edited", "after-0"], 1, ", 1 mismatches"),
+        (["through-0", "after-0"], 0, ", 0 mismatches"),
+        (["through-1", "after-0"], 0, ", 0 mismatches"),
+        (["after-1", "through-0"], 1, ""),
+        (["through-0", "prefixed"], 1, ""),
+    ):
+        paths = [tmp_path / name for name in names]
+        result = run_example(cluster, client.tenant, "audit_export.py", *paths)
+        assert result.returncode == expected_code, names
+        assert result.stdout.rpartition(" keys")[2].strip() == expected_text, names
+
+
 def test_audit_compares_the_time_to_live(cluster, client, tmp_path):
     history = tmp_path / "history"
     client.transact({"text": "value", "binary": b"\xff"}, ttl=3600.001)
