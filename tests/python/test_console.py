@@ -115,6 +115,7 @@ def test_prefix_token_fills_in_its_tenant_and_prefix(page, cluster, client):
     sign_in(page, cluster, "data", cluster.create_token(client.tenant, "read", "públic?/"))
     expect(page.locator("#tenant")).to_have_value(client.tenant)
     expect(page.locator("#prefix")).to_have_value("públic?/")
+    expect(page.locator("#breadcrumbs a")).to_have_text(["públic?/"])
     submit_field(page, "#prefix", "")
     expect(page.locator("#data-error")).to_contain_text("permission_denied")
     page.go_back()
@@ -198,6 +199,24 @@ def test_display_of_the_largest_value_is_bounded(page, cluster, client, unit):
     assert download_file(page, "Download") == value
 
 
+def test_name_of_a_deleted_key_leads_to_its_versions(page, cluster, client):
+    client.put("a/key", "value")
+    client.delete("a/key")
+    sign_in(page, cluster, f"data?tenant={client.tenant}&prefix=a/key")
+    page.locator("#keys-message a").click()
+    expect(page.locator("#version-list .badge")).to_have_text(["delete", "put"])
+
+
+def test_long_value_keeps_its_scroll_position_when_it_is_rewritten(page, cluster, client):
+    client.put("key", "line\n" * 200)
+    sign_in(page, cluster, f"data?tenant={client.tenant}&key=key")
+    value = page.locator(".value")
+    value.evaluate("value => value.scrollTo(0, 500)")
+    client.put("key", "line\n" * 200 + "new")
+    expect(value).to_contain_text("new")
+    expect(value).to_have_js_property("scrollTop", 500)
+
+
 def test_link_has_the_txid_of_a_relative_time(page, cluster, client):
     commit = client.put("key", "value")
     sign_in(page, cluster, f"data?tenant={client.tenant}")
@@ -215,7 +234,7 @@ def test_as_of_accepts_the_txids_and_times_that_the_page_shows(page, cluster, cl
     selectors += ["#version-list a", "#version-list header .muted"]
     texts = [page.locator(selector).first.text_content() for selector in selectors]
     client.put("key", "new")
-    for text in [*texts, f"{txid:,}"]:
+    for text in [*texts, f"{txid:,}", texts[1].removesuffix(" UTC")]:
         for as_of, value, position in (("", "new", "1000"), (text, "old", "0")):
             submit_field(page, "#as-of", as_of)
             expect(page.locator(".value")).to_have_text(value)
@@ -321,6 +340,7 @@ def test_lost_node_is_reported_across_a_handoff_until_it_recovers(page, own_clus
             in own_cluster.run_command("any", "status").decode()
         )
     expect(row).to_contain_text("recovered at")
+    expect(page.locator("#takeover")).to_contain_text("was replaced by")
     expect(page.locator("#problems")).to_be_empty()
     status = json.loads(own_cluster.send_request("GET", "/v1/status"))
     assert own_cluster.urls[2] not in [loss["url"] for loss in status["node_losses"]]

@@ -156,6 +156,18 @@ def test_expired_snapshot_is_an_error_and_not_a_key_without_versions(page, clust
     expect(page.locator("#versions-message")).to_have_text("The versions could not be loaded.")
 
 
+def test_refused_txid_between_epochs_links_to_the_previous_one(page, cluster, client):
+    txid = client.put("key", "value").txid
+    open_page(page, cluster, client.tenant)
+    error = {"code": "history_expired", "message": "txid is skipped", "previous_txid": txid}
+    page.route(KEY_PAGE, lambda route: route.fulfill(status=410, json={"error": error}), times=1)
+    submit_field(page, "#as-of", str(txid + 1))
+    expect(page.locator("#data-error")).to_contain_text("txid is skipped")
+    expect(get_key_links(page)).to_have_count(0)
+    page.locator("#keys-message a").click()
+    expect(page.locator("#snapshot-label")).to_have_text(f"Snapshot · txid {txid}")
+
+
 def test_error_of_an_export_outlasts_a_refresh(page, cluster, client):
     open_page(page, cluster, client.tenant)
     body = {"error": {"code": "data_corrupt", "message": "an object is missing"}}

@@ -10,7 +10,8 @@ import pytest
 from playwright.sync_api import expect
 
 import logkv
-from console import sign_in
+from cluster import wait_until
+from console import sign_in, submit_field
 
 VERSION_COUNT = 6000
 KEY_HISTORY = re.compile(r"/history\?key=")
@@ -82,3 +83,30 @@ def test_search_ends_at_a_version_below_the_floor(page, own_cluster):
         txids.insert(0, client.put("key", "new").txid)
     sign_in(page, own_cluster, "data?tenant=acme&key=key")
     expect(page.locator("#version-list header a")).to_have_text([f"txid {txid}" for txid in txids])
+
+
+def test_no_request_names_a_txid_between_two_epochs(page, own_cluster):
+    def list_standbys():
+        return json.loads(own_cluster.send_request("GET", "/v1/status"))["standby_addresses"]
+
+    with own_cluster.create_client("acme") as client:
+        txids = []
+        for _ in range(3):
+            txids += [client.put("key", str(count)).txid for count in range(9)]
+            txids.append(client.delete("key").txid)
+            wait_until(list_standbys, "a standby is connected")
+            own_cluster.run_command("acme", "handoff")
+        txids.append(client.put("other", "").txid)
+    urls = []
+    page.on("request", lambda request: urls.append(request.url))
+    sign_in(page, own_cluster, "data?tenant=acme&key=key")
+    links = page.locator("#version-list header a")
+    page.get_by_role("button", name="Older versions").click()
+    expect(links).to_have_text([f"txid {txid}" for txid in txids[29::-1]])
+    submit_field(page, "#as-of", str(txids[10] - 1))
+    expect(links).to_have_count(10)
+    page.get_by_role("slider").fill("0")
+    expect(links).to_have_count(1)
+    expect(page.locator("#data-error")).to_be_hidden()
+    points = re.findall(r"[?&](?:as_of|after|through)=(\d+)", " ".join(urls))
+    assert set(map(int, points)) <= {*txids, *(txid - 1 for txid in txids)}

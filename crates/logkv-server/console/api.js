@@ -1,6 +1,12 @@
 // The scans, replays and watches of the HTTP interface.
 
-import { ApiError, createUnavailableError, fetchJson, retryOperation, streamText } from "./http.js";
+import {
+  createUnavailableError,
+  fetchJson,
+  handleApiError,
+  retryOperation,
+  streamText,
+} from "./http.js";
 
 function getTenantPath(tenant, resource) {
   return `/v1/tenants/${encodeURIComponent(tenant)}/${resource}`;
@@ -21,8 +27,9 @@ export async function* readScanPages(tenant, parameters, signal) {
 }
 
 /** Returns the version of `key` at `txid`, or null. A GET cannot name the keys `.` and `..`. */
-export async function readEntry(tenant, key, txid, signal) {
-  for await (const page of readScanPages(tenant, { prefix: key, as_of: txid, limit: 1 }, signal)) {
+export async function readEntry(tenant, key, txid, signal, { isKeyOnly } = {}) {
+  const parameters = { prefix: key, as_of: txid, limit: 1, keys_only: isKeyOnly };
+  for await (const page of readScanPages(tenant, parameters, signal)) {
     if (page.items.length) return page.items[0].key === key ? page.items[0] : null;
   }
   return null;
@@ -44,19 +51,42 @@ export async function* readHistory(tenant, parameters, signal) {
   for await (const line of readLines(getTenantPath(tenant, "history"), parameters, signal)) {
     if (!line) continue;
     const record = JSON.parse(line);
-    if (record.error) throw new ApiError(record.error);
+    if (record.error) throw handleApiError(record.error);
     if ("through_txid" in record) return record;
     yield record;
   }
   throw createUnavailableError("the history ended before its through_txid");
 }
 
-/** Returns the first transaction of a replay, or null. */
-export function readFirstTransaction(tenant, parameters, signal) {
+/** Returns the first `limit` transactions of a replay, and its `throughTxid` if it has fewer. */
+export function readHistoryPage(tenant, parameters, limit, signal) {
   return retryOperation(async () => {
-    for await (const transaction of readHistory(tenant, parameters, signal)) return transaction;
-    return null;
+    const [replay, transactions] = [readHistory(tenant, parameters, signal), []];
+    while (transactions.length < limit) {
+      const { done, value } = await replay.next();
+      if (done) return { transactions, throughTxid: value.through_txid };
+      transactions.push(value);
+    }
+    await replay.return();
+    return { transactions, throughTxid: null };
   }, signal);
+}
+
+/** Returns the end of a replay, or null if it has a transaction or its start has expired. */
+export async function findUnchangedTxid(tenant, parameters, signal) {
+  try {
+    return (await readHistoryPage(tenant, parameters, 1, signal)).throughTxid;
+  } catch (error) {
+    if (error.code === "history_expired") return null;
+    throw error;
+  }
+}
+
+/** Returns the txid at `timeMs`, or 0 if that has expired. The token must cover `prefix`. */
+export async function resolveTime(tenant, prefix, timeMs, signal) {
+  const time = new Date(timeMs).toISOString();
+  const parameters = { prefix, after_time: time, through_time: time };
+  return (await findUnchangedTxid(tenant, parameters, signal)) ?? 0;
 }
 
 /** Yields the `progress` and `transaction` events of one watch connection, and always throws. */
@@ -69,7 +99,7 @@ export async function* readWatchEvents(tenant, parameters, signal) {
     if (field) fields[field[1]] = field[2];
     if (line || !fields.data) continue;
     const data = JSON.parse(fields.data);
-    if (fields.event === "error") throw new ApiError(data.error);
+    if (fields.event === "error") throw handleApiError(data.error);
     yield { type: fields.event, resumeTxid: fields.id, data };
     fields = {};
   }

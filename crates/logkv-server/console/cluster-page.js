@@ -3,7 +3,7 @@
 import { LineChart } from "./chart.js";
 import { createElement, getElement, showError, updateChildren } from "./dom.js";
 import { formatBytes, formatCompact, formatCount, formatDuration, formatTime } from "./format.js";
-import { fetchJson } from "./http.js";
+import { fetchJson, getServerTime } from "./http.js";
 import { estimateQuantile, fetchLatencyBuckets } from "./metrics.js";
 import { createLink } from "./route.js";
 import { TaskSlot, sleepUnlessAborted } from "./tasks.js";
@@ -55,6 +55,7 @@ class StatusSampler {
     ]);
     const current = { time: performance.now() / 1000, status, buckets };
     if (this.#previous) this.#addSamples(this.#previous, current);
+    if (this.#previous?.status.epoch < status.epoch) showTakeover(this.#previous.status, status);
     this.#previous = current;
     const charts = [this.#rateChart, this.#tailChart, this.#readChart, this.#writeChart];
     updateChildren(
@@ -82,6 +83,16 @@ class StatusSampler {
     this.#readChart.addSample(time, getQuantiles("get"));
     this.#writeChart.addSample(time, getQuantiles("write"));
   }
+}
+
+/** The status keeps no record of an earlier sequencer. */
+function showTakeover(previous, current) {
+  const time = formatTime(new Date(getServerTime()).toISOString().replace(/\.\d+/, ""));
+  const [oldName, newName] = [previous, current].map(
+    (status) => `${status.sequencer_address} (epoch ${status.epoch})`,
+  );
+  const textContent = `Sequencer ${oldName} was replaced by ${newName}, as seen at ${time}.`;
+  Object.assign(getElement("takeover"), { hidden: false, textContent });
 }
 
 function renderStatus(status) {

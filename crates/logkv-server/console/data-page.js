@@ -2,7 +2,11 @@
 //
 // Invariant: the label, the key table and the versions show one snapshot. A refresh loads new lists
 // without showing them, and then replaces all three at once. Any action of the user aborts it.
+//
+// Invariant: a snapshot is labelled "Latest" only if a latest read that started in the last
+// `MAX_LATEST_AGE_MS` has equaled it. A watch proves nothing, since it outlasts its sequencer.
 
+import { findUnchangedTxid } from "./api.js";
 import {
   createElement,
   createVisibleText,
@@ -13,42 +17,45 @@ import {
 import { exportHistory, exportSnapshot } from "./export.js";
 import { formatTime } from "./format.js";
 import { fetchJson, getServerTime, retryOperation } from "./http.js";
-import { KeyList, renderBreadcrumbs, showKeyRows } from "./keys.js";
+import { KeyList, describeTxidGap, renderBreadcrumbs, showKeyRows } from "./keys.js";
 import { ChangeFeed } from "./live.js";
 import { isRelativeTime, isTxid, parsePoint } from "./points.js";
-import { createLink, replaceRoute } from "./route.js";
+import { createLink, replaceRoute, setFrozenTxid } from "./route.js";
 import { TaskSlot, sleepUnlessAborted, throttleCalls } from "./tasks.js";
-import { extendTimeline, loadTimeline, locateSnapshot } from "./timeline.js";
+import { advanceTimeline, extendTimeline, loadTimeline, locateSnapshot } from "./timeline.js";
 import { getTokenScope } from "./token.js";
 import { VersionList, showVersionItems } from "./versions.js";
 import { hasWatchSlot } from "./tab-slots.js";
 
 const REFRESH_INTERVAL_MS = 1000;
-/** A snapshot that has been due for a refresh for this long is not labelled "Latest". */
-const MAX_REFRESH_DELAY_MS = 3000;
+const MAX_LATEST_AGE_MS = 3000;
+const LABEL_INTERVAL_MS = 200;
 const CLICK_POLL_INTERVAL_MS = 50;
 const SUGGESTED_TENANT_COUNT = 1000;
 /** The tasks that fill the key table or the versions. */
 const PANEL_TASKS = ["snapshot", "refresh", "keys", "versions"];
+const OTHER_TASKS = ["confirmation", "timeline", "slider", "live", "tenants"];
 
 const slots = Object.fromEntries(
-  [...PANEL_TASKS, "timeline", "slider", "live", "tenants"].map((name) => [name, new TaskSlot()]),
+  [...PANEL_TASKS, ...OTHER_TASKS].map((name) => [name, new TaskSlot()]),
 );
 /** The failure of each task, until that task starts again. */
 const errorsByTask = new Map();
 /** The route that is shown, or null while the page is hidden. */
 let route = null;
-/** The shown snapshot and its lists. `versionList` is null without a key, or after a failure. */
+/**
+ * The shown snapshot and its lists. `versionList` is null without a key, or after a failure.
+ *
+ * A latest read that started at `snapshot.confirmedTime` has found no change through
+ * `snapshot.confirmedTxid`, which is null once one has. Times are by `Date.now`, because
+ * `performance.now` may stop while the computer is suspended.
+ */
 let snapshot = null;
 let keyList = null;
 let versionList = null;
 /** Resolves when the last task `snapshot` ends, with whether it was not aborted. */
 let snapshotLoad = null;
 let feed = null;
-/** Whether the watch is replaying txids below the shown snapshot, which delays any newer change. */
-let isFeedBehind = false;
-/** Since when the shown snapshot may lack a change, by `performance.now`, or null. */
-let outdatedTime = null;
 
 export function showDataPage(nextRoute) {
   const previous = route;
@@ -136,9 +143,9 @@ function applyQuery() {
 }
 
 function resetPrefix() {
-  abortTasks(...PANEL_TASKS, "timeline", "slider", "live");
+  abortTasks(...PANEL_TASKS, "confirmation", "timeline", "slider", "live");
   setError("export", null);
-  feed = new ChangeFeed(route, handleTransaction, handleFeedAdvance, handleProgress);
+  feed = new ChangeFeed(route, handleTransaction, handleProgress);
   clearSnapshot(route.tenant ? "Loading" : "Enter a tenant.");
   if (route.tenant) runTask("timeline", (signal) => loadTimeline(route, signal));
 }
@@ -171,11 +178,11 @@ async function loadTenants(signal) {
 
 /** Shows the keys of the route's snapshot, and then starts to load its versions. */
 function loadSnapshot() {
-  abortTasks(...PANEL_TASKS, "slider");
+  abortTasks(...PANEL_TASKS, "confirmation", "slider");
   clearVersions();
   getElement("more-keys").hidden = true;
   snapshotLoad = runTask("snapshot", async (signal) => {
-    const startTime = performance.now();
+    const startTime = Date.now();
     showKeyList(await loadKeyList(signal), startTime);
     // The same link would otherwise open another snapshot later.
     if (isRelativeTime(route.asOf)) return replaceRoute({ asOf: String(snapshot.txid) });
@@ -191,7 +198,7 @@ async function loadKeyList(signal) {
     await list.loadPage(signal);
   } catch (error) {
     // The rows of the previous snapshot must not appear under the new query.
-    if (!signal.aborted) clearSnapshot("");
+    if (!signal.aborted) clearSnapshot(describeTxidGap(error));
     throw error;
   }
   return list;
@@ -199,9 +206,8 @@ async function loadKeyList(signal) {
 
 /** The load of `list` began at `startTime`, so it may lack any change since then. */
 function showKeyList(list, startTime) {
-  [keyList, snapshot] = [list, { ...route, txid: list.readTxid }];
-  isFeedBehind = false;
-  outdatedTime = hasNewerChanges() ? startTime : null;
+  const txid = list.readTxid;
+  [keyList, snapshot] = [list, { ...route, txid, confirmedTxid: txid, confirmedTime: startTime }];
   list.showPage();
   list.selectKey(route.key);
 }
@@ -231,7 +237,7 @@ function loadVersions() {
 }
 
 async function loadVersionList(txid, signal) {
-  const list = new VersionList(route.tenant, route.key, txid);
+  const list = new VersionList(route.tenant, route.key, txid, versionList);
   await list.loadPage(signal);
   return list;
 }
@@ -243,7 +249,7 @@ function showVersionList(list) {
 }
 
 async function refreshSnapshot(signal) {
-  const startTime = performance.now();
+  const startTime = Date.now();
   const nextKeyList = await loadKeyList(signal);
   let [nextVersionList, versionError] = [versionList, null];
   try {
@@ -265,29 +271,49 @@ function shouldRefresh() {
   return route?.asOf === "" && keyList?.pageCount === 1 && !(versionList?.pageCount > 1);
 }
 
+/** Whether the shown snapshot is meant to stay the latest. */
+function isLive() {
+  return snapshot?.asOf === "" && shouldRefresh() && feed.isFollowing;
+}
+
 function hasNewerChanges() {
-  return snapshot?.asOf === "" && feed.lastChangeTxid > snapshot.txid;
+  if (snapshot?.asOf !== "") return false;
+  return snapshot.confirmedTxid === null || feed.lastChangeTxid > snapshot.txid;
 }
 
 function needsRefresh() {
-  return shouldRefresh() && (hasNewerChanges() || isFeedBehind);
+  return shouldRefresh() && hasNewerChanges();
 }
 
+/** Replays the prefix through the latest txid. */
+async function confirmSnapshot(signal) {
+  const [shownSnapshot, startTime] = [snapshot, Date.now()];
+  const { tenant, prefix, confirmedTxid: after } = shownSnapshot;
+  shownSnapshot.confirmedTxid = await findUnchangedTxid(tenant, { prefix, after }, signal);
+  if (shownSnapshot.confirmedTxid !== null) shownSnapshot.confirmedTime = startTime;
+}
+
+/** Also updates the slider and the URL. */
 function renderSnapshotLabel() {
-  const isLive = snapshot?.asOf === "" && shouldRefresh() && feed.isConnected;
-  const outdatedMs = outdatedTime === null ? 0 : performance.now() - outdatedTime;
-  const isOverdue = outdatedMs > MAX_REFRESH_DELAY_MS;
-  const isLatest = isLive && !isOverdue;
+  const ageMs = snapshot?.asOf === "" ? Math.abs(Date.now() - snapshot.confirmedTime) : null;
+  const isConnected = isLive() && feed.isConnected;
+  const isLatest = isConnected && ageMs <= MAX_LATEST_AGE_MS;
   const hasTime = snapshot?.asOf && !isTxid(snapshot.asOf);
+  const activity = hasNewerChanges() ? "Loading newer changes" : "Checking for newer changes";
   const parts = [
     (isLatest && "Latest") || (hasTime ? formatTime(snapshot.asOf) : "Snapshot"),
     `txid ${snapshot?.txid}`,
-    ...(!isLive && hasNewerChanges() ? ["Show loads newer changes"] : []),
-    ...(isLive && isOverdue ? ["Loading newer changes"] : []),
+    ...(!isConnected && hasNewerChanges() ? ["Show loads newer changes"] : []),
+    ...(isConnected && !isLatest ? [activity] : []),
   ];
   const label = getElement("snapshot-label");
-  label.textContent = snapshot ? parts.join(" · ") : "No snapshot";
+  const text = snapshot ? parts.join(" · ") : "No snapshot";
+  // An assignment would end the selection of its text.
+  if (label.textContent !== text) label.textContent = text;
   label.classList.toggle("past", !isLatest);
+  const isFrozen = ageMs !== null && !(shouldRefresh() && getElement("follow").checked);
+  advanceTimeline(isFrozen || ageMs > MAX_LATEST_AGE_MS ? ageMs : null);
+  if (route) setFrozenTxid(isFrozen ? snapshot.txid : null);
 }
 
 const scheduleRefresh = throttleCalls(REFRESH_INTERVAL_MS, () => {
@@ -298,25 +324,14 @@ function isRefreshDue() {
   return needsRefresh() && !PANEL_TASKS.some((name) => slots[name].isRunning);
 }
 
-const scheduleProgressCheck = throttleCalls(REFRESH_INTERVAL_MS, handleProgress);
-
-/** Follows the end of each task and each change of the feed, and repeats until a refresh ends. */
+/** Follows the end of each task and each change of the feed. */
 function handleProgress() {
-  if (needsRefresh()) {
-    outdatedTime ??= performance.now();
-    scheduleProgressCheck();
-  }
   renderSnapshotLabel();
   if (isRefreshDue()) scheduleRefresh();
 }
 
 function handleTransaction({ commit_time: commitTime }) {
   extendTimeline(commitTime);
-}
-
-function handleFeedAdvance(txid) {
-  if (snapshot?.asOf === "" && txid < snapshot.txid) isFeedBehind = true;
-  if (needsRefresh()) scheduleProgressCheck();
   if (isRefreshDue()) scheduleRefresh();
 }
 
@@ -380,6 +395,15 @@ addButtonAction("export-history", () => runExport(exportHistory));
 getElement("indent-json").addEventListener("change", () => snapshot && reloadVersions());
 getElement("follow").addEventListener("change", restartFollowing);
 addEventListener("watchslotchange", restartFollowing);
+// The route of a frozen view has no `asOf` that the last position could remove.
+getElement("time-slider").addEventListener("change", ({ target }) => {
+  if (target.value === target.max && route.asOf === "" && !isLive()) loadSnapshot();
+});
+setInterval(renderSnapshotLabel, LABEL_INTERVAL_MS);
+setInterval(() => {
+  const isDue = isLive() && !hasNewerChanges() && !slots.confirmation.isRunning;
+  if (isDue) runTask("confirmation", confirmSnapshot);
+}, REFRESH_INTERVAL_MS);
 
 getElement("query-form").addEventListener("submit", (event) => {
   event.preventDefault();

@@ -9,6 +9,7 @@ const SILENCE_TIMEOUT_MS = 15_000;
 const PROBE_TIMEOUT_MS = 3000;
 const MISSED_HEARTBEAT_COUNT = 3;
 const RETRY_DELAY_MS = 1000;
+const TOKEN_CHECK_INTERVAL_MS = 5000;
 const TRANSIENT_CODES = ["unavailable", "throttled", "slow_subscriber"];
 
 /** The last error of each operation that is being retried. */
@@ -16,11 +17,20 @@ const errorsByOperation = new Map();
 let clockOffsetMs = 0;
 
 /** An error response, with its `code` and details. */
-export class ApiError extends Error {
+class ApiError extends Error {
   constructor({ message, ...details }) {
     super(`${details.code}: ${message}`);
     Object.assign(this, details, { isTransient: TRANSIENT_CODES.includes(details.code) });
   }
+}
+
+/** Converts the `error` of a response or of a stream, and signs out if it refuses the token. */
+export function handleApiError(details) {
+  const error = new ApiError(details);
+  if (error.code === "unauthenticated") {
+    dispatchEvent(new CustomEvent("unauthenticated", { detail: error }));
+  }
+  return error;
 }
 
 export function createUnavailableError(message) {
@@ -82,13 +92,7 @@ async function sendRequest(path, parameters, otherHeaders, signal) {
   if (serverTimeUs) clockOffsetMs = Math.floor(serverTimeUs / 1000) - Date.now();
   if (response.ok) return response;
   const body = await response.json().catch(() => null);
-  const error = body?.error
-    ? new ApiError(body.error)
-    : createUnavailableError(`HTTP ${response.status}`);
-  if (error.code === "unauthenticated") {
-    dispatchEvent(new CustomEvent("unauthenticated", { detail: error }));
-  }
-  throw error;
+  throw body?.error ? handleApiError(body.error) : createUnavailableError(`HTTP ${response.status}`);
 }
 
 /** Repeats `runOperation` after each transient error, which the page's notice shows meanwhile. */
@@ -114,6 +118,15 @@ export async function monitorNode() {
   const { signal } = new AbortController();
   const sendProbe = () => fetchText("/livez", {}, signal, PROBE_TIMEOUT_MS);
   while (await sleepUnlessAborted(RETRY_DELAY_MS, signal)) await retryOperation(sendProbe, signal);
+}
+
+/** Has the node check the token, so that a page without other requests learns of its end. */
+export async function monitorToken() {
+  const { signal } = new AbortController();
+  while (await sleepUnlessAborted(TOKEN_CHECK_INTERVAL_MS, signal)) {
+    // `monitorNode` reports the other failures.
+    if (getToken() !== null) await fetchText("/v1/topology", {}, signal).catch(() => {});
+  }
 }
 
 function renderNotice() {

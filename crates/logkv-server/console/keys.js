@@ -5,6 +5,7 @@ import { createElement, createVisibleText, getElement, updateChildren } from "./
 import { formatPreview, getCommonPrefixLength } from "./format.js";
 import { encodePoint } from "./points.js";
 import { createLink } from "./route.js";
+import { getTokenScope } from "./token.js";
 
 const PAGE_ROWS = 100;
 const DELIMITER = "/";
@@ -59,6 +60,12 @@ export class KeyList {
       showKeyRows(rows, rows.length ? "" : `No key has this prefix at txid ${this.readTxid}.`);
     else table.createTBody().append(...rows);
     getElement("more-keys").hidden = !this.#hasMore;
+    const { prefix } = this.#route;
+    // The prefix may be the name of a deleted key.
+    if (isFirstPage && prefix && !prefix.endsWith(DELIMITER) && this.#keys[0] !== prefix) {
+      const link = createKeyLink(prefix, { key: prefix });
+      getElement("keys-message").append(" Show earlier versions of ", link, ".");
+    }
   }
 
   selectKey(key) {
@@ -92,8 +99,15 @@ export function showKeyRows(rows, message) {
   const [firstBody, ...otherBodies] = table.tBodies;
   otherBodies.forEach((body) => body.remove());
   updateChildren(firstBody, rows);
-  getElement("keys-message").textContent = message;
+  getElement("keys-message").replaceChildren(message);
   getElement("more-keys").hidden = true;
+}
+
+/** Returns a link to the preceding snapshot if `error` refuses a txid between two epochs. */
+export function describeTxidGap({ previous_txid: txid }) {
+  if (txid === undefined) return "";
+  const link = createKeyLink(`txid ${txid}`, { asOf: String(txid) });
+  return createElement("span", {}, "This store has no such txid. The last one before it is ", link);
 }
 
 /** Returns a link that shows `label` and applies `changes` to the route. */
@@ -104,8 +118,11 @@ export function createKeyLink(label, changes) {
 
 export function renderBreadcrumbs({ tenant, prefix }) {
   const parts = prefix ? prefix.split(/(?<=\/)/) : [];
-  const links = parts.map((part, index) =>
-    createKeyLink(part, { prefix: parts.slice(0, index + 1).join("") }),
-  );
-  updateChildren(getElement("breadcrumbs"), [createKeyLink(tenant, { prefix: "" }), ...links]);
+  const createBreadcrumb = (label, index) => {
+    const changes = { prefix: parts.slice(0, index).join("") };
+    const isReadable = changes.prefix.startsWith(getTokenScope()?.prefix ?? "");
+    if (isReadable) return createKeyLink(label, changes);
+    return createElement("code", {}, createVisibleText(label));
+  };
+  updateChildren(getElement("breadcrumbs"), [tenant, ...parts].map(createBreadcrumb));
 }

@@ -21,7 +21,6 @@ export class ChangeFeed {
   lastChangeTxid = 0;
   #route;
   #onTransaction;
-  #onAdvance;
   #onRender;
   #signal = AbortSignal.abort();
   /** Null before the first watch, and after an error from which no watch can resume. */
@@ -34,8 +33,8 @@ export class ChangeFeed {
     () => currentFeed === this && this.#renderFeed(),
   );
 
-  constructor(route, onTransaction, onAdvance, onRender) {
-    [this.#route, this.#onTransaction, this.#onAdvance] = [route, onTransaction, onAdvance];
+  constructor(route, onTransaction, onRender) {
+    [this.#route, this.#onTransaction] = [route, onTransaction];
     currentFeed = this;
     this.#renderFeed();
     this.#onRender = onRender;
@@ -73,10 +72,8 @@ export class ChangeFeed {
     )) {
       // The watch reports no change up to its start.
       if (this.#resumeTxid === null) this.lastChangeTxid = Number(event.resumeTxid);
-      const hasAdvanced = Number(event.resumeTxid) > Number(this.#resumeTxid);
       this.#resumeTxid = event.resumeTxid;
       if (event.type === "transaction") this.#addTransaction(event.data);
-      if (hasAdvanced) this.#onAdvance(Number(event.resumeTxid));
       if (!this.isConnected) this.#setConnected(true);
     }
   }

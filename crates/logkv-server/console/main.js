@@ -3,7 +3,7 @@
 import { hideClusterPage, showClusterPage } from "./cluster-page.js";
 import { hideDataPage, showDataPage } from "./data-page.js";
 import { getElement, showError } from "./dom.js";
-import { monitorNode } from "./http.js";
+import { monitorNode, monitorToken } from "./http.js";
 import { createLink, getRoute } from "./route.js";
 import { getToken, setToken } from "./token.js";
 
@@ -65,3 +65,4 @@ showError("sign-in-error", signInError && new Error(signInError));
 addEventListener("hashchange", renderRoute);
 renderRoute();
 monitorNode();
+monitorToken();

@@ -19,12 +19,16 @@ export function encodePoint(name, point) {
 /** Converts each form in which the console shows a txid or a time into the form of the API. */
 export function parsePoint(input, nowMs) {
   const text = input.trim();
+  if (/^(latest|now)$/i.test(text)) return "";
   const txid = /(?:^|\btxid\s*)(\d+|\d{1,3}(?:,\d{3})+)(?:$| ·)/i.exec(text)?.[1];
   if (txid) return txid.replaceAll(",", "");
   const time = text.replace(/\s*UTC$/i, "Z");
   const timeOfDay = /^(\d\d:\d\d:\d\d(?:\.\d+)?)Z?$/.exec(time)?.[1];
   const offsetMs = Date.parse(`1970-01-01T${timeOfDay}Z`);
-  if (Number.isNaN(offsetMs)) return time.replace(/(?<=^\d{4}-\d\d-\d\d) /, "T");
+  if (Number.isNaN(offsetMs)) {
+    // Every time on the page is UTC, and the label says so.
+    return time.replace(/(?<=^\d{4}-\d\d-\d\d) /, "T").replace(/(?<=T[\d:.]+)$/, "Z");
+  }
   // The list of live changes omits the date, which is that of the time's last occurrence.
   const date = new Date(nowMs + CLOCK_TOLERANCE_MS - offsetMs).toISOString().slice(0, 10);
   return `${date}T${timeOfDay}Z`;

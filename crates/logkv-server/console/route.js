@@ -3,6 +3,7 @@
 export function getRoute() {
   const [, page, query] = /^#?([^?]*)\??(.*)$/s.exec(location.hash);
   const parameters = Object.fromEntries(new URLSearchParams(query));
+  if (history.state?.frozenPageId === performance.timeOrigin) delete parameters.asOf;
   return { tenant: "", prefix: "", key: "", asOf: "", ...parameters, page: page || "data" };
 }
 
@@ -15,4 +16,15 @@ export function createLink(changes) {
 /** Applies `changes` without adding an entry to the browser's history. */
 export function replaceRoute(changes) {
   location.replace(createLink(changes));
+}
+
+/**
+ * Adds `txid` to the URL of a route without `asOf`, or removes it if it is null. The route stays as
+ * it is until the page is loaded again.
+ */
+export function setFrozenTxid(txid) {
+  const isFrozen = history.state?.frozenPageId === performance.timeOrigin;
+  const link = createLink({ asOf: String(txid ?? "") });
+  if (getRoute().asOf || link === location.hash || (txid === null && !isFrozen)) return;
+  history.replaceState(txid === null ? null : { frozenPageId: performance.timeOrigin }, "", link);
 }

@@ -1,6 +1,6 @@
 // The time slider, which spans from the oldest retained transaction under the prefix to now.
 
-import { readFirstTransaction } from "./api.js";
+import { readHistoryPage, resolveTime } from "./api.js";
 import { getElement } from "./dom.js";
 import { formatTime } from "./format.js";
 import { getServerTime } from "./http.js";
@@ -12,15 +12,24 @@ const DRAG_INTERVAL_MS = 150;
 const slider = getElement("time-slider");
 /** In milliseconds, or null while no transaction is known. */
 let startTime = null;
-/** The time of the shown snapshot in milliseconds, or NaN if it has the latest state. */
-let snapshotTime = NaN;
+/** Resolves when the last call of `loadTimeline` ends. */
+let timelineLoad = null;
+/** The time of the route's `asOf` in milliseconds, or null without one. */
+let pointTime = null;
+/** When a view without `asOf` was last known to be the latest, or null while it is. */
+let outdatedTime = null;
 /** The `asOf` that the slider last set. It does not move in response to its own changes. */
 let sliderAsOf = null;
+/** The `asOf` that the slider is about to set, or null. */
+let pendingAsOf = null;
 
-export async function loadTimeline(route, signal) {
+export async function loadTimeline({ tenant, prefix }, signal) {
   setStartTime(null);
-  const commitTime = await findFirstCommitTime(route, null, signal);
-  if (commitTime) setStartTime(commitTime);
+  const load = readHistoryPage(tenant, { prefix }, 1, signal).then(({ transactions }) => {
+    if (transactions.length) setStartTime(transactions[0].commit_time);
+  });
+  timelineLoad = Promise.allSettled([load]);
+  await load;
 }
 
 /** Starts the timeline at a live change, if the prefix had no history. */
@@ -28,24 +37,35 @@ export function extendTimeline(commitTime) {
   if (startTime === null) setStartTime(commitTime);
 }
 
-/** Moves the slider to `route.asOf`. A txid has the time of the first transaction from it on. */
+/** Moves the slider to `route.asOf`. */
 export async function locateSnapshot(route, signal) {
   if (route.asOf === sliderAsOf) return;
   sliderAsOf = null;
-  snapshotTime = Date.parse(isTxid(route.asOf) ? await findTxidTime(route, signal) : route.asOf);
+  if (isTxid(route.asOf)) pointTime = await findTxidTime(route, signal);
+  else pointTime = route.asOf ? Date.parse(route.asOf) : null;
   renderSlider();
 }
 
-function findTxidTime(route, signal) {
-  return findFirstCommitTime(route, Math.max(0, route.asOf - 1), signal).catch((error) => {
-    if (error.code !== "history_expired") throw error;
-    return findFirstCommitTime(route, null, signal);
-  });
+/** Moves the slider with the clock. `outdatedMs` is the age of a view that is no longer the latest. */
+export function advanceTimeline(outdatedMs) {
+  outdatedTime = outdatedMs === null ? null : getServerTime() - outdatedMs;
+  renderSlider();
 }
 
-/** Returns the time of the first transaction above `after`, or above the floor if it is null. */
-async function findFirstCommitTime({ tenant, prefix }, after, signal) {
-  return (await readFirstTransaction(tenant, { prefix, after }, signal))?.commit_time ?? null;
+/** No read returns the time of a txid, so this bisects the slider's positions. */
+async function findTxidTime({ tenant, prefix, asOf }, signal) {
+  await timelineLoad;
+  signal.throwIfAborted();
+  if (startTime === null) return 0;
+  const stepMs = (getServerTime() - startTime) / slider.max;
+  let [lowPosition, highPosition] = [0, Number(slider.max)];
+  while (lowPosition < highPosition) {
+    const position = Math.floor((lowPosition + highPosition) / 2);
+    const txid = await resolveTime(tenant, prefix, startTime + position * stepMs, signal);
+    if (txid >= Number(asOf)) highPosition = position;
+    else lowPosition = position + 1;
+  }
+  return startTime + lowPosition * stepMs;
 }
 
 function setStartTime(commitTime) {
@@ -56,16 +76,23 @@ function setStartTime(commitTime) {
   renderSlider();
 }
 
+/** Only the latest state has the last position. */
 function renderSlider() {
-  const fraction = (snapshotTime - startTime) / (getServerTime() - startTime);
-  slider.value = slider.max * (Number.isFinite(fraction) ? fraction : 1);
+  if (pendingAsOf !== null || slider.matches(":active")) return;
+  const time = pointTime ?? outdatedTime;
+  const position = (slider.max * (time - startTime)) / Math.max(1, getServerTime() - startTime);
+  slider.value = time === null ? slider.max : Math.min(position, slider.max - 1);
 }
 
-function applySliderValue() {
-  const fraction = slider.value / slider.max;
-  snapshotTime = fraction === 1 ? NaN : startTime + fraction * (getServerTime() - startTime);
-  sliderAsOf = fraction === 1 ? "" : new Date(snapshotTime).toISOString();
+const scheduleRouteChange = throttleCalls(DRAG_INTERVAL_MS, () => {
+  [sliderAsOf, pendingAsOf] = [pendingAsOf, null];
+  pointTime = sliderAsOf ? Date.parse(sliderAsOf) : null;
   replaceRoute({ asOf: sliderAsOf });
-}
+});
 
-slider.addEventListener("input", throttleCalls(DRAG_INTERVAL_MS, applySliderValue));
+slider.addEventListener("input", () => {
+  const fraction = slider.value / slider.max;
+  const time = startTime + fraction * (getServerTime() - startTime);
+  pendingAsOf = fraction === 1 ? "" : new Date(time).toISOString();
+  scheduleRouteChange();
+});

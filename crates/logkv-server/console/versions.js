@@ -1,18 +1,21 @@
 // The versions of one key, newest first, each with its difference from the previous one.
+//
+// The store refuses the txids between two epochs. So every txid in a request is one from a
+// response, or that of a version less 1.
 
-import { readEntry, readFirstTransaction, readHistory } from "./api.js";
+import { findUnchangedTxid, readEntry, readHistory, readHistoryPage, resolveTime } from "./api.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatTime, hasValue } from "./format.js";
-import { fetchJson, retryOperation } from "./http.js";
+import { fetchJson, getServerTime, retryOperation } from "./http.js";
 import { createLink } from "./route.js";
 import { sleepUnlessAborted } from "./tasks.js";
 import { createDiffElements, createValueElements } from "./values.js";
 
 const PAGE_VERSIONS = 20;
-const INITIAL_WINDOW_TXIDS = 4096;
-const WINDOW_GROWTH_FACTOR = 16;
-/** A longer range without a version may be the gap before an epoch, which says nothing of density. */
-const MIN_GAP_TXIDS = 2 ** 24;
+/** The versions that one step of the search for a deletion reads. */
+const SEARCH_STEP_VERSIONS = 32;
+/** An older list may be too many versions behind to say where a replay should start. */
+const MAX_PREVIOUS_LIST_AGE_MS = 10_000;
 
 /** The versions up to one snapshot, loaded a page at a time. Loading shows nothing. */
 export class VersionList {
@@ -31,11 +34,19 @@ export class VersionList {
   #throughTxid;
   /** The newest snapshot that is known to have these versions. */
   #confirmedTxid;
+  /** When that was known, by `Date.now`. */
+  #confirmedTime = Date.now();
+  /** A txid that a whole page of versions follows, or null if the page must be searched for. */
+  #pageStartTxid = null;
   #labelsByWriter = new Map();
 
-  constructor(tenant, key, snapshotTxid) {
+  /** `previousList` may have one page of the same key at an earlier snapshot. */
+  constructor(tenant, key, snapshotTxid, previousList) {
     [this.#tenant, this.#key] = [tenant, key];
     this.#throughTxid = this.#confirmedTxid = snapshotTxid;
+    if (previousList && Date.now() - previousList.#confirmedTime < MAX_PREVIOUS_LIST_AGE_MS) {
+      this.#pageStartTxid = previousList.#throughTxid;
+    }
   }
 
   async loadPage(signal) {
@@ -49,13 +60,8 @@ export class VersionList {
   /** Returns whether the store confirms that the key has no further version up to `txid`. */
   async isCurrentAt(txid, signal) {
     const parameters = { key: this.#key, after: this.#confirmedTxid, through: txid };
-    try {
-      if (await readFirstTransaction(this.#tenant, parameters, signal)) return false;
-    } catch (error) {
-      if (error.code === "history_expired") return false;
-      throw error;
-    }
-    this.#confirmedTxid = txid;
+    if ((await findUnchangedTxid(this.#tenant, parameters, signal)) === null) return false;
+    [this.#confirmedTxid, this.#confirmedTime] = [txid, Date.now()];
     return true;
   }
 
@@ -69,20 +75,11 @@ export class VersionList {
     getElement("more-versions").hidden = isComplete;
   }
 
-  /** A replay runs oldest first, so this searches backward in growing windows of txids. */
   async #loadVersions() {
-    const expectedCount = ++this.pageCount * PAGE_VERSIONS;
-    let windowTxids = INITIAL_WINDOW_TXIDS;
-    while (this.#throughTxid > 0 && this.#versions.length < expectedCount) {
-      if (windowTxids > INITIAL_WINDOW_TXIDS) {
-        const skippedTxids = await this.#skipEmptyRange(windowTxids);
-        if (skippedTxids >= MIN_GAP_TXIDS) windowTxids = INITIAL_WINDOW_TXIDS;
-      }
-      const after = Math.max(0, this.#throughTxid - windowTxids);
-      const limit = expectedCount - this.#versions.length;
-      await retryOperation(() => this.#loadWindow(after, limit), this.#signal);
-      windowTxids *= WINDOW_GROWTH_FACTOR;
-    }
+    const limit = ++this.pageCount * PAGE_VERSIONS - this.#versions.length;
+    const after = this.#pageStartTxid ?? (await this.#findPageStart(limit));
+    this.#pageStartTxid = null;
+    await retryOperation(() => this.#loadWindow(after || null, limit), this.#signal);
     const txid = this.#versions.length ? this.#versions.at(-1).txid - 1 : this.#confirmedTxid;
     this.#predecessor = await readEntry(this.#tenant, this.#key, txid, this.#signal).catch(
       (error) => {
@@ -92,34 +89,45 @@ export class VersionList {
     );
   }
 
-  /** Lowers `#throughTxid` toward the next version, and returns by how much. */
-  async #skipEmptyRange(windowTxids) {
-    const startTxid = this.#throughTxid;
+  /** A replay runs oldest first. Returns a txid that over `limit` versions follow, or else 0. */
+  async #findPageStart(limit) {
+    let txid = this.#throughTxid;
     try {
-      const entry = await readEntry(this.#tenant, this.#key, startTxid, this.#signal);
-      if (entry) this.#throughTxid = entry.txid;
-      else if (windowTxids >= MIN_GAP_TXIDS) await this.#skipToDeletion();
+      for (let versionCount = 0; versionCount <= limit; ) {
+        const entry = await readEntry(this.#tenant, this.#key, txid, this.#signal, {
+          isKeyOnly: true,
+        });
+        const txids = entry ? [entry.txid] : await this.#findLastTxids(txid);
+        if (!txids.length) return 0;
+        versionCount += txids.length;
+        txid = txids[0] - 1;
+      }
     } catch (error) {
-      // The next window handles the retention floor.
-      if (error.code !== "history_expired") throw error;
+      if (error.code === "history_expired") return 0;
+      throw error;
     }
-    return startTxid - this.#throughTxid;
+    return txid;
   }
 
-  /** No read returns the txid of a deletion, so this finds its window by an exponential search. */
-  async #skipToDeletion() {
-    const findNextTxid = async (after) => {
-      const parameters = { key: this.#key, after, through: this.#throughTxid };
-      return (await readFirstTransaction(this.#tenant, parameters, this.#signal))?.txid;
-    };
-    let [foundTxid, stepTxids] = [await findNextTxid(null), INITIAL_WINDOW_TXIDS];
-    while (foundTxid && this.#throughTxid - foundTxid > INITIAL_WINDOW_TXIDS) {
-      const halfTxids = Math.floor((this.#throughTxid - foundTxid) / 2);
-      const after = foundTxid + Math.min(stepTxids, halfTxids);
-      const txid = await findNextTxid(after);
-      if (txid) foundTxid = txid;
-      else this.#throughTxid = after;
-      stepTxids *= WINDOW_GROWTH_FACTOR;
+  /**
+   * Returns the txids of some last versions up to `through`, oldest first. No read returns the txid
+   * of a deletion, so this bisects the time after the newest version that it has seen.
+   */
+  async #findLastTxids(through) {
+    const [tenant, key, signal] = [this.#tenant, this.#key, this.#signal];
+    let [txids, after, startTime, middleTime, endTime] = [[], null, 0, 0, getServerTime()];
+    for (;;) {
+      const parameters = { key, after, through };
+      const page = await readHistoryPage(tenant, parameters, SEARCH_STEP_VERSIONS, signal);
+      if (page.transactions.length) {
+        txids = page.transactions.map(({ txid }) => txid);
+        if (page.throughTxid !== null) return txids;
+        startTime = Date.parse(page.transactions.at(-1).commit_time);
+      } else if (after === null || after === txids.at(-1)) return txids;
+      else endTime = middleTime;
+      middleTime = Math.floor((startTime + endTime) / 2);
+      const txid = middleTime > startTime ? await resolveTime(tenant, key, middleTime, signal) : 0;
+      after = Math.max(txids.at(-1), Math.min(txid, through));
     }
   }
 
@@ -172,7 +180,10 @@ export class VersionList {
 }
 
 export function showVersionItems(items, message) {
-  updateChildren(getElement("version-list"), items);
+  const list = getElement("version-list");
+  const scrollTop = list.querySelector(".value")?.scrollTop;
+  updateChildren(list, items);
+  if (scrollTop) list.querySelector(".value")?.scrollTo(0, scrollTop);
   getElement("versions-message").textContent = message;
   getElement("more-versions").hidden = true;
 }
