@@ -10,6 +10,7 @@ mod fixture;
 mod misplaced_objects;
 mod past_reads;
 mod paused_backups;
+mod paused_commands;
 mod properties;
 mod ranges;
 mod shapes;

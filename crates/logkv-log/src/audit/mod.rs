@@ -21,7 +21,7 @@ use crate::state::{Checkpoint, LogState, TxidGap};
 use crate::wire::{Credentials, Purpose, open_connection};
 
 const CONCURRENT_SEGMENT_READS: usize = 64;
-/// A running sequencer deletes a checkpoint when it writes the next.
+/// A running sequencer deletes a checkpoint when it writes the next, and later the segments after it.
 const MAX_STATE_ATTEMPTS: usize = 4;
 
 /// The log of one store, read from the bucket alone.
@@ -62,14 +62,16 @@ impl RetainedLog {
 
     /// Like [`Self::read_head`], with the gaps in the txids that the newest checkpoint records.
     pub async fn read_head_and_gaps(&self) -> Result<(SegmentLink, Vec<TxidGap>), BucketError> {
-        let Checkpoint { head, control, .. } =
-            retry_replaced_checkpoint(|| self.reader.read_newest_checkpoint()).await?;
-        let end = self.find_end(head.end).await?;
-        let head = match end.get_previous().filter(|_| end != head.end) {
-            Some(position) => self.reader.read_header(position).await?.get_link(),
-            None => head,
-        };
-        Ok((head, control.settings.txid_gaps.clone()))
+        retry_replaced_checkpoint(|| async {
+            let Checkpoint { head, control, .. } = self.reader.read_newest_checkpoint().await?;
+            let end = self.find_end(head.end).await?;
+            let head = match end.get_previous().filter(|_| end != head.end) {
+                Some(position) => self.reader.read_header(position).await?.get_link(),
+                None => head,
+            };
+            Ok((head, control.settings.txid_gaps.clone()))
+        })
+        .await
     }
 
     /// Returns the state at the end of the durable log, reading only what `known_state` lacks.
@@ -95,6 +97,10 @@ impl RetainedLog {
             }
             outcome => outcome?,
         };
+        // In a listing, an expired segment looks like the end of the log.
+        if self.reader.has_checkpoint_above(end).await? && self.reader.has_expired(end).await? {
+            return Err(BucketError::NotFound(end.get_object_name()));
+        }
         futures::try_join!(
             self.reader.require_listed(EpochClaim::get_object_name(claimed_epoch.get_next())),
             self.reader.require_listed_end(end, newest_epoch),

@@ -40,6 +40,8 @@ pub struct CountingBucket {
     pub large_read_delay: Mutex<Duration>,
     /// If set, the outcome of every GET.
     pub read_error: Mutex<Option<BucketError>>,
+    /// The requests that have started, apart from HEADs.
+    pub request_count: tokio::sync::watch::Sender<u64>,
     counts: Mutex<RequestCounts>,
 }
 
@@ -54,6 +56,7 @@ impl CountingBucket {
             index_delay: Mutex::default(),
             large_read_delay,
             read_error,
+            request_count: Default::default(),
             counts,
         })
     }
@@ -63,6 +66,7 @@ impl CountingBucket {
     }
 
     async fn wait_for_latency(&self) {
+        self.request_count.send_modify(|count| *count += 1);
         let Range { start, end } = self.latency.lock().clone();
         if !end.is_zero() {
             let jitter = (end - start).mul_f64(self.environment.get_random_fraction());
