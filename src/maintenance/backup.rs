@@ -5,11 +5,11 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::Args;
 use indicatif::{HumanBytes, HumanCount};
-use logkv_index::{IndexConfig, IndexContext, back_up_store, find_lost_segment_if_listable};
-use logkv_storage::{BucketClient, CacheConfig, ObjectCache};
+use logkv_index::{back_up_store, find_lost_segment_if_listable};
+use logkv_storage::BucketClient;
 
 use super::location::open_destination;
-use super::{BUCKET_REQUESTS_PER_S, MEMORY_SIZE_BYTES, MaintenanceArguments};
+use super::{BUCKET_REQUESTS_PER_S, MaintenanceArguments};
 use crate::commands::{print_json, print_line, report_error};
 
 #[derive(Args)]
@@ -32,9 +32,7 @@ pub fn run_backup(BackupArguments { destination, source }: &BackupArguments) -> 
         let (bucket, _lock) = open_destination(destination).await?;
         let bucket = BucketClient::new(store.bucket.get_environment().clone(), bucket);
         bucket.set_request_budget(BUCKET_REQUESTS_PER_S);
-        let cache = CacheConfig { directory: store.cache.directory.join("copy"), ..store.cache };
-        let config = IndexConfig { memory_size_bytes: MEMORY_SIZE_BYTES, ..IndexConfig::default() };
-        let copy = IndexContext::new(bucket.clone(), ObjectCache::open(bucket, cache), config);
+        let copy = source.create_context(bucket)?;
         let report = back_up_store(&store.bucket, &copy, progress).await;
         report.with_context(|| format!("cannot copy the store to {destination}"))
     });

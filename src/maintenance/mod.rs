@@ -54,7 +54,6 @@ struct OpenStore {
     bucket: BucketClient,
     descriptor: StoreDescriptor,
     context: Arc<IndexContext>,
-    cache: CacheConfig,
 }
 
 impl MaintenanceArguments {
@@ -63,17 +62,6 @@ impl MaintenanceArguments {
         command: impl AsyncFnOnce(OpenStore, Progress<'_>) -> Result<T>,
     ) -> Result<T> {
         machine::raise_open_file_limit();
-        let parent = self.temporary_dir.clone().unwrap_or_else(std::env::temp_dir);
-        let directory = tempfile::tempdir_in(&parent)
-            .with_context(|| format!("cannot create a directory in {}", parent.display()))?;
-        let capacity_bytes =
-            machine::get_default_cache_size(directory.path())?.min(MAX_CACHE_SIZE_BYTES);
-        let cache = CacheConfig {
-            directory: directory.path().into(),
-            capacity_bytes,
-            memory_capacity_bytes: 0,
-            chunk_size_bytes: CACHE_CHUNK_SIZE_BYTES,
-        };
         let bar = create_progress(Some(0), "{wide_bar} {human_pos}/{human_len} {msg}");
         let progress = |unit: &'static str, position, length| {
             bar.set_message(unit);
@@ -83,7 +71,7 @@ impl MaintenanceArguments {
         let outcome = ThreadPool::Stream.build_runtime("worker", machine::get_core_count())?.block_on(async {
             let (bucket, _lock) = self.location.open_bucket().await?;
             let bucket = BucketClient::new(self.tls.create_environment()?, bucket);
-            let store = open_store(bucket, cache).await?;
+            let store = self.open_store(bucket).await?;
             tokio::select! {
                 outcome = command(store, &progress) => outcome,
                 _ = tokio::signal::ctrl_c() => bail!("interrupted; the command may be run again"),
@@ -92,19 +80,33 @@ impl MaintenanceArguments {
         bar.finish_and_clear();
         outcome
     }
-}
 
-async fn open_store(bucket: BucketClient, cache: CacheConfig) -> Result<OpenStore> {
-    bucket.set_request_budget(BUCKET_REQUESTS_PER_S);
-    let descriptor = match StoreDescriptor::read(&bucket).await {
-        Err(error @ BucketError::NotFound(_)) => bail!("the bucket holds no store: {error}"),
-        outcome => outcome.context("cannot open the store")?,
-    };
-    StoreDescriptor::require_complete(&bucket).await.context("cannot open the store")?;
-    let config = IndexConfig { memory_size_bytes: MEMORY_SIZE_BYTES, ..IndexConfig::default() };
-    let context =
-        IndexContext::new(bucket.clone(), ObjectCache::open(bucket.clone(), cache.clone()), config);
-    Ok(OpenStore { bucket, descriptor, context, cache })
+    async fn open_store(&self, bucket: BucketClient) -> Result<OpenStore> {
+        bucket.set_request_budget(BUCKET_REQUESTS_PER_S);
+        let descriptor = match StoreDescriptor::read(&bucket).await {
+            Err(error @ BucketError::NotFound(_)) => bail!("the bucket holds no store: {error}"),
+            outcome => outcome.context("cannot open the store")?,
+        };
+        StoreDescriptor::require_complete(&bucket).await.context("cannot open the store")?;
+        Ok(OpenStore { context: self.create_context(bucket.clone())?, bucket, descriptor })
+    }
+
+    /// Its cache holds values, so it is an unlinked file, which no exit leaves behind.
+    fn create_context(&self, bucket: BucketClient) -> Result<Arc<IndexContext>> {
+        let directory = self.temporary_dir.clone().unwrap_or_else(std::env::temp_dir);
+        let file = tempfile::tempfile_in(&directory)
+            .with_context(|| format!("cannot create a file in {}", directory.display()))?;
+        let space = rustix::fs::fstatvfs(&file)?;
+        let cache = CacheConfig {
+            directory,
+            capacity_bytes: (space.f_bavail * space.f_frsize / 2).min(MAX_CACHE_SIZE_BYTES),
+            memory_capacity_bytes: 0,
+            chunk_size_bytes: CACHE_CHUNK_SIZE_BYTES,
+        };
+        let cache = ObjectCache::open_with_file(bucket.clone(), cache, Some(file));
+        let config = IndexConfig { memory_size_bytes: MEMORY_SIZE_BYTES, ..IndexConfig::default() };
+        Ok(IndexContext::new(bucket, cache, config))
+    }
 }
 
 /// Exits with 1 if the store has a problem.

@@ -13,6 +13,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
+use rustix::fs::{Access, access};
+use rustix::io::Errno;
 use tempfile::{NamedTempFile, TempPath};
 
 use crate::Statistics;
@@ -20,6 +22,9 @@ use crate::delete_markers::{DeleteMarkers, get_start_bound};
 use crate::paths::{decode_path, encode_key};
 use crate::spare_files::SpareFiles;
 
+const OBJECTS_DIRECTORY: &str = "objects";
+const STAGING_DIRECTORY: &str = "staging";
+const LOCK_FILE: &str = "lock";
 const STAGING_FILE_PREFIX: &str = ".tmp";
 const KEY_LOCK_COUNT: usize = 4096;
 const LOCK_ATTEMPT_COUNT: usize = 100;
@@ -64,7 +69,8 @@ pub(crate) struct Listing {
 
 pub(crate) struct Store {
     objects_directory: PathBuf,
-    staging_directory: PathBuf,
+    /// `None` if the store is read-only.
+    staging_directory: Option<PathBuf>,
     objects: RwLock<BTreeMap<String, ObjectMetadata>>,
     /// Directories whose own entries are synced. None is removed while the process runs.
     durable_directories: Mutex<HashSet<PathBuf>>,
@@ -82,27 +88,20 @@ impl Store {
         self.delete_markers.is_some()
     }
 
-    /// Opens `directory`, which only one process may use, and loads its keys.
+    /// Opens `directory`, which only one process may use, and loads its keys. If it is read-only,
+    /// writes fail and other readers may open it too.
     pub(crate) fn open(directory: &Path, is_versioned: bool) -> io::Result<Self> {
         let directory = std::path::absolute(directory)?;
-        let objects_directory = directory.join("objects");
-        create_durable_directory(&objects_directory)?;
-        let directory_lock = lock_directory(&directory)?;
-        let staging_directory = directory.join("staging");
-        fs::create_dir_all(&staging_directory)?;
-        for entry in fs::read_dir(&staging_directory)? {
-            // The directory may have held a user's files before it became a bucket.
-            let entry = entry?;
-            if entry.file_name().to_string_lossy().starts_with(STAGING_FILE_PREFIX) {
-                fs::remove_file(entry.path())?;
-            }
-        }
+        let (directory_lock, staging_directory) = match is_read_only(&directory) {
+            true => (lock_directory_shared(&directory)?, None),
+            false => (prepare_for_writes(&directory)?, Some(directory.join(STAGING_DIRECTORY))),
+        };
         let store = Self {
             spare_files: SpareFiles::new(&directory)?,
             delete_markers: is_versioned
                 .then(|| DeleteMarkers::open(&directory).map(Mutex::new))
                 .transpose()?,
-            objects_directory,
+            objects_directory: directory.join(OBJECTS_DIRECTORY),
             staging_directory,
             objects: RwLock::default(),
             durable_directories: Mutex::default(),
@@ -130,7 +129,7 @@ impl Store {
             }
         }
         // An earlier process may have been killed between a rename and its sync.
-        sync_directory(&directory)
+        if is_read_only(&directory) { Ok(()) } else { sync_directory(&directory) }
     }
 
     /// Returns whether the files are on tmpfs, where a read or a write only copies memory.
@@ -163,7 +162,8 @@ impl Store {
     }
 
     fn create_staging_file(&self) -> io::Result<NamedTempFile> {
-        NamedTempFile::with_prefix_in(STAGING_FILE_PREFIX, &self.staging_directory)
+        let directory = self.staging_directory.as_ref().ok_or(io::ErrorKind::ReadOnlyFilesystem)?;
+        NamedTempFile::with_prefix_in(STAGING_FILE_PREFIX, directory)
     }
 
     /// Stores `object` as `key` if `is_allowed` accepts the current version, atomically.
@@ -290,22 +290,49 @@ impl Store {
     }
 }
 
+fn is_read_only(directory: &Path) -> bool {
+    matches!(access(directory, Access::WRITE_OK), Err(Errno::ACCESS | Errno::PERM | Errno::ROFS))
+}
+
+/// Creates the subdirectories, deletes unfinished uploads, and returns the exclusive lock.
+fn prepare_for_writes(directory: &Path) -> io::Result<File> {
+    create_durable_directory(&directory.join(OBJECTS_DIRECTORY))?;
+    let directory_lock = lock_directory(directory)?;
+    fs::create_dir_all(directory.join(STAGING_DIRECTORY))?;
+    for entry in fs::read_dir(directory.join(STAGING_DIRECTORY))? {
+        // The directory may have held a user's files before it became a bucket.
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with(STAGING_FILE_PREFIX) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(directory_lock)
+}
+
 /// Takes an exclusive lock on `directory`, which lasts until the returned file is closed. Waits
 /// briefly, because a killed process holds its lock until it has released its memory.
 pub fn lock_directory(directory: &Path) -> io::Result<File> {
-    acquire_lock(directory, File::try_lock)
+    acquire_lock(directory, File::create(directory.join(LOCK_FILE))?, File::try_lock)
 }
 
 /// Like [`lock_directory`], but the lock is shared: it excludes only an exclusive one.
+/// `directory` may be read-only.
 pub fn lock_directory_shared(directory: &Path) -> io::Result<File> {
-    acquire_lock(directory, File::try_lock_shared)
+    let path = directory.join(LOCK_FILE);
+    let file = match ignore_not_found(File::open(&path))? {
+        Some(file) => file,
+        // No writer is running, since it would have created the file.
+        None if is_read_only(directory) => File::open(directory)?,
+        None => File::create(path)?,
+    };
+    acquire_lock(directory, file, File::try_lock_shared)
 }
 
 fn acquire_lock(
     directory: &Path,
+    file: File,
     try_lock: fn(&File) -> Result<(), TryLockError>,
 ) -> io::Result<File> {
-    let file = File::create(directory.join("lock"))?;
     for _ in 0..LOCK_ATTEMPT_COUNT {
         match try_lock(&file) {
             Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_RETRY_DELAY),

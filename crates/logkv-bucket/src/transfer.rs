@@ -34,6 +34,9 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
 }
 
 pub(crate) fn convert_error(error: io::Error) -> S3Error {
+    if matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem) {
+        return s3_error!(AccessDenied, "a file operation failed: {error}");
+    }
     tracing::error!(%error, "a file operation failed");
     let mut failure = s3_error!(InternalError, "a file operation failed: {error}");
     if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {

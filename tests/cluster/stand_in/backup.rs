@@ -174,3 +174,76 @@ async fn maintenance_commands_refuse_a_backup_whose_verification_has_not_ended()
         cluster.assert_failure(&mut command, "holds an incomplete backup").await;
     }
 }
+
+#[tokio::test]
+async fn backup_continues_after_a_corrupt_segment_of_its_source_is_restored() {
+    let cluster = Cluster::start(&[]).await;
+    cluster.create_client().put("acme", "key", "v".repeat(10_000)).await.unwrap();
+    cluster.wait_until_indexed().await;
+    let get_size = |name: &&_| {
+        cluster.get_path(&format!("bucket/objects/{name}.object")).metadata().unwrap().len()
+    };
+    let segments = cluster.list_objects("log").await;
+    let segment = segments.iter().max_by_key(get_size).unwrap();
+    cluster.modify_object(segment, |bytes| bytes[5000] ^= 1).await;
+    cluster.assert_failure(&mut cluster.create_command(&["backup", "copy"]), "is corrupt").await;
+    cluster.modify_object(segment, |bytes| bytes[5000] ^= 1).await;
+    run_backup(&cluster, &["copy"]).await;
+}
+
+#[tokio::test]
+async fn killed_backup_leaves_no_temporary_file() {
+    let (cluster, directory) = (Cluster::start(&[]).await, tempfile::tempdir().unwrap());
+    cluster.create_client().put("acme", "key", "value").await.unwrap();
+    cluster.wait_until_indexed().await;
+    let fault = json!({
+        "method": "PUT", "prefix": "copy/backup-complete", "action": "delay", "delay_ms": 600_000,
+    });
+    cluster.set_faults(json!([fault])).await;
+    let mut command = cluster.create_command(&["backup", "s3://logkv/copy"]);
+    let backup =
+        Process::start(command.env("TMPDIR", directory.path()), &cluster.get_path("output"));
+    let marker_path = cluster.get_path("bucket/objects/copy/backup-run-1.object");
+    wait_until("the backup has verified its layers", async || marker_path.exists()).await;
+    drop(backup);
+    assert_eq!(std::fs::read_dir(&directory).unwrap().count(), 0);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn backup_in_a_read_only_directory_is_verified_and_restored() {
+    use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
+
+    let cluster = Cluster::start(&[]).await;
+    let txid = cluster.create_client().put("acme", "key", "value").await.unwrap().txid;
+    run_backup(&cluster, &["backup"]).await;
+    // Archives may omit empty directories.
+    std::fs::remove_dir_all(cluster.get_path("backup/bucket/staging")).unwrap();
+    let change_mode = |mode| {
+        let mut command = std::process::Command::new("chmod");
+        assert!(
+            command.args(["-R", mode]).arg(cluster.get_path("backup")).status().unwrap().success()
+        );
+    };
+    change_mode("a-w");
+    let outputs = [&["verify"][..], &["backup", "restored"]].map(|arguments| {
+        let mut command = cluster.create_command(arguments);
+        let run_command = move || {
+            // The children of this thread then obey file modes, even as root.
+            if rustix::process::geteuid().is_root() {
+                remove_capability_from_bounding_set(CapabilitySet::DAC_OVERRIDE).unwrap();
+            }
+            command.arg("--data-dir=backup").output().unwrap()
+        };
+        std::thread::spawn(run_command).join().unwrap()
+    });
+    change_mode("u+w");
+    assert!(!cluster.get_path("backup/bucket/staging").exists());
+    for output in outputs {
+        let text = String::from_utf8_lossy(&output.stdout);
+        assert!(
+            output.status.success() && text.contains(&format!("up to txid {txid}")),
+            "{output:?}"
+        );
+    }
+}

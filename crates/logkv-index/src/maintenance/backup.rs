@@ -16,8 +16,8 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use logkv_log::audit::RetainedLog;
 use logkv_log::format::{
-    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, CLAIM_PREFIX, EpochClaim, Position, SEAL, StoreDescriptor,
-    TIME_INDEX_PREFIX, is_log_object,
+    BOUNDARY_PREFIX, CHECKPOINT_PREFIX, CLAIM_PREFIX, EpochClaim, Position, SEAL, Segment,
+    SegmentHeader, StoreDescriptor, TIME_INDEX_PREFIX, is_log_object,
 };
 use logkv_log::reader::SEGMENT_SIZE_HINT_BYTES;
 use logkv_log::shard::{ShardId, ShardState};
@@ -154,6 +154,18 @@ async fn verify_copy(
         problems.push(format!("its log ends at {actual:?}; expected {:?}", state.head));
     }
     Err(BucketError::Refused(format!("the copy is damaged: {}", problems.join("; "))))
+}
+
+/// No run replaces an object of the copy, so a corrupt one would fail every later run too.
+fn verify_log_object(name: &str, bytes: &Bytes) -> Result<(), BucketError> {
+    if Position::parse_object_name(name).is_some() {
+        Segment::verify_bytes(SegmentHeader::parse(name, bytes)?.into(), bytes.clone())?;
+    } else if name.starts_with(CLAIM_PREFIX) {
+        EpochClaim::decode(name, bytes)?;
+    } else if name.starts_with(TIME_INDEX_PREFIX) {
+        TimeChunk::decode(name, bytes)?;
+    }
+    Ok(())
 }
 
 async fn create_object(bucket: &BucketClient, name: &str, bytes: Bytes) -> Result<(), BucketError> {
@@ -395,6 +407,7 @@ impl Backup<'_> {
             .map(|bucket| bucket.with_priority(Priority::Foreground));
         let copy = self.source.get_environment().spawn_task(async move {
             let bytes = source.get(&name, size_bytes).await?;
+            verify_log_object(&name, &bytes)?;
             create_object(&destination, &name, bytes.clone()).await.map(|()| bytes.len() as u64)
         });
         copy.await.map(|size_bytes| self.record_copy(size_bytes))

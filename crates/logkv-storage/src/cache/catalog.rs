@@ -61,7 +61,7 @@ impl ObjectCache {
 
     /// Returns the size of the catalog. Blocks.
     fn save_catalog(&self) -> io::Result<usize> {
-        if self.config.capacity_bytes == 0 {
+        if self.config.capacity_bytes == 0 || self.disk.is_unlinked() {
             return Ok(0);
         }
         let objects = self.list_objects().into_iter().filter_map(|object| {

@@ -119,8 +119,22 @@ pub struct ObjectCache {
 impl ObjectCache {
     /// Opens the cache, and adopts what an earlier process left on the disk.
     pub fn open(bucket: BucketClient, config: CacheConfig) -> Arc<Self> {
+        Self::open_with_file(bucket, config, None)
+    }
+
+    /// Like [`Self::open`]. With `unlinked_file`, it stores nothing else, so it ends with the process.
+    pub fn open_with_file(
+        bucket: BucketClient,
+        config: CacheConfig,
+        unlinked_file: Option<std::fs::File>,
+    ) -> Arc<Self> {
         let environment = bucket.get_environment().with_pool(ThreadPool::Stream);
-        let disk = Disk::open(environment.clone(), &config.directory, config.capacity_bytes);
+        let disk = Disk::open(
+            environment.clone(),
+            &config.directory,
+            config.capacity_bytes,
+            unlinked_file,
+        );
         let block_size_bytes = disk.align_up(config.chunk_size_bytes);
         let block_count = (config.memory_capacity_bytes / MEMORY_BYTES_PER_BLOCK)
             .clamp(BLOCK_COUNT_LIMITS.0, BLOCK_COUNT_LIMITS.1)

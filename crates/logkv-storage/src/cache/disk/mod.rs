@@ -74,7 +74,7 @@ impl DiskRange {
 
 struct DataFile {
     file: Arc<File>,
-    path: PathBuf,
+    path: Option<PathBuf>,
     /// False on tmpfs.
     has_device: bool,
     /// Started by the first read, so that a node whose state is in memory has no threads for it.
@@ -83,7 +83,8 @@ struct DataFile {
 
 pub(super) struct Disk {
     environment: Environment,
-    directory: PathBuf,
+    /// `None` if the data file is unlinked.
+    directory: Option<PathBuf>,
     /// Every allocation and every transfer is a multiple of this.
     alignment_bytes: u64,
     capacity_bytes: u64,
@@ -104,7 +105,12 @@ pub(super) struct Disk {
 
 impl Disk {
     /// Returns a disk that is degraded if `directory` cannot be used.
-    pub fn open(environment: Environment, directory: &Path, capacity_bytes: u64) -> Self {
+    pub fn open(
+        environment: Environment,
+        directory: &Path,
+        capacity_bytes: u64,
+        unlinked_file: Option<File>,
+    ) -> Self {
         // A simulated disk needs no alignment, so it can have a capacity of a few small objects.
         let alignment_bytes = if environment.is_simulated() { 1 } else { PAGE_BYTES as u64 };
         let capacity_bytes = capacity_bytes / alignment_bytes * alignment_bytes;
@@ -115,7 +121,7 @@ impl Disk {
             _stall_checks: (!environment.is_simulated()).then(|| environment.spawn_task(checks)),
             stalls,
             environment,
-            directory: directory.into(),
+            directory: unlinked_file.is_none().then(|| directory.into()),
             alignment_bytes,
             capacity_bytes,
             usable_bytes: capacity_bytes.into(),
@@ -127,18 +133,26 @@ impl Disk {
             read_bytes: counter!("logkv_cache_disk_read_bytes_total"),
             written_bytes: counter!("logkv_cache_disk_written_bytes_total"),
         };
-        file::remove_object_files(directory);
-        if let Err(error) = disk.open_file() {
+        disk.directory.as_deref().into_iter().for_each(file::remove_object_files);
+        let outcome = match unlinked_file {
+            Some(file) => disk.adopt_file(file, None),
+            None => disk.open_file(),
+        };
+        if let Err(error) = outcome {
             disk.record_failure(&error, 0);
         }
         disk
     }
 
     fn open_file(&self) -> io::Result<&DataFile> {
-        if let Some(file) = self.file.get() {
-            return Ok(file);
-        }
-        let (file, path) = file::open_data_file(&self.directory)?;
+        let (None, Some(directory)) = (self.file.get(), &self.directory) else {
+            return self.get_file();
+        };
+        let (file, path) = file::open_data_file(directory)?;
+        self.adopt_file(file, Some(path))
+    }
+
+    fn adopt_file(&self, file: File, path: Option<PathBuf>) -> io::Result<&DataFile> {
         let size_bytes = self.align_down(file.metadata()?.len()).min(self.capacity_bytes);
         file.set_len(size_bytes)?;
         let has_device = self.environment.is_simulated() || file::enable_direct_io(&file)?;
@@ -153,7 +167,11 @@ impl Disk {
 
     /// Returns the path of the data file with another `extension`.
     pub fn get_sibling_path(&self, extension: &str) -> io::Result<PathBuf> {
-        Ok(self.get_file()?.path.with_extension(extension))
+        Ok(self.get_file()?.path.as_ref().ok_or(ErrorKind::NotFound)?.with_extension(extension))
+    }
+
+    pub fn is_unlinked(&self) -> bool {
+        self.directory.is_none()
     }
 
     fn align_down(&self, offset: u64) -> u64 {
@@ -272,7 +290,7 @@ impl Disk {
 
     /// Empties the data files that processes which shared the directory have left. Blocks.
     pub fn truncate_unused_files(&self) -> io::Result<()> {
-        file::truncate_unused_data_files(&self.directory)
+        self.directory.as_deref().map_or(Ok(()), file::truncate_unused_data_files)
     }
 
     /// Overwrites the free bytes with zeros. Blocks.
