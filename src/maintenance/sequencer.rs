@@ -39,6 +39,12 @@ impl SequencerLink {
         if environment.timeout(TAKEOVER_TIMEOUT, link.wait_until_connected()).await.is_ok() {
             return Ok(link);
         }
+        if link.log.has_met_other_release() {
+            bail!(
+                "the sequencer that the store names runs another release of logkv; run that release's \
+                 command, or first start a sequencer and a node of this release"
+            );
+        }
         // Only a refused connection shows that the process is gone. One that is merely out of this
         // host's reach must not be deposed.
         if let Some(EpochClaim { address, .. }) = EpochClaim::find_newest(bucket, Epoch(0)).await? {

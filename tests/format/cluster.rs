@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logkv_compute::{Node, NodeConfig, Session};
-use logkv_index::{IndexConfig, IndexContext, find_lost_segment, verify_store};
+use logkv_index::{IndexConfig, IndexContext, back_up_store, find_lost_segment, verify_store};
 use logkv_log::ClusterSecrets;
 use logkv_log::audit::RetainedLog;
 use logkv_log::sequencer::{SequencerConfig, run_sequencer};
@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 
 use crate::fixture::Objects;
 
-const ADMIN_TOKEN: &str = "admin-token-of-the-fixture";
+pub const ADMIN_TOKEN: &str = "admin-token-of-the-fixture";
 pub const INITIAL_RETENTION: Duration = Duration::from_secs(60);
 
 pub struct Cluster {
@@ -25,6 +25,8 @@ pub struct Cluster {
     bucket: Arc<MemoryBucket>,
     wall_offset_s: i64,
     cache_directory: TempDir,
+    /// For the processes that start later.
+    pub segment_upload_delay: Duration,
 }
 
 impl Cluster {
@@ -38,7 +40,13 @@ impl Cluster {
         for (name, bytes) in objects {
             bucket.create(name, bytes.clone().into()).await.unwrap();
         }
-        Self { network, bucket, wall_offset_s, cache_directory: TempDir::new().unwrap() }
+        Self {
+            network,
+            bucket,
+            wall_offset_s,
+            cache_directory: TempDir::new().unwrap(),
+            segment_upload_delay: Duration::ZERO,
+        }
     }
 
     pub async fn read_objects(&self) -> Objects {
@@ -108,11 +116,22 @@ impl Cluster {
 
     /// Returns what `logkv verify` would report.
     pub async fn list_problems(&self) -> Vec<String> {
-        let (_, bucket) = self.create_host("verifier");
-        let cache = ObjectCache::open(bucket.clone(), self.create_cache_config());
-        let context = IndexContext::new(bucket, cache, IndexConfig::default());
-        let outcome = verify_store(&context, &|_, _, _| {}).await;
+        let outcome = verify_store(&self.create_context("verifier"), &|_, _, _| {}).await;
         outcome.map_or_else(|error| vec![error.to_string()], |report| report.problems)
+    }
+
+    /// Returns a cluster whose bucket holds what `logkv backup` would copy.
+    pub async fn create_backup(&self) -> Self {
+        let copy = Self::create(&Objects::new(), self.wall_offset_s + 1).await;
+        let (source, context) = (self.create_host("backup").1, copy.create_context("backup"));
+        back_up_store(&source, &context, &|_, _, _| {}).await.unwrap();
+        copy
+    }
+
+    fn create_context(&self, host_name: &str) -> Arc<IndexContext> {
+        let (_, bucket) = self.create_host(host_name);
+        let cache = ObjectCache::open(bucket.clone(), self.create_cache_config());
+        IndexContext::new(bucket, cache, IndexConfig::default())
     }
 
     /// Searches like a starting sequencer, while the listings under `slow_prefix` take ten minutes.
@@ -132,7 +151,12 @@ impl Cluster {
     fn create_host(&self, name: &str) -> (TestHost, BucketClient) {
         let host = self.network.create_host(name);
         host.set_wall_offset(self.wall_offset_s);
-        let bucket = BucketClient::new(host.get_environment(), self.bucket.clone());
+        let bucket = TestBucket::new(host.get_environment(), self.bucket.clone(), false);
+        let delay = Some(self.segment_upload_delay).filter(|delay| !delay.is_zero());
+        bucket.set_faults(move |request| {
+            delay.filter(|_| request.matches("PUT", "log/")).map(Fault::Delay)
+        });
+        let bucket = BucketClient::new(host.get_environment(), Arc::new(bucket));
         (host, bucket)
     }
 

@@ -18,8 +18,7 @@ const STORE_NAMES: [&str; 4] = ["0.1", "0.2", "0.3", "0.3-backup"];
 async fn open_fixture(name: &str) -> (Cluster, Vec<String>) {
     let directory =
         Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/earlier-tokens").join(name);
-    let mut objects = Objects::new();
-    read_objects(&directory.join("bucket"), "", &mut objects);
+    let objects = read_objects(&format!("earlier-tokens/{name}"), "bucket");
     let file_names = ["bucket-secret.token", "operator-secret.token"];
     let read_token = |name| std::fs::read_to_string(directory.join(name)).unwrap().trim().into();
     let tokens = file_names.into_iter().take(if name == "0.1" { 1 } else { 2 }).map(read_token);

@@ -7,10 +7,9 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use logkv_protocol::v1;
+use logkv_storage::envelope::FormatVersion;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-
-/// A second store of format 3, with the txid gaps and the kinds of object that the first lacks.
-pub const NEWEST_FIXTURE: &str = "3-gaps";
 
 /// The contents of each object, by its name.
 pub type Objects = BTreeMap<String, Vec<u8>>;
@@ -57,15 +56,13 @@ impl Commit {
 
 impl Fixture {
     pub fn read_files(version: impl Display) -> Self {
-        let (directory, mut objects) = (get_directory(version), Objects::new());
-        read_objects(&directory.join("bucket"), "", &mut objects);
-        let text = fs::read(directory.join("expected.json")).unwrap();
-        Self { objects, expected: serde_json::from_slice(&text).unwrap() }
+        let fixture = format!("format-{version}");
+        Self { objects: read_objects(&fixture, "bucket"), expected: read_expected(&fixture) }
     }
 
-    /// Replaces the files of [`NEWEST_FIXTURE`].
+    /// Replaces the files of the newest format's fixture.
     pub fn write_files(&self) {
-        let directory = get_directory(NEWEST_FIXTURE);
+        let directory = get_directory(&format!("format-{}", FormatVersion::NEWEST));
         if directory.exists() {
             fs::remove_dir_all(&directory).unwrap();
         }
@@ -97,15 +94,26 @@ pub fn find_envelope(bytes: &[u8], magic: &str) -> Option<usize> {
     bytes.windows(magic.len()).position(|window| window == magic.as_bytes())
 }
 
-fn get_directory(version: impl Display) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{version}"))
+fn get_directory(fixture: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(fixture)
 }
 
-pub fn read_objects(directory: &Path, prefix: &str, objects: &mut Objects) {
+pub fn read_expected<T: DeserializeOwned>(fixture: &str) -> T {
+    serde_json::from_slice(&fs::read(get_directory(fixture).join("expected.json")).unwrap())
+        .unwrap()
+}
+
+pub fn read_objects(fixture: &str, root: &str) -> Objects {
+    let mut objects = Objects::new();
+    read_directory(&get_directory(fixture).join(root), "", &mut objects);
+    objects
+}
+
+fn read_directory(directory: &Path, prefix: &str, objects: &mut Objects) {
     for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
         let name = format!("{prefix}{}", entry.file_name().display());
         if entry.path().is_dir() {
-            read_objects(&entry.path(), &format!("{name}/"), objects);
+            read_directory(&entry.path(), &format!("{name}/"), objects);
         } else {
             objects.insert(name, fs::read(entry.path()).unwrap());
         }

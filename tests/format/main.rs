@@ -6,6 +6,7 @@ mod cluster;
 mod earlier_tokens;
 mod fixture;
 mod generator;
+mod releases;
 mod watermark_hints;
 
 use std::collections::BTreeMap;
@@ -17,7 +18,7 @@ use logkv_protocol::{ErrorCode, Result, Timestamp, Txid, v1};
 use logkv_storage::envelope::FormatVersion;
 
 use self::cluster::Cluster;
-use self::fixture::{Commit, Expected, Fixture, NEWEST_FIXTURE, find_envelope};
+use self::fixture::{Commit, Expected, Fixture, find_envelope};
 use self::generator::{IDLE_DURATION, TENANTS, create_token, generate_fixture};
 
 /// Later than the fixture's last write, and within its retention.
@@ -52,7 +53,7 @@ fn descriptor_and_segments_have_the_same_store_id() {
 
 #[tokio::test(start_paused = true)]
 async fn stored_fixture_with_txid_gaps_opens_whole() {
-    let fixture = Fixture::read_files(NEWEST_FIXTURE);
+    let fixture = Fixture::read_files("3-gaps");
     assert!(fixture.objects.keys().any(|name| name.starts_with("snapshots/ends/")));
     assert!(fixture.expected.commits.iter().any(|commit| commit.txid > 1 << 40));
     check_fixture(&fixture).await;

@@ -176,3 +176,33 @@ impl Preamble {
         Ok(Self { format_version, size_bytes, checksum: fields.get_u64_le() })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum OldRecord {
+        Assign { shard: u64 },
+    }
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum NewRecord {
+        Drain,
+        Assign {
+            shard: u64,
+            #[serde(default)]
+            zone: u64,
+        },
+    }
+
+    #[test]
+    fn absent_field_gets_its_default_and_an_unknown_field_or_variant_is_refused() {
+        let bytes = encode_message_pack(&OldRecord::Assign { shard: 7 });
+        assert_eq!(decode_message_pack(&bytes), Ok(NewRecord::Assign { shard: 7, zone: 0 }));
+        decode_message_pack::<OldRecord>(&[&bytes[..], &[0]].concat()).unwrap_err();
+        for record in [NewRecord::Drain, NewRecord::Assign { shard: 7, zone: 1 }] {
+            decode_message_pack::<OldRecord>(&encode_message_pack(&record)).unwrap_err();
+        }
+    }
+}

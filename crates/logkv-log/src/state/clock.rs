@@ -210,6 +210,10 @@ impl ClockRecord {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use logkv_storage::envelope::{decode_message_pack, encode_message_pack};
+
     use super::*;
     use crate::state::TimeEntry;
 
@@ -235,6 +239,72 @@ mod tests {
             let record = ClockRecord::infer_from_log(&committed, now);
             assert_eq!(record.get_expiry_time(get_time(1100), 90 * day), get_time(910));
         }
+    }
+
+    const RETENTION: Duration = Duration::from_secs(600);
+
+    fn get_time(time_s: f64) -> Timestamp {
+        Timestamp(0) + Duration::from_secs_f64(1e6 + time_s)
+    }
+
+    /// Returns a checkpoint of format 1 whose commits between the floor and `times_s` are archived.
+    fn create_checkpoint(floor_time_s: f64, times_s: &[f64]) -> Checkpoint {
+        let create_entry =
+            |time_s: &f64| TimeEntry { commit_time: get_time(*time_s), ..TimeEntry::default() };
+        let mut committed = Checkpoint::default();
+        committed.times.entries = times_s.iter().map(create_entry).collect();
+        committed.head.commit_time = committed.times.get_last_time();
+        committed.control.floors.push(create_entry(&floor_time_s));
+        Arc::make_mut(&mut committed.control.settings).retention = RETENTION;
+        committed
+    }
+
+    /// Returns the age in seconds of the floor at the last commit.
+    fn get_floor_age(record: &ClockRecord, committed: &Checkpoint) -> u64 {
+        let (now, floor_time) =
+            (committed.head.commit_time, committed.control.get_floor().commit_time);
+        let has_age =
+            |age_s: &u64| record.get_expiry_time(now, Duration::from_secs(*age_s)) >= floor_time;
+        (1..).take_while(has_age).count() as u64
+    }
+
+    #[test]
+    fn short_intervals_are_steps_up_to_a_margin_unless_the_store_was_busy() {
+        let busy_times_s = Vec::from_iter((0..=120).map(|index| f64::from(index) / 2.0));
+        for (times_s, expected_age_s) in [
+            (&[0.0, 12.0][..], 0),
+            (&[0.0, 50.0], 0),
+            (&[0.0, 15.0, 30.0, 45.0, 60.0], 40),
+            (&busy_times_s, 60),
+        ] {
+            let committed = create_checkpoint(0.0, times_s);
+            let record = ClockRecord::infer_from_log(&committed, committed.head.commit_time);
+            assert_eq!(get_floor_age(&record, &committed), expected_age_s, "{times_s:?}");
+            assert_eq!(record.get_step_sum(), Duration::ZERO, "an inferred step delays timers");
+        }
+    }
+
+    #[test]
+    fn step_sum_that_release_0_3_stored_as_a_revocation_is_no_age() {
+        let mut committed = create_checkpoint(0.0, &[0.0, 16.0, 32.0, 48.0, 64.0, 80.0, 96.0]);
+        let revoked_tokens = &mut Arc::make_mut(&mut committed.control.settings).revoked_tokens;
+        revoked_tokens.insert("clock-steps".into(), Timestamp(7_258_118_472_000_000));
+        let record = ClockRecord::infer_from_log(&committed, committed.head.commit_time);
+        assert_eq!(get_floor_age(&record, &committed), 96 - 72 - 20);
+    }
+
+    #[test]
+    fn successor_infers_the_archived_steps_that_its_predecessor_has_not_read() {
+        let committed = create_checkpoint(0.0, &[400.0]);
+        let record = ClockRecord::infer_from_log(&committed, committed.head.commit_time);
+        let mut record: ClockRecord = decode_message_pack(&encode_message_pack(&record)).unwrap();
+        assert_eq!((record.has_unread_archive(), get_floor_age(&record, &committed)), (true, 0));
+        let times_s = (0..=100).chain(700..=800).map(|index| f64::from(index) / 2.0);
+        record.replace_archive_step(
+            &[create_checkpoint(0.0, &Vec::from_iter(times_s)).times],
+            RETENTION,
+        );
+        assert_eq!((record.has_unread_archive(), get_floor_age(&record, &committed)), (false, 100));
     }
 
     #[test]

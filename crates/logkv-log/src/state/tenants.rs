@@ -160,6 +160,8 @@ mod tests {
         assert!(bytes == postcard::to_stdvec(&replica).unwrap());
         let sizes = (settings.retention_classes.len(), bytes.len());
         assert!(sizes.0 <= 4096 && sizes.1 < 2_000_000, "{sizes:?}");
+        let stored_size = logkv_storage::envelope::encode_message_pack(&settings).len();
+        assert!(stored_size < 2_200_000, "{stored_size}");
     }
 
     #[test]

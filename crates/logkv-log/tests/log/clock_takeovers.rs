@@ -3,10 +3,8 @@
 use std::time::Duration;
 
 use logkv_log::feed::{Commit, WriteOutcome};
-use logkv_log::format::{Epoch, Segment, SegmentHeader, StoreDescriptor};
-use logkv_log::state::{ControlRecord, SettingsChange, TenantChange};
+use logkv_log::state::{SettingsChange, TenantChange};
 use logkv_protocol::{RequestId, Timestamp, Txid};
-use logkv_storage::envelope::FormatVersion;
 use logkv_storage::testing::Fault;
 use tokio::time::Instant;
 
@@ -54,24 +52,6 @@ impl AgedWrite {
         let expected = true_age.saturating_sub(Duration::from_secs(max_lag_s))..=true_age;
         assert!(expected.contains(&age), "the age is {age:?}; expected {expected:?}");
     }
-}
-
-/// Returns a store whose first segment is that of release 0.1.
-pub async fn create_format_1_store(retention_s: u64) -> Store {
-    let mut store = Store::new(1);
-    let retention = Duration::from_secs(retention_s);
-    (store.config.retention, store.config.max_clock_step) = (retention, Duration::MAX);
-    let creator = store.start_sequencer("creator");
-    creator.bucket.set_faults(|request| request.matches("PUT", "log/").then_some(Fault::Fail));
-    wait_until(10, || creator.bucket.count_requests("PUT", "log/") > 0).await;
-    creator.host.kill_process();
-    let (bucket, position) = (store.get_client(), Epoch(1).get_position(0));
-    let store_id = StoreDescriptor::read(&bucket).await.unwrap().store_id;
-    let time = store.environment.get_wall_time().into();
-    let mut header = SegmentHeader::new(store_id, position, <_>::default(), time);
-    header.control_records.push(ControlRecord::CreateStore { shard_count: 1, retention });
-    bucket.create(&position.get_object_name(), Segment::build(header, &[]).bytes).await.unwrap();
-    store
 }
 
 pub fn step_wall_clocks(store: &Store, sequencers: [&Sequencer; 2], node: &Node, offset_s: i64) {
@@ -228,56 +208,6 @@ async fn stop_of_the_predecessors_clocks_adds_no_age() {
     active.host.kill_process();
     let _successor = store.start_sequencer("b");
     write.assert_age(&store, &node, 1).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn upgrade_from_format_1_keeps_the_archived_steps_and_extends_no_timer() {
-    for version in [FormatVersion::V2, FormatVersion::V3] {
-        let mut store = create_format_1_store(600).await;
-        store.config.time_chunk_entry_count = 8;
-        let (active, standby, node) = store.start_cluster().await;
-        let txid = node.put_key("k").await;
-        step_wall_clocks(&store, [&active, &standby], &node, 600);
-        sleep_ms(5000).await;
-        node.put_keys("k", 100).await;
-        sleep_ms(70_000).await;
-        node.put_keys("later", 1000).await;
-        assert!(!store.list_names("checkpoints/times/").await.is_empty());
-        node.client.change_settings(SettingsChange::UpgradeFormat(version)).await.unwrap();
-        let write = AgedWrite::commit(&store, &node).await;
-        node.client.request_handoff().await.unwrap();
-        write.assert_age(&store, &node, 2).await;
-        assert_eq!(node.client.get_floor_txid(), Txid::ZERO);
-        wait_until(600, || node.client.get_floor_txid() >= txid).await;
-        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn takeover_in_format_1_counts_no_small_step_as_age() {
-    for step_s in [12, 25] {
-        let store = create_format_1_store(60).await;
-        let (active, standby, node) = store.start_cluster().await;
-        let (start_instant, txid) = (Instant::now(), node.put_key("k").await);
-        step_wall_clocks(&store, [&active, &standby], &node, step_s);
-        sleep_ms(5000).await;
-        node.put_key("k").await;
-        node.client.request_handoff().await.unwrap();
-        wait_until(100, || node.client.get_floor_txid() >= txid).await;
-        let age = start_instant.elapsed();
-        assert!(age >= Duration::from_secs(60), "history expired after {age:?}");
-        [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn takeover_of_a_busy_store_in_format_1_reports_no_late_expiry() {
-    let store = create_format_1_store(20).await;
-    let (_active, _standby, node) = store.start_cluster().await;
-    node.put_keys("k", 3000).await;
-    node.client.request_handoff().await.unwrap();
-    node.put_keys("k", 1500).await;
-    assert!(!node.has_problem("history expires").await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,12 +5,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use logkv_log::format::{Position, SEAL};
 
-use crate::clock_takeovers::create_format_1_store;
 use crate::support::{Store, sleep_ms, start_indexer};
 
 /// Returns the damage that the node reports. The last segment that it has seen is lost before the takeovers
 /// if `is_lost`. Otherwise its slot gets a paused claimant's seal, after it has expired.
-async fn resume_node_after_expiry(mut store: Store, is_lost: bool) -> Option<String> {
+async fn resume_node_after_expiry(is_lost: bool) -> Option<String> {
+    let mut store = Store::new(1);
     store.config.retention = Duration::from_secs(5);
     let (first, paused) = (store.start_sequencer("a"), store.start_node("paused").await);
     paused.put_keys("old", 20).await;
@@ -51,17 +51,10 @@ async fn resume_node_after_expiry(mut store: Store, is_lost: bool) -> Option<Str
 
 #[tokio::test(start_paused = true)]
 async fn late_seal_in_an_expired_slot_stops_no_node() {
-    assert_eq!(resume_node_after_expiry(Store::new(1), false).await, None);
-}
-
-#[tokio::test(start_paused = true)]
-async fn late_seal_in_an_expired_slot_stops_no_node_in_format_1() {
-    assert_eq!(resume_node_after_expiry(create_format_1_store(5).await, false).await, None);
+    assert_eq!(resume_node_after_expiry(false).await, None);
 }
 
 #[tokio::test(start_paused = true)]
 async fn loss_is_detected_after_the_later_epochs_have_expired() {
-    assert!(
-        resume_node_after_expiry(Store::new(1), true).await.unwrap().contains("no longer holds")
-    );
+    assert!(resume_node_after_expiry(true).await.unwrap().contains("no longer holds"));
 }

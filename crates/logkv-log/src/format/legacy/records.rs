@@ -96,3 +96,24 @@ impl ControlRecord {
         Self::decode_token_id(token_id).unwrap_or(self)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::legacy::convert_value;
+    use crate::shard::ShardId;
+    use crate::state;
+
+    #[test]
+    fn records_that_no_fixture_has_are_converted() {
+        let floors =
+            state::SettingsChange::AdvanceClassFloors(vec![(Duration::new(60, 5), Txid(9))]);
+        for (bytes, expected) in [
+            (&[3, 2, 77][..], state::ControlRecord::SplitShard(ShardId(2), TenantHash(77))),
+            (&[6, 6, 1, 60, 5, 9], state::ControlRecord::ChangeSettings(floors)),
+        ] {
+            let record: ControlRecord = decode_postcard(bytes).unwrap();
+            assert_eq!(convert_value(&record), Ok(expected));
+        }
+    }
+}
