@@ -6,12 +6,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use logkv_protocol::v1::request::Operation;
 use logkv_protocol::v1::response::Outcome;
-use logkv_protocol::{Error, RequestId, Result, StoreIdentity, v1};
+use logkv_protocol::{Error, ErrorCode, RequestId, Result, StorePosition, v1};
 use logkv_runtime::{Environment, Task};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::routing::{Router, refresh_topology};
+use crate::transport::Channel;
+use crate::unary::Effect;
 use crate::{ClientConfig, ResponseSink};
 
 /// A handle to a cluster. Clones share their connections, which close once the last clone and the
@@ -53,10 +55,31 @@ impl Client {
         self.get_router().connector.clock.create_request_id()
     }
 
-    /// Returns the store that has answered this client first, and that it stays on. `None` before the first
-    /// response, and with the nodes of release 0.2.
-    pub fn get_store_identity(&self) -> Option<&StoreIdentity> {
-        self.get_router().connector.store_identity.get()
+    /// Returns what this client has seen. A store that lacks any of it refuses the client's calls.
+    pub fn get_position(&self) -> StorePosition {
+        self.get_router().connector.position.get_position()
+    }
+
+    /// Makes the calls that start from now on require `position`, which is of this client's store.
+    pub fn advance_position(&self, position: StorePosition) {
+        self.get_router().connector.position.advance_position(position);
+    }
+
+    /// Returns whether the store holds `position`, which an earlier client has saved.
+    pub async fn has_position(&self, position: StorePosition) -> Result<bool> {
+        let config = ClientConfig { is_direct: true, ..self.get_config().clone() };
+        let client = Self::connect(self.get_router().environment.clone(), config)?;
+        client.advance_position(position);
+        let get_topology = |channel: Channel| async move {
+            channel.create_key_value_client().get_topology(v1::GetTopologyRequest {}).await
+        };
+        let is_refusal = |error: &Error| {
+            error.is_position_refused() && error.get_code() == ErrorCode::Unauthenticated
+        };
+        match client.get_router().call_unary(Effect::None, None, get_topology).await {
+            Err(error) if is_refusal(&error) => Ok(false),
+            outcome => outcome.map(|_| true),
+        }
     }
 
     /// Returns the settings that the client was created with.
@@ -184,7 +207,7 @@ impl Client {
 }
 
 fn create_mismatch_error() -> Error {
-    Error::new(v1::ErrorCode::Unspecified, "the node's response is of another operation's type")
+    Error::new(ErrorCode::Unspecified, "the node's response is of another operation's type")
 }
 
 struct OneshotSink(Mutex<Option<oneshot::Sender<Result<Outcome>>>>);

@@ -19,6 +19,7 @@ mod lifecycle;
 mod memory;
 mod node;
 mod pipeline;
+mod positions;
 mod read;
 mod repeats;
 mod replica;

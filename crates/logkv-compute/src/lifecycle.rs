@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::TryFutureExt;
 use logkv_index::IndexContext;
 use logkv_log::feed::LogClient;
-use logkv_log::format::{StoreDescriptor, StoreLocation};
+use logkv_log::format::StoreDescriptor;
 use logkv_log::validate_secret;
 use logkv_protocol::pipeline::compute_clock_id;
-use logkv_protocol::{Error, Result, StoreIdentity, Timestamp};
+use logkv_protocol::{Error, Result, Timestamp};
 use logkv_runtime::{BacklogPacer, Backoff, Connection, Environment, Task, ThreadPool};
 use logkv_storage::{BucketClient, BucketError, ObjectCache};
 use tokio::sync::Semaphore;
@@ -51,7 +50,7 @@ impl Node {
             .try_for_each(|token| validate_secret("admin_token", token))?;
         let environment = bucket.get_environment().clone();
         let start = environment.get_instant();
-        let (store, location) = wait_for_store(&bucket).await?;
+        let store = wait_for_store(&bucket).await?;
         config.cache.directory.push(format!("{:032x}", store.store_id));
         let cache = ObjectCache::open(bucket.clone(), config.cache.clone());
         let tokens = TokenAuthority::new(&store, &config);
@@ -59,7 +58,6 @@ impl Node {
         let log =
             Arc::new(LogClient::start(bucket.clone(), &store, &config.cluster_secrets, config.url));
         log.record_start_delay(environment.get_instant() - start);
-        let identity = location.compute_identity(&store);
         let state = Arc::new(NodeState {
             index_context: IndexContext::new(bucket, cache.clone(), config.index),
             admission: Admission::new(config.max_waiting_requests, log.get_activity().clone()),
@@ -74,7 +72,6 @@ impl Node {
             environment: environment.clone(),
             cache,
             tokens,
-            identity,
             routing,
             log,
         });
@@ -92,11 +89,6 @@ impl Node {
         Ok(Self(Arc::new(RunningNode { state, _tasks })))
     }
 
-    /// Returns what tells the node's store from other stores and from its copies.
-    pub fn get_store_identity(&self) -> &StoreIdentity {
-        &self.get_state().identity
-    }
-
     /// See [`LogClient::accept_peer`].
     pub async fn accept_peer(
         &self,
@@ -110,15 +102,9 @@ impl Node {
         let state = self.get_state();
         let principal = state.tokens.verify_token(token)?;
         if let Some(claim) = principal.get_issuing_claim()
-            && state.log.has_known_claim(claim).is_none()
+            && !state.has_claim(claim).await?
         {
-            let read = state.log.has_claim(claim).map_err(|error| {
-                let cause = error.get_public_message();
-                Error::unavailable(format!("cannot confirm the token's issuer: {cause}"))
-            });
-            if !Box::pin(state.limit_wait(read)).await? {
-                return Err(create_copy_refusal());
-            }
+            return Err(create_copy_refusal());
         }
         self.admit_principal(principal)
     }
@@ -210,22 +196,18 @@ impl Node {
         self.get_state().update_gauges();
     }
 
-    fn get_state(&self) -> &Arc<NodeState> {
+    pub(crate) fn get_state(&self) -> &Arc<NodeState> {
         &self.0.state
     }
 }
 
-/// Returns the descriptor and the location of the store. Refuses an incomplete backup.
-async fn wait_for_store(bucket: &BucketClient) -> Result<(StoreDescriptor, StoreLocation)> {
+/// Returns the descriptor of the store. Refuses an incomplete backup.
+async fn wait_for_store(bucket: &BucketClient) -> Result<StoreDescriptor> {
     let mut backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
     loop {
         let read = async {
             let store = StoreDescriptor::read(bucket).await?;
-            let (location, ()) = futures::try_join!(
-                StoreLocation::read(bucket),
-                StoreDescriptor::require_complete(bucket)
-            )?;
-            Ok((store, location))
+            StoreDescriptor::require_complete(bucket).await.map(|()| store)
         };
         match read.await {
             Ok(store) => return Ok(store),

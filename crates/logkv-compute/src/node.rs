@@ -5,7 +5,7 @@ use std::sync::Arc;
 use logkv_index::IndexContext;
 use logkv_log::feed::{LatestTxid, LogClient};
 use logkv_protocol::limits::AVAILABILITY_TIMEOUT;
-use logkv_protocol::{Result, StoreIdentity, TenantHash, Timestamp, Txid};
+use logkv_protocol::{Result, TenantHash, Timestamp, Txid};
 use logkv_runtime::{BacklogPacer, Environment, Task};
 use logkv_storage::ObjectCache;
 use tokio::sync::Semaphore;
@@ -25,7 +25,6 @@ pub(crate) struct NodeState {
     pub cache: Arc<ObjectCache>,
     pub index_context: Arc<IndexContext>,
     pub tokens: TokenAuthority,
-    pub identity: StoreIdentity,
     pub revocations: RevocationLease,
     pub routing: Routing,
     pub admission: Admission,

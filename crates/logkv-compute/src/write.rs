@@ -55,6 +55,8 @@ pub(crate) struct Write {
     /// Set if `read_txid` precedes the tenant's deletion: the answer unless an earlier attempt has
     /// committed. Invariant: `stored_name` is then that of an ended incarnation.
     deletion_error: Option<Error>,
+    /// The `read_txid`, if this node did not know it as a txid of its log.
+    unconfirmed_txid: Option<Txid>,
 }
 
 fn compute_content_hash(request: &v1::TransactRequest) -> u64 {
@@ -76,11 +78,12 @@ fn compute_content_hash(request: &v1::TransactRequest) -> u64 {
 }
 
 impl Write {
-    /// Returns whether it has a condition, an add, or a `read_txid` of a deleted tenant.
+    /// Returns whether it has a condition, an add, or a `read_txid` that may refuse it.
     pub fn has_reads(&self) -> bool {
         !self.request.conditions.is_empty()
             || self.iterate_adds().next().is_some()
             || self.deletion_error.is_some()
+            || self.unconfirmed_txid.is_some()
     }
 
     /// Returns the number of its conditions and adds.
@@ -238,6 +241,7 @@ impl Session {
             content_hash,
             clock_offset,
             deletion_error: None,
+            unconfirmed_txid: None,
         };
         self.check_read_txid(&mut write)?;
         Ok(write)
@@ -247,8 +251,9 @@ impl Session {
     /// incarnation unless the request ID has committed, also if this node has missed the deletion.
     fn check_read_txid(&self, write: &mut Write) -> Result<()> {
         let Some(read_txid) = write.request.read_txid else { return Ok(()) };
-        let (state, tenant) = (self.get_state(), write.get_tenant());
-        match state.check_incarnation(tenant, Txid(read_txid)) {
+        let (state, read_txid) = (self.get_state(), Txid(read_txid));
+        write.unconfirmed_txid = Some(read_txid).filter(|txid| !state.log.is_committed(*txid));
+        match state.check_incarnation(write.get_tenant(), read_txid) {
             Err(error) if error.get_code() == ErrorCode::HistoryExpired => {
                 // Any deletion has ended the first incarnation.
                 write.set_incarnation(0);
@@ -312,6 +317,14 @@ impl Session {
                 .ok_or_else(|| error.clone());
         }
         let state = self.get_state();
+        if let Some(Txid(txid)) = write.unconfirmed_txid {
+            let point = v1::point::Kind::Txid(txid);
+            let check = state.resolve_tenant_point(write.get_tenant(), "read_txid", Some(&point));
+            self.run_until(deadline, Box::pin(state.limit_wait(check)).as_mut()).await?;
+            if write.count_reads() == 0 {
+                return convert_outcome(self.submit_write(&write, None, deadline).await);
+            }
+        }
         state.admission.admit_task(write.tenant_hash, write.count_reads())?;
         // Only the first attempt counts against the limit.
         let mut is_rate_limited = state.find_read_limit(write.get_tenant()).is_some();

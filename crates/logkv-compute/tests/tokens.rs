@@ -36,6 +36,10 @@ impl Store {
     /// Starts a sequencer on an empty bucket, or on a copy of the bucket of `original`.
     async fn start(original: Option<&Self>) -> Self {
         let network = original.map_or_else(|| TestNetwork::new(1), |store| store.network.clone());
+        Self::start_on(network, original).await
+    }
+
+    async fn start_on(network: Arc<TestNetwork>, original: Option<&Self>) -> Self {
         let name = if original.is_some() { "sequencer-of-the-copy" } else { "sequencer" };
         let sequencer = network.create_host(name);
         let objects = Arc::new(MemoryBucket::new(sequencer.get_environment()));
@@ -555,9 +559,19 @@ async fn copy_refuses_the_cursors_of_its_original() {
     let original = open_admin(&store, "original").await;
     let mutations = ["a", "b", "c"].map(|key| v1::Mutation::put(key, "")).into();
     let request = v1::TransactRequest { tenant: "acme".into(), mutations, ..Default::default() };
-    original.transact(request).await.unwrap();
+    original.transact(request.clone()).await.unwrap();
     let copied_store = store.start_backup("backup").await;
     let copy = open_admin(&copied_store, "copy").await;
+    let mut scan = v1::ScanRequest { tenant: "acme".into(), limit: Some(1), ..Default::default() };
+    scan.cursor = original.scan(scan.clone()).await.unwrap().next_cursor;
+    // The copy has this snapshot, and an unrelated store has another at the same txid.
+    assert_eq!(copy.scan(scan.clone()).await, original.scan(scan.clone()).await);
+    let other_store = Store::start_on(TestNetwork::new(2), None).await;
+    let other = open_admin(&other_store, "other").await;
+    other.transact(request.clone()).await.unwrap();
+    assert_eq!(other.scan(scan).await.unwrap_err().get_code(), ErrorCode::HistoryExpired);
+    original.transact(request).await.unwrap();
+    sleep_s(2).await;
     let time = v1::Point { kind: Some(v1::point::Kind::Time("-1s".into())) };
     for (point, reverse) in [(None, false), (None, true), (Some(time), false)] {
         let (tenant, limit, as_of) = (String::from("acme"), Some(1), point.clone());

@@ -99,6 +99,17 @@ impl Error {
         error
     }
 
+    /// `txid` is strictly between `previous_txid` and `next_txid`, where the store has assigned none.
+    pub fn skipped_txid(txid: Txid, previous_txid: Txid, next_txid: Txid) -> Self {
+        let mut error = Self::history_expired(txid, next_txid);
+        error.message = format!(
+            "txid {txid} is not in this store, whose txids skip from {previous_txid} to {next_txid}; \
+             it was computed or truncated, is from another store, or was lost in a restore"
+        );
+        error.previous_txid = Some(previous_txid.0);
+        error
+    }
+
     /// The version of `key` is `txid`, which is 0 if it is absent, and not as `expectation` says.
     pub fn condition_failed(key: &str, txid: u64, expectation: impl fmt::Display) -> Self {
         let mut message =

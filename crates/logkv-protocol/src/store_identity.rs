@@ -2,11 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The gRPC metadata key with a [`StoreIdentity`]. A node sets it on the response to an authenticated
-/// call, and refuses a call on which it names another store. The refusal of a call that names the
-/// node's own store repeats the call's value.
-pub const STORE_HEADER: &str = "logkv-store";
-
 /// Comma-separated IDs, each of which only one copy of one store has. There are several, so that the
 /// store keeps its identity when an operator rewrites one of its objects.
 #[derive(Clone, Debug, Serialize, Deserialize)]

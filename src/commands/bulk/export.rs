@@ -12,7 +12,7 @@ use clap::Args;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
-use logkv_protocol::{KeySelector, StoreIdentity, Txid, json, v1};
+use logkv_protocol::{KeySelector, StorePosition, Txid, json, v1};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -79,7 +79,7 @@ pub enum RowId {
 
 #[derive(Serialize, Deserialize)]
 struct Checkpoint {
-    store: Option<StoreIdentity>,
+    store_position: Option<StorePosition>,
     start: ExportStart,
     selection: Selection,
     encoder: ManifestEncoder,
@@ -175,6 +175,8 @@ async fn verify_checkpoint(
     let is_same =
         checkpoint.start.tenant == connection.tenant && checkpoint.selection == *selection;
     ensure!(is_same, "it had another tenant, prefix or point");
+    let store_position = checkpoint.store_position.context("it was of an earlier release")?;
+    ensure!(connection.client.has_position(store_position).await?, "it was of another store");
     let Position { end_txid, last_row, line_hash } = checkpoint.position.clone();
     let chunks = match last_row {
         RowId::Txid(txid) => {
@@ -191,12 +193,8 @@ async fn verify_checkpoint(
     };
     let chunks: Vec<Chunk> = chunks.try_collect().await?;
     let mut positions = chunks.iter().filter_map(Chunk::get_position);
-    let is_same_store = match (&checkpoint.store, connection.client.get_store_identity()) {
-        (Some(expected), Some(actual)) => expected.is_same_store(actual),
-        (expected, actual) => expected.is_none() && actual.is_none(),
-    };
     let has_same_row = positions.any(|position| position.line_hash == line_hash);
-    ensure!(is_same_store && has_same_row, "it was of another store");
+    ensure!(has_same_row, "it was of another store");
     Ok(())
 }
 
@@ -274,7 +272,7 @@ async fn copy_rows(
         });
         let text = encoder.encode_rows(start, &chunk.lines, chunk.row_count)?;
         let checkpoint = chunk.get_position().map(|position| Checkpoint {
-            store: connection.client.get_store_identity().cloned(),
+            store_position: Some(connection.client.get_position()),
             start: start.clone(),
             selection: selection.clone(),
             encoder,

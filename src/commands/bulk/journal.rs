@@ -21,7 +21,7 @@ use anyhow::{Context, Result, bail};
 use foldhash::HashMap;
 use futures::TryStreamExt;
 use logkv_client::{ErrorCode, KeySelector, RequestId, Txid, v1};
-use logkv_protocol::StoreIdentity;
+use logkv_protocol::StorePosition;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -84,7 +84,7 @@ fn has_expired(path: &Path) -> bool {
 #[serde(rename_all = "snake_case")]
 enum Record {
     /// Every attempt commits after this txid.
-    Start { txid: u64, store: Option<StoreIdentity> },
+    Start { txid: u64, position: Option<StorePosition> },
     /// Replaces an earlier attempt with the same `batch_index`.
     Attempt { batch_index: usize, digest: String, request_id: String, key_prefix: String },
     /// Discards the attempts from `batch_index` on.
@@ -103,7 +103,7 @@ pub struct Attempt {
 #[derive(Default)]
 struct EarlierRuns {
     start_txid: Option<u64>,
-    store: Option<StoreIdentity>,
+    position: Option<StorePosition>,
     /// The digest and the attempt of each batch, by index.
     attempts: Vec<(String, Attempt)>,
     /// Common to all attempted keys, so that a token that is limited to a prefix can replay them.
@@ -127,7 +127,9 @@ impl EarlierRuns {
 
     fn apply_record(&mut self, line: &str) -> Option<()> {
         match serde_json::from_str(line).ok()? {
-            Record::Start { txid, store } => (self.start_txid, self.store) = (Some(txid), store),
+            Record::Start { txid, position } => {
+                (self.start_txid, self.position) = (Some(txid), position)
+            }
             Record::Truncate { batch_index } => self.attempts.truncate(batch_index),
             Record::Attempt { batch_index, digest, request_id, key_prefix } => {
                 let entry = (digest, Attempt { request_id: request_id.parse().ok()?, txid: None });
@@ -177,14 +179,14 @@ impl EarlierRuns {
         }
     }
 
-    fn has_other_store(&self, fence: &RequestFence) -> bool {
-        let stores = self.store.as_ref().zip(fence.client.get_store_identity());
-        stores.is_some_and(|(store, current)| !store.is_same_store(current))
+    async fn has_other_store(&self, fence: &RequestFence) -> Result<bool> {
+        let Some(position) = self.position else { return Ok(false) };
+        Ok(!fence.client.has_position(position).await?)
     }
 
     /// Fences the attempts from `batch_index` on that are not known to be committed.
     async fn fence_attempts(&self, fence: &RequestFence, batch_index: usize) -> Result<()> {
-        if self.has_other_store(fence) {
+        if self.has_other_store(fence).await? {
             return Ok(());
         }
         let attempts = self.attempts.iter().skip(batch_index).map(|(_, attempt)| attempt);
@@ -273,8 +275,7 @@ impl Journal {
         let file = open_file(directory, &path)?;
         // Another command locks it only to read it.
         file.lock()?;
-        let (earlier_runs, store) =
-            (EarlierRuns::default(), fence.client.get_store_identity().cloned());
+        let (earlier_runs, position) = (EarlierRuns::default(), Some(fence.client.get_position()));
         let mut journal = Self {
             path,
             link_path: None,
@@ -284,7 +285,7 @@ impl Journal {
             batch_count: 0,
             skipped_key_count: 0,
         };
-        journal.append_record(&Record::Start { txid: start_txid, store })?;
+        journal.append_record(&Record::Start { txid: start_txid, position })?;
         Ok(journal)
     }
 
@@ -321,7 +322,7 @@ impl Journal {
             // A journal without its first record may be about to be locked.
             if kind == CHANGE_KIND
                 && other_runs.start_txid.is_some()
-                && !other_runs.has_other_store(&self.fence)
+                && !other_runs.has_other_store(&self.fence).await?
             {
                 // A concurrent command may have deleted it, and a second fence is harmless.
                 fs::remove_file(&path).ok();
@@ -331,13 +332,13 @@ impl Journal {
     }
 
     pub fn has_attempts(&self) -> bool {
-        !self.earlier_runs.attempts.is_empty() && !self.earlier_runs.has_other_store(&self.fence)
+        !self.earlier_runs.attempts.is_empty()
     }
 
     /// Compares the attempts with the history, or if there are none to resume, starts at
     /// `latest_txid`.
     pub async fn start_run(&mut self, connection: &Connection, latest_txid: u64) -> Result<()> {
-        if self.earlier_runs.has_other_store(&self.fence) {
+        if self.earlier_runs.has_other_store(&self.fence).await? {
             // The next command on that store fences the attempts of the copy.
             let copy_path = create_change_path(get_directory(&self.path), &self.fence);
             fs::copy(&self.path, &copy_path)
@@ -346,8 +347,8 @@ impl Journal {
             return Ok(());
         }
         self.clear_records().await?;
-        let store = connection.client.get_store_identity().cloned();
-        self.append_record(&Record::Start { txid: latest_txid, store })
+        let position = Some(connection.client.get_position());
+        self.append_record(&Record::Start { txid: latest_txid, position })
     }
 
     pub async fn clear_records(&mut self) -> Result<()> {

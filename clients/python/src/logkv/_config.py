@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from logkv._store_binding import StoreBinding
+from logkv._position import PositionTracker
 from logkv._tls import TrustStore
 
 _DEFAULT_PORTS = {"http": 80, "https": 443}
@@ -21,7 +21,7 @@ class Config:
     timeout: float
     trust_store: TrustStore
     is_direct: bool
-    store_binding: StoreBinding = field(default_factory=StoreBinding, repr=False)
+    position: PositionTracker = field(default_factory=PositionTracker, repr=False)
 
 
 def load_config(

@@ -115,6 +115,8 @@ class ConnectionHooks:
     on_isolation: Callable[[], None]
     """Called once per second while the node reports that it has no sequencer."""
     may_be_proxy: Callable[[], bool]
+    has_alternative: Callable[[], bool]
+    """Returns whether any other node is available."""
 
 
 class Connection:
@@ -140,7 +142,8 @@ class Connection:
         self._next_isolation_report_time = math.inf
         self._pipeline_meter = ProgressMeter()
         self._next_slow_report_time = 0.0
-        self._transport = Transport(url, config, address_cache)
+        self._transport = Transport(url, config, address_cache, hooks.has_alternative)
+        self._position = config.position
         self._is_closed = asyncio.Event()
         self._clock_offset_ns = 0
         """The cluster's time minus the monotonic clock, as of the last response."""
@@ -484,6 +487,7 @@ class Connection:
         self._hooks.on_version(batch.topology_version)
         while self._probes:
             self._probes.pop().complete_with(None)
+        self._position.record_batch(batch)
         now = time.monotonic()
         for response in batch.responses:
             # An exchange that timed out or was cancelled is no longer registered.

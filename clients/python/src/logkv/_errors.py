@@ -18,6 +18,8 @@ class LogkvError(Exception):
     resume_txid: Point | None = None
     """If the error ends a watch or a replay, the `after` that continues it: a txid, or the
     caller's own `after` if the stream was refused at its start."""
+    is_position_refused = False
+    """Whether the node lacks what this client has seen: it is of another store or a restored one."""
 
 
 class InvalidArgumentError(LogkvError):
@@ -53,10 +55,12 @@ class RequestIdExpiredError(LogkvError):
 
 
 class HistoryExpiredError(LogkvError):
-    """The point is below `retention_floor_txid`."""
+    """The point has expired or was skipped. `retention_floor_txid` is the next readable txid."""
 
     code = "history_expired"
     retention_floor_txid: int
+    previous_txid: int | None = None
+    """If the store has skipped the txid, the last one before the gap."""
     earliest_time: str | None = None
     """If the point was a time, the earliest one that can be read."""
 

@@ -102,6 +102,7 @@ async def generate_change_pages(
                         # A heartbeat, or the first batch of a new connection, repeats the position.
                         continue
                     is_first = False
+                    router.config.position.record_txid(max(batch.resume_txid, batch.through_txid))
                     yield _advance_request(request, batch)
         except LogkvError as error:
             deadline = deadline or time.monotonic() + router.config.timeout

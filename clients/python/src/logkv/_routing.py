@@ -125,15 +125,13 @@ class Router:
 
     def probe_topology(self) -> None:
         """Requests a response, which names the topology's version, on behalf of an idle client."""
+        self._spawn_task(self._probe_url(self.select_url(self._last_tenant, None)))
 
-        async def send_probe() -> None:
-            url = self.select_url(self._last_tenant, None)
-            deadline = time.monotonic() + self.config.timeout
-            with contextlib.suppress(LogkvError):
-                connection = await self.open_connection(url, deadline, silence_count=0)
-                await connection.probe_node(deadline, silence_count=0)
-
-        self._spawn_task(send_probe())
+    async def _probe_url(self, url: str) -> None:
+        deadline = time.monotonic() + self.config.timeout
+        with contextlib.suppress(LogkvError):
+            connection = await self.open_connection(url, deadline, silence_count=0)
+            await connection.probe_node(deadline, silence_count=0)
 
     async def open_connection(self, url: str, deadline: float, silence_count: int) -> Connection:
         """Returns a connection to `url` on which the node has responded."""
@@ -192,7 +190,13 @@ class Router:
                 self._replaced_urls.add(url)
                 self._spawn_task(self._replace_connection(connection))
 
-        hooks = ConnectionHooks(handle_version, handle_slow_request, handle_isolation, may_be_proxy)
+        def has_alternative() -> bool:
+            urls = self._table.urls
+            return any(other != url and other not in self._unavailable_urls for other in urls)
+
+        hooks = ConnectionHooks(
+            handle_version, handle_slow_request, handle_isolation, may_be_proxy, has_alternative
+        )
         connection = Connection(url, self.config, self._address_cache, hooks)
         connection.task.add_done_callback(lambda _: self._handle_disconnect(connection))
         return connection
@@ -241,6 +245,10 @@ class Router:
             except LogkvError as error:
                 if isinstance(error, UnauthenticatedError) or url not in self._table.urls:
                     break
+                if error.is_position_refused and url in self._table.seeds:
+                    # If the cluster has restarted, the seed is accepted once these have failed too.
+                    for other_url in set(self._table.urls) - self._unavailable_urls:
+                        self._spawn_task(self._probe_url(other_url))
                 await asyncio.sleep(get_retry_delay(retry_count, error))
         self._unavailable_urls.discard(url)
 

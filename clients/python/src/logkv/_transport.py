@@ -3,7 +3,8 @@
 import asyncio
 import contextlib
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
+from contextvars import ContextVar
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
@@ -12,6 +13,7 @@ from grpclib.client import Channel, Stream
 from grpclib.config import Configuration
 from grpclib.const import Cardinality, Status
 from grpclib.encoding.base import CodecBase, StatusDetailsCodecBase
+from grpclib.events import RecvInitialMetadata, SendRequest, listen
 from grpclib.exceptions import GRPCError, StreamTerminatedError
 from grpclib.protocol import H2Protocol
 
@@ -23,8 +25,8 @@ from logkv._errors import (
     UnavailableError,
     decode_status,
 )
+from logkv._position import POSITION_HEADER
 from logkv._sockets import AddressCache, connect_socket
-from logkv._store_binding import STORE_HEADER
 from logkv._tls import describe_tls_mismatch
 from logkv.v1 import logkv_pb2 as v1
 
@@ -35,6 +37,9 @@ _CONNECTION_WINDOW_BYTES = 2**31 - 1
 _KEY_VALUE_METHODS = frozenset(v1.DESCRIPTOR.services_by_name["KeyValue"].methods_by_name)
 _HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 _TLS_ALERT_PREFIX = b"\x15\x03"
+
+_sent_claim: ContextVar[int] = ContextVar("sent_claim")
+"""The claim in the request of the current task's call."""
 
 
 class _MessageCodec(CodecBase):
@@ -92,7 +97,14 @@ class ProgressMeter:
 class Transport:
     """Connects to `url` at the first call, and never through a proxy."""
 
-    def __init__(self, url: str, config: Config, address_cache: AddressCache) -> None:
+    def __init__(
+        self,
+        url: str,
+        config: Config,
+        address_cache: AddressCache,
+        has_alternative: Callable[[], bool],
+    ) -> None:
+        self._position, self._has_alternative = config.position, has_alternative
         self._url, self._url_parts = url, urlsplit(url)
         self._is_seed = url in config.endpoints
         self._uses_tls = self._url_parts.scheme == "https"
@@ -107,7 +119,8 @@ class Transport:
         )
         self._channel.address_cache = address_cache
         self._unanswered_pings: deque[asyncio.Event] = deque()
-        config.store_binding.bind_channel(self._channel)
+        listen(self._channel, SendRequest, self._add_position)
+        listen(self._channel, RecvInitialMetadata, self._record_claim)
         # grpclib omits the brackets of an IPv6 address, which makes `:authority` invalid.
         self._channel._authority = self._url_parts.netloc
 
@@ -134,10 +147,18 @@ class Transport:
                     raise StreamTerminatedError("the response ended without a status")
         except GRPCError as status:
             # grpclib keeps no metadata of a call that the node has refused and reset.
-            names_store = STORE_HEADER in dict(call._stream.headers or ())
+            names_store = POSITION_HEADER in dict(call._stream.headers or ())
             raise self._convert_status(status, names_store) from None
         except Exception as error:
             raise await self._convert_error(error, call.initial_metadata is not None) from None
+
+    async def _add_position(self, event: SendRequest) -> None:
+        header, claim = self._position.create_header(self._is_seed, self._has_alternative())
+        event.metadata[POSITION_HEADER] = header
+        _sent_claim.set(claim)
+
+    async def _record_claim(self, event: RecvInitialMetadata) -> None:
+        self._position.record_response(_sent_claim.get(), event.metadata)
 
     def send_ping(self) -> asyncio.Event:
         """Returns an event that the peer's answer sets."""
@@ -165,7 +186,7 @@ class Transport:
     def _convert_status(self, status: GRPCError, names_store: bool) -> LogkvError:
         error = decode_status(status, self._url)
         # From the client's network, an advertised URL may lead to another server. A node of the
-        # client's own store names that store in its refusal.
+        # client's own cluster names its claim in its refusal.
         if isinstance(error, UnauthenticatedError) and not (self._is_seed or names_store):
             return UnavailableError(f"{self._url} refused the token: {error}")
         return error

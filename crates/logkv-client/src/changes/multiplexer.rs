@@ -131,6 +131,11 @@ impl Multiplexer {
                 let message = format!("the node behind {} has no sequencer", node.endpoint);
                 return Err(Error::unavailable(message));
             }
+            for update in &batch.updates {
+                if let Some(v1::watch_update::Outcome::Batch(changes)) = &update.outcome {
+                    router.connector.position.record_txid(changes.resume_txid);
+                }
+            }
             let mut updates = &mut batch.updates[..];
             while !updates.is_empty() {
                 self.stalled_tick_count.store(0, Ordering::Relaxed);

@@ -74,6 +74,7 @@ impl Replay {
 
     fn record_batch(&mut self, batch: &v1::ChangeBatch) {
         self.resume_txid = batch.resume_txid;
+        self.router.connector.position.record_txid(batch.through_txid());
         if is_last_batch(batch) {
             self.node.release_channel(self.channel.clone(), self.router.environment.get_instant());
         }

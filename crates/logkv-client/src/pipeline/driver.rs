@@ -103,6 +103,11 @@ impl Driver {
                 }
                 continue;
             }
+            if error.is_position_refused() && self.node.is_seed {
+                // If the cluster has restarted, the seed is accepted once these have failed too.
+                let table = self.router.table.load();
+                table.nodes.iter().for_each(|node| self.router.request_probe(node));
+            }
             self.connection_error = Some(error);
             self.mark_unavailable();
             self.wait_before_reconnect().await;
@@ -354,7 +359,10 @@ impl Driver {
         }
         let error = match response.outcome {
             Some(Outcome::Error(error)) => error.into(),
-            Some(outcome) => return request.report_success(outcome, &self.router.budget),
+            Some(outcome) => {
+                self.router.connector.position.record_outcome(&outcome);
+                return request.report_success(outcome, &self.router.budget);
+            }
             None => Error::new(ErrorCode::OutcomeUnknown, "the response has no outcome"),
         };
         self.router.retry_or_fail(request, error, &self.node);

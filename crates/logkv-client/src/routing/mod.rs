@@ -44,7 +44,7 @@ pub(crate) struct Router {
     pub environment: Environment,
     pub config: ClientConfig,
     pub connector: Arc<Connector>,
-    pub table: ArcSwap<RoutingTable>,
+    pub table: Arc<ArcSwap<RoutingTable>>,
     pub topology: TopologySignal,
     pub budget: MemoryBudget,
     pub unbudgeted_retries: Arc<Semaphore>,
@@ -65,9 +65,15 @@ impl Router {
             return Err(Error::invalid_argument("endpoints is empty; expected at least 1 URL"));
         }
         let seeds = config.endpoints.iter().map(|url| Endpoint::parse(url));
+        let table = RoutingTable::new(seeds.collect::<Result<_>>()?);
+        let table = Arc::new(ArcSwap::from_pointee(table));
+        // The table's idle channels hold the connector.
+        let weak_table = Arc::downgrade(&table);
+        let find_alternative =
+            Box::new(move |seed: &Endpoint| weak_table.upgrade()?.load().find_alternative(seed));
         Ok(Self {
-            table: ArcSwap::from_pointee(RoutingTable::new(seeds.collect::<Result<_>>()?)),
-            connector: Arc::new(Connector::new(environment.clone(), &config)?),
+            table,
+            connector: Arc::new(Connector::new(environment.clone(), &config, find_alternative)?),
             topology: TopologySignal::default(),
             budget: MemoryBudget::new(config.max_pending_bytes),
             unbudgeted_retries: Arc::new(Semaphore::new(MAX_UNBUDGETED_RETRIES)),

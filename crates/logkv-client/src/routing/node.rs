@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use logkv_protocol::{Error, ErrorCode, Result, STORE_HEADER};
+use logkv_protocol::{Error, ErrorCode, POSITION_HEADER, Result};
 use logkv_runtime::Instant;
 use parking_lot::Mutex;
 use tonic::{Code, Status};
@@ -147,8 +147,8 @@ impl Node {
             )
         });
         // From the client's network, an advertised URL may lead to another server. A node of the
-        // client's own store names that store in its refusal.
-        let is_own_store = self.is_seed || status.metadata().contains_key(STORE_HEADER);
+        // client's own cluster names its claim in its refusal.
+        let is_own_store = self.is_seed || status.metadata().contains_key(POSITION_HEADER);
         if error.get_code() == ErrorCode::Unauthenticated && !is_own_store {
             return Error::unavailable(format!("{} answered {error}", self.endpoint));
         }

@@ -126,12 +126,12 @@ impl tower::Service<Request<Body>> for Channel {
         parts.scheme = Some(endpoint.scheme.clone());
         parts.authority = Some(endpoint.authority.clone());
         *request.uri_mut() = Uri::from_parts(parts).expect("a gRPC request has a path");
-        connector.add_headers(request.headers_mut());
+        let sent_claim = connector.add_headers(endpoint, request.headers_mut());
         let shared = self.shared.clone();
         let response = self.sender.send_request(request);
         Box::pin(async move {
             let response = response.await.map_err(|error| shared.explain_error(error))?;
-            shared.connector.record_response(response.headers())?;
+            shared.connector.record_response(sent_claim, response.headers())?;
             Ok(response)
         })
     }

@@ -2,17 +2,18 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use http::header::AUTHORIZATION;
 use http::{HeaderMap, HeaderValue};
 use logkv_protocol::limits::{BATCH_SIZE_BYTES, STREAM_WINDOW_BYTES};
-use logkv_protocol::{Error, Result, STORE_HEADER, StoreIdentity};
+use logkv_protocol::{Error, Result};
 use logkv_runtime::{Connection, Environment, is_tls_mismatch, start_tls};
 use parking_lot::Mutex;
 
 use super::clock::ServerClock;
+use super::position::{FindAlternative, PositionTracker};
 use super::sequencer_clock::SequencerClock;
 use super::trust_store::TrustStore;
 use super::{Channel, Endpoint};
@@ -27,8 +28,7 @@ pub(crate) struct Connector {
     pub environment: Environment,
     pub clock: ServerClock,
     pub sequencer_clock: SequencerClock,
-    /// The store of the first response. Each later call names it, and a node of any other refuses that.
-    pub store_identity: OnceLock<StoreIdentity>,
+    pub position: PositionTracker,
     authorization: HeaderValue,
     trust_store: TrustStore,
     /// The addresses of the configured endpoints that have had no TLS mismatch. `None` once
@@ -37,7 +37,11 @@ pub(crate) struct Connector {
 }
 
 impl Connector {
-    pub fn new(environment: Environment, config: &ClientConfig) -> Result<Self> {
+    pub fn new(
+        environment: Environment,
+        config: &ClientConfig,
+        find_alternative: FindAlternative,
+    ) -> Result<Self> {
         let mut authorization = HeaderValue::try_from(format!("Bearer {}", config.token.trim()))
             .map_err(|_| Error::invalid_argument("token contains a control character"))?;
         authorization.set_sensitive(true);
@@ -50,7 +54,7 @@ impl Connector {
             clock,
             sequencer_clock,
             environment,
-            store_identity: OnceLock::new(),
+            position: PositionTracker::new(find_alternative),
             authorization,
             trust_store,
             candidate_addresses,
@@ -100,22 +104,19 @@ impl Connector {
         })
     }
 
-    /// Adds the token and the store's identity to the `headers` of a call.
-    pub(super) fn add_headers(&self, headers: &mut HeaderMap) {
+    /// Adds the token and the position to the `headers` of a call to `endpoint`, and returns the position's claim.
+    pub(super) fn add_headers(&self, endpoint: &Endpoint, headers: &mut HeaderMap) -> u128 {
         headers.insert(AUTHORIZATION, self.authorization.clone());
-        if let Some(identity) = self.store_identity.get() {
-            headers.insert(STORE_HEADER, identity.0.parse().expect("it was a header's value"));
-        }
+        self.position.add_header(endpoint, headers)
     }
 
-    /// Fails if the call started before the first response, and has reached another store.
-    pub(super) fn record_response(&self, headers: &HeaderMap) -> Result<(), &'static str> {
-        if let Some(text) = headers.get(STORE_HEADER).and_then(|value| value.to_str().ok()) {
-            let actual = StoreIdentity(text.into());
-            if !self.store_identity.get_or_init(|| actual.clone()).is_same_store(&actual) {
-                return Err("the node belongs to another store than the first response");
-            }
-        }
+    /// See [`PositionTracker::record_response`].
+    pub(super) fn record_response(
+        &self,
+        sent_claim: u128,
+        headers: &HeaderMap,
+    ) -> Result<(), &'static str> {
+        self.position.record_response(sent_claim, headers)?;
         self.clock.observe_headers(headers);
         *self.candidate_addresses.lock() = None;
         Ok(())

@@ -5,6 +5,7 @@ mod clock;
 mod connector;
 mod data_meter;
 mod endpoint;
+mod position;
 mod sequencer_clock;
 mod trust_store;
 

@@ -146,8 +146,9 @@ impl Session {
                 _ if page.next_cursor.is_empty() => None,
                 Some(last) => {
                     let key = format!("{}/{}", last.tenant, last.token_id);
-                    let store = &self.get_state().identity;
-                    Some(create_cursor_after(store, scan, Txid(page.read_txid), &key)?)
+                    let txid = Txid(page.read_txid);
+                    let history_id = self.get_state().log.get_history_id(txid);
+                    Some(create_cursor_after(history_id, scan, txid, &key)?)
                 }
                 None => {
                     scan.cursor = page.next_cursor;

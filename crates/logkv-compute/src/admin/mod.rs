@@ -229,6 +229,9 @@ impl Session {
         let routes = view.shards.iter().filter(|route| route.range.contains(hash));
         let urls = routes.flat_map(|route| &route.serving).filter_map(|node| view.nodes.get(node));
         let endpoints = urls.chain(&config.endpoints).cloned().collect();
-        Client::connect(state.environment.clone(), ClientConfig { endpoints, ..config })
+        let client =
+            Client::connect(state.environment.clone(), ClientConfig { endpoints, ..config })?;
+        client.advance_position(state.get_position());
+        Ok(client)
     }
 }

@@ -3,23 +3,22 @@
 //! A cursor grants nothing. Its parameters are copied into the request, which is then validated and
 //! authorized like any other.
 //!
-//! It names its store, since a copy may have another state at the same txid. Releases 0.1 and 0.2 refuse
-//! additional bytes, so the identity is a suffix of the last snapshot's `time`. They pass that field on to
-//! their own next cursor, and read it only if the request names a time.
+//! It has the history ID of its highest txid, since another store may have another state there. That is a suffix
+//! of the last snapshot's `time`, and a cursor of an earlier release has none.
 
 use std::fmt::Debug;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use logkv_protocol::v1::{DiffRequest, Point, ScanRequest, point};
-use logkv_protocol::{Error, Result, StoreIdentity, Txid, contain_panic};
+use logkv_protocol::{Error, Result, Txid, contain_panic};
 use logkv_storage::envelope::{Preamble, Stored};
 use serde::{Deserialize, Serialize};
 
 /// Five keys and a tenant, in Base64, are shorter.
 const MAX_CURSOR_BYTES: usize = 8 << 10;
-/// Precedes the store's identity in [`PinnedPoint::time`]. No valid time contains it.
-const STORE_SEPARATOR: char = '\0';
+/// Precedes the history ID in [`PinnedPoint::time`]. No valid time contains it.
+const ID_SEPARATOR: char = '\0';
 
 /// A snapshot, and the time that named it in the first request.
 #[derive(Debug, Serialize, Deserialize)]
@@ -77,8 +76,8 @@ pub(super) struct Continuation {
     pub start: Vec<u8>,
     /// The times that named the snapshots in the first request.
     times: [Option<String>; 2],
-    /// The store that returned the cursor. Earlier releases name none.
-    store: Option<StoreIdentity>,
+    /// See [`logkv_log::feed::LogClient::get_history_id`].
+    pub history_id: Option<u64>,
 }
 
 fn get_time(point: Option<&Point>) -> Option<&String> {
@@ -89,35 +88,23 @@ fn get_time(point: Option<&Point>) -> Option<&String> {
 }
 
 impl Continuation {
-    /// Fails with `history_expired`, after which a program takes a new snapshot, for another store's cursor.
-    pub fn require_store(&self, identity: &StoreIdentity, floor_txid: Txid) -> Result<()> {
-        if self.store.as_ref().is_none_or(|store| store.is_same_store(identity)) {
-            return Ok(());
-        }
-        let mut error = Error::history_expired(Txid::ZERO, floor_txid);
-        error.message = "cursor is from another store, or from another copy of this one; \
-                         start again without it"
-            .into();
-        Err(error)
-    }
-
     fn pin_point(&self, index: usize, point: Option<&Point>, txid: Txid) -> PinnedPoint {
         PinnedPoint { txid, time: get_time(point).or(self.times[index].as_ref()).cloned() }
     }
 }
 
 impl PinnedPoint {
-    fn with_store(self, store: &StoreIdentity) -> Self {
-        let time = format!("{}{STORE_SEPARATOR}{}", self.time.unwrap_or_default(), store.0);
+    fn with_history_id(self, history_id: u64) -> Self {
+        let time = format!("{}{ID_SEPARATOR}#{history_id}", self.time.unwrap_or_default());
         Self { txid: self.txid, time: Some(time) }
     }
 
-    /// Reverts [`Self::with_store`].
-    fn take_store(&mut self) -> Option<StoreIdentity> {
-        let (time, store) = self.time.as_ref()?.split_once(STORE_SEPARATOR)?;
-        let store = StoreIdentity(store.into());
+    /// Reverts [`Self::with_history_id`], and drops any other suffix.
+    fn take_history_id(&mut self) -> Option<u64> {
+        let (time, suffix) = self.time.as_ref()?.split_once(ID_SEPARATOR)?;
+        let history_id = suffix.strip_prefix('#').and_then(|digits| digits.parse().ok());
         self.time = (!time.is_empty()).then(|| time.into());
-        Some(store)
+        history_id
     }
 
     /// Replaces `point` by the txid, if it is absent or names this snapshot.
@@ -190,9 +177,9 @@ pub(super) fn continue_scan(request: &mut ScanRequest) -> Result<Option<Continua
     apply_field("delimiter", &mut request.delimiter, cursor.delimiter)?;
     apply_field("keys_only", &mut request.keys_only, cursor.keys_only)?;
     request.limit = request.limit.or(cursor.limit);
-    let store = cursor.as_of.take_store();
+    let history_id = cursor.as_of.take_history_id();
     let times = [cursor.as_of.apply_to("as_of", &mut request.as_of)?, None];
-    Ok(Some(Continuation { start: cursor.start, times, store }))
+    Ok(Some(Continuation { start: cursor.start, times, history_id }))
 }
 
 pub(super) fn continue_diff(request: &mut DiffRequest) -> Result<Option<Continuation>> {
@@ -203,15 +190,15 @@ pub(super) fn continue_diff(request: &mut DiffRequest) -> Result<Option<Continua
     apply_field("tenant", &mut request.tenant, cursor.tenant)?;
     apply_field("prefix", &mut request.prefix, cursor.prefix)?;
     request.limit = request.limit.or(cursor.limit);
-    let store = cursor.to.take_store();
+    let history_id = cursor.to.take_history_id();
     let from_time = cursor.from.apply_to("from", &mut request.from)?;
     let times = [from_time, cursor.to.apply_to("to", &mut request.to)?];
-    Ok(Some(Continuation { start: cursor.start, times, store }))
+    Ok(Some(Continuation { start: cursor.start, times, history_id }))
 }
 
 /// Returns the cursor of the page at `start` that follows the page of `request` and `previous`.
 pub(super) fn create_scan_cursor(
-    store: &StoreIdentity,
+    history_id: u64,
     request: &ScanRequest,
     previous: &Continuation,
     txid: Txid,
@@ -219,7 +206,7 @@ pub(super) fn create_scan_cursor(
 ) -> String {
     let ScanRequest { tenant, prefix, as_of, limit, start_after, delimiter, keys_only, .. } =
         request.clone();
-    let as_of = previous.pin_point(0, as_of.as_ref(), txid).with_store(store);
+    let as_of = previous.pin_point(0, as_of.as_ref(), txid).with_history_id(history_id);
     let cursor =
         ScanCursor { tenant, prefix, start_after, delimiter, keys_only, limit, as_of, start };
     BASE64_URL_SAFE_NO_PAD.encode(match (request.end_before.clone(), request.reverse) {
@@ -230,18 +217,18 @@ pub(super) fn create_scan_cursor(
 
 /// Returns a cursor that continues the forward scan of `request` at `txid` after `key`, and holds no later key.
 pub(crate) fn create_cursor_after(
-    store: &StoreIdentity,
+    history_id: u64,
     mut request: ScanRequest,
     txid: Txid,
     key: &str,
 ) -> Result<String> {
     let previous = continue_scan(&mut request)?.unwrap_or_default();
-    Ok(create_scan_cursor(store, &request, &previous, txid, [key.as_bytes(), &[0]].concat()))
+    Ok(create_scan_cursor(history_id, &request, &previous, txid, [key.as_bytes(), &[0]].concat()))
 }
 
 /// Like [`create_scan_cursor`].
 pub(super) fn create_diff_cursor(
-    store: &StoreIdentity,
+    history_id: u64,
     request: &DiffRequest,
     previous: &Continuation,
     [from_txid, to_txid]: [Txid; 2],
@@ -249,6 +236,6 @@ pub(super) fn create_diff_cursor(
 ) -> String {
     let DiffRequest { tenant, prefix, from, to, limit, .. } = request.clone();
     let from = previous.pin_point(0, from.as_ref(), from_txid);
-    let to = previous.pin_point(1, to.as_ref(), to_txid).with_store(store);
+    let to = previous.pin_point(1, to.as_ref(), to_txid).with_history_id(history_id);
     BASE64_URL_SAFE_NO_PAD.encode(DiffCursor { tenant, prefix, limit, from, to, start }.encode())
 }

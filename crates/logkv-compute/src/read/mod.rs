@@ -116,7 +116,6 @@ impl Session {
             first.start = bounds::get_start(&request);
             first
         });
-        self.require_own_cursor(&continuation)?;
         self.create_read(tenant_hash, Query::Scan(Box::new((request, continuation))), context)
     }
 
@@ -127,13 +126,7 @@ impl Session {
         if get_point_kind(&request.from).is_none() {
             return Err(Error::invalid_argument("from is absent; expected a txid or a time"));
         }
-        self.require_own_cursor(&continuation)?;
         self.create_read(tenant_hash, Query::Diff(Box::new((request, continuation))), context)
-    }
-
-    fn require_own_cursor(&self, continuation: &Continuation) -> Result<()> {
-        let state = self.get_state();
-        continuation.require_store(&state.identity, state.log.get_floor_txid())
     }
 
     #[inline]
@@ -314,6 +307,33 @@ impl Read {
         Ok(Outcome::BatchGet(v1::BatchGetResponse { read_txid: at.0, items: items? }))
     }
 
+    /// Returns the history ID in the cursor of a scan or a diff.
+    fn get_history_id(&self) -> Option<u64> {
+        match &self.query {
+            Query::Scan(scan) => scan.1.history_id,
+            Query::Diff(diff) => diff.1.history_id,
+            Query::Get(_) | Query::BatchGet(_) => None,
+        }
+    }
+
+    /// Returns this store's history ID at the highest snapshot `txid`, unless the cursor has another.
+    fn check_history_id(&self, state: &NodeState, txid: Txid) -> Result<u64> {
+        let history_id = state.log.get_history_id(txid);
+        if self.get_history_id().is_some_and(|expected| expected != history_id) {
+            return Err(self.create_foreign_cursor_error(state));
+        }
+        Ok(history_id)
+    }
+
+    /// It is `history_expired`, after which a program takes a new snapshot.
+    fn create_foreign_cursor_error(&self, state: &NodeState) -> Error {
+        let mut error = Error::history_expired("cursor", state.get_floor_txid(self.get_tenant()));
+        error.message = "cursor is from another store, or its snapshot was lost in a restore; \
+                         start again without it"
+            .into();
+        error
+    }
+
     fn create_range_query<'a>(
         &'a self,
         prefix: &'a str,
@@ -331,6 +351,7 @@ impl Read {
         (request, continuation): &(v1::ScanRequest, Continuation),
         at: Txid,
     ) -> Result<Outcome> {
+        let history_id = self.check_history_id(state, at)?;
         let query = self.create_range_query(&request.prefix, request.limit, continuation)?;
         let (end, direction) = (bounds::get_end(request), bounds::get_direction(request));
         let query = RangeQuery { end: end.as_deref(), direction, ..query };
@@ -346,7 +367,7 @@ impl Read {
             Box::pin(index.fill_ttls(query.tenant, versions.collect(), at)).await?;
         }
         let create_cursor =
-            |start| cursor::create_scan_cursor(&state.identity, request, continuation, at, start);
+            |start| cursor::create_scan_cursor(history_id, request, continuation, at, start);
         Ok(Outcome::Scan(v1::ScanResponse {
             read_txid: at.0,
             items: page.items,
@@ -362,15 +383,15 @@ impl Read {
         (request, continuation): &(v1::DiffRequest, Continuation),
         snapshots @ [from, to]: Snapshots,
     ) -> Result<Outcome> {
+        let history_id = self.check_history_id(state, from.max(to))?;
         let query = self.create_range_query(&request.prefix, request.limit, continuation)?;
         let page = match request.with_ttl {
             true => index.diff_with_ttls(query, from, to).await?,
             false => index.diff(query, from, to).await?,
         };
         state.admission.add_usage(self.tenant_hash, 2 * query.limit);
-        let create_cursor = |start| {
-            cursor::create_diff_cursor(&state.identity, request, continuation, snapshots, start)
-        };
+        let create_cursor =
+            |start| cursor::create_diff_cursor(history_id, request, continuation, snapshots, start);
         Ok(Outcome::Diff(v1::DiffResponse {
             from_txid: from.0,
             to_txid: to.0,

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use logkv_protocol::limits::{MAX_BATCH_GET_BYTES, PAGE_SIZE_BYTES};
 use logkv_protocol::v1::point;
 use logkv_protocol::v1::response::Outcome;
-use logkv_protocol::{Result, Txid};
+use logkv_protocol::{ErrorCode, Result, Txid};
 use logkv_storage::{charge_conditions, charge_tenant};
 
 use super::{Query, Read, Snapshots, get_point_kind};
@@ -111,6 +111,16 @@ impl Read {
     }
 
     async fn resolve_snapshots(&self, state: &NodeState) -> Result<Snapshots> {
+        self.resolve_points(state).await.map_err(|error| match error.get_code() {
+            // The store that returned the cursor had committed its snapshots.
+            ErrorCode::FutureTxid if self.get_history_id().is_some() => {
+                self.create_foreign_cursor_error(state)
+            }
+            _ => error,
+        })
+    }
+
+    async fn resolve_points(&self, state: &NodeState) -> Result<Snapshots> {
         let tenant = self.get_tenant();
         let Query::Diff(diff) = &self.query else {
             return Ok([state.resolve_tenant_point(tenant, "as_of", self.get_point()).await?; 2]);

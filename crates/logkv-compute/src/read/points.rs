@@ -38,11 +38,12 @@ impl NodeState {
     ) -> Result<Txid> {
         let outcome = self.resolve_point(name, kind).await;
         let Some(point::Kind::Time(time)) = kind else {
-            // The floor may have passed the end of the gap in a restored backup's txids.
             return outcome.map_err(|mut error| {
+                // The floor may have passed the gap that the txid is in.
                 let floor_txid = self.get_floor_txid(tenant).0;
-                error.retention_floor_txid =
-                    error.retention_floor_txid.map(|txid| txid.max(floor_txid));
+                if error.previous_txid.take_if(|txid| *txid < floor_txid).is_some() {
+                    error.retention_floor_txid = Some(floor_txid.max(error.retention_floor_txid()));
+                }
                 error
             });
         };

@@ -202,6 +202,7 @@ impl Manager {
             || !Arc::ptr_eq(&view, &self.view)
         {
             let shards = view.shards.iter().map(|route| self.create_entry(route)).collect();
+            self.state.routing.peers.advance_position(self.state.get_position());
             self.state.routing.publish_table(RoutingTable::new(shards, create_topology(&view)));
             self.state.cache.set_idle_timeout(view.settings.retention.max(MIN_CACHE_IDLE_TIMEOUT));
             self.view = view;

@@ -179,7 +179,7 @@ fn manifest_among_skipped_txids_proves_a_loss() {
         let lost = Fixture::start(&environment, create_small_config()).await;
         write_keys(&lost, 5).await;
         let fixture = Fixture::start(&environment, create_small_config()).await;
-        let gap = TxidGap { copy_id: 0, start_txid: Txid::ZERO, end_txid: Txid(1000) };
+        let gap = TxidGap { end_txid: Txid(1000), ..TxidGap::default() };
         for change in
             [SettingsChange::UpgradeFormat(FormatVersion::V3), SettingsChange::SkipTxids(gap)]
         {

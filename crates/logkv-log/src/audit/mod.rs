@@ -69,7 +69,7 @@ impl RetainedLog {
                 Some(position) => self.reader.read_header(position).await?.get_link(),
                 None => head,
             };
-            Ok((head, control.settings.txid_gaps.clone()))
+            Ok((head, control.settings.txid_gaps.values().copied().collect()))
         })
         .await
     }

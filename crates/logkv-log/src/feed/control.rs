@@ -126,6 +126,10 @@ async fn stop_serving(shared: &LogClientState, LostLog(cause): LostLog) {
 
 /// Tells a new connection what the previous one knew or did not answer.
 fn resend_state(shared: &LogClientState, sender: &Sender<NodeMessage>) {
+    let first_epoch = shared.claimants.read().first_epoch;
+    if let Some(epoch) = first_epoch.filter(|epoch| *epoch < shared.view.load().first_epoch) {
+        sender.send(&NodeMessage::FirstEpoch(epoch));
+    }
     let mut channel = shared.channel.lock();
     if channel.is_draining {
         sender.send(&NodeMessage::Drain);
@@ -141,6 +145,7 @@ fn record_view(shared: &LogClientState, view: Arc<ClusterView>, addresses: &mut 
     addresses.retain(|address| !view.sequencer_addresses.contains(address));
     addresses.splice(..0, view.sequencer_addresses.iter().cloned());
     addresses.truncate(MAX_KNOWN_ADDRESSES);
+    shared.claimants.write().record_first_epoch(view.first_epoch);
     shared.publish_view(view);
 }
 

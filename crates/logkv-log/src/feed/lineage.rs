@@ -1,7 +1,7 @@
 //! Whether a sequencer, or the bucket, continues the log that this node has read.
 //!
-//! After a bucket is replaced by an older copy, new sequencers assign the lost positions again, and possibly
-//! the lost txids. A node that kept running must not combine them with what it has cached.
+//! After a bucket is replaced by an older copy, new sequencers assign the lost positions again.
+//! A node that kept running must not combine them with what it has cached.
 //!
 //! Only the claimant of an epoch writes its segments. So if the bucket has the claim that the node knows, its
 //! log up to that epoch is a prefix of the node's, and it suffices to find where that prefix ends.
@@ -51,6 +51,8 @@ impl LostLog {
 pub(super) struct Claimants {
     by_epoch: BTreeMap<Epoch, ClaimReference>,
     last_connected: Option<ClaimReference>,
+    /// The lowest [`crate::wire::ClusterView::first_epoch`] that a sequencer has sent.
+    pub first_epoch: Option<Epoch>,
     /// Each is locked during a read, so that concurrent requests share one.
     last_misses: BTreeMap<Epoch, Arc<tokio::sync::Mutex<Option<ClaimMiss>>>>,
 }
@@ -66,12 +68,27 @@ impl Claimants {
         self.by_epoch.insert(origin.epoch, claim);
         self.last_connected = Some(claim);
     }
+
+    pub fn record_first_epoch(&mut self, epoch: Epoch) {
+        self.first_epoch = Some(epoch.min(self.first_epoch.unwrap_or(epoch)));
+    }
+
+    /// Returns the lock of `epoch`, and drops those that no request uses.
+    fn get_last_miss(&mut self, epoch: Epoch) -> Arc<tokio::sync::Mutex<Option<ClaimMiss>>> {
+        self.last_misses.retain(|_, last_miss| Arc::strong_count(last_miss) > 1);
+        self.last_misses.entry(epoch).or_default().clone()
+    }
 }
 
 impl LogClient {
     /// Returns the claim of the last sequencer that this node was connected to.
     pub fn get_connected_claim(&self) -> Option<ClaimReference> {
         self.shared.claimants.read().last_connected
+    }
+
+    /// Returns whether this node's cluster has been running since the epoch of `claim`.
+    pub fn has_run_since(&self, claim: ClaimReference) -> bool {
+        self.shared.claimants.read().first_epoch.is_some_and(|epoch| epoch <= claim.get_epoch())
     }
 
     /// Returns whether `claim` is one of this store's, or `None` if only [`Self::has_claim`] can tell.
@@ -83,7 +100,7 @@ impl LogClient {
     pub async fn has_claim(&self, claim: ClaimReference) -> Result<bool, BucketError> {
         let (shared, epoch) = (&self.shared, claim.get_epoch());
         let arrival = shared.environment.get_instant();
-        let last_miss = shared.claimants.write().last_misses.entry(epoch).or_default().clone();
+        let last_miss = shared.claimants.write().get_last_miss(epoch);
         let mut last_miss = last_miss.lock().await;
         if let Some(is_own) = self.has_known_claim(claim) {
             return Ok(is_own);

@@ -35,6 +35,7 @@ use logkv_runtime::{Connection, Task, ThreadPool};
 use logkv_storage::BucketClient;
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::latest_txid::{ClientClockReadings, LatestTxid};
 use self::pauses::{PauseDetector, run_pause_detector};
@@ -196,6 +197,14 @@ impl LogClient {
             let view = self.get_view();
             !view.shards.is_empty() && view.settings.require_own_txid(txid).is_ok()
         }
+    }
+
+    /// Returns a number that two stores share only if their logs are equal up to `txid`, which
+    /// [`Self::confirm_txid`] has accepted in both. Formats 1 to 3 recorded nothing that tells copies apart.
+    pub fn get_history_id(&self, txid: Txid) -> u64 {
+        let view = self.get_view();
+        let claimant_id = view.settings.find_preceding_gap(txid).map_or(0, |gap| gap.claimant_id);
+        xxh3_64_with_seed(&self.shared.store_id.to_le_bytes(), claimant_id)
     }
 
     /// Returns the time on the sequencer's clock, against which the age of request IDs is checked.

@@ -37,6 +37,16 @@ impl ClaimReference {
     pub(crate) fn get_epoch(self) -> Epoch {
         self.0
     }
+
+    /// Returns the claim as in a [`logkv_protocol::StorePosition`].
+    pub fn to_integer(self) -> u128 {
+        u128::from(self.0.0) << 64 | u128::from(self.1)
+    }
+
+    /// Reverts [`Self::to_integer`]. 0 is no claim.
+    pub fn from_integer(integer: u128) -> Option<Self> {
+        (integer != 0).then_some(Self(Epoch((integer >> 64) as u64), integer as u64))
+    }
 }
 
 impl Stored for EpochClaim {

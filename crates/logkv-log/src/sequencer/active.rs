@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::clock::CommitClock;
-use super::commit::{ActiveLog, start_log};
+use super::commit::{ActiveLog, TxidRange, start_log};
 use super::leadership::term::Term;
 use super::placement::Cluster;
 use super::process::Process;
@@ -34,6 +34,7 @@ impl ActiveSequencer {
         term: &Arc<Term>,
         origin: EpochOrigin,
         state: LogState,
+        txid_range: TxidRange,
         clock: CommitClock,
     ) -> Self {
         let cluster = Cluster::new(process, term.epoch, state.committed.control.clone());
@@ -43,6 +44,7 @@ impl ActiveSequencer {
             process,
             term,
             state,
+            txid_range,
             clock,
             Box::new(move |control, records| observer.lock().apply_control_state(control, records)),
         );

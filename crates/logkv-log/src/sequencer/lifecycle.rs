@@ -11,7 +11,7 @@ use logkv_storage::BucketError;
 use tokio::sync::watch;
 
 use super::active::{ActiveSequencer, HeldTerm};
-use super::commit::ActiveLog;
+use super::commit::{ActiveLog, ClaimTiming, TxidRange};
 use super::leadership::election::Election;
 use super::leadership::standby::Standby;
 use super::leadership::term::{Term, TermEnd};
@@ -21,6 +21,7 @@ use super::process::Process;
 use super::retention::{
     create_commit_clock, report_missing_objects, run_maintenance, watch_later_claims,
 };
+use crate::format::legacy::find_dropped_gaps;
 use crate::format::{Epoch, EpochClaim, Position};
 use crate::state::LogState;
 use crate::wire::{EpochOrigin, Predecessor};
@@ -207,9 +208,10 @@ async fn serve_epoch(
             false => takeover::require_no_successor(&process.bucket, claim.epoch).await,
         }
     };
-    let (clock, ()) = futures::try_join!(
+    let (clock, (), dropped_gaps) = futures::try_join!(
         create_commit_clock(process, &state.committed, claim_reading, has_resignation),
         check_successor,
+        find_dropped_gaps(&process.reader, &state.committed),
     )?;
     let has_shards = !state.committed.control.shards.is_empty();
     let origin = EpochOrigin {
@@ -218,7 +220,16 @@ async fn serve_epoch(
         predecessor,
         start: state.committed.head,
     };
-    let active = Arc::new(ActiveSequencer::start(process, term, origin, state, clock));
+    let timing = ClaimTiming {
+        claimant_id: claim.claimant_id,
+        predecessor,
+        bucket_time: claim_reading.0,
+        instant: claim_instant,
+        uptime: *process.claim_start.lock() - process.open_instant,
+    };
+    let mut txid_range = TxidRange::new(&state.committed, timing);
+    txid_range.earlier_gaps = dropped_gaps;
+    let active = Arc::new(ActiveSequencer::start(process, term, origin, state, txid_range, clock));
     if !has_shards {
         // The first segment creates them.
         active.log.wait_until_accepted_is_committed().await;

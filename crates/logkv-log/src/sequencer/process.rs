@@ -14,7 +14,7 @@ use super::config::SequencerConfig;
 use super::roster::Roster;
 use super::side::{ClientContacts, Side};
 use crate::ClusterSecrets;
-use crate::format::{CopyIdentity, Epoch, SegmentLink, StoreDescriptor};
+use crate::format::{Epoch, SegmentLink, StoreDescriptor};
 use crate::reader::LogReader;
 use crate::wire::Credentials;
 
@@ -40,6 +40,8 @@ pub struct Process {
     log_damage_problem: Problem,
     /// The epoch that this process is claiming.
     pub pending_claim: watch::Sender<Option<Epoch>>,
+    /// When this process had read or created the store.
+    pub open_instant: Instant,
     /// When this process last started to create a claim.
     pub claim_start: Mutex<Instant>,
     /// Identifies the monotonic clock in the log. Without a boot ID, no other process shares it.
@@ -91,6 +93,7 @@ impl Process {
             log_damage: watch::Sender::new(None),
             log_damage_problem: environment.create_problem("log_damage"),
             pending_claim: watch::Sender::new(None),
+            open_instant: environment.get_instant(),
             claim_start: Mutex::default(),
             boot_id: (environment.get_boot_id())
                 .unwrap_or_else(|| format!("{:x}", environment.get_random_u128())),
@@ -117,10 +120,6 @@ impl Process {
             Err(error) => return Err(error),
         }
         Ok(())
-    }
-
-    pub fn get_copy_identity(&self) -> CopyIdentity {
-        self.store.lock().get_copy_identity()
     }
 
     pub fn get_known_head(&self) -> SegmentLink {

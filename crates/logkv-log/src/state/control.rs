@@ -46,7 +46,11 @@ impl ControlRecord {
     /// Returns the txid that precedes the first of a segment with `records`, which follows `previous_txid`.
     pub(crate) fn find_base_txid(records: &[Self], previous_txid: Txid) -> Txid {
         match records.first() {
-            Some(Self::ChangeSettings(SettingsChange::SkipTxids(gap))) => gap.end_txid,
+            Some(Self::ChangeSettings(SettingsChange::SkipTxids(gap)))
+                if gap.start_txid == previous_txid =>
+            {
+                gap.end_txid
+            }
             _ => previous_txid,
         }
     }

@@ -47,8 +47,9 @@ pub struct StoreSettings {
     pub retention_classes: OrdMap<Duration, RetentionClass>,
     /// When a tenant was last deleted.
     pub last_deletion_time: Option<Timestamp>,
-    /// In order: one for each copy in this store's ancestry that has taken a write, and those of the last epochs.
-    pub txid_gaps: Vec<TxidGap>,
+    /// By `start_txid`: one for each epoch that has taken a write.
+    #[serde(deserialize_with = "deserialize_map")]
+    pub txid_gaps: OrdMap<Txid, TxidGap>,
 }
 
 impl StoreSettings {
@@ -61,7 +62,7 @@ impl StoreSettings {
             SettingsChange::ChangeTenant(name, TenantChange::Delete(txid)) => {
                 self.get_tenant_state(Tenant::from_stored_name(name)).deletion_txid >= *txid
             }
-            SettingsChange::SkipTxids(gap) => self.txid_gaps.contains(gap),
+            SettingsChange::SkipTxids(gap) => self.txid_gaps.contains_key(&gap.start_txid),
             _ => false,
         });
         let remaining = changes[applied_index.map_or(0, |index| index + 1)..].iter();
@@ -77,7 +78,7 @@ impl StoreSettings {
             SettingsChange::UpgradeFormat(version) => {
                 settings.format_version = version.max(self.format_version)
             }
-            SettingsChange::SkipTxids(gap) => settings.add_txid_gap(gap),
+            SettingsChange::SkipTxids(gap) => drop(settings.txid_gaps.insert(gap.start_txid, gap)),
             SettingsChange::RecordFirstTimer => settings.has_timers = true,
             SettingsChange::ChangeTenant(name, change) => {
                 settings.change_tenant(&name, change, commit_time)
@@ -136,6 +137,7 @@ pub(crate) struct SettingsDiff {
     revoked_tokens: Vec<(String, Option<Timestamp>)>,
     pub tenants: Vec<(TenantHash, Option<TenantEntries>)>,
     pub retention_classes: Vec<(Duration, Option<RetentionClass>)>,
+    txid_gaps: Vec<(Txid, Option<TxidGap>)>,
 }
 
 impl SettingsDiff {
@@ -149,6 +151,7 @@ impl SettingsDiff {
                 &previous.retention_classes,
                 &mut new.retention_classes,
             ),
+            txid_gaps: take_changed_entries(&previous.txid_gaps, &mut new.txid_gaps),
             other_fields: new,
         }
     }
@@ -160,17 +163,20 @@ impl SettingsDiff {
             mut revoked_tokens,
             mut tenants,
             mut retention_classes,
+            mut txid_gaps,
             ..
         } = previous.clone();
         apply_entries(&mut tenant_limits, self.tenant_limits);
         apply_entries(&mut revoked_tokens, self.revoked_tokens);
         apply_entries(&mut tenants, self.tenants);
         apply_entries(&mut retention_classes, self.retention_classes);
+        apply_entries(&mut txid_gaps, self.txid_gaps);
         StoreSettings {
             tenant_limits,
             revoked_tokens,
             tenants,
             retention_classes,
+            txid_gaps,
             ..self.other_fields
         }
     }
@@ -224,9 +230,9 @@ mod tests {
             change_tenant(TenantChange::SetRetention(Some(Duration::from_secs(5)))),
             change_tenant(TenantChange::Delete(Txid(5))),
             SettingsChange::SkipTxids(TxidGap {
-                copy_id: 0,
                 start_txid: Txid(5),
                 end_txid: Txid(9),
+                ..TxidGap::default()
             }),
             SettingsChange::RevokeToken { token_id: "token".into(), expiry_time: Timestamp(9) },
         ]

@@ -72,6 +72,8 @@ pub enum NodeMessage {
     Barrier(Barrier),
     Report(NodeReport),
     Call(u64, Call),
+    /// The lowest [`ClusterView::first_epoch`] that the node has received.
+    FirstEpoch(Epoch),
     /// The node is about to exit.
     Drain,
     /// A client has reached the node in the last second. It may precede the welcome.
@@ -201,6 +203,9 @@ pub struct ShardReport {
 pub struct ClusterView {
     /// The sequencer's epoch.
     pub epoch: Epoch,
+    /// The epoch since which some node has survived each change of the sequencer. No process joins a
+    /// cluster on another bucket, so that of a copy is above every copied claim.
+    pub first_epoch: Epoch,
     /// Increases with every change within the epoch.
     pub version: u64,
     /// The active sequencer and its standbys.

@@ -1,9 +1,13 @@
 //! Copies that another tool has made, and processes that survive a restore in place.
 
-use logkv_log::feed::WriteOutcome;
-use logkv_log::format::{Epoch, EpochClaim, StoreDescriptor};
+use std::sync::Arc;
+
+use logkv_log::ClusterSecrets;
+use logkv_log::feed::{LogClient, WriteOutcome};
+use logkv_log::format::{CHECKPOINT_PREFIX, Epoch, EpochClaim, StoreDescriptor};
+use logkv_log::state::Checkpoint;
 use logkv_protocol::{RequestId, Txid};
-use logkv_storage::envelope::Stored;
+use logkv_storage::envelope::{FormatVersion, Stored};
 
 use crate::support::{Store, Write, get_txid, sleep_ms, wait_until};
 
@@ -25,10 +29,15 @@ async fn copy_by_another_tool_assigns_no_txid_of_its_original() {
     let _successor = copy.start_sequencer("c");
     let second_txid = copy_node.put_key("second").await;
     assert!(second_txid > txid, "{second_txid} follows {txid}");
-    // Only the copy's first gap is refused.
-    assert!(copy_node.client.confirm_txid(Txid(2)).await.is_err());
-    for readable_txid in [txid.0 + 1, (txid.0 + second_txid.0) / 2] {
-        copy_node.client.confirm_txid(Txid(readable_txid)).await.unwrap();
+    for (previous_txid, first_txid) in [(1, txid.0), (txid.0, second_txid.0)] {
+        for txid in [previous_txid + 1, first_txid - 2] {
+            let error = copy_node.client.confirm_txid(Txid(txid)).await.unwrap_err();
+            assert_eq!(error.previous_txid, Some(previous_txid));
+            assert_eq!(error.retention_floor_txid, Some(first_txid - 1));
+        }
+        for txid in [previous_txid, first_txid - 1] {
+            copy_node.client.confirm_txid(Txid(txid)).await.unwrap();
+        }
     }
 }
 
@@ -61,17 +70,48 @@ async fn restore_that_keeps_the_descriptor_assigns_no_txid_again() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn settings_do_not_grow_with_the_epochs() {
+async fn every_gap_is_refused_also_without_a_sequencer() {
     let store = Store::new(6);
-    let (_active, _standby, node) = store.start_cluster().await;
+    let (active, standby, node) = store.start_cluster().await;
+    let mut txids = Vec::new();
     for _ in 0..20 {
-        node.put_key("key").await;
+        txids.push(node.put_key("key").await);
         sleep_ms(5000).await;
         node.client.request_handoff().await.unwrap();
     }
-    let gap_count = node.client.get_view().settings.txid_gaps.len();
-    assert!(gap_count < 10, "{gap_count} gaps");
-    node.client.confirm_txid(Txid(2)).await.unwrap();
+    node.put_key("key").await;
+    node.client.request_barrier().await;
+    [active.host, standby.host].iter().for_each(|host| host.kill_process());
+    let bucket = store.get_client();
+    let (descriptor, secrets) =
+        (StoreDescriptor::read(&bucket).await, ClusterSecrets::from_seed(1));
+    let new_client = LogClient::start(bucket, &descriptor.unwrap(), &secrets, String::new());
+    for client in [&node.client, &new_client] {
+        for txid in &txids {
+            let error = client.confirm_txid(Txid(txid.0 + 1)).await.unwrap_err();
+            assert_eq!(error.previous_txid, Some(txid.0));
+            client.confirm_txid(*txid).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cluster_has_run_since_a_claim_while_some_node_survives_each_takeover() {
+    let store = Store::new(9);
+    let (mut sequencer, mut node) = (store.start_sequencer("a"), store.start_node("first").await);
+    node.put_key("key").await;
+    let claim = node.client.get_connected_claim().unwrap();
+    for (name, has_survivor) in [("second", true), ("third", true), ("fourth", false)] {
+        sequencer.host.kill_process();
+        if !has_survivor {
+            node.host.kill_process();
+        }
+        sequencer = store.start_sequencer("a");
+        let previous = std::mem::replace(&mut node, store.start_node(name).await);
+        sleep_ms(5000).await;
+        previous.host.kill_process();
+        assert_eq!(node.client.has_run_since(claim), has_survivor, "{name}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -134,4 +174,39 @@ async fn copy_whose_clock_lags_skips_the_txids_of_its_original() {
     copy_node.client.request_handoff().await.unwrap();
     let next_txid = put_key("next").await;
     assert!(next_txid.0 > txid.0 + 1_000_000, "{next_txid} follows {txid}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgrade_finds_the_gaps_that_a_checkpoint_of_format_3_has_dropped() {
+    let store = Store::new(10);
+    let (active, standby, node) = store.start_cluster().await;
+    let mut txids = Vec::new();
+    for index in 0..24 {
+        // The segments of these records precede the epoch's first write, which some epochs lack.
+        for _ in 0..index * 3 {
+            node.client.resolve_time(node.get_time()).await.unwrap();
+        }
+        for _ in 0..index % 4 {
+            txids.push(node.put_key("key").await);
+        }
+        sleep_ms(5000).await;
+        node.client.request_handoff().await.unwrap();
+    }
+    sleep_ms(60_000).await;
+    [active.host, standby.host, node.host].iter().for_each(|host| host.kill_process());
+    let bucket = store.get_client();
+    for name in store.list_names(CHECKPOINT_PREFIX).await {
+        let mut checkpoint: Checkpoint = bucket.get_stored(&name).await.unwrap();
+        let settings = Arc::make_mut(&mut checkpoint.control.settings);
+        settings.format_version = FormatVersion::V3;
+        settings.txid_gaps = settings.txid_gaps.skip(settings.txid_gaps.len().saturating_sub(8));
+        bucket.delete(std::slice::from_ref(&name)).await.unwrap();
+        bucket.create(&name, checkpoint.encode().into()).await.unwrap();
+    }
+    let (_active, _standby, node) = store.start_cluster().await;
+    for pair in txids.windows(2) {
+        let error = node.client.confirm_txid(Txid(pair[0].0 + 1)).await.err();
+        let expected = Some(pair[1].0 - 1).filter(|txid| *txid > pair[0].0);
+        assert_eq!(error.and_then(|error| error.retention_floor_txid), expected, "{pair:?}");
+    }
 }

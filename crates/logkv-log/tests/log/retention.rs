@@ -62,7 +62,7 @@ async fn sequencer_that_is_paused_for_longer_than_the_retention_stays_fenced() {
         .iter()
         .for_each(|host| host.resume_process(Duration::from_secs(60)));
     assert!(matches!(stale.await, WriteOutcome::Failed(_)));
-    assert_eq!(node.client.get_view().settings.txid_gaps.last().unwrap().start_txid, Txid(1));
+    assert_eq!(node.client.get_view().settings.txid_gaps.get_max().unwrap().0, Txid(1));
     assert_eq!(node.put_key("last").await, Txid(commits[0].0.0 + 100));
 }
 

@@ -197,6 +197,9 @@ pub struct ErrorDetails {
     /// With `history_expired`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retention_floor_txid: Option<u64>,
+    /// With `history_expired` for a txid in a gap.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub previous_txid: Option<u64>,
     /// With `future_txid`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub committed_txid: Option<u64>,
@@ -226,6 +229,7 @@ impl From<&Error> for ErrorBody {
             code: error.get_code().get_name().to_owned(),
             message: error.message.clone(),
             retention_floor_txid: error.retention_floor_txid,
+            previous_txid: error.previous_txid,
             committed_txid: error.committed_txid,
             resume_txid: error.resume_txid,
             retry_after_ms: error.retry_after_ms,

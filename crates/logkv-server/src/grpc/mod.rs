@@ -1,6 +1,7 @@
 //! The gRPC interface: dispatches each call to its service.
 
 mod health;
+mod positions;
 mod request_messages;
 mod services;
 mod streams;
@@ -10,12 +11,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use http::{HeaderMap, HeaderValue, Response};
+use http::Response;
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use logkv_protocol::limits::MAX_MESSAGE_BYTES;
 use logkv_protocol::v1::admin_server::{self, AdminServer};
 use logkv_protocol::v1::key_value_server::{self, KeyValueServer};
-use logkv_protocol::{Error, ErrorCode, Result, STORE_HEADER, StoreIdentity, v1};
+use logkv_protocol::{Error, Result, v1};
 use tonic::body::Body;
 use tonic::{Code, Status};
 use tonic_health::pb::health_server::{self, HealthServer};
@@ -23,6 +24,7 @@ use tower::ServiceExt;
 use tower::util::BoxCloneSyncService;
 
 use self::health::HealthService;
+use self::positions::CallPosition;
 use self::services::SessionService;
 use crate::connections::Request;
 use crate::context::Context;
@@ -140,31 +142,28 @@ impl Services {
         };
         let may_be_repeat = CHANGING_OPERATIONS.contains(operation)
             && self.context.addresses.is_from_proxy(&request);
-        let expected_store = request.headers().get(STORE_HEADER).cloned();
-        let result = self.call_service(is_admin, operation, request).await;
+        let (node, position) = (&self.context.node, CallPosition::parse(request.headers()));
+        let result = self.call_service(is_admin, operation, &position, request).await;
         let result = if may_be_repeat { result.map_err(convert_proxied_error) } else { result };
         count_call("grpc", operation, &result);
-        result.unwrap_or_else(|error| {
-            let mut response = Status::from(error).into_http();
-            // This tells a refusal of the token from that of another store's node. It reveals no
-            // identity to a caller without a token.
-            let identity = self.context.node.get_store_identity();
-            if let Some(value) = expected_store.filter(|value| names_store(value, identity)) {
-                response.headers_mut().insert(STORE_HEADER, value);
-            }
-            response
-        })
+        // In a refusal, the claim tells one of the token from one by another store's node.
+        let has_claim = result.is_ok() || position.is_of_cluster(node).await;
+        let mut response = result.unwrap_or_else(|error| Status::from(error).into_http());
+        if has_claim {
+            position.add_claim(node, response.headers_mut());
+        }
+        response
     }
 
     async fn call_service(
         &self,
         is_admin: bool,
         operation: &str,
+        position: &CallPosition,
         request: Request,
     ) -> Result<axum::response::Response> {
         let session = self.context.open_session(&request).await?;
-        let identity = self.context.node.get_store_identity();
-        require_same_store(request.headers(), identity)?;
+        position.check_node(&self.context.node).await?;
         reject_unsupported_headers(request.headers(), Resource::GrpcMethod)?;
         let memory = CallMemory::reserve(&session, "", &request)?;
         let request = request.map(|body| match operation {
@@ -172,9 +171,7 @@ impl Services {
             _ => meter_messages(body.map_err(Status::from), &memory),
         });
         let service = SessionService(session, memory.clone());
-        let mut response = self.dispatch_call(service, is_admin, operation, request).await?;
-        let identity = identity.0.parse().expect("an identity has hexadecimal digits and commas");
-        response.headers_mut().insert(STORE_HEADER, identity);
+        let response = self.dispatch_call(service, is_admin, operation, request).await?;
         Ok(memory.attach_to(response.map(axum::body::Body::new)))
     }
 
@@ -201,20 +198,6 @@ impl Services {
             _ => Ok(response),
         }
     }
-}
-
-/// Refuses a call whose client has used another store than `actual`.
-fn require_same_store(headers: &HeaderMap, actual: &StoreIdentity) -> Result<()> {
-    if headers.get(STORE_HEADER).is_none_or(|expected| names_store(expected, actual)) {
-        return Ok(());
-    }
-    let message = "the client has used another store, or another copy of this one; if this store \
-                   replaces that one, create a new client and discard the saved txids";
-    Err(Error::new(ErrorCode::Unauthenticated, message))
-}
-
-fn names_store(header: &HeaderValue, identity: &StoreIdentity) -> bool {
-    StoreIdentity(header.to_str().unwrap_or_default().into()).is_same_store(identity)
 }
 
 fn meter_messages(

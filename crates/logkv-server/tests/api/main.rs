@@ -17,4 +17,5 @@ mod store_identity;
 mod support;
 mod tls;
 mod tokens;
+mod txid_gaps;
 mod watches;

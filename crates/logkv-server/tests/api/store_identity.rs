@@ -1,4 +1,6 @@
-//! A client stays on the store that has answered it first.
+//! A client stays on the store that has answered it first, and on its history.
+
+use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use logkv_client::{Client, ClientConfig};
@@ -8,7 +10,9 @@ use logkv_server::ServerConfig;
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::support::{ADMIN_TOKEN, Cluster, expect_error, limit_time, select_prefix, wait_for};
+use crate::support::{
+    ADMIN_TOKEN, Cluster, ClusterConfig, expect_error, limit_time, select_prefix, wait_for,
+};
 
 #[tokio::test]
 async fn client_does_not_follow_an_address_into_another_store_that_accepts_its_token() {
@@ -94,4 +98,112 @@ async fn node_of_another_store_refuses_a_unary_call_to_the_configured_address() 
     forward_call(&listener, &other, client.delete_tenant(deletion)).await.unwrap_err();
     let request = v1::GetRequest { tenant: "acme".into(), key: "key".into(), ..Default::default() };
     assert_eq!(other.admin.get(request).await.unwrap().value, Some("value".into()));
+}
+
+/// Returns a cluster with one write, and one on a clone of its bucket that has the same secret.
+async fn start_original_and_clone() -> (Cluster, Cluster) {
+    let config = ClusterConfig { node_count: 1, ..Default::default() };
+    let bucket = config.bucket.clone();
+    let original = Cluster::start_with(config).await;
+    original.admin.put("acme", "key", "copied").await.unwrap();
+    let bucket = Arc::new(bucket.clone_objects());
+    let config = ClusterConfig { node_count: 1, bucket, ..Default::default() };
+    (original, Cluster::start_with(config).await)
+}
+
+fn connect_directly(endpoints: Vec<String>) -> Client {
+    let config =
+        ClientConfig { is_direct: true, ..ClientConfig::new(endpoints, ADMIN_TOKEN.into()) };
+    Client::connect(Environment::from_system(), config).unwrap()
+}
+
+async fn get_value(client: &Client) -> logkv_protocol::Result<bytes::Bytes> {
+    let request = v1::GetRequest { tenant: "acme".into(), key: "key".into(), ..Default::default() };
+    Ok(client.get(request).await?.value.unwrap())
+}
+
+async fn open_address() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    (listener, url)
+}
+
+/// The clone has the client's claim and its txid.
+#[tokio::test]
+async fn client_follows_no_address_into_a_clone_while_its_cluster_answers() {
+    let (original, clone) = start_original_and_clone().await;
+    for is_configured in [false, true] {
+        let (listener, url) = open_address().await;
+        let endpoints = [original.get_url(0)].into_iter().chain(is_configured.then(|| url.clone()));
+        let client = connect_directly(endpoints.collect());
+        forward_call(&listener, &original, client.get_status()).await.unwrap();
+        client.set_topology(v1::Topology {
+            node_urls: vec![url],
+            routes: vec![v1::Route { first_hash: 0, node_indexes: vec![0] }],
+            ..Default::default()
+        });
+        let value = is_configured.to_string();
+        forward_call(&listener, &clone, client.put("acme", "key", value.clone())).await.unwrap();
+        assert_eq!(get_value(&original.admin).await.unwrap(), value);
+        assert_eq!(get_value(&clone.admin).await.unwrap(), "copied");
+    }
+}
+
+#[tokio::test]
+async fn restored_store_refuses_only_the_clients_that_have_seen_a_lost_write() {
+    let (original, restored) = start_original_and_clone().await;
+    let (listener, url) = open_address().await;
+    let [unaffected, writer, reader, watcher, replayer] =
+        [(); 5].map(|()| connect_directly(vec![url.clone()]));
+    let use_original = async {
+        get_value(&unaffected).await.unwrap();
+        writer.put("acme", "key", "lost").await.unwrap();
+        get_value(&reader).await.unwrap();
+        let request = v1::WatchRequest { tenant: "acme".into(), ..Default::default() };
+        watcher.watch(request).next().await.unwrap().unwrap();
+        let request = v1::HistoryRequest { tenant: "acme".into(), ..Default::default() };
+        replayer.history(request).next().await.unwrap().unwrap();
+    };
+    forward_call(&listener, &original, use_original).await;
+    let use_restored = async {
+        // The lost txid is above the committed one, and then in a gap.
+        for expected in ["copied", "new"] {
+            for client in [&writer, &reader, &watcher, &replayer] {
+                let outcome = client.put("acme", "key", "derived").await;
+                let error = expect_error(outcome, ErrorCode::Unauthenticated, expected);
+                assert!(error.message.contains("has seen txid 2, which was lost"), "{error}");
+            }
+            assert_eq!(get_value(&unaffected).await.unwrap(), expected);
+            unaffected.put("acme", "key", "new").await.unwrap();
+        }
+    };
+    forward_call(&listener, &restored, use_restored).await;
+    assert!(!original.admin.has_position(unaffected.get_position()).await.unwrap());
+    assert!(original.admin.has_position(writer.get_position()).await.unwrap());
+}
+
+#[tokio::test]
+async fn store_header_binds_to_its_claim_and_any_other_value_is_repeated() {
+    let (original, clone) = start_original_and_clone().await;
+    let call_with = async |cluster: &Cluster, header: Option<(&'static str, &str)>| {
+        let api = cluster.create_api(crate::support::Interface::Unary, 0, ADMIN_TOKEN);
+        let mut request = api.create_authorized_request(v1::GetTopologyRequest {});
+        if let Some((name, value)) = header {
+            request.metadata_mut().insert(name, value.parse().unwrap());
+        }
+        match api.create_grpc_client().get_topology(request).await {
+            Ok(response) => {
+                Ok(response.metadata().get("logkv-store").unwrap().to_str().unwrap().to_owned())
+            }
+            Err(status) => Err(status.code()),
+        }
+    };
+    let claim = call_with(&clone, None).await.unwrap();
+    let outcome = call_with(&original, Some(("logkv-store", &claim))).await;
+    assert_eq!(outcome, Err(tonic::Code::Unauthenticated));
+    for value in [&claim, "5f0c2a9e7b1d4c83,0a1b2c3d4e5f6a7b"] {
+        assert_eq!(call_with(&clone, Some(("logkv-store", value))).await.unwrap(), value);
+    }
+    let outcome = call_with(&original, Some(("logkv-position", "1/two"))).await;
+    assert_eq!(outcome, Err(tonic::Code::InvalidArgument));
 }

@@ -3,6 +3,7 @@
 //! It shares only the decoders with the production code, and includes expired segments.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -31,6 +32,8 @@ pub(crate) struct CommittedLog {
     pub tenants: BTreeMap<String, Vec<Transaction>>,
     /// The end of each segment.
     pub links: Vec<SegmentLink>,
+    /// The txids that lie between those of two segments, except the one before a first transaction.
+    gaps: Vec<Range<u64>>,
     pub floors: Vec<Floor>,
     /// The records that change the shards, each with the true time at which the bucket stored it.
     pub shard_records: Vec<(SystemTime, ControlRecord)>,
@@ -98,6 +101,8 @@ impl CommittedLog {
         );
         ensure!(header.commit_time > previous.commit_time, "the commit time does not increase");
         self.links.push(header.get_link());
+        let gap = previous.last_txid.0 + 1..header.get_base_txid().0;
+        self.gaps.extend(Some(gap).filter(|gap| !gap.is_empty()));
         self.summary.add_events("segments", 1);
         self.summary.add_events("deleted segments", object.was_deleted.into());
         self.summary.add_events("epochs", (header.position.slot == 0).into());
@@ -212,6 +217,11 @@ impl CommittedLog {
     /// Returns the store's floors and those of `tenant`, each in log order.
     pub fn list_floors(&self, tenant: &str) -> [&[Floor]; 2] {
         [&self.floors, self.tenant_floors.get(tenant).map_or(&[], |floors| floors)]
+    }
+
+    /// Returns the gap that holds `txid`.
+    pub fn find_gap(&self, txid: u64) -> Option<&Range<u64>> {
+        self.gaps.iter().find(|gap| gap.contains(&txid))
     }
 
     pub fn get_last_txid(&self) -> u64 {

@@ -49,6 +49,11 @@ impl Workload {
     }
 
     pub(super) fn observe_txid(&self, txid: u64) {
+        self.defer_check(move |log| {
+            let gap = log.find_gap(txid);
+            ensure!(gap.is_none(), "an answer has txid {txid}, which is in the gap {gap:?}");
+            Ok(())
+        });
         let mut history = self.history.lock();
         history.committed_txid = history.committed_txid.max(txid);
     }
@@ -103,12 +108,12 @@ impl Workload {
         });
     }
 
-    /// Checks that `error` is a justified answer to a request for `snapshot`.
-    pub(super) fn check_error(
+    /// Checks that `error` is a justified answer to a request for one of `snapshots`.
+    pub(super) fn check_error<const COUNT: usize>(
         &self,
         tenant: &str,
         invocation: Invocation,
-        snapshot: Snapshot,
+        snapshots: [Snapshot; COUNT],
         error: &Error,
     ) {
         let (error, now) = (error.clone(), Timestamp::from(self.world.get_wall_time()));
@@ -116,11 +121,20 @@ impl Workload {
         let tenant = tenant.to_owned();
         self.defer_check(move |log| {
             let floor = log.get_floor(&tenant, now);
-            let is_justified = match (error.get_code(), snapshot) {
+            let is_justified = |snapshot| match (error.get_code(), snapshot) {
                 (ErrorCode::Unavailable | ErrorCode::Throttled | ErrorCode::SlowSubscriber, _) => {
                     true
                 }
-                (ErrorCode::HistoryExpired, Snapshot::Txid(txid)) => txid < floor.last_txid.0,
+                (ErrorCode::HistoryExpired, Snapshot::Txid(txid)) => match error.previous_txid {
+                    Some(previous_txid) => {
+                        log.find_gap(txid)
+                            == Some(&(previous_txid + 1..error.retention_floor_txid()))
+                    }
+                    // A txid in a gap expires with the one before the gap.
+                    None => {
+                        log.find_gap(txid).map_or(txid, |gap| gap.start - 1) < floor.last_txid.0
+                    }
+                },
                 (ErrorCode::HistoryExpired, Snapshot::Time(time)) => time < floor.commit_time,
                 // The floor can pass the snapshot of a latest read while that is in progress.
                 (ErrorCode::HistoryExpired, Snapshot::Latest) => {
@@ -130,7 +144,10 @@ impl Workload {
                 (ErrorCode::InvalidArgument, Snapshot::Time(_)) => error.message.contains("future"),
                 _ => false,
             };
-            ensure!(is_justified, "a request for {snapshot:?} was wrongly refused: {error}");
+            ensure!(
+                snapshots.into_iter().any(is_justified),
+                "a request for {snapshots:?} was wrongly refused: {error}"
+            );
             Ok(())
         });
     }

@@ -31,7 +31,7 @@ impl Workload {
         let response = client
             .get(request)
             .await
-            .inspect_err(|error| self.check_error(tenant, invocation, snapshot, error))?;
+            .inspect_err(|error| self.check_error(tenant, invocation, [snapshot], error))?;
         let GetResponse { txid, read_txid, .. } = response;
         self.check_snapshot(snapshot, read_txid);
         self.count_event(if snapshot == Snapshot::Latest { "latest gets" } else { "as-of gets" });
@@ -77,7 +77,7 @@ impl Workload {
         let BatchGetResponse { read_txid, items } = client
             .batch_get(request)
             .await
-            .inspect_err(|error| self.check_error(tenant, invocation, snapshot, error))?;
+            .inspect_err(|error| self.check_error(tenant, invocation, [snapshot], error))?;
         self.check_snapshot(snapshot, read_txid);
         self.count_event("batch gets");
         let (rows, as_of_txid) = (convert_items(&items), snapshot.get_recorded_txid(read_txid));
@@ -183,7 +183,7 @@ impl Workload {
         let pages: Vec<_> = pages
             .try_collect()
             .await
-            .inspect_err(|error| self.check_error(tenant, invocation, snapshot, error))?;
+            .inspect_err(|error| self.check_error(tenant, invocation, [snapshot], error))?;
         self.check_snapshot(snapshot, pages[0].read_txid);
         self.count_event("scans");
         Ok(ScanResponse {
@@ -215,9 +215,10 @@ impl Workload {
         });
         let items = pages.map_ok(|page| page.items).try_concat().await;
         let items = items.inspect_err(|error| {
-            self.check_error(&tenant, invocation, Snapshot::Txid(from_txid), error)
+            self.check_error(&tenant, invocation, [from_txid, to_txid].map(Snapshot::Txid), error)
         })?;
         self.count_event("diffs");
+        [from_txid, to_txid].into_iter().for_each(|txid| self.observe_txid(txid));
         self.defer_check(move |log| {
             let [from, to] = [from_txid, to_txid].map(|txid| log.collect_state(&tenant, &prefix, txid));
             let create_difference = |key: &String| Difference { key: key.clone(), from: from.get(key).cloned(), to: to.get(key).cloned() };

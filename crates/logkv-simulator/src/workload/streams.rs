@@ -49,7 +49,7 @@ impl<'a> Connection<'a> {
         match self.batches.next().await {
             Some(Ok(batch)) => self.record_batch(batch),
             Some(Err(error)) => {
-                self.workload.check_error(self.tenant, self.invocation, self.position, &error);
+                self.workload.check_error(self.tenant, self.invocation, [self.position], &error);
                 self.record.resume_txid = error.resume_txid;
                 self.position = error.resume_txid.map_or(self.position, Snapshot::Txid);
                 self.error = Some(error);

@@ -42,7 +42,7 @@ struct StoreSettings {
     tenants: BTreeMap<TenantHash, Vec<(String, TenantState)>>,
     retention_classes: BTreeMap<Duration, RetentionClass>,
     last_deletion_time: Option<Timestamp>,
-    txid_gaps: Vec<TxidGap>,
+    txid_gaps: BTreeMap<Txid, TxidGap>,
 }
 
 /// Reads a body field by field. Postcard stores a nested struct as the sequence of its fields.
@@ -81,7 +81,9 @@ pub(crate) fn decode_checkpoint(version: FormatVersion, body: &[u8]) -> Result<C
         tenants: reader.read_field_since(2)?,
         retention_classes: reader.read_field_since(2)?,
         last_deletion_time: reader.read_field_since(2)?,
-        txid_gaps: reader.read_field_since(3)?,
+        txid_gaps: (reader.read_field_since::<Vec<TxidGap>>(3)?.into_iter())
+            .map(|gap| (gap.start_txid, gap))
+            .collect(),
     };
     let (floors, last_serial): (Vec<TimeEntry>, u64) = reader.read_field()?;
     let clock = match (version, head) {

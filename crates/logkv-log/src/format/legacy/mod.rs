@@ -6,6 +6,7 @@
 
 mod checkpoint;
 mod records;
+mod txid_gaps;
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use serde::de::DeserializeOwned;
 
 pub(crate) use self::checkpoint::decode_checkpoint;
 use self::records::ControlRecord;
+pub(crate) use self::txid_gaps::find_dropped_gaps;
 use super::{EpochClaim, SegmentHeader};
 use crate::state::TimeChunk;
 

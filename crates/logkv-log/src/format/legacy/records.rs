@@ -74,8 +74,9 @@ pub(super) struct ClockRecord {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct TxidGap {
-    copy_id: u64,
-    start_txid: Txid,
+    #[serde(skip_serializing)]
+    _copy_id: u64,
+    pub start_txid: Txid,
     end_txid: Txid,
 }
 

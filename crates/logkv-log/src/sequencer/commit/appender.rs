@@ -24,13 +24,16 @@ use super::evaluation::evaluate_reads;
 use super::quotas::WriteQuotas;
 use super::recent_keys::RecentKeys;
 use super::settings::SettingsHistory;
+use super::txid_range::TxidRange;
 use super::waiting_writes::WaitingWrites;
 use super::window::CommitWindow;
 use crate::format::{
-    CopyIdentity, Epoch, Position, SegmentHeader, SegmentLink, SegmentPlan, SummarizedTransaction,
+    Epoch, Position, SegmentHeader, SegmentLink, SegmentPlan, SummarizedTransaction,
 };
 use crate::sequencer::config::SequencerConfig;
-use crate::state::{ControlRecord, ControlState, LogState, RequestMatch, SettingsChange, TailSize};
+use crate::state::{
+    ControlRecord, ControlState, LogState, RequestMatch, SettingsChange, TailSize, TxidGap,
+};
 use crate::wire::{Commit, ReadSet, WriteOutcome};
 
 const MAX_SEGMENTS_IN_FLIGHT: usize = 384;
@@ -128,10 +131,7 @@ pub struct Appender<R> {
     /// The oldest creation time of the IDs that were not loaded at their lookup, until the driver takes it.
     pub required_request_time: Option<Timestamp>,
     pub(super) settings_history: SettingsHistory,
-    /// Set until this epoch's first write in format 3.
-    pub unrecorded_copy: Option<CopyIdentity>,
-    /// Whether this epoch has created the store.
-    is_new_store: bool,
+    txid_range: TxidRange,
     config: SequencerConfig,
     store_id: u128,
     next_position: Position,
@@ -174,6 +174,7 @@ impl<R> Appender<R> {
         store_id: u128,
         epoch: Epoch,
         state: LogState,
+        txid_range: TxidRange,
         secret: u128,
     ) -> Self {
         let end = state.committed.head.end;
@@ -185,8 +186,7 @@ impl<R> Appender<R> {
             is_bucket_full: false,
             is_window_full: false,
             required_request_time: None,
-            unrecorded_copy: None,
-            is_new_store: state.committed.control.shards.is_empty(),
+            txid_range,
             settings_history: SettingsHistory::new(state.change_times.clone()),
             store_id,
             next_position: epoch.get_position(0),
@@ -227,6 +227,9 @@ impl<R> Appender<R> {
             let record =
                 ControlRecord::ChangeSettings(SettingsChange::UpgradeFormat(FormatVersion::V4));
             appender.propose_record(record).expect("this release must support format 4");
+        }
+        for gap in std::mem::take(&mut appender.txid_range.earlier_gaps) {
+            appender.propose_gap(gap);
         }
         appender.update_pressures();
         appender
@@ -419,9 +422,13 @@ impl<R> Appender<R> {
             WindowWait::Expired => return self.throttle_write(write),
             WindowWait::None | WindowWait::Completed => {}
         }
+        let txid_instant = self.txid_range.get_next_instant(self.get_last_txid());
+        if now.instant < txid_instant {
+            return self.wait_for_txid(write, txid_instant, stage);
+        }
         let Some((write, sums)) = self.apply_read_set(write, now, stage) else { return };
-        if let Some(copy) = self.unrecorded_copy.take() {
-            self.skip_txids(copy, now.bucket_time);
+        if let Some(gap) = self.txid_range.take_gap() {
+            self.skip_txids(gap);
         }
         let (txid, size) = (Txid(self.get_last_txid().0 + 1), write.get_size());
         if write.transaction.is_tenant_deletion {
@@ -574,21 +581,25 @@ impl<R> Appender<R> {
         Txid(base_txid.0 + self.batch.len() as u64)
     }
 
-    /// Proposes the gaps that precede the epoch's first write. They start the open batch, which has no write.
-    fn skip_txids(&mut self, copy: CopyIdentity, bucket_time: Timestamp) {
-        let (settings, last_txid) = (&self.proposed_control.settings, self.cut_head.last_txid);
-        let gaps = settings.plan_txid_gaps(
-            copy,
-            last_txid,
-            self.min_commit_time,
-            bucket_time,
-            self.is_new_store,
-        );
-        for gap in &gaps {
-            self.propose_record(ControlRecord::ChangeSettings(SettingsChange::SkipTxids(*gap)))
-                .expect("the store has format 3");
+    /// Proposes the gap that precedes the epoch's first write, as the first record of the open batch.
+    fn skip_txids(&mut self, gap: TxidGap) {
+        assert_eq!(gap.start_txid, self.get_last_txid(), "a gap must start at the last txid");
+        self.propose_gap(gap);
+        self.batch_records.rotate_right(1);
+    }
+
+    fn propose_gap(&mut self, gap: TxidGap) {
+        self.propose_record(ControlRecord::ChangeSettings(SettingsChange::SkipTxids(gap)))
+            .expect("a gap is always valid");
+    }
+
+    /// Delays `write` until `txid_instant`, from which the next txid may be assigned.
+    fn wait_for_txid(&mut self, write: Write<R>, txid_instant: Instant, stage: Stage) {
+        if self.has_delay_capacity() {
+            return self.delay_write(write, txid_instant, stage);
         }
-        self.batch_records.rotate_right(gaps.len());
+        let error = Error::throttled("the next txid is ahead of the bucket's clock", RETRY_DELAY);
+        self.replies.push((write.waiter, WriteOutcome::Failed(error)));
     }
 
     fn has_batch(&self) -> bool {

@@ -20,6 +20,7 @@ use super::log::ActiveLog;
 use super::recent_segments::RecentSegment;
 use super::request_loader::run_request_loader;
 use super::tail_reads::list_recent_headers;
+use super::txid_range::TxidRange;
 use super::uploads::UploadQueue;
 use super::writers::{Waiter, WriteMessage};
 use crate::format::{SEAL, Segment, SegmentHeader, SegmentPlan};
@@ -48,12 +49,13 @@ pub fn start_log(
     process: &Arc<Process>,
     term: &Arc<Term>,
     state: LogState,
+    txid_range: TxidRange,
     clock: CommitClock,
     control_observer: ControlObserver,
 ) -> Arc<ActiveLog> {
     let (writes, queue) = mpsc::unbounded_channel();
     let recent_headers = list_recent_headers(&state);
-    let log = Arc::new(ActiveLog::new(process, term, state, clock, writes));
+    let log = Arc::new(ActiveLog::new(process, term, state, txid_range, clock, writes));
     let driver = AppenderDriver {
         log: log.clone(),
         control_observer,

@@ -15,6 +15,7 @@ use super::clock_check::ClockCheck;
 use super::head::{CommittedHead, HeadPublisher};
 use super::horizon::Horizon;
 use super::recent_segments::RecentSegments;
+use super::txid_range::TxidRange;
 use super::writers::{Waiter, WriteMessage, WriteServer};
 use crate::format::Position;
 use crate::segment_cache::SegmentCache;
@@ -58,13 +59,13 @@ impl ActiveLog {
         process: &Arc<Process>,
         term: &Arc<Term>,
         state: LogState,
+        txid_range: TxidRange,
         mut clock: CommitClock,
         queue: mpsc::UnboundedSender<WriteMessage>,
     ) -> Self {
         let (config, secret) = (&process.config, process.environment.get_random_u128());
         let mut appender =
-            Appender::new(config.clone(), process.store_id, term.epoch, state, secret);
-        appender.unrecorded_copy = Some(process.get_copy_identity());
+            Appender::new(config.clone(), process.store_id, term.epoch, state, txid_range, secret);
         propose_clock_record(&mut appender, &mut clock);
         Self {
             process: process.clone(),

@@ -38,6 +38,7 @@ struct Member {
 
 pub struct Cluster {
     view: Arc<ClusterView>,
+    first_epoch: Epoch,
     reports: Reports,
     has_served_nodes: bool,
     /// The nodes that disconnect afterwards have moved to the successor, and still serve their shards.
@@ -74,6 +75,7 @@ impl Cluster {
     pub fn new(process: &Process, epoch: Epoch, control: ControlState) -> Self {
         let mut cluster = Self {
             view: Arc::new(ClusterView { epoch, ..ClusterView::default() }),
+            first_epoch: epoch,
             reports: Reports::new(),
             has_served_nodes: false,
             has_announced_handoff: false,
@@ -136,6 +138,14 @@ impl Cluster {
         self.connection_count += 1;
         self.members.insert(id, Member { url, connection_id: self.connection_count, sender });
         self.connection_count
+    }
+
+    /// Lowers [`ClusterView::first_epoch`] to that of a node.
+    pub fn record_first_epoch(&mut self, epoch: Epoch) {
+        if epoch < self.first_epoch {
+            self.first_epoch = epoch;
+            self.publish_view();
+        }
     }
 
     /// Tells the nodes to connect to the successor.
@@ -329,6 +339,7 @@ impl Cluster {
             .chain(self.standbys.values().collect::<BTreeSet<_>>());
         let nodes = self.placed_nodes.clone().unwrap_or_default();
         let mut view = ClusterView {
+            first_epoch: self.first_epoch,
             sequencer_addresses: addresses.cloned().collect(),
             lease: self.config.lease,
             message_interval: self.config.compute_message_interval(nodes.len()),

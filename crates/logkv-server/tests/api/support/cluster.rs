@@ -29,6 +29,7 @@ pub struct ClusterConfig {
     pub configure_sequencer: fn(&mut SequencerConfig),
     pub configure_node: fn(&mut NodeConfig),
     pub memory_limits: MemoryLimits,
+    pub bucket: Arc<MemoryBucket>,
 }
 
 /// For each tenant, one of the two nodes is the replica and the other forwards.
@@ -42,6 +43,7 @@ impl Default for ClusterConfig {
             configure_sequencer: |_| {},
             configure_node: |_| {},
             memory_limits: MemoryLimits::new(0),
+            bucket: Arc::new(MemoryBucket::new(Environment::from_system())),
         }
     }
 }
@@ -119,7 +121,7 @@ impl Cluster {
     pub async fn start_with(config: ClusterConfig) -> Self {
         logkv_server::install_metrics_recorder();
         let environment = Environment::from_system().with_network(config.network.clone());
-        let bucket = Arc::new(MemoryBucket::new(environment.clone()));
+        let bucket = config.bucket.clone();
         let cache_directory = TempDir::new().unwrap();
         let start_sequencer = |_| Self::start_sequencer(&config, bucket.clone());
         let sequencers = join_all((0..config.sequencer_count).map(start_sequencer)).await;

@@ -290,7 +290,9 @@ fn parse_error(error: &Value) -> Error {
         txid: error["txid"].as_u64(),
         earliest_time: error["earliest_time"].as_str().map(Into::into),
         retry_after_ms: error["retry_after_ms"].as_u64(),
+        previous_txid: error["previous_txid"].as_u64(),
         uncached: None,
+        is_position_refused: None,
         request_id: error.get("request_id").map(parse_request_id),
     })
 }

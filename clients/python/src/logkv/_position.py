@@ -1,0 +1,77 @@
+"""Keeps a client on one history.
+
+An address may lead to another store that accepts the token, such as a copy, and a store may be
+restored from a backup. So each call names the newest epoch claim and the highest txid that the
+client has seen, and a node whose log lacks either refuses it.
+"""
+
+from collections.abc import Mapping
+
+from logkv._errors import UnavailableError
+from logkv.v1 import logkv_pb2 as v1
+
+POSITION_HEADER = "logkv-position"
+
+_TXID_FIELDS = {
+    "get": "read_txid",
+    "batch_get": "read_txid",
+    "scan": "read_txid",
+    "diff": "to_txid",
+    "write": "txid",
+}
+
+
+class _Maximum:
+    """Threads share it without a lock, which a forked child could inherit in its locked state."""
+
+    def __init__(self) -> None:
+        self._values = {0}
+        """Each access is one atomic operation, and only a value below another is removed."""
+
+    def get_value(self) -> int:
+        return max(self._values.copy())
+
+    def add_value(self, value: int) -> None:
+        if value not in self._values:
+            self._values.add(value)
+            self._values.difference_update(sorted(self._values.copy())[:-1])
+
+
+class PositionTracker:
+    """Shared by all connections of a client."""
+
+    def __init__(self) -> None:
+        self._claim, self._txid = _Maximum(), _Maximum()
+        self._is_cluster_unknown = False
+        """Whether the last response was from a node that had not met a sequencer."""
+
+    def record_txid(self, txid: int) -> None:
+        self._txid.add_value(txid)
+
+    def record_batch(self, batch: v1.ResponseBatch) -> None:
+        txid = 0
+        for response in batch.responses:
+            if (kind := response.WhichOneof("outcome")) in _TXID_FIELDS:
+                txid = max(txid, getattr(getattr(response, kind), _TXID_FIELDS[kind]))
+        if txid:
+            self.record_txid(txid)
+
+    def create_header(self, is_seed: bool, has_alternative: bool) -> tuple[str, int]:
+        """Returns the `POSITION_HEADER` of a call, and the claim in it.
+
+        A restarted cluster cannot be told from one on a copy of the bucket. So the client moves to
+        a new cluster only through a configured endpoint, once every other node has failed.
+        """
+        may_move = is_seed and (self._is_cluster_unknown or not has_alternative)
+        claim, suffix = self._claim.get_value(), "" if may_move else "/cluster"
+        return f"{claim}/{self._txid.get_value()}{suffix}", claim
+
+    def record_response(self, sent_claim: int, metadata: Mapping[str, str | bytes]) -> None:
+        """Fails if a concurrent call has returned another new claim, possibly of another store."""
+        if (text := metadata.get(POSITION_HEADER)) is None:
+            return
+        node_claim = int(text)
+        if node_claim > sent_claim and self._claim.get_value() not in (sent_claim, node_claim):
+            raise UnavailableError("the node may belong to another store than a concurrent response")
+        self._claim.add_value(node_claim)
+        self._is_cluster_unknown = node_claim == 0
