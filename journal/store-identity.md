@@ -1,5 +1,7 @@
 # A copy is another store
 
+Release 0.4 replaces the identity for clients and cursors, and the section on txids, by [txid ranges](txid-ranges.md).
+
 ## Problem
 
 Release 0.2 identified a store by `store_id`, which every copy has, and a log by its txids, which a copy assigns again. Only the handshake and the tokens told copies apart.

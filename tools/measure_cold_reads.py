@@ -58,12 +58,12 @@ class Cluster:
                 raise
         return (time.monotonic() - start) * 1000
 
-    def list_keys(self) -> list[tuple[str, str]]:
-        """Returns (the path of a tenant's keys, a key) for a sample of the keys."""
+    def list_keys(self) -> list[tuple[str, str, int]]:
+        """Returns (the path of a tenant's keys, a key, its txid) for a sample of the keys."""
         tenants = self.read_json(f"/v1/tenants?limit={SAMPLED_TENANT_COUNT}")["tenants"]
         paths = [f"/v1/tenants/{item['tenant']}/keys" for item in tenants]
         return [
-            (path, quote(item["key"], safe=""))
+            (path, quote(item["key"], safe=""), item["txid"])
             for path in paths
             for item in self.read_json(f"{path}?keys_only=true&limit=10000")["items"]
         ]
@@ -94,12 +94,13 @@ def main() -> None:
     arguments = parser.parse_args()
     cluster = Cluster(arguments.cluster_file)
     keys, status = cluster.list_keys(), cluster.read_json("/v1/status")
+    # Txids have gaps, so these are the sampled versions'.
+    txids = [max(txid, status["retention_floor_txid"]) for _, _, txid in keys]
 
     def draw_paths(template: str, count: int) -> list[str]:
-        txids = range(status["retention_floor_txid"], status["committed_txid"] + 1)
         return [
             template.format(keys=path, key=key, txid=random.choice(txids))
-            for path, key in random.choices(keys, k=count)
+            for path, key, _ in random.choices(keys, k=count)
         ]
 
     templates = {

@@ -1,8 +1,8 @@
 # L12: after a restore, watches skip changes and cursors mix snapshots
 
-Status: given up
+Status: fixed
 
-Format 3 is fixed. A copy that stays in format 1 or 2 cannot be.
+Release 0.4 upgrades every copy before its first txid, and [refuses every gap](../txid-ranges.md). The rest of this file describes 0.3, in which a copy could stay in format 1 or 2.
 
 **Found by** an independent test of the documented restore, with running watches.
 
@@ -33,4 +33,4 @@ A tenant listing's cursor has no snapshot. A cursor is 47 characters longer, and
 **Tests.** `restored_store_assigns_no_txid_of_its_original_or_of_an_earlier_restore` in `tests/cluster/stand_in/backup.rs`, and `copy_by_another_tool_assigns_no_txid_of_its_original` in the log's tests.
 Without the gaps both fail on a reused txid, and without the comparison of the identities the test of the cursors gets pages instead of `history_expired`.
 
-`test_restored_store_in_format_2_reuses_no_txid` in `tests/known_issues` shows what is still open, as an expected failure.
+`backup_in_format_2_refuses_the_later_txids_of_its_original_once_it_is_upgraded` in `tests/format` shows the fix of 0.4.

@@ -1,8 +1,8 @@
 # R2I7: a restore in place that keeps `store` reuses txids
 
-Status: given up
+Status: fixed
 
-The reuse is fixed. A read at a lost txid is still not refused, which no fix can achieve.
+Release 0.3 fixed the reuse, as described here. Release 0.4 also [refuses the lost txids](../txid-ranges.md).
 
 - **Found by** an independent review of the fix of [L12](L12-restore-reuses-txids.md), on the running programs.
 - **Symptom.** In format 3, a restore uploaded only the objects that differed, as an incremental sync does. Txid 2 was assigned twice, and a get at it returned another value.
@@ -15,10 +15,10 @@ The reuse is fixed. A read at a lost txid is still not refused, which no fix can
   transactions per second on average since the previous one.
 - **Tests.** `restore_that_keeps_the_descriptor_assigns_no_txid_again` in `crates/logkv-log/tests/log/restores.rs`. Seven tests expected consecutive txids across a takeover. They now compare with the txids that were acknowledged.
 
-## Why a lost txid cannot be refused
+## Why 0.3 refused no lost txid
 
 In history A, a store stops at txid T, starts again and takes a write. In history B it stops at T, is copied, starts, assigns T+1, stops, is restored, starts and takes a write. The bucket, the clocks and the processes
 are the same at the last start. A client then reads at T+1. In A that must succeed, since every txid from the floor to the committed one is readable. In B it must be refused.
 So such a read returns the state at T. Uploading `store` again, as the manual says, tells the two apart.
 
-`test_restore_that_keeps_descriptor_refuses_lost_txid` in `tests/known_issues` shows it, as an expected failure.
+The premise was a choice: no response in A holds T+1, so 0.4 refuses it in both. `crates/logkv-server/tests/api/txid_gaps.rs` shows it.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Release 0.4 replaces the identity below by a [claim and a txid](../txid-ranges.md#clients), which also covers a clone.
+
 **Found by** an independent test of the clients, in which a backup's node got the port of one of the original's.
 
 **Symptom.** The copy acknowledged 5 of 12 puts. With a wrong advertised address, `export` wrote another store's history.

@@ -315,8 +315,8 @@ fn skip_earlier_rows(file: &mut AuditedFile, range: ExportRange, may_skip: bool)
 }
 
 fn explain_expiry(error: anyhow::Error) -> anyhow::Error {
-    match error.downcast_ref().map(Error::get_code) {
-        Some(ErrorCode::HistoryExpired) => {
+    match error.downcast_ref::<Error>().map(|error| (error.get_code(), error.previous_txid)) {
+        Some((ErrorCode::HistoryExpired, None)) => {
             error.context("cannot audit the whole export (--after selects the rest of a history)")
         }
         _ => error,

@@ -19,7 +19,7 @@ class LogkvError(Exception):
     """If the error ends a watch or a replay, the `after` that continues it: a txid, or the
     caller's own `after` if the stream was refused at its start."""
     is_position_refused = False
-    """Whether the node lacks what this client has seen: it is of another store or a restored one."""
+    """Whether the node lacks what this client has seen: its store is another, or was restored."""
 
 
 class InvalidArgumentError(LogkvError):

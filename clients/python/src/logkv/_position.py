@@ -72,6 +72,8 @@ class PositionTracker:
             return
         node_claim = int(text)
         if node_claim > sent_claim and self._claim.get_value() not in (sent_claim, node_claim):
-            raise UnavailableError("the node may belong to another store than a concurrent response")
+            raise UnavailableError(
+                "the node may belong to another store than a concurrent response"
+            )
         self._claim.add_value(node_claim)
         self._is_cluster_unknown = node_claim == 0

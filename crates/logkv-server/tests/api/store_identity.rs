@@ -169,6 +169,7 @@ async fn restored_store_refuses_only_the_clients_that_have_seen_a_lost_write() {
         // The lost txid is above the committed one, and then in a gap.
         for expected in ["copied", "new"] {
             for client in [&writer, &reader, &watcher, &replayer] {
+                expect_error(get_value(client).await, ErrorCode::Unauthenticated, expected);
                 let outcome = client.put("acme", "key", "derived").await;
                 let error = expect_error(outcome, ErrorCode::Unauthenticated, expected);
                 assert!(error.message.contains("has seen txid 2, which was lost"), "{error}");

@@ -1,0 +1,90 @@
+# A txid names one history
+
+## Problem
+
+A restore loses acknowledged writes, and programs still hold their txids: as resume points, in cursors, as versions in conditions. If the restored store assigns such a txid again, or answers a read at it,
+a watch skips a change or a condition overwrites a new write, without an error.
+
+Release 0.3 tried to recognize a restored copy, by its URL, modification times, a marker and a new secret. Each way had a case that it missed ([L12](bugs/L12-restore-reuses-txids.md),
+[R2I7](bugs/R2I7-incremental-restore-reuses-txids.md), [X1 to X4 and X7](bugs/X3-restore-accepts-lost-txids.md)). Inside a bucket, a restore and a restart are the same, so now every start counts as a restore.
+
+## The range of an epoch
+
+Each second of the bucket's clock since 2025 owns 4,000,000 txids. An epoch starts in the second of its claim's modification time, and assigns no txid before monotonic time, less 5% for drift, proves that its second has begun.
+The clock is read once, so no step delays a write. The commit clock would not do, since it follows a forward step only slowly.
+
+| Txids per second | 15 digits | 16 digits | Half of 2^53 | |
+|---|---|---|---|---|
+| 1,000,000 (format 3) | 2028 | 2056 | 2167 | The sequencer has been measured at this rate, so pacing would cap it |
+| 4,000,000 | At once | 2032 | 2060 | Chosen |
+| 16,000,000 | At once | At once | 2033 | Too short |
+
+No multiple below format 3's is safe, because a lost log may be of that format. So 15 digits, which Lua 5.1 rounds, could be postponed only to March 2028. At an upgrade someone is looking.
+
+### Two claims in one second
+
+`Last-Modified` has whole seconds. A lost epoch and the restore's epoch can claim in the same one, from the same log.
+
+| Option | Why not, or why |
+|---|---|
+| A random offset within the second | Half of the restores start below the lost txids, and later run through them |
+| Every epoch starts in the next second, and waits for it | Adds a second to every handoff |
+| Only an epoch that may directly follow a restore does | Chosen |
+
+A restore stops every process. So it was not in the claim's second if the claimant had been running for a second, and it has its gap already if the claimant has met a predecessor that took a write.
+Any other epoch takes its first write 1.05 s after its claim, and its recovery counts toward that. A standby that survives a restore, and claims in the same second as a lost epoch, is not covered.
+
+### A clock that steps back
+
+The first design was the larger of the next txid and the clock's. A model's review showed that one claim during a forward step of 100 days then leaves every restore of the next 100 days without a gap.
+So each gap records the time of its claim. A claim that is earlier raises a lead, which later epochs keep. A random lead would separate two stores, but half of the repeated restores under one wrong clock
+would be below their predecessor. So it grows in whole days. The cost: a copy from before the step lacks the lead, and its restore starts below the txids that were lost within that many days.
+
+### When the gap is recorded
+
+With the epoch's first write, as in format 3. In its first segment, the gap would make a lost txid `history_expired` at once. But an idle restart would then move the committed txid, which would no longer be
+the one that `backup` printed. Until that write a lost txid is above the committed one, and so `future_txid`.
+
+## Refusing a gap
+
+The argument that R2I7 had no fix assumed that every txid below the committed one is readable. No response ever holds a skipped one, so they are refused instead. The end of a gap stays readable, since programs subtract 1.
+
+Every point passes `LogClient::confirm_txid`, which compares it with the txid up to which the node's view is complete. A shard's feed can be ahead of that, so the committed mark would admit a txid whose gap the node does not know yet.
+Marks, floors, watermarks and resolved times are ends of segments or txids of transactions, and a gap starts at the end of the log. So none is in a gap, and no readable txid enters one. The simulator checks that of every answer.
+
+| Keeping gaps | Why not, or why |
+|---|---|
+| Drop those below the floor | A node's view can be ahead of its floor, and an idle client's lost txid would pass for an expired one |
+| Keep all, in a persistent map | Chosen. A gap takes about 40 bytes in a checkpoint, and a change of the view carries only the new one. Its epoch's claim stays forever too |
+
+The checkpoints of format 3 kept 8 gaps. The upgrade finds each other one in the header of its epoch's first write, by a galloping search, and logs it again. The time index would show them too, but has an entry for every segment.
+
+## Cursors
+
+A gap records the random ID of its claim, and a cursor holds a hash of the ID that precedes its snapshot. Two stores that accept a txid and agree on that ID have the same log up to it. This needs no request, unlike naming the
+current claim, and a copy continues a cursor whose snapshot it has. Cursors of earlier releases have no such ID, so only their txid is checked.
+
+## Clients
+
+Each call names the newest claim and the highest txid that its client has seen. A stream is one call, so a pipelined get costs the node nothing more.
+
+That does not keep an idle client from a clone, which has both ([W2](bugs/W2-client-follows-address-into-another-store.md)).
+
+| Option | Why not, or why |
+|---|---|
+| An identity from the cluster secret | A clone may have the same, and a rotation would disconnect every client |
+| Node IDs in the topology | A restarted node is refused until the next topology, and a direct client has none |
+| Only the exact current claim | After a failover, a client whose configured endpoint is down could open no call |
+| The node has met the claim's sequencer | After a rolling restart, no node has met the claim of a client with long streams |
+| Some node has survived each takeover since the claim | Chosen |
+
+Nodes tell a new sequencer the first epoch of that chain, and the view passes the lowest on. No process joins a cluster on another bucket, so a clone's chain starts after every copied claim.
+So does that of a cluster whose nodes have all restarted. A client therefore accepts a new chain only at a configured endpoint, once every other node has failed.
+
+Clients of 0.3 repeat their first `logkv-store` header, which is now a claim. They cannot say whether an address is configured, so a copy that has that claim accepts them.
+
+## Limits
+
+- A bare txid can name two histories if two stores keep running, or if the bucket's clock is wrong at a claim by an amount that the copy does not show.
+- A time between a backup and its restore resolves to the backup's last txid, as one during an outage does.
+- A client's claim advances with each call, and its txid with each response. Between two calls, a txid of a later epoch is checked as a bare one.

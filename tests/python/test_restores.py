@@ -1,0 +1,128 @@
+"""A store that is replaced by an earlier copy of its data directory, secrets included."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import threading
+from urllib.parse import urlsplit
+
+import pytest
+
+import logkv
+from cluster import BINARY, TIMEOUT_S, get_router, read_items, start_cluster, wait_until
+from logkv._background_loop import run_coroutine
+from logkv.v1 import logkv_pb2 as v1
+
+
+class Relay:
+    """An address that leads to the first node of `cluster`."""
+
+    def __init__(self, listener):
+        self.cluster = None
+        self.url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        threading.Thread(target=self._accept_connections, args=(listener,), daemon=True).start()
+
+    def _accept_connections(self, listener):
+        while listener.fileno() >= 0:
+            with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+                client = stack.enter_context(listener.accept()[0])
+                node = socket.create_connection(("127.0.0.1", urlsplit(self.cluster.urls[0]).port))
+                stack.pop_all()
+                for pair in ((client, node), (node, client)):
+                    threading.Thread(target=self._copy_bytes, args=pair, daemon=True).start()
+
+    @staticmethod
+    def _copy_bytes(source, destination):
+        with source, contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                destination.sendall(data)
+        with contextlib.suppress(OSError):
+            destination.shutdown(socket.SHUT_RDWR)
+
+
+@pytest.fixture
+def relay():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        yield Relay(listener)
+
+
+def clone_directory(cluster, tenant):
+    """Writes a key, and returns a snapshot of the data directory."""
+    cluster.run_command(tenant, "put", "key", "copied")
+    directory, bucket_pid = cluster.path.parent, cluster.read_description()["bucket"]["pid"]
+    ignore = shutil.ignore_patterns("cache", "cluster.json")
+    os.kill(bucket_pid, signal.SIGSTOP)
+    try:
+        return shutil.copytree(directory, directory.with_name("clone"), ignore=ignore)
+    finally:
+        os.kill(bucket_pid, signal.SIGCONT)
+
+
+def test_restored_store_refuses_whoever_has_seen_a_lost_write(relay, tenant, tmp_path):
+    with contextlib.ExitStack() as stack:
+        with start_cluster(tmp_path / "original") as relay.cluster:
+            directory = clone_directory(relay.cluster, tenant)
+            unaffected, writer, reader, watcher = (
+                stack.enter_context(relay.cluster.create_client(tenant, endpoint=relay.url))
+                for _ in range(4)
+            )
+            unaffected.get("key")
+            wait_until(lambda: get_router(unaffected)._table.listed_urls, "it has the topology")
+            watch = stack.enter_context(watcher.watch())
+            lost_txid = writer.put("key", "lost").txid
+            assert reader.get("key").txid == read_items(watch, 1)[0].txid == lost_txid
+            relay.cluster.run_command(tenant, "export", "--output", tmp_path / "export")
+        with start_cluster(directory) as relay.cluster:
+            assert unaffected.get("key").value == b"copied"
+            first_txid = unaffected.put("key", "new").txid
+            for call in (
+                lambda: writer.put("key", "derived"),
+                lambda: reader.get("key"),
+                lambda: read_items(watch, 1),
+            ):
+                with pytest.raises(logkv.UnauthenticatedError, match="restore") as refusal:
+                    call()
+                assert refusal.value.is_position_refused
+            with pytest.raises(logkv.HistoryExpiredError) as refusal:
+                unaffected.get("key", as_of=lost_txid)
+            expected = {"previous_txid": 1, "retention_floor_txid": first_txid - 1}
+            assert expected.items() <= vars(refusal.value).items()
+            for arguments in (
+                ["get", "key", f"--as-of={lost_txid}"],
+                ["watch", f"--after={lost_txid}"],
+                ["export", f"--as-of={lost_txid}"],
+                ["restore", "--prefix=k", "--yes", f"--as-of={lost_txid}"],
+                ["audit", tmp_path / "export"],
+            ):
+                options = {"env": relay.cluster.get_environment(tenant), "timeout": TIMEOUT_S}
+                command = [BINARY, *arguments, "--json"]
+                result = subprocess.run(command, capture_output=True, **options)
+                assert result.returncode == 6, result
+                assert expected.items() <= json.loads(result.stderr)["error"].items()
+
+
+@pytest.mark.parametrize("is_configured", [False, True])
+def test_client_follows_no_address_into_a_clone(relay, tenant, tmp_path, is_configured):
+    with start_cluster(tmp_path / "original") as original:
+        directory = clone_directory(original, tenant)
+        endpoints = [original.urls[0], *[relay.url] * is_configured]
+        with (
+            start_cluster(directory) as relay.cluster,
+            relay.cluster.create_client(tenant) as clone_client,
+            original.create_client(tenant, endpoint=endpoints, is_direct=True) as client,
+        ):
+
+            async def route_to(url):
+                topology = v1.Topology(node_urls=[url], routes=[v1.Route(node_indexes=[0])])
+                client._client._routers.get_router()._apply_topology(topology)
+
+            run_coroutine(lambda: route_to(original.urls[0]), TIMEOUT_S)
+            client.get("key")
+            run_coroutine(lambda: route_to(relay.url), TIMEOUT_S)
+            client.put("key", "new")
+            assert clone_client.get("key").value == b"copied"
+            assert original.run_command(tenant, "get", "key").strip() == b"new"
