@@ -5,6 +5,8 @@
 //! 1. Clients send a random workload while a script, or a random schedule, injects faults.
 //! 2. The faults end, and the cluster must recover (`checks::liveness`).
 //! 3. The log is read from the bucket's objects, and every answer is compared with it.
+//!
+//! A script may restore a copy of the bucket, which starts another history ([`restores`]).
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
@@ -13,6 +15,8 @@ pub mod cluster;
 pub mod faults;
 mod logging;
 mod random;
+mod restore_schedule;
+pub mod restores;
 mod schedule;
 mod settings;
 mod simulation;
@@ -22,6 +26,7 @@ pub mod world;
 
 pub use logging::install_logger;
 pub use random::Random;
+pub use restore_schedule::run_restore_seed;
 pub use settings::Settings;
 pub use simulation::{Simulation, Summary, run_script, run_seed};
 pub use takeover_schedule::run_takeover_seed;

@@ -6,7 +6,7 @@ use std::thread;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use logkv_simulator::{Summary, install_logger, run_seed, run_takeover_seed};
+use logkv_simulator::{Summary, install_logger, run_restore_seed, run_seed, run_takeover_seed};
 use parking_lot::Mutex;
 
 #[global_allocator]
@@ -27,6 +27,9 @@ struct Arguments {
     /// Moves, pauses and idles the sequencers under right clocks, instead of injecting every fault.
     #[arg(long)]
     takeovers: bool,
+    /// Also loses the store at random points, and restores copies of its bucket.
+    #[arg(long, conflicts_with = "takeovers")]
+    restores: bool,
     /// Runs each seed twice, and fails if the runs differ.
     #[arg(long)]
     check_determinism: bool,
@@ -61,7 +64,11 @@ fn main() -> ExitCode {
 }
 
 fn check_seed(seed: u64, arguments: &Arguments) -> Result<Summary> {
-    let run_seed = if arguments.takeovers { run_takeover_seed } else { run_seed };
+    let run_seed = match arguments {
+        Arguments { takeovers: true, .. } => run_takeover_seed,
+        Arguments { restores: true, .. } => run_restore_seed,
+        _ => run_seed,
+    };
     let summary = run_seed(seed)?;
     ensure!(
         !arguments.check_determinism || run_seed(seed)? == summary,

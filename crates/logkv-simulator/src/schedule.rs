@@ -19,8 +19,8 @@ const SCHEDULE_DURATION: Duration = Duration::from_secs(25);
 const TRIGGER_TIMEOUT: Duration = Duration::from_secs(4);
 const HOUR_MS: i64 = 3_600_000;
 
-#[derive(Clone, Copy, Debug)]
-enum Kind {
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Kind {
     Crash,
     Pause,
     MonotonicClock,
@@ -62,15 +62,19 @@ const KINDS: [Kind; 19] = {
     ]
 };
 
-/// Injects faults for a while, and returns when all of them have ended.
-pub(crate) async fn run_schedule(simulation: Arc<Simulation>) {
+/// Injects faults for a while or until the cluster is lost, and returns when all of them have ended.
+/// A step of one host's wall clock replaces each of `excluded_kinds`.
+pub(crate) async fn run_schedule(simulation: Arc<Simulation>, excluded_kinds: &[Kind]) {
     let (world, random) = (&simulation.cluster.world, simulation.random.create_child());
     let enabled_share = random.choose_item(&[0.2, 0.5, 1.0]);
     let mut kinds = vec![random.choose_item(&KINDS)];
     kinds.extend(KINDS.into_iter().filter(|_| random.draw_bool(enabled_share)));
+    for kind in kinds.iter_mut().filter(|kind| excluded_kinds.contains(kind)) {
+        *kind = Kind::WallClock;
+    }
     let max_gap_ms = random.choose_item(&[1500, 4000, 8000]);
     let (end_time, mut faults) = (world.get_time() + SCHEDULE_DURATION, Vec::new());
-    while world.get_time() < end_time {
+    while world.get_time() < end_time && !simulation.cluster.loss.is_cancelled() {
         let (simulation, kind) = (simulation.clone(), random.choose_item(&kinds));
         let fault_random = random.create_child();
         world.sleep(random.draw_duration(0..=max_gap_ms)).await;

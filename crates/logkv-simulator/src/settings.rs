@@ -58,6 +58,8 @@ pub struct Settings {
     pub waits_for_expiry: bool,
     /// Whether tenants are deleted, and get retentions of their own.
     pub changes_tenants: bool,
+    /// The directory of `tests/fixtures` with the store that the run continues.
+    pub fixture_name: Option<&'static str>,
 }
 
 impl Settings {
@@ -87,6 +89,7 @@ impl Settings {
             max_value_bytes: random.choose_item(&[10, 150, 1500]),
             watch_count: random.choose_item(&[1, 3, 6]),
             changes_tenants: false,
+            fixture_name: None,
         };
         // A compaction takes a round trip for each tiny file or uncached block. On the slow bucket,
         // that alone would exceed the deadlines of the liveness checks.

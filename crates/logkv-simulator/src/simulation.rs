@@ -1,15 +1,15 @@
 //! One run, from an empty bucket to the verdict.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 
-use crate::checks;
+use crate::checks::{self, CommittedLog};
 use crate::cluster::Cluster;
 use crate::schedule::run_schedule;
-use crate::workload::Workload;
+use crate::workload::{Lineage, Workload};
 use crate::world::{World, run_world};
 use crate::{Random, Settings};
 
@@ -22,7 +22,9 @@ pub struct Simulation {
     /// For the script's choices.
     pub random: Random,
     /// The time that monotonic clocks have missed. It is locked during a clock fault.
-    pub(crate) lost_clock_time: tokio::sync::Mutex<Duration>,
+    pub(crate) lost_clock_time: Arc<tokio::sync::Mutex<Duration>>,
+    /// The history that a restore has replaced this one with.
+    pub(crate) successor: OnceLock<Arc<Self>>,
 }
 
 /// What a run that passed has exercised.
@@ -57,7 +59,7 @@ pub fn run_seed(seed: u64) -> Result<Summary> {
         seed,
         |_| {},
         |simulation| async {
-            run_schedule(simulation).await;
+            run_schedule(simulation, &[]).await;
             Ok(())
         },
     )
@@ -86,18 +88,25 @@ async fn run_phases<F: Future<Output = Result<()>>>(
 ) -> Result<Summary> {
     tracing::info!(?settings, "starting");
     world.set_stall_probability(settings.stall_probability);
-    let cluster = Cluster::start(world.clone(), random.create_child(), settings)?;
-    let workload = Workload::start(cluster.clone(), random.create_child())?;
-    let simulation = Simulation { cluster, workload, random, lost_clock_time: Default::default() };
-    let simulation = Arc::new(simulation);
+    let cluster = Cluster::start(world.clone(), random.create_child(), settings).await?;
+    let workload_random = random.create_child();
+    let create_name = |index| format!("t{index}-{}", workload_random.draw_integer(0..=99));
+    let tenants = (0..cluster.settings.tenant_count).map(create_name).collect();
+    let lineage = Lineage::new(CommittedLog::read(&cluster.store.copy_archive())?.get_last_txid());
+    let workload = Workload::start(cluster.clone(), workload_random, tenants, lineage)?;
+    let (lost_clock_time, successor) = Default::default();
+    let first = Arc::new(Simulation { cluster, workload, random, lost_clock_time, successor });
+    let outcome = script(first.clone()).await;
+    let histories: Vec<_> =
+        std::iter::successors(Some(&first), |history| history.successor.get()).collect();
     let progress = async {
-        script(simulation.clone()).await?;
+        outcome?;
         tracing::info!("the faults have ended");
         world.set_stall_probability(0.0);
-        checks::check_liveness(&simulation).await
+        checks::check_liveness(&histories).await
     };
     let progress = progress.await;
     // A wrong answer is the better diagnosis, since it often causes the other failure.
-    let summary = checks::check_safety(&simulation, progress.is_ok()).await?;
+    let summary = checks::check_safety(&histories, progress.is_ok())?;
     progress.map(|()| summary)
 }

@@ -1,5 +1,6 @@
 //! What must happen once the faults have ended. The requests here are checked like all others.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -22,7 +23,19 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 const EXPIRY_TIMEOUT: Duration = Duration::from_secs(60 + 20);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-pub(crate) async fn check_liveness(simulation: &Simulation) -> Result<()> {
+/// The last of `histories` must recover. The requests to the lost ones must only end.
+pub(crate) async fn check_liveness(histories: &[&Arc<Simulation>]) -> Result<()> {
+    let (last, lost_histories) = histories.split_last().expect("a run has a history");
+    check_recovery(last).await?;
+    for lost in lost_histories {
+        let requests = lost.workload.wait_for_requests_and_watches();
+        let requests = lost.cluster.world.run_with_timeout(RECOVERY_TIMEOUT * 2, requests);
+        requests.await.context("a request to a lost cluster does not complete")?;
+    }
+    Ok(())
+}
+
+async fn check_recovery(simulation: &Simulation) -> Result<()> {
     let (cluster, workload) = (&simulation.cluster, &simulation.workload);
     simulation.wait_until_serving().await?;
     let requests = cluster.world.run_with_timeout(RECOVERY_TIMEOUT * 2, workload.stop_requests());

@@ -8,13 +8,16 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use logkv_log::format::{LOG_PREFIX, Position, SEAL, Segment, SegmentHeader, SegmentLink};
+use logkv_log::format::{
+    CHECKPOINT_PREFIX, LOG_PREFIX, Position, SEAL, Segment, SegmentHeader, SegmentLink,
+};
 use logkv_log::record::{TENANT_DELETION_KEY, iterate_transactions};
-use logkv_log::state::{ControlRecord, SettingsChange, TenantChange, TimeEntry};
+use logkv_log::state::{Checkpoint, ControlRecord, SettingsChange, TenantChange, TimeEntry};
 use logkv_protocol::v1::{Mutation, Transaction, Version};
 use logkv_protocol::{HashRange, KeySelector, Timestamp, Txid};
+use logkv_storage::envelope::Stored;
 
-use crate::world::StoredObject;
+use crate::world::{ObjectSource, StoredObject};
 use crate::{Simulation, Summary};
 
 /// One advance of the retention floor.
@@ -35,7 +38,9 @@ pub(crate) struct CommittedLog {
     /// The txids that lie between those of two segments, except the one before a first transaction.
     gaps: Vec<Range<u64>>,
     pub floors: Vec<Floor>,
-    /// The records that change the shards, each with the true time at which the bucket stored it.
+    /// The empty state, or the checkpoint of a fixture or a backup, whose manifests the log need not have.
+    pub initial_state: Checkpoint,
+    /// The later records that change the shards, each with the true time at which the bucket stored it.
     pub shard_records: Vec<(SystemTime, ControlRecord)>,
     /// The `watch_count` of each change of a tenant's limits.
     pub watch_limits: Vec<u64>,
@@ -75,16 +80,33 @@ impl CommittedLog {
         while find_segment(end).is_some() {
             end = end.get_next();
         }
-        let mut segments = Vec::new();
+        let (mut log, mut segments) = (Self::default(), Vec::<(Segment, &StoredObject)>::new());
+        let mut checkpoints =
+            archive.iter().filter(|(name, _)| name.starts_with(CHECKPOINT_PREFIX));
+        if let Some((name, object)) =
+            checkpoints.find(|(_, object)| object.source != ObjectSource::Request)
+        {
+            log.initial_state = Checkpoint::decode(name, &object.bytes)?;
+        }
         while let Some(slot) = end.slot.checked_sub(1) {
             let position = end.epoch.get_position(slot);
-            let object = find_segment(position)
-                .with_context(|| format!("the log has a gap at {position:?}"))?;
+            let Some(object) = find_segment(position) else {
+                // The archive lacks only the segments that have expired in a fixture.
+                let source = segments.last().map(|(_, next)| next.source);
+                ensure!(source == Some(ObjectSource::Fixture), "the log has a gap at {position:?}");
+                break;
+            };
             let header = SegmentHeader::parse(&position.get_object_name(), &object.bytes)?;
             end = header.previous.end;
             segments.push((Segment::verify_bytes(header.into(), object.bytes.clone())?, object));
         }
-        let mut log = Self::default();
+        let first_link = segments.last().map(|(segment, _)| segment.header.previous);
+        if let Some(link) = first_link.filter(|_| end.slot > 0) {
+            let gaps = log.initial_state.control.settings.txid_gaps.values();
+            let expired_gaps = gaps.filter(|gap| gap.end_txid <= link.last_txid);
+            log.gaps.extend(expired_gaps.map(|gap| gap.start_txid.0 + 1..gap.end_txid.0));
+            log.links.push(link);
+        }
         for (segment, object) in segments.into_iter().rev() {
             log.add_segment(&segment, object)
                 .with_context(|| format!("in {:?}", segment.header.position))?;
@@ -138,6 +160,13 @@ impl CommittedLog {
             self.tenants.entry(tenant.to_string()).or_default().push(transaction);
         }
         header.control_records.iter().for_each(|record| self.add_control_record(record, object));
+        if header.position < self.initial_state.head.end {
+            self.shard_records.clear();
+        }
+        // No client uses a fixture's tenants, and the timers of its tokens outlast the run.
+        if object.source == ObjectSource::Fixture {
+            (self.tenants, self.timers, self.watch_limits) = Default::default();
+        }
         Ok(())
     }
 

@@ -41,7 +41,7 @@ fn list_references<'a>(archive: &'a Archive, manifest_name: &'a str) -> Result<B
 impl CommittedLog {
     /// Returns each committed manifest, with the time at which its last shard replaced it, if that has.
     fn list_manifests(&self) -> Result<BTreeMap<String, Option<SystemTime>>> {
-        let (mut state, mut manifests) = (ControlState::default(), BTreeMap::new());
+        let (mut state, mut manifests) = (self.initial_state.control.clone(), BTreeMap::new());
         for (time, record) in &self.shard_records {
             let list_names = |state: &ControlState| -> Vec<_> {
                 state.shards.iter().filter_map(|shard| shard.manifest_name.clone()).collect()

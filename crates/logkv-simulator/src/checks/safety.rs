@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -24,8 +25,45 @@ const COMMIT_TIME_TOLERANCE: Duration = Duration::from_secs(4);
 /// Only the bucket's clock shows a successor that its predecessor's clock had stood still.
 const BUCKET_CLOCK_RESOLUTION: Duration = Duration::from_secs(1);
 
-/// Checks the history. Without `is_complete`, requests are still in progress and are not in it.
-pub(crate) async fn check_safety(simulation: &Simulation, is_complete: bool) -> Result<Summary> {
+/// Checks each of `histories`. Without `is_complete`, requests are still in progress and are in none.
+pub(crate) fn check_safety(histories: &[&Arc<Simulation>], is_complete: bool) -> Result<Summary> {
+    histories[0].workload.lineage.check_txids()?;
+    let (mut total, mut history_records) = (Summary::default(), Vec::<Vec<Record>>::new());
+    for (index, simulation) in histories.iter().enumerate() {
+        let lineage = &simulation.workload.lineage;
+        let copied_writes = lineage.get_source().map_or_else(Vec::new, |(index, last_txid)| {
+            select_copied_writes(&history_records[index], last_txid, lineage.start_time_us)
+        });
+        let (summary, records) = check_history(simulation, copied_writes, is_complete)
+            .with_context(|| format!("in history {index}"))?;
+        total.add_summary(&summary);
+        total.digest ^= summary.digest;
+        history_records.push(records);
+    }
+    total.add_events("simulated seconds", histories[0].cluster.world.get_time().as_secs());
+    Ok(total)
+}
+
+/// Returns the writes up to `last_txid`, each of which is complete at `restore_time_us`.
+fn select_copied_writes(records: &[Record], last_txid: u64, restore_time_us: u64) -> Vec<Record> {
+    let is_copied = |record: &&Record| match record.operation {
+        Operation::Txn(logkv_check::Transaction { txid, .. })
+        | Operation::DeleteTenant { txid } => txid.is_some_and(|txid| txid <= last_txid),
+        _ => false,
+    };
+    let complete_write = |record: &Record| Record {
+        complete_us: record.complete_us.min(Some(restore_time_us)),
+        ..record.clone()
+    };
+    records.iter().filter(is_copied).map(complete_write).collect()
+}
+
+/// Returns the records, with `copied_writes` and without unknown outcomes.
+fn check_history(
+    simulation: &Simulation,
+    copied_writes: Vec<Record>,
+    is_complete: bool,
+) -> Result<(Summary, Vec<Record>)> {
     let (world, archive) = (&simulation.cluster.world, simulation.cluster.store.copy_archive());
     check_fences(&archive)?;
     let log = CommittedLog::read(&archive)?;
@@ -37,9 +75,10 @@ pub(crate) async fn check_safety(simulation: &Simulation, is_complete: bool) -> 
     }
     let lost_time = simulation.lost_clock_time.try_lock().map_or(Duration::MAX / 2, |time| *time);
     let start_time = Timestamp::from(world.get_wall_time() - world.get_time());
-    check_floors(&log, &records, start_time, COMMIT_TIME_TOLERANCE + lost_time)?;
     summary.add_events("expired versions", log.check_expiries()?.expired_count);
     shorten_ttls(&mut records, lost_time.min(BUCKET_CLOCK_RESOLUTION));
+    records.extend(copied_writes);
+    check_floors(&log, &records, start_time, COMMIT_TIME_TOLERANCE + lost_time)?;
     let tenants = simulation.workload.tenants.iter();
     records
         .extend(tenants.map(|tenant| create_final_replay(&log, tenant, world.get_time_us() + 1)));
@@ -53,8 +92,7 @@ pub(crate) async fn check_safety(simulation: &Simulation, is_complete: bool) -> 
         archive.iter().filter(|(name, object)| name.starts_with("index/") && object.was_deleted);
     summary.add_events("deleted index objects", deleted_layers.count() as u64);
     summary.add_events("bucket requests", simulation.cluster.store.get_request_count());
-    summary.add_events("simulated seconds", world.get_time().as_secs());
-    Ok(summary)
+    Ok((summary, records))
 }
 
 /// Replaces the unknown outcome of a write by what the log shows at `time_us`. The request ID tells

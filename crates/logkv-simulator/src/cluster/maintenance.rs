@@ -52,17 +52,19 @@ impl Cluster {
         (process, task)
     }
 
-    /// Runs `logkv backup`, which verifies its copy. One may run at a time.
-    pub async fn back_up_store(&self) -> Result<()> {
+    /// Runs `logkv backup`, which verifies its copy, and returns that. One may run at a time.
+    pub async fn back_up_store(&self) -> Result<Arc<MemoryBucket>> {
         let process = self.world.create_process(self.client_host, "backup");
         let source = self.create_bucket(process);
         let environment = source.get_environment().clone();
-        let copy = BucketClient::new(environment.clone(), Arc::new(MemoryBucket::new(environment)));
+        let destination = Arc::new(MemoryBucket::new(environment.clone()));
+        let copy = BucketClient::new(environment, destination.clone());
         let context = self.create_index_context(copy, &format!("{process:?}"));
         BACKUP.set(Box::pin(async move {
             back_up_store(&source, &context, &|_, _, _| {}).await?;
             Ok(())
         }));
-        poll_fn(|context| BACKUP.with_borrow_mut(|backup| backup.poll_unpin(context))).await
+        poll_fn(|context| BACKUP.with_borrow_mut(|backup| backup.poll_unpin(context))).await?;
+        Ok(destination)
     }
 }

@@ -50,6 +50,17 @@ pub struct Server {
 }
 
 impl Server {
+    fn new(role: Role, host: HostId, name: &str, cache_directory: &TempDir) -> Arc<Self> {
+        Arc::new(Self {
+            role,
+            host,
+            name: name.into(),
+            address: format!("{name}:7000"),
+            disk: Mutex::new(Disk::new(cache_directory.path().join(name))),
+            process: Mutex::default(),
+        })
+    }
+
     fn get_url(&self) -> String {
         format!("http://{}", self.address)
     }
@@ -80,12 +91,14 @@ pub struct Cluster {
     /// Runs every client.
     pub client_host: HostId,
     random: Random,
-    cache_directory: TempDir,
+    cache_directory: Arc<TempDir>,
+    /// Cancelled when a restored cluster replaces this one. No server starts afterwards.
+    pub(crate) loss: CancellationToken,
 }
 
 impl Cluster {
-    /// Starts every server on an empty bucket.
-    pub fn start(world: World, random: Random, settings: Settings) -> Result<Arc<Self>> {
+    /// Starts every server on an empty bucket, or on the fixture of `settings`.
+    pub async fn start(world: World, random: Random, settings: Settings) -> Result<Arc<Self>> {
         // A real disk would only slow the run.
         let cache_directory = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new())?;
         let switch =
@@ -99,27 +112,50 @@ impl Cluster {
         {
             let name = format!("{role:?}-{index}").to_lowercase();
             let shares_host = settings.shares_host && (role, index) == (Role::Node, 0);
-            servers.push(Arc::new(Server {
-                role,
-                host: if shares_host { servers[0].host } else { create_host(&world, &random) },
-                address: format!("{name}:7000"),
-                disk: Mutex::new(Disk::new(cache_directory.path().join(&name))),
-                process: Mutex::default(),
-                name,
-            }));
+            let host = if shares_host { servers[0].host } else { create_host(&world, &random) };
+            servers.push(Server::new(role, host, &name, &cache_directory));
         }
         let cluster = Arc::new(Self {
             store: ObjectStore::new(switch.clone(), random.create_child(), latency_ms),
             client_host: create_host(&world, &random),
-            cache_directory,
+            cache_directory: Arc::new(cache_directory),
+            loss: CancellationToken::new(),
             world,
             switch,
             settings,
             servers,
             random,
         });
+        if let Some(name) = cluster.settings.fixture_name {
+            cluster.store.load_fixture(name).await?;
+        }
         cluster.servers.iter().for_each(|server| cluster.start_server(server, DiskState::Empty));
         Ok(cluster)
+    }
+
+    /// Kills every server permanently.
+    pub(crate) fn stop_servers(&self) {
+        self.loss.cancel();
+        self.servers.iter().for_each(|server| self.world.kill_process(server.get_process()));
+    }
+
+    /// Starts a cluster on `store`, with this one's hosts, addresses and disks, and a new client host.
+    pub(crate) fn start_replacement(&self, store: ObjectStore, disk_state: DiskState) -> Arc<Self> {
+        let create_server =
+            |old: &Arc<Server>| Server::new(old.role, old.host, &old.name, &self.cache_directory);
+        let cluster = Arc::new(Self {
+            world: self.world.clone(),
+            switch: self.switch.clone(),
+            store,
+            settings: self.settings.clone(),
+            servers: self.servers.iter().map(create_server).collect(),
+            client_host: create_host(&self.world, &self.random),
+            random: self.random.create_child(),
+            cache_directory: self.cache_directory.clone(),
+            loss: CancellationToken::new(),
+        });
+        cluster.servers.iter().for_each(|server| cluster.start_server(server, disk_state));
+        cluster
     }
 
     /// Returns the sequencers.
@@ -148,6 +184,9 @@ impl Cluster {
 
     /// Starts a process for `server`, after killing its last one.
     pub fn start_server(self: &Arc<Self>, server: &Arc<Server>, disk_state: DiskState) {
+        if self.loss.is_cancelled() {
+            return;
+        }
         let process = self.world.create_process(server.host, &server.name);
         let shutdown = CancellationToken::new();
         let previous = server.process.lock().replace((process, shutdown.clone()));

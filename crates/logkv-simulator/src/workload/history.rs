@@ -54,11 +54,12 @@ impl Workload {
             ensure!(gap.is_none(), "an answer has txid {txid}, which is in the gap {gap:?}");
             Ok(())
         });
+        self.lineage.record_txid(txid);
         let mut history = self.history.lock();
         history.committed_txid = history.committed_txid.max(txid);
     }
 
-    pub(super) fn count_event(&self, name: &'static str) {
+    pub(crate) fn count_event(&self, name: &'static str) {
         self.history.lock().summary.add_events(name, 1);
     }
 

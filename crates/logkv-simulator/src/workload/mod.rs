@@ -1,6 +1,8 @@
 //! The clients. Every request goes through the Rust client library, and is recorded and checked.
 
 mod history;
+mod lineage;
+mod lost_txids;
 mod reads;
 mod settings;
 mod streams;
@@ -23,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 pub(crate) use self::history::{History, compute_digest};
+pub(crate) use self::lineage::Lineage;
 pub use self::writes::Write;
 use crate::Random;
 use crate::cluster::Cluster;
@@ -30,6 +33,8 @@ use crate::world::World;
 
 /// Requests continue to arrive during an outage, up to this many per client.
 const MAX_CONCURRENT_REQUESTS: usize = 40;
+/// Each history numbers its values from another multiple of this, so that all are unique.
+const VALUES_PER_HISTORY: u64 = 1_000_000;
 const PREFIXES: [&str; 5] = ["", "", "a/", "b/", "a/1"];
 
 /// The point in the log that a request names.
@@ -69,6 +74,7 @@ pub struct Workload {
     /// The tenants' names.
     pub tenants: Vec<String>,
     pub(crate) history: Mutex<History>,
+    pub(crate) lineage: Lineage,
     cluster: Arc<Cluster>,
     world: World,
     random: Random,
@@ -85,16 +91,21 @@ pub struct Workload {
 }
 
 impl Workload {
-    pub(crate) fn start(cluster: Arc<Cluster>, random: Random) -> Result<Arc<Self>> {
+    pub(crate) fn start(
+        cluster: Arc<Cluster>,
+        random: Random,
+        tenants: Vec<String>,
+        lineage: Lineage,
+    ) -> Result<Arc<Self>> {
         let nodes = [None].into_iter().chain(cluster.get_nodes().iter().map(|node| Some(&**node)));
-        let create_name = |index| format!("t{index}-{}", random.draw_integer(0..=99));
         let workload = Arc::new(Self {
             clients: nodes.map(|node| cluster.create_client(node)).collect::<Result<_>>()?,
-            tenants: (0..cluster.settings.tenant_count).map(create_name).collect(),
+            tenants,
             history: Mutex::default(),
             world: cluster.world.clone(),
             versions: Mutex::default(),
-            value_count: 0.into(),
+            value_count: (lineage.index as u64 * VALUES_PER_HISTORY).into(),
+            lineage,
             completed_limit_values: Mutex::default(),
             stop: CancellationToken::new(),
             request_tasks: TaskTracker::new(),
@@ -112,6 +123,10 @@ impl Workload {
             workload.world.spawn(workload.request_tasks.track_future(changes));
             let changes = workload.clone().change_limits();
             workload.world.spawn(workload.request_tasks.track_future(changes));
+        }
+        if workload.lineage.has_copied_log() {
+            let requests = workload.clone().request_lost_txids();
+            workload.world.spawn(workload.request_tasks.track_future(requests));
         }
         for index in 0..workload.cluster.settings.watch_count {
             let watches = workload.clone().run_watches(index);
@@ -131,6 +146,19 @@ impl Workload {
     pub(crate) async fn finish_watches(&self) {
         self.final_txid.send_replace(Some(self.get_committed_txid()));
         self.watch_tasks.close();
+        self.watch_tasks.wait().await;
+    }
+
+    /// Starts no further request and closes every watch, without waiting.
+    pub(crate) fn cancel_requests_and_watches(&self) {
+        self.stop.cancel();
+        self.final_txid.send_replace(Some(0));
+        self.watch_tasks.close();
+    }
+
+    /// Completes after [`Self::cancel_requests_and_watches`], once everything is recorded.
+    pub(crate) async fn wait_for_requests_and_watches(&self) {
+        self.stop_requests().await;
         self.watch_tasks.wait().await;
     }
 

@@ -186,6 +186,9 @@ impl Workload {
             .inspect_err(|error| self.check_error(tenant, invocation, [snapshot], error))?;
         self.check_snapshot(snapshot, pages[0].read_txid);
         self.count_event("scans");
+        if !pages[0].next_cursor.is_empty() {
+            self.lineage.record_cursor(pages[0].read_txid, tenant, &pages[0].next_cursor);
+        }
         Ok(ScanResponse {
             read_txid: pages[0].read_txid,
             items: pages.iter().flat_map(|page| page.items.clone()).collect(),

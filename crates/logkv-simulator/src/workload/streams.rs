@@ -67,6 +67,7 @@ impl<'a> Connection<'a> {
         }
         for Transaction { txid, commit_time_us, request_id, changes, .. } in batch.transactions {
             workload.count_event("streamed transactions");
+            workload.lineage.record_txid(txid);
             self.record.events.extend(changes.into_iter().map(|change| Event::Change {
                 txid,
                 key: change.key,
@@ -232,5 +233,6 @@ fn watch_with_sink(
 }
 
 fn has_reached(position: Snapshot, final_txid: Option<u64>) -> bool {
-    matches!(position, Snapshot::Txid(txid) if final_txid.is_some_and(|last| txid >= last))
+    let txid = if let Snapshot::Txid(txid) = position { txid } else { 0 };
+    final_txid.is_some_and(|final_txid| txid >= final_txid)
 }

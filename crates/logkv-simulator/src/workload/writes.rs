@@ -70,6 +70,7 @@ impl Write<'_> {
         response.results.iter().for_each(|_| self.workload.count_event("acknowledged adds"));
         for mutation in &self.request.mutations {
             let name = (self.request.tenant.clone(), mutation.get_key().to_owned());
+            self.workload.lineage.record_key(response.txid, &name);
             let is_delete = mutation.value.is_none() && mutation.add.is_none();
             self.workload.versions.lock().insert(name, if is_delete { 0 } else { response.txid });
         }

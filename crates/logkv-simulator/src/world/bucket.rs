@@ -3,6 +3,8 @@
 //! Each request runs as a task outside its sender's process. It therefore takes effect even if the
 //! sender has cancelled it, is paused or has died.
 
+mod copies;
+
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -16,6 +18,7 @@ use logkv_storage::{Bucket, BucketError, MemoryBucket, ObjectInfo};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+pub use self::copies::BucketCopy;
 use super::{HostId, ProcessId, Switch};
 use crate::Random;
 
@@ -93,6 +96,25 @@ pub struct StoredObject {
     pub was_deleted: bool,
     /// The true wall time of the first deletion.
     pub deletion_time: Option<SystemTime>,
+    /// What has stored it.
+    pub source: ObjectSource,
+}
+
+/// How an object came into a bucket.
+#[derive(Clone, Copy, PartialEq)]
+pub enum ObjectSource {
+    /// A process has sent it to this bucket, or to one that this is a copy of.
+    Request,
+    /// It is from `tests/fixtures`.
+    Fixture,
+    /// `logkv backup` has created it instead of copying it.
+    Backup,
+}
+
+impl StoredObject {
+    fn new(bytes: Bytes, creation_time: SystemTime, source: ObjectSource) -> Self {
+        Self { bytes, creation_time, was_deleted: false, deletion_time: None, source }
+    }
 }
 
 #[derive(Default)]
@@ -106,13 +128,14 @@ struct StoreState {
     clock_offsets_ms: BTreeMap<SystemTime, i64>,
 }
 
-/// The one bucket of a simulation.
+/// The bucket of one cluster.
 #[derive(Clone)]
 pub struct ObjectStore {
     switch: Switch,
     random: Random,
     /// Of each half of a request.
     latency_ms: RangeInclusive<u64>,
+    url: Arc<str>,
     objects: Arc<MemoryBucket>,
     state: Arc<Mutex<StoreState>>,
 }
@@ -121,7 +144,7 @@ impl ObjectStore {
     /// Creates an empty bucket. A request takes `latency_ms` to be applied, and again to return.
     pub fn new(switch: Switch, random: Random, latency_ms: RangeInclusive<u64>) -> Self {
         let objects = Arc::new(MemoryBucket::new(switch.create_environment(ProcessId::CONTROLLER)));
-        Self { switch, random, latency_ms, objects, state: Arc::default() }
+        Self { switch, random, latency_ms, url: Arc::default(), objects, state: Arc::default() }
     }
 
     /// Returns the bucket as `process` reaches it.
@@ -263,15 +286,18 @@ impl SimulatedBucket {
 
 #[async_trait]
 impl Bucket for SimulatedBucket {
+    fn get_url(&self) -> &str {
+        &self.store.url
+    }
+
     async fn create(&self, name: &str, bytes: Bytes) -> Result<(), BucketError> {
         self.send_request(Method::Create, name, |store, name| async move {
             // A copy, since the sender's buffer may have far more capacity than content.
             let bytes = Bytes::copy_from_slice(&bytes);
             store.objects.create(&name, bytes.clone()).await?;
             tracing::debug!(name, size_bytes = bytes.len(), "created");
-            let creation_time = store.switch.world.get_wall_time();
             let object =
-                StoredObject { bytes, creation_time, was_deleted: false, deletion_time: None };
+                StoredObject::new(bytes, store.switch.world.get_wall_time(), ObjectSource::Request);
             store.state.lock().archive.entry(name).or_insert(object);
             Ok(())
         })

@@ -19,7 +19,9 @@ use futures::FutureExt;
 use futures::future::RemoteHandle;
 use parking_lot::Mutex;
 
-pub use self::bucket::{BucketFault, Effect, Method, ObjectStore, RequestFilter, StoredObject};
+pub use self::bucket::{
+    BucketCopy, BucketFault, Effect, Method, ObjectSource, ObjectStore, RequestFilter, StoredObject,
+};
 use self::clock::Clock;
 pub use self::clock::EXACT_RATE_PPM;
 use self::executor::Scheduler;

@@ -13,6 +13,7 @@ mod leases;
 mod partitions;
 mod pipelines;
 mod recovery;
+mod restores;
 mod retention;
 mod seeds;
 mod sequencer_partitions;

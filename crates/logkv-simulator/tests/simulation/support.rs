@@ -17,6 +17,18 @@ pub fn run_scenario<F: Future<Output = Result<()>> + Send + 'static>(
     configure: impl Fn(&mut Settings),
     script: impl Fn(Scenario) -> F + Copy + Send + 'static,
 ) -> Summary {
+    run_scenario_from_start(configure, move |scenario| async move {
+        scenario.wait_until_serving().await?;
+        scenario.sleep_ms(2000).await;
+        script(scenario).await
+    })
+}
+
+/// Like [`run_scenario`], but `script` starts before any server has run.
+pub fn run_scenario_from_start<F: Future<Output = Result<()>> + Send + 'static>(
+    configure: impl Fn(&mut Settings),
+    script: impl Fn(Scenario) -> F + Copy + Send + 'static,
+) -> Summary {
     let configure = |settings: &mut Settings| {
         (settings.sequencer_count, settings.node_count, settings.shares_host) = (2, 2, false);
         settings.sequencer = logkv_log::sequencer::SequencerConfig {
@@ -33,12 +45,7 @@ pub fn run_scenario<F: Future<Output = Result<()>> + Send + 'static>(
     std::env::var("RUST_LOG").iter().for_each(|filter| install_logger(filter));
     let mut total = Summary::default();
     for seed in 0..SEED_COUNT {
-        let summary = run_script(seed, configure, move |simulation| async move {
-            simulation.wait_until_serving().await?;
-            let scenario = Scenario(simulation);
-            scenario.sleep_ms(2000).await;
-            script(scenario).await
-        });
+        let summary = run_script(seed, configure, move |simulation| script(Scenario(simulation)));
         total.add_summary(&summary.unwrap_or_else(|error| panic!("{error:#}")));
     }
     total
@@ -51,7 +58,7 @@ pub fn use_short_retention(settings: &mut Settings) {
     settings.index.deletion_delay = Duration::from_millis(500);
 }
 
-pub struct Scenario(Arc<Simulation>);
+pub struct Scenario(pub Arc<Simulation>);
 
 impl std::ops::Deref for Scenario {
     type Target = Simulation;

@@ -1,0 +1,120 @@
+//! The loss of a store, and the restore of a copy of its bucket.
+//!
+//! Each restore starts another *history*: a [`Simulation`] with its own bucket, processes and clients. Its
+//! answers are compared with its own log, and its clients also name the txids that it has lost.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+
+use crate::checks::CommittedLog;
+use crate::cluster::DiskState;
+use crate::faults::{Direction, Peers};
+use crate::workload::{Lineage, Workload};
+use crate::world::BucketCopy;
+use crate::{Random, Simulation};
+
+/// The stores of earlier formats, for [`crate::Settings::fixture_name`].
+pub const FIXTURE_NAMES: [&str; 4] = ["format-1", "format-2", "format-3", "format-3-gaps"];
+/// Longer than any run.
+const PERMANENT_DURATION: Duration = Duration::from_secs(86_400);
+
+/// A copy of one history.
+pub struct StoreCopy {
+    bucket: BucketCopy,
+    source: Lineage,
+}
+
+/// How a copy is restored.
+#[derive(Clone, Copy, Debug)]
+pub struct RestoreOptions {
+    /// From the loss to the start of the restored servers.
+    pub downtime: Duration,
+    /// Whether the restored bucket has the URL of the lost one.
+    pub is_in_place: bool,
+    /// Whether the objects keep their modification times.
+    pub preserves_times: bool,
+    /// Whether the hosts reboot, which makes them new hosts to the commit clock.
+    pub reboots_hosts: bool,
+    /// What becomes of the caches of the lost history.
+    pub disk_state: DiskState,
+    /// How much later than the nodes the sequencers start, so that writes wait for them.
+    pub sequencer_delay: Duration,
+}
+
+impl RestoreOptions {
+    /// Draws each option independently.
+    pub fn from_random(random: &Random) -> Self {
+        Self {
+            downtime: random.draw_duration(random.choose_item(&[0..=0, 0..=1000, 0..=10_000])),
+            is_in_place: random.draw_bool(0.5),
+            preserves_times: random.draw_bool(0.5),
+            reboots_hosts: random.draw_bool(0.5),
+            disk_state: random.choose_item(&[DiskState::Kept, DiskState::Empty]),
+            sequencer_delay: random.draw_duration(random.choose_item(&[0..=0, 0..=2000])),
+        }
+    }
+}
+
+impl Simulation {
+    /// Copies every object of the bucket at once.
+    pub fn take_snapshot(&self) -> StoreCopy {
+        tracing::info!("taking a snapshot of the bucket");
+        StoreCopy {
+            bucket: self.cluster.store.take_snapshot(),
+            source: self.workload.lineage.clone(),
+        }
+    }
+
+    /// Runs `logkv backup`.
+    pub async fn take_backup(&self) -> Result<StoreCopy> {
+        let destination = self.cluster.back_up_store().await?;
+        tracing::info!("took a backup");
+        self.workload.count_event("backups");
+        let bucket = self.cluster.store.read_backup(&destination).await?;
+        Ok(StoreCopy { bucket, source: self.workload.lineage.clone() })
+    }
+
+    /// Kills every server, and returns the history that continues `copy` at their addresses.
+    pub async fn restore_copy(
+        &self,
+        copy: &StoreCopy,
+        options: RestoreOptions,
+    ) -> Result<Arc<Self>> {
+        let (world, index) = (&self.cluster.world, self.workload.lineage.index + 1);
+        let last_txid = CommittedLog::read(&copy.bucket.archive)?.get_last_txid();
+        tracing::info!(index, copy.source.index, last_txid, ?options, "restoring a copy");
+        self.cluster.stop_servers();
+        // Each record belongs to one history, so the old clients' retries must not reach the new servers.
+        self.block_links(
+            self.cluster.client_host,
+            Peers::Servers,
+            Direction::Both,
+            PERMANENT_DURATION,
+        );
+        self.workload.cancel_requests_and_watches();
+        world.sleep(options.downtime).await;
+        if options.reboots_hosts {
+            self.cluster.servers.iter().for_each(|server| world.replace_boot_id(server.host));
+        }
+        let new_url = (!options.is_in_place).then(|| format!("s3://restore-{index}"));
+        let store =
+            self.cluster.store.restore_copy(&copy.bucket, new_url, options.preserves_times).await?;
+        let cluster = self.cluster.start_replacement(store, options.disk_state);
+        for sequencer in cluster.get_sequencers() {
+            world.pause_process(sequencer.get_process(), options.sequencer_delay);
+        }
+        let (random, tenants) = (self.random.create_child(), self.workload.tenants.clone());
+        let lineage = copy.source.create_descendant(index, last_txid, world.get_time_us());
+        let workload = Workload::start(cluster.clone(), random.create_child(), tenants, lineage)?;
+        workload.count_event("restores");
+        let (lost_clock_time, successor) = (self.lost_clock_time.clone(), Default::default());
+        let restored = Arc::new(Self { cluster, workload, random, lost_clock_time, successor });
+        assert!(
+            self.successor.set(restored.clone()).is_ok(),
+            "history {index} was already started"
+        );
+        Ok(restored)
+    }
+}
