@@ -84,6 +84,12 @@ impl Store {
         (successor, node, admin)
     }
 
+    async fn assert_lost_txid_is_refused(&self, admin: &Session) {
+        let lost_txid = Txid(self.expected.commit_after_backup.txid);
+        let error = read_snapshot(admin, "acme", lost_txid.into()).await.unwrap_err();
+        assert_eq!(error.get_code(), ErrorCode::HistoryExpired, "{error}");
+    }
+
     async fn check_snapshots(&self, admin: &Session) {
         let mut snapshot = Snapshot::new();
         for Commit { key, value, txid } in self.commits.clone() {
@@ -207,6 +213,20 @@ async fn write_that_precedes_the_first_commit_on_a_backup_gets_no_txid_of_the_or
         let txid = admin.transact(create_put("balance", "restored")).await.unwrap().txid;
         let lost_txid = store.expected.commit_after_backup.txid;
         assert!(txid > lost_txid, "txid is {txid}; expected over {lost_txid}");
+        store.assert_lost_txid_is_refused(&admin).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn expiry_on_a_backup_gets_no_txid_of_the_original() {
+    for fixture in ["release-0.2", "release-0.3-format-2", "release-0.3"] {
+        let store = Store::open_fixture(fixture, "backup").await;
+        let (sequencer, _) = store.cluster.start_sequencer("sequencer");
+        let (_node, admin) = store.cluster.start_ready_node().await;
+        sleep(Duration::from_secs(140)).await;
+        assert_eq!(list_keys(&admin, "acme").await.unwrap(), ["balance"]);
+        store.assert_lost_txid_is_refused(&admin).await;
+        sequencer.kill_process();
     }
 }
 

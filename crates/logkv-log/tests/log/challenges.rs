@@ -78,8 +78,9 @@ async fn standby_leaves_the_epoch_to_another_release_that_has_fewer_nodes() {
     let store = Store::new(4);
     let holder = start_holder_of_other_release(&store).await;
     let (bucket, name) = (store.get_client(), "checkpoints/probes/challenge-0000000001");
-    // An earlier standby has left a challenge that counts two nodes.
-    bucket.create(name, 2_u64.to_le_bytes().to_vec().into()).await.unwrap();
+    // An earlier process at the standby's address has left a challenge that counts two nodes.
+    let challenge = [&2_u64.to_le_bytes()[..], &[0; 9], b"new"].concat();
+    bucket.create(name, challenge.into()).await.unwrap();
     let standby = store.start_sequencer("new");
     let nodes = [store.start_node("new-1").await, store.start_node("new-2").await];
     // The holder has one node, so it answers each challenge that counts at most one.
