@@ -41,14 +41,12 @@ def run_isolated_test(item):
     directory = Path(tempfile.mkdtemp(prefix="logkv-known-issue-"))
     target_directory = Path(os.environ.get("CARGO_TARGET_DIR", item.path.parents[2] / "target"))
     binary = os.environ.get("LOGKV_TEST_BINARY") or target_directory / "debug/logkv"
-    release_directory = os.environ.get("LOGKV_RELEASE_DIRECTORY") or target_directory
     variables = {
         "PATH": os.environ["PATH"],
         "HOME": directory,
         "TMPDIR": directory,
         "PYTHONPATH": item.path.parent,
         "LOGKV_TEST_BINARY": Path(binary).resolve(),
-        "LOGKV_RELEASE_DIRECTORY": Path(release_directory).resolve(),
     }
     test_command = [sys.executable, "-Buc", RUN_TEST_SOURCE, item.path.stem, item.name]
     outcome = Outcome.SETUP_FAILED

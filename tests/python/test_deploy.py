@@ -81,12 +81,17 @@ def write_certificates(directory):
     )
 
 
-def find_free_ports(port_count):
+@pytest.fixture(scope="module")
+def ports():
+    """A port for each port of the manifests. It stays bound, so that no concurrent test gets it."""
     with contextlib.ExitStack() as stack:
-        sockets = [stack.enter_context(socket.socket()) for _ in range(port_count)]
-        for each in sockets:
-            each.bind(("127.0.0.1", 0))
-        return [str(each.getsockname()[1]) for each in sockets]
+        ports = {}
+        for manifest_port in ("7460", "7470", "7471", "7480"):
+            reservation = stack.enter_context(socket.socket())
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservation.bind(("127.0.0.1", 0))
+            ports[manifest_port] = str(reservation.getsockname()[1])
+        yield ports
 
 
 @contextlib.contextmanager
@@ -98,11 +103,10 @@ def run_role(arguments, variables):
 
 
 @pytest.fixture(scope="module")
-def deployment(tmp_path_factory):
+def deployment(tmp_path_factory, ports):
     """One process of each role, with only the hosts, ports and paths of the manifests replaced."""
     directory = tmp_path_factory.mktemp("deployment")
     write_certificates(directory)
-    ports = dict(zip(["7460", "7470", "7471", "7480"], find_free_ports(4), strict=True))
     replacements = {
         **ports,
         "0.0.0.0": "127.0.0.1",
